@@ -1,0 +1,35 @@
+package org.blindrelay.format;
+
+/** The first byte of everything hashed or signed, so that no value can pass for another kind. */
+public enum Domain {
+  CHANGE_CONTEXT(1),
+  CHANGE(2),
+  CHANGE_TREE(3),
+  BUNDLE(4),
+  STATEMENT(5),
+  NOTICE(6),
+  PART(7),
+  INBOX(8),
+  ARRIVAL_LOG(9),
+  SET_LEAF(10),
+  SET_BRANCH(11),
+  RECEIPT(12),
+  ANSWER(13),
+  HELLO(14),
+  CERTIFICATE(15),
+  TLS_PIN(16),
+  ENROLMENT(17),
+  KEY_COMMITMENT(18),
+  SNAPSHOT(19);
+
+  final int tag;
+
+  Domain(int tag) {
+    this.tag = tag;
+  }
+
+  /** Starts a value to be hashed in this domain. */
+  public Encoder begin() {
+    return new Encoder().u8(tag);
+  }
+}

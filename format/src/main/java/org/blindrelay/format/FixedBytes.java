@@ -1,0 +1,73 @@
+package org.blindrelay.format;
+
+import java.util.Arrays;
+import org.bouncycastle.util.encoders.DecoderException;
+import org.bouncycastle.util.encoders.Hex;
+import org.jspecify.annotations.Nullable;
+
+/** An immutable identifier of a fixed length, ordered as unsigned bytes and printed in hex. */
+public abstract class FixedBytes<T extends FixedBytes<T>> implements Comparable<T> {
+  final byte[] bytes;
+
+  /** Takes ownership of the array. */
+  FixedBytes(byte[] bytes, int length) {
+    if (bytes.length != length) {
+      throw new FormatException("an id has " + bytes.length + " bytes instead of " + length);
+    }
+    this.bytes = bytes;
+  }
+
+  /** Decodes hexadecimal text. */
+  public static byte[] unhex(String hex) {
+    try {
+      return Hex.decodeStrict(hex);
+    } catch (DecoderException e) {
+      throw new FormatException("not hexadecimal: " + hex, e);
+    }
+  }
+
+  /** Returns a copy of the bytes. */
+  public final byte[] toBytes() {
+    return bytes.clone();
+  }
+
+  /** Returns one byte, unsigned. */
+  public final int byteAt(int index) {
+    return bytes[index] & 0xff;
+  }
+
+  /** Returns eight bytes from {@code offset}, big-endian. */
+  public final long longAt(int offset) {
+    long value = 0;
+    for (int i = 0; i < Long.BYTES; i++) {
+      value = value << 8 | byteAt(offset + i);
+    }
+    return value;
+  }
+
+  /** Returns the first hex digits, for messages. */
+  public final String brief() {
+    return Hex.toHexString(bytes, 0, 6);
+  }
+
+  @Override
+  public final int compareTo(T other) {
+    return org.bouncycastle.util.Arrays.compareUnsigned(bytes, other.bytes);
+  }
+
+  @Override
+  public final boolean equals(@Nullable Object other) {
+    // Each subclass has its own length or is never mixed with the others in one collection.
+    return other instanceof FixedBytes<?> that && Arrays.equals(bytes, that.bytes);
+  }
+
+  @Override
+  public final int hashCode() {
+    return bytes[4] << 24 | byteAt(5) << 16 | byteAt(6) << 8 | byteAt(7);
+  }
+
+  @Override
+  public final String toString() {
+    return Hex.toHexString(bytes);
+  }
+}

@@ -1,0 +1,40 @@
+package org.blindrelay.format;
+
+import org.bouncycastle.math.ec.rfc8032.Ed25519;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An Ed25519 public key, which is also the id of a device, a node or an organization. Libraries
+ * disagree on which signatures are valid, so this is the only verifier on every node and device.
+ */
+public final class PublicKey extends FixedBytes<PublicKey> {
+  public static final int BYTES = 32;
+  public static final int SIGNATURE_BYTES = 64;
+
+  /** Validation costs as much as a signature check, so whoever checks many keeps one instance. */
+  private volatile Ed25519.@Nullable PublicPoint validated;
+
+  PublicKey(byte[] bytes) {
+    super(bytes, BYTES);
+  }
+
+  public static PublicKey fromBytes(byte[] bytes) {
+    return new PublicKey(bytes.clone());
+  }
+
+  public static PublicKey fromHex(String hex) {
+    return new PublicKey(unhex(hex));
+  }
+
+  /** Whether this key has full order and made that signature of the hash. */
+  public boolean signed(Hash hash, byte[] signature) {
+    Ed25519.PublicPoint point = validated;
+    if (point == null) {
+      point = Ed25519.validatePublicKeyFullExport(bytes, 0);
+      validated = point;
+    }
+    return point != null
+        && signature.length == SIGNATURE_BYTES
+        && Ed25519.verify(signature, 0, point, hash.bytes, 0, Hash.BYTES);
+  }
+}

@@ -1,0 +1,18 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>org.blindrelay</groupId>
+    <artifactId>blindrelay-parent</artifactId>
+    <version>0.1.0</version>
+  </parent>
+  <artifactId>blindrelay-replica</artifactId>
+  <description>Quorums, leases, catch-up and the gateway. No sockets, threads or clocks.</description>
+  <dependencies>
+    <dependency>
+      <groupId>org.blindrelay</groupId>
+      <artifactId>blindrelay-reconcile</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+  </dependencies>
+</project>

@@ -1,0 +1,21 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>org.blindrelay</groupId>
+    <artifactId>blindrelay-parent</artifactId>
+    <version>0.1.0</version>
+  </parent>
+  <artifactId>blindrelay-store</artifactId>
+  <description>Arrival logs, indexes and Merkle trees over a key-value engine.</description>
+  <properties>
+    <android.skip>false</android.skip>
+  </properties>
+  <dependencies>
+    <dependency>
+      <groupId>org.blindrelay</groupId>
+      <artifactId>blindrelay-format</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+  </dependencies>
+</project>
