@@ -57,8 +57,9 @@ public abstract class FixedBytes<T extends FixedBytes<T>> implements Comparable<
 
   @Override
   public final boolean equals(@Nullable Object other) {
-    // Each subclass has its own length or is never mixed with the others in one collection.
-    return other instanceof FixedBytes<?> that && Arrays.equals(bytes, that.bytes);
+    return other instanceof FixedBytes<?> that
+        && getClass().isInstance(that)
+        && Arrays.equals(bytes, that.bytes);
   }
 
   @Override

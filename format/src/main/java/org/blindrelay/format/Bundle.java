@@ -1,0 +1,94 @@
+package org.blindrelay.format;
+
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+
+/** Changes that one device released together in one space, under one signature. */
+public final class Bundle implements Item {
+  static final byte TAG = 1;
+
+  private final BundleHeader header;
+  private final List<Change> changes;
+  private final byte[] encoded;
+  private final Hash id;
+
+  Bundle(BundleHeader header, List<Change> changes, byte[] encoded, Hash id) {
+    this.header = header;
+    this.changes = changes;
+    this.encoded = encoded;
+    this.id = id;
+  }
+
+  /** Reads one document's changes from a stored bundle, without hashing the others. */
+  public static List<Change> storedChanges(Hash space, byte[] encoded, Topic document) {
+    Decoder in = new Decoder(encoded);
+    return BundleCodec.decodeChanges(BundleHeader.decode(space, in), in, document);
+  }
+
+  public BundleHeader header() {
+    return header;
+  }
+
+  public ChangeContext context() {
+    return header.context();
+  }
+
+  public List<Change> changes() {
+    return changes;
+  }
+
+  /** Each change with the proof that lets it be verified alone, in order. */
+  public List<SignedChange> signedChanges() {
+    byte[] signature = Verifier.signatureOf(encoded);
+    List<List<Hash>> paths = ChangeTree.paths(changes);
+    List<SignedChange> signed = new ArrayList<>();
+    for (int i = 0; i < changes.size(); i++) {
+      signed.add(new SignedChange(changes.get(i), header, i, paths.get(i), signature));
+    }
+    return signed;
+  }
+
+  @Override
+  public Hash space() {
+    return context().space();
+  }
+
+  @Override
+  public Hash id() {
+    return id;
+  }
+
+  @Override
+  public byte[] encoded() {
+    return encoded;
+  }
+
+  @Override
+  public List<Hash> needs() {
+    Set<Hash> needs = new LinkedHashSet<>(List.of(context().grant(), context().epoch()));
+    if (header.previous() != null) {
+      needs.add(header.previous());
+    }
+    needs.addAll(header.sources());
+    return new ArrayList<>(needs);
+  }
+
+  @Override
+  public List<Hash> parts() {
+    return header.parts();
+  }
+
+  @Override
+  public List<Topic> topics() {
+    Set<Topic> documents = new LinkedHashSet<>();
+    changes.forEach(change -> documents.add(change.document()));
+    return new ArrayList<>(documents);
+  }
+
+  @Override
+  public int changeCount() {
+    return changes.size();
+  }
+}

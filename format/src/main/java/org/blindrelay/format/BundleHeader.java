@@ -1,0 +1,53 @@
+package org.blindrelay.format;
+
+import static org.blindrelay.format.FormatException.check;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a bundle's signature covers, besides the Merkle root of its changes.
+ *
+ * @param previous the author's previous bundle in the space
+ * @param sources the other bundles that hold the changes' direct dependencies, in ascending order
+ * @param parts the attachments' parts, in ascending order
+ */
+public record BundleHeader(
+    ChangeContext context,
+    @Nullable Hash previous,
+    List<Hash> sources,
+    List<Hash> parts,
+    int changeCount) {
+
+  /** Reads just the header of a bundle that was verified before storing. */
+  public static BundleHeader ofStored(Hash space, byte[] encoded) {
+    return decode(space, new Decoder(encoded));
+  }
+
+  static BundleHeader decode(Hash space, Decoder in) {
+    check(in.u8() == Bundle.TAG, "not a bundle");
+    ChangeContext context = ChangeContext.of(space, in.publicKey(), in.hash(), in.hash());
+    Hash previous = in.varint(1) == 1 ? in.hash() : null;
+    List<Hash> sources = in.sortedHashes();
+    List<Hash> parts = in.sortedHashes();
+    int changeCount = in.varint(Item.MAX_BYTES);
+    check(changeCount > 0, "a bundle has no changes");
+    return new BundleHeader(context, previous, sources, parts, changeCount);
+  }
+
+  Encoder encode(Encoder out) {
+    return out.u8(Bundle.TAG)
+        .id(context.author())
+        .id(context.grant())
+        .id(context.epoch())
+        .ids(previous == null ? List.<Hash>of() : List.of(previous))
+        .ids(sources)
+        .ids(parts)
+        .varint(changeCount);
+  }
+
+  /** The bundle's id, which is also what its author signs. */
+  Hash id(Hash root) {
+    return encode(Domain.BUNDLE.begin().id(context.space())).id(root).hash();
+  }
+}

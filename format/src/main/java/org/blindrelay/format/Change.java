@@ -1,0 +1,90 @@
+package org.blindrelay.format;
+
+import static org.blindrelay.format.FormatException.check;
+
+import java.util.List;
+
+/** One encrypted edit to one document. Its id is the hash of everything here. */
+public final class Change {
+  public static final int NONCE_BYTES = 12;
+  public static final int MAX_DEPENDENCIES = 64;
+
+  /** Leaves room in a bundle for its header and for the ids of an attachment's parts. */
+  public static final int MAX_CIPHERTEXT_BYTES = 192 * 1024;
+
+  private final ChangeContext context;
+  private final Topic document;
+  private final List<Hash> dependencies;
+  private final byte[] nonce;
+  private final byte[] ciphertext;
+  private final Hash id;
+
+  /** Takes ownership of the arrays. The dependencies must be in ascending order. */
+  public Change(
+      ChangeContext context,
+      Topic document,
+      List<Hash> dependencies,
+      byte[] nonce,
+      byte[] ciphertext) {
+    check(!document.equals(Topic.ACCESS), "a change names a reserved document id");
+    check(dependencies.size() <= MAX_DEPENDENCIES, "a change has more than 64 dependencies");
+    for (int i = 1; i < dependencies.size(); i++) {
+      check(
+          dependencies.get(i - 1).compareTo(dependencies.get(i)) < 0,
+          "a change's dependencies are not in order");
+    }
+    check(nonce.length == NONCE_BYTES, "a nonce must have 12 bytes");
+    check(ciphertext.length <= MAX_CIPHERTEXT_BYTES, "a change is larger than 192 KiB");
+    this.context = context;
+    this.document = document;
+    this.dependencies = dependencies;
+    this.nonce = nonce;
+    this.ciphertext = ciphertext;
+    this.id =
+        header(context, document, dependencies, NONCE_BYTES + ciphertext.length)
+            .raw(nonce)
+            .raw(ciphertext)
+            .hash();
+  }
+
+  /** The bytes that a change's encryption must authenticate. */
+  public static byte[] associatedData(
+      ChangeContext context, Topic document, List<Hash> dependencies) {
+    return header(context, document, dependencies, 0).toBytes();
+  }
+
+  private static Encoder header(
+      ChangeContext context, Topic document, List<Hash> dependencies, int room) {
+    return new Encoder(64 + Hash.BYTES * dependencies.size() + room)
+        .u8(Domain.CHANGE.tag)
+        .id(context.digest())
+        .id(document)
+        .ids(dependencies);
+  }
+
+  public Hash id() {
+    return id;
+  }
+
+  public ChangeContext context() {
+    return context;
+  }
+
+  public Topic document() {
+    return document;
+  }
+
+  public List<Hash> dependencies() {
+    return dependencies;
+  }
+
+  /** Callers must not change the array. */
+  public byte[] nonce() {
+    return nonce;
+  }
+
+  /** Callers must not change the array. */
+  public byte[] ciphertext() {
+    return ciphertext;
+  }
+}

@@ -1,0 +1,69 @@
+package org.blindrelay.format;
+
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * The Merkle tree over a bundle's changes. Leaves are change ids, which are hashed in another
+ * domain than inner nodes. The odd node at the end of a level moves up unchanged.
+ */
+final class ChangeTree {
+  private ChangeTree() {}
+
+  static Hash root(List<Change> changes) {
+    List<Hash> level = leaves(changes);
+    while (level.size() > 1) {
+      level = parents(level);
+    }
+    return level.get(0);
+  }
+
+  /** For each change, the siblings on its way to the root. */
+  static List<List<Hash>> paths(List<Change> changes) {
+    List<List<Hash>> paths = new ArrayList<>();
+    changes.forEach(change -> paths.add(new ArrayList<>()));
+    int height = 0;
+    for (List<Hash> level = leaves(changes); level.size() > 1; level = parents(level), height++) {
+      for (int i = 0; i < paths.size(); i++) {
+        int sibling = (i >> height) ^ 1;
+        if (sibling < level.size()) {
+          paths.get(i).add(level.get(sibling));
+        }
+      }
+    }
+    return paths;
+  }
+
+  static Hash rootFromPath(Hash leaf, int index, int count, List<Hash> path) {
+    FormatException.check(index < count, "a change's place is outside its bundle");
+    Hash hash = leaf;
+    int used = 0;
+    for (int at = index, size = count; size > 1; at /= 2, size = (size + 1) / 2) {
+      if ((at ^ 1) < size) {
+        FormatException.check(used < path.size(), "a Merkle path is too short");
+        Hash sibling = path.get(used++);
+        hash = at % 2 == 0 ? join(hash, sibling) : join(sibling, hash);
+      }
+    }
+    FormatException.check(used == path.size(), "a Merkle path is too long");
+    return hash;
+  }
+
+  private static List<Hash> leaves(List<Change> changes) {
+    List<Hash> leaves = new ArrayList<>(changes.size());
+    changes.forEach(change -> leaves.add(change.id()));
+    return leaves;
+  }
+
+  private static List<Hash> parents(List<Hash> level) {
+    List<Hash> parents = new ArrayList<>((level.size() + 1) / 2);
+    for (int i = 0; i < level.size(); i += 2) {
+      parents.add(i + 1 < level.size() ? join(level.get(i), level.get(i + 1)) : level.get(i));
+    }
+    return parents;
+  }
+
+  private static Hash join(Hash left, Hash right) {
+    return Domain.CHANGE_TREE.begin().id(left).id(right).hash();
+  }
+}

@@ -1,0 +1,49 @@
+package org.blindrelay.format;
+
+import java.util.List;
+
+/**
+ * A member of a space's grow-only set: immutable, named by its hash, and with exactly one encoding.
+ * Bytes from anyone else become an item only through {@link Verifier}.
+ */
+public sealed interface Item permits Bundle, Statement, Notice {
+  int MAX_BYTES = 256 * 1024;
+
+  Hash space();
+
+  Hash id();
+
+  /** The stored and transferred form. Callers must not change it. */
+  byte[] encoded();
+
+  /** The items that a store must hold before it takes this one. */
+  List<Hash> needs();
+
+  /** The {@link Part}s that belong to this item. */
+  List<Hash> parts();
+
+  /** What to index this item by, without repeats. */
+  List<Topic> topics();
+
+  /** Whether this only saves work, so that its parts may be dropped and nothing depends on it. */
+  default boolean isCache() {
+    return false;
+  }
+
+  /** The number of changes inside. */
+  default int changeCount() {
+    return 0;
+  }
+
+  /** Parses bytes without checking their signature: only for what was verified before storing. */
+  static Item parseStored(Hash space, byte[] encoded) {
+    FormatException.check(encoded.length > 0, "an item is empty");
+    FormatException.check(encoded.length <= MAX_BYTES, "an item is larger than 256 KiB");
+    return switch (encoded[0]) {
+      case Bundle.TAG -> BundleCodec.decode(space, encoded);
+      case Statement.ACCESS_TAG, Statement.SNAPSHOT_TAG -> Statement.decode(space, encoded);
+      case Notice.TAG -> Notice.decode(space, encoded);
+      default -> throw new FormatException("an item is of an unknown kind; is this build too old?");
+    };
+  }
+}

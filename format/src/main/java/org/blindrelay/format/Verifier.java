@@ -1,0 +1,44 @@
+package org.blindrelay.format;
+
+import java.util.Arrays;
+import java.util.Map;
+
+/** Checks signatures for one store, remembering which keys it has validated. Not thread-safe. */
+public final class Verifier {
+  private static final int MAX_REMEMBERED_KEYS = 2048;
+
+  private final Map<PublicKey, PublicKey> keys = new LruMap<>(MAX_REMEMBERED_KEYS);
+
+  public boolean signed(PublicKey signer, Hash hash, byte[] signature) {
+    return keys.computeIfAbsent(signer, key -> key).signed(hash, signature);
+  }
+
+  /**
+   * Parses an item of that space and checks its signature. Whether the author had the right to make
+   * it is a separate question, which the space's access records answer.
+   */
+  public Item verify(Hash space, byte[] encoded) {
+    Item item = Item.parseStored(space, encoded);
+    checkSignature(item);
+    return item;
+  }
+
+  /** Throws {@link FormatException} if the item is not signed by its author. */
+  public void checkSignature(Item item) {
+    if (item instanceof Bundle bundle) {
+      checkSignature(item, bundle.context().author());
+    } else if (item instanceof Statement statement) {
+      checkSignature(item, statement.author());
+    }
+  }
+
+  private void checkSignature(Item item, PublicKey author) {
+    if (!signed(author, item.id(), signatureOf(item.encoded()))) {
+      throw new FormatException("item " + item.id().brief() + " has a bad signature");
+    }
+  }
+
+  static byte[] signatureOf(byte[] encoded) {
+    return Arrays.copyOfRange(encoded, encoded.length - PublicKey.SIGNATURE_BYTES, encoded.length);
+  }
+}

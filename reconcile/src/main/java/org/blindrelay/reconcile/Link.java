@@ -1,0 +1,42 @@
+package org.blindrelay.reconcile;
+
+import org.blindrelay.format.Hash;
+import org.blindrelay.wire.Frame;
+
+/** One connection. All methods are thread-safe, and none blocks. */
+public interface Link {
+  int MAX_FRAME_BYTES = 1024 * 1024;
+
+  /** A link closes itself rather than queue more than this for a reader that does not keep up. */
+  int MAX_QUEUED_BYTES = 64 * 1024 * 1024;
+
+  /** Hears about one link, one call at a time, on any thread. It must not block for long. */
+  interface Listener {
+    /**
+     * The link can carry frames.
+     *
+     * @param tlsPin the hash of the certificate of the side that was dialled
+     */
+    void opened(Link link, Hash tlsPin);
+
+    void received(Link link, Frame frame);
+
+    /** The last call, also when the link never opened. */
+    void closed(Link link, String reason);
+  }
+
+  /** Queues a frame, even before the link has opened. After it has closed, drops the frame. */
+  void send(Frame frame);
+
+  /** Closes the link once the queued frames have left. */
+  void finish();
+
+  /** Closes the link now. */
+  void abort();
+
+  /** Bytes written to the socket so far, or to the stream where the socket is out of reach. */
+  long bytesSent();
+
+  /** Bytes read so far. It rises during a long frame, so a slow link differs from a dead one. */
+  long bytesReceived();
+}

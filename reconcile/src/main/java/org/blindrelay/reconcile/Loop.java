@@ -1,0 +1,18 @@
+package org.blindrelay.reconcile;
+
+/** Runs tasks one at a time, and tells the time. Protocol classes have no other thread or clock. */
+public interface Loop {
+  /** A task that has yet to run. */
+  interface Timer {
+    void cancel();
+  }
+
+  /** Queues a task behind those already queued. May be called from any thread. */
+  void execute(Runnable task);
+
+  /** Runs a task later. Call this, and cancel its result, only from the loop's own tasks. */
+  Timer after(long delayMillis, Runnable task);
+
+  /** Milliseconds since some moment. It never goes back, and it counts time asleep. */
+  long nowMillis();
+}

@@ -1,0 +1,50 @@
+package org.blindrelay.store;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An ordered key-value store. Keys compare as unsigned bytes.
+ *
+ * <p>A write is visible at once and durable after the next {@link #sync}. A crash keeps every
+ * synced batch, and of the rest some prefix, each batch whole. Any method may throw {@link
+ * StoreException}; after a failed write or sync, unsynced batches may be gone.
+ */
+public interface Engine extends AutoCloseable {
+  /** The key spaces, which engines may lay out differently. */
+  enum Table {
+    /** Small rows of hashes and counters. */
+    INDEX,
+    /** Items and parts: up to 256 KiB each, written once. */
+    BODIES,
+    /** What only this device knows: rows of any size. */
+    PRIVATE
+  }
+
+  /** Receives rows in order. It may read from the engine, but not write. */
+  interface Visitor {
+    /** Returns whether to go on. */
+    boolean row(byte[] key, byte[] value);
+  }
+
+  /** Returns the value, or null. Throws {@link DamagedException} if only this row is unreadable. */
+  byte @Nullable [] get(Table table, byte[] key);
+
+  /** Visits the rows from {@code from} up to but not including {@code to}. */
+  void scan(Table table, byte[] from, byte[] to, Visitor visitor);
+
+  /** Visits the rows whose keys start with the prefix, which must have a byte below 0xff. */
+  default void scan(Table table, byte[] prefix, Visitor visitor) {
+    scan(table, prefix, Keys.after(prefix), visitor);
+  }
+
+  void write(Batch batch);
+
+  /** Returns once everything written so far has been fsynced. */
+  void sync();
+
+  /** Whether the disk has room to take new data safely. Cheap enough to ask before each write. */
+  boolean hasRoom();
+
+  @Override
+  void close();
+}

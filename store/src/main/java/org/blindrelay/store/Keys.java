@@ -1,0 +1,19 @@
+package org.blindrelay.store;
+
+import java.util.Arrays;
+
+/** Arithmetic on keys. */
+public final class Keys {
+  private Keys() {}
+
+  /** The first key that follows all keys with this prefix. */
+  public static byte[] after(byte[] prefix) {
+    int length = prefix.length;
+    while (prefix[length - 1] == (byte) 0xff) {
+      length--;
+    }
+    byte[] end = Arrays.copyOf(prefix, length);
+    end[length - 1]++;
+    return end;
+  }
+}

@@ -1,0 +1,33 @@
+package org.blindrelay.store;
+
+/** The kinds of row, by the byte that follows a store's namespace in their keys. */
+enum Row {
+  /** A name, to a small value. */
+  META('M'),
+  /** A space's id, to its number, the end of its log and its place in the feed. */
+  SPACE('S'),
+  /** A place in the feed, to the id of the space that last grew there. */
+  FEED('F'),
+  /** A space's id and the id of an item or part to fetch again, to which of the two it is. */
+  DAMAGED('D'),
+  /** The rest start with a space's number. A position, to a log entry; in BODIES, to the item. */
+  LOG('L'),
+  /** An item's id, to its position. */
+  ID('I'),
+  /** A topic and a position. */
+  TOPIC('T'),
+  /** A part's id, to its children; in BODIES, to the part. */
+  PART('P'),
+  /** Another store's id, to how far its log has been read. */
+  CURSOR('C'),
+  /** A path, to a branch of the Merkle tree. */
+  BRANCH('B'),
+  /** Nothing, to the tree's root and the position that it covers. */
+  ROOT('R');
+
+  final char tag;
+
+  Row(char tag) {
+    this.tag = tag;
+  }
+}

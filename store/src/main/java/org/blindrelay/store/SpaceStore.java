@@ -1,0 +1,322 @@
+package org.blindrelay.store;
+
+import static org.blindrelay.store.Engine.Table.BODIES;
+import static org.blindrelay.store.Engine.Table.INDEX;
+import static org.blindrelay.store.Store.POSITION_BYTES;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.blindrelay.format.Decoder;
+import org.blindrelay.format.Encoder;
+import org.blindrelay.format.FixedBytes;
+import org.blindrelay.format.Hash;
+import org.blindrelay.format.Item;
+import org.blindrelay.format.Part;
+import org.blindrelay.format.Topic;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One space's items, indexed by arrival, by id and by topic, and its parts.
+ *
+ * <p>The arrival log only grows, and an item's body and index rows are written in one batch. An
+ * item whose body is damaged keeps its place in the log: it is still <em>known</em>, but no longer
+ * <em>held</em>, until it is added again. Nothing is checked here; callers verify before adding.
+ */
+public final class SpaceStore {
+  private static final byte[] EMPTY = {};
+
+  private final Store store;
+  private final Engine engine;
+  private final Hash id;
+
+  /** Stands for the space in keys. Zero until something is written. */
+  private int number;
+
+  private Cursor end = Cursor.START;
+  private long feedPosition;
+  private boolean grewSinceTidy;
+
+  SpaceStore(Store store, Hash id) {
+    this.store = store;
+    this.engine = store.engine();
+    this.id = id;
+    byte[] head = engine.get(INDEX, headKey());
+    if (head != null) {
+      Decoder in = new Decoder(head);
+      number = in.varint(Integer.MAX_VALUE);
+      end = Cursor.decode(in);
+      feedPosition = in.varint();
+    }
+  }
+
+  public Hash id() {
+    return id;
+  }
+
+  /** The end of the arrival log. */
+  public Cursor end() {
+    return end;
+  }
+
+  /** Whether the log passes through that place, so that a reader may go on from it. */
+  public boolean passes(Cursor cursor) {
+    if (cursor.position() <= 0 || cursor.position() >= end.position()) {
+      return cursor.equals(Cursor.START) || cursor.equals(end);
+    }
+    return entry(cursor.position()).after().equals(cursor);
+  }
+
+  /** The entries after a position. */
+  public List<LogEntry> log(long after, int limit) {
+    List<LogEntry> entries = new ArrayList<>();
+    if (after < end.position() && limit > 0) {
+      engine.scan(
+          INDEX,
+          logKey(after + 1),
+          logKey(end.position() + 1),
+          (key, value) -> {
+            entries.add(decodeEntry(after + 1 + entries.size(), value));
+            return entries.size() < limit;
+          });
+    }
+    return entries;
+  }
+
+  /** The entry at a position from 1 to the end. */
+  public LogEntry entry(long position) {
+    byte[] value = engine.get(INDEX, logKey(position));
+    if (value == null) {
+      throw new StoreException("the log of space " + id.brief() + " lacks entry " + position);
+    }
+    return decodeEntry(position, value);
+  }
+
+  /** The positions, after the given one, of the items with a topic. */
+  public List<Long> positions(Topic topic, long after, int limit) {
+    List<Long> positions = new ArrayList<>();
+    if (after < end.position() && limit > 0) {
+      byte[] prefix = key(Row.TOPIC, topic);
+      engine.scan(
+          INDEX,
+          topicKey(topic, after + 1),
+          Keys.after(prefix),
+          (key, value) -> {
+            positions.add(Store.rest(key, prefix).fixed(POSITION_BYTES));
+            return positions.size() < limit;
+          });
+    }
+    return positions;
+  }
+
+  /** Every topic in the space, in order. Costs one seek for each. */
+  public List<Topic> topics() {
+    List<Topic> topics = new ArrayList<>();
+    byte[] prefix = key(Row.TOPIC).toBytes();
+    for (byte[] from = prefix; ; from = Keys.after(key(Row.TOPIC, topics.get(topics.size() - 1)))) {
+      int before = topics.size();
+      engine.scan(
+          INDEX,
+          from,
+          Keys.after(prefix),
+          (key, value) -> !topics.add(Store.rest(key, prefix).topic()));
+      if (topics.size() == before) {
+        return topics;
+      }
+    }
+  }
+
+  /** An item's position in the log, or 0 if it is not known. */
+  public long position(Hash item) {
+    return idRow(item) >> 1;
+  }
+
+  public boolean knows(Hash item) {
+    return idRow(item) != 0;
+  }
+
+  public boolean holds(Hash item) {
+    long row = idRow(item);
+    return row != 0 && (row & 1) == 0;
+  }
+
+  /** An item's bytes, or null if it is unknown or damaged. */
+  public byte @Nullable [] body(Hash item) {
+    long position = position(item);
+    return position == 0 ? null : body(position);
+  }
+
+  /** The bytes at a position from 1 to the end, or null after marking them damaged. */
+  public byte @Nullable [] body(long position) {
+    byte[] body = read(logKey(position));
+    if (body == null) {
+      markDamaged(entry(position).id());
+    }
+    return body;
+  }
+
+  /** Appends an item, or mends a damaged one, in one write with the rest of the batch. */
+  public void add(Item item, Batch batch) {
+    long position = position(item.id());
+    if (position == 0) {
+      position = append(batch, item.id(), item.encoded().length, item.parts().size());
+    } else {
+      batch.delete(INDEX, damageKey(item.id()));
+    }
+    for (Topic topic : item.topics()) {
+      batch.put(INDEX, topicKey(topic, position), EMPTY);
+    }
+    putIdRow(batch, item.id(), position << 1);
+    engine.write(batch.put(BODIES, logKey(position), item.encoded()));
+  }
+
+  /** Records that an item belongs here but is unreadable, giving it a place if it has none. */
+  public void markDamaged(Hash item) {
+    long row = idRow(item);
+    if ((row & 1) == 0) {
+      Batch batch = new Batch();
+      long position = row == 0 ? append(batch, item, 0, 0) : row >> 1;
+      putIdRow(batch, item, position << 1 | 1);
+      batch.delete(BODIES, logKey(position));
+      engine.write(batch.put(INDEX, damageKey(item), new byte[] {0}));
+    }
+  }
+
+  /** A part's children, or null if the part is not here. */
+  public @Nullable List<Hash> partChildren(Hash part) {
+    byte[] row = number == 0 ? null : engine.get(INDEX, key(Row.PART, part));
+    return row == null ? null : new Decoder(row).hashes();
+  }
+
+  public boolean holdsPart(Hash part) {
+    return partChildren(part) != null;
+  }
+
+  /** A part's bytes, or null if it is unknown, or after marking it damaged. */
+  public byte @Nullable [] part(Hash part) {
+    byte[] body = number == 0 ? null : read(key(Row.PART, part));
+    if (body == null && holdsPart(part)) {
+      markPartDamaged(part);
+    }
+    return body;
+  }
+
+  public void addPart(Part part) {
+    Batch batch = numbered(new Batch());
+    byte[] key = key(Row.PART, part.id());
+    batch.put(INDEX, key, new Encoder().ids(part.children()).toBytes());
+    engine.write(batch.put(BODIES, key, part.encoded()).delete(INDEX, damageKey(part.id())));
+  }
+
+  /** Records that a part belongs here but is unreadable. */
+  public void markPartDamaged(Hash part) {
+    Batch batch = numbered(new Batch());
+    byte[] key = key(Row.PART, part);
+    batch.delete(INDEX, key).delete(BODIES, key);
+    engine.write(batch.put(INDEX, damageKey(part), new byte[] {1}));
+  }
+
+  /** How far another store's log has been read, or null if it never was. */
+  public @Nullable Cursor cursor(FixedBytes<?> source) {
+    byte[] row = number == 0 ? null : engine.get(INDEX, key(Row.CURSOR, source));
+    return row == null ? null : Cursor.decode(new Decoder(row));
+  }
+
+  /** Records that everything before this place in another store's log has been added here. */
+  public void saveCursor(FixedBytes<?> source, Cursor cursor) {
+    if (number != 0) {
+      byte[] value = cursor.encode(new Encoder()).toBytes();
+      engine.write(Batch.recomputable().put(INDEX, key(Row.CURSOR, source), value));
+    }
+  }
+
+  /** The Merkle tree over the ids of all known items, brought up to the end of the log. */
+  public SetTree tree() {
+    SetTree tree = new SetTree(this, engine);
+    tree.fold();
+    return tree;
+  }
+
+  void foldTreeIfBehind(int entries) {
+    if (grewSinceTidy && end.position() >= entries) {
+      SetTree tree = new SetTree(this, engine);
+      if (tree.lag() >= entries) {
+        tree.fold();
+      }
+    }
+    grewSinceTidy = false;
+  }
+
+  Encoder key(Row row) {
+    return store.key(row).varint(number);
+  }
+
+  private byte[] key(Row row, FixedBytes<?> suffix) {
+    return key(row).id(suffix).toBytes();
+  }
+
+  private long append(Batch batch, Hash item, int bytes, int partCount) {
+    numbered(batch);
+    end = end.then(item);
+    feedPosition = store.advanceFeed(batch, id, feedPosition);
+    grewSinceTidy = true;
+    byte[] entry = new Encoder().id(item).id(end.hash()).varint(bytes).varint(partCount).toBytes();
+    putHead(batch.put(INDEX, logKey(end.position()), entry));
+    return end.position();
+  }
+
+  private static LogEntry decodeEntry(long position, byte[] value) {
+    Decoder in = new Decoder(value);
+    return new LogEntry(
+        in.hash(),
+        new Cursor(position, in.hash()),
+        in.varint(Item.MAX_BYTES),
+        in.varint(Item.MAX_BYTES));
+  }
+
+  private Batch numbered(Batch batch) {
+    if (number == 0) {
+      number = store.nextSpaceNumber(batch);
+      putHead(batch);
+    }
+    return batch;
+  }
+
+  private void putHead(Batch batch) {
+    byte[] head = end.encode(new Encoder().varint(number)).varint(feedPosition).toBytes();
+    batch.put(INDEX, headKey(), head);
+  }
+
+  /** Twice the item's position, plus one if it is damaged. Zero if it is unknown. */
+  private long idRow(Hash item) {
+    byte[] row = end.position() == 0 ? null : engine.get(INDEX, key(Row.ID, item));
+    return row == null ? 0 : new Decoder(row).varint();
+  }
+
+  private void putIdRow(Batch batch, Hash item, long row) {
+    batch.put(INDEX, key(Row.ID, item), new Encoder(10).varint(row).toBytes());
+  }
+
+  private byte @Nullable [] read(byte[] key) {
+    try {
+      return engine.get(BODIES, key);
+    } catch (DamagedException e) {
+      return null; // The caller marks it, and it is fetched again.
+    }
+  }
+
+  private byte[] headKey() {
+    return store.key(Row.SPACE).id(id).toBytes();
+  }
+
+  private byte[] damageKey(Hash object) {
+    return store.key(Row.DAMAGED).id(id).id(object).toBytes();
+  }
+
+  private byte[] logKey(long position) {
+    return key(Row.LOG).fixed(position, POSITION_BYTES).toBytes();
+  }
+
+  private byte[] topicKey(Topic topic, long position) {
+    return key(Row.TOPIC).id(topic).fixed(position, POSITION_BYTES).toBytes();
+  }
+}

@@ -1,0 +1,168 @@
+package org.blindrelay.store;
+
+import static org.blindrelay.store.Engine.Table.INDEX;
+
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.blindrelay.format.Decoder;
+import org.blindrelay.format.Encoder;
+import org.blindrelay.format.Hash;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The spaces of one device, or of one partition on a server. Opening reads one row.
+ *
+ * <p>Not thread-safe. Whoever owns the engine decides when to sync it, and must do so before
+ * telling anyone else what is here. After a failed write or sync, call {@link #reload}.
+ */
+public final class Store {
+  static final int POSITION_BYTES = 5;
+  private static final int MAX_CACHED_SPACES = 1024;
+  private static final int TIDY_LAG_ENTRIES = 512;
+  private static final String COUNTERS = "counters";
+
+  /** A space that grew, and where in the feed it last did. */
+  public record FeedEntry(long position, Hash space) {}
+
+  /** An item or part that should be here but cannot be read. */
+  public record Damage(Hash space, Hash id, boolean isPart) {}
+
+  private final Engine engine;
+  private final int namespace;
+  private final Map<Hash, SpaceStore> cache = new LinkedHashMap<>(16, 0.75f, true);
+  private int spaceCount;
+  private long feedEnd;
+
+  /** Whether a reader may have seen the feed's last entry, which then cannot stand for more. */
+  private boolean feedEndSeen;
+
+  /** Stores with different namespaces, from 0 to 65,535, can share an engine. */
+  public Store(Engine engine, int namespace) {
+    this.engine = engine;
+    this.namespace = namespace;
+    reload();
+  }
+
+  /** Forgets everything that is cached in memory. */
+  public void reload() {
+    cache.clear();
+    byte[] counters = meta(COUNTERS);
+    Decoder in = new Decoder(counters == null ? new byte[2] : counters);
+    spaceCount = in.varint(Integer.MAX_VALUE);
+    feedEnd = in.varint();
+    feedEndSeen = true;
+  }
+
+  public Engine engine() {
+    return engine;
+  }
+
+  /** Returns a space, empty if unknown. Do not keep it across {@link #tidy} or {@link #reload}. */
+  public SpaceStore space(Hash id) {
+    return cache.computeIfAbsent(id, unused -> new SpaceStore(this, id));
+  }
+
+  /** The ids of all spaces that hold anything. */
+  public List<Hash> spaces() {
+    List<Hash> spaces = new ArrayList<>();
+    byte[] prefix = key(Row.SPACE).toBytes();
+    engine.scan(INDEX, prefix, (key, value) -> spaces.add(rest(key, prefix).hash()));
+    return spaces;
+  }
+
+  /** The spaces that grew after a place in the feed, each once, oldest first. */
+  public List<FeedEntry> feed(long after, int limit) {
+    feedEndSeen = true;
+    List<FeedEntry> entries = new ArrayList<>();
+    byte[] prefix = key(Row.FEED).toBytes();
+    if (after < feedEnd) {
+      engine.scan(
+          INDEX,
+          feedKey(after + 1),
+          Keys.after(prefix),
+          (key, value) -> {
+            long position = rest(key, prefix).fixed(POSITION_BYTES);
+            entries.add(new FeedEntry(position, Hash.fromBytes(value)));
+            return entries.size() < limit;
+          });
+    }
+    return entries;
+  }
+
+  public long feedEnd() {
+    return feedEnd;
+  }
+
+  /** Lists what was found unreadable and has not been stored again. */
+  public List<Damage> damage(int limit) {
+    List<Damage> damage = new ArrayList<>();
+    byte[] prefix = key(Row.DAMAGED).toBytes();
+    engine.scan(
+        INDEX,
+        prefix,
+        (key, value) -> {
+          Decoder in = rest(key, prefix);
+          damage.add(new Damage(in.hash(), in.hash(), value[0] == 1));
+          return damage.size() < limit;
+        });
+    return damage;
+  }
+
+  public byte @Nullable [] meta(String name) {
+    return engine.get(INDEX, key(Row.META).string(name).toBytes());
+  }
+
+  public Batch putMeta(Batch batch, String name, byte[] value) {
+    return batch.put(INDEX, key(Row.META).string(name).toBytes(), value);
+  }
+
+  /** Does put-off work: brings lagging Merkle trees up to date, and trims the cache. */
+  public void tidy() {
+    Iterator<SpaceStore> spaces = cache.values().iterator();
+    while (spaces.hasNext()) {
+      spaces.next().foldTreeIfBehind(TIDY_LAG_ENTRIES);
+      if (cache.size() > MAX_CACHED_SPACES) {
+        spaces.remove();
+      }
+    }
+  }
+
+  Encoder key(Row row) {
+    return new Encoder(80).fixed(namespace, 2).u8(row.tag);
+  }
+
+  static Decoder rest(byte[] key, byte[] prefix) {
+    return new Decoder(key, prefix.length, key.length - prefix.length);
+  }
+
+  int nextSpaceNumber(Batch batch) {
+    spaceCount++;
+    putCounters(batch);
+    return spaceCount;
+  }
+
+  /** Moves a space to the end of the feed, and returns its new place. */
+  long advanceFeed(Batch batch, Hash space, long oldPosition) {
+    if (oldPosition != 0 && oldPosition == feedEnd && !feedEndSeen) {
+      return oldPosition;
+    }
+    if (oldPosition != 0) {
+      batch.delete(INDEX, feedKey(oldPosition));
+    }
+    feedEnd++;
+    feedEndSeen = false;
+    putCounters(batch.put(INDEX, feedKey(feedEnd), space.toBytes()));
+    return feedEnd;
+  }
+
+  private byte[] feedKey(long position) {
+    return key(Row.FEED).fixed(position, POSITION_BYTES).toBytes();
+  }
+
+  private void putCounters(Batch batch) {
+    putMeta(batch, COUNTERS, new Encoder().varint(spaceCount).varint(feedEnd).toBytes());
+  }
+}
