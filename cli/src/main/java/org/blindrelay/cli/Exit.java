@@ -1,0 +1,94 @@
+package org.blindrelay.cli;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.AccessDeniedException;
+import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.NotDirectoryException;
+import org.blindrelay.format.BlindrelayException;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.UnmatchedArgumentException;
+
+/**
+ * Exit statuses, and the one place that turns a failure into a message. A stack trace is shown only
+ * for a bug, or when BLINDRELAY_DEBUG is set.
+ */
+final class Exit {
+  static final int OK = 0;
+  static final int FAILED = 1;
+  static final int USAGE = 2;
+  static final int NOT_UP_TO_DATE = 75;
+
+  /** Wrong usage that the parser cannot see. */
+  static final class UsageException extends BlindrelayException {
+    private static final long serialVersionUID = 1;
+
+    UsageException(String message) {
+      super(message);
+    }
+  }
+
+  private Exit() {}
+
+  static int execute(CommandLine root, String[] args) {
+    root.setParameterExceptionHandler((e, unused) -> wrongUsage(e));
+    root.setExecutionExceptionHandler((e, command, parsed) -> failed(e));
+    try {
+      for (String arg : args) {
+        Input.requireDecoded(arg, "an argument");
+      }
+      return root.execute(args);
+    } catch (BlindrelayException e) {
+      return failed(e);
+    }
+  }
+
+  /** Says why a file operation failed; these exceptions' own messages give only the path. */
+  static String reason(IOException e) {
+    if (e instanceof NoSuchFileException) {
+      return e.getMessage() + ": no such file or folder";
+    } else if (e instanceof AccessDeniedException) {
+      return e.getMessage() + ": permission denied";
+    } else if (e instanceof FileAlreadyExistsException) {
+      return e.getMessage() + ": already exists";
+    } else if (e instanceof NotDirectoryException) {
+      return e.getMessage() + ": not a folder";
+    }
+    return String.valueOf(e.getMessage());
+  }
+
+  private static int wrongUsage(ParameterException e) {
+    CommandLine command = e.getCommandLine();
+    complain(e.getMessage());
+    if (!UnmatchedArgumentException.printSuggestions(e, Output.ERRORS)) {
+      Output.note(command.getHelp().fullSynopsis().stripTrailing());
+    }
+    Output.note("Try '" + command.getCommandSpec().qualifiedName() + " --help'.");
+    return USAGE;
+  }
+
+  private static int failed(Throwable e) {
+    boolean trace = System.getenv("BLINDRELAY_DEBUG") != null;
+    if (e instanceof BlindrelayException) {
+      complain(e.getMessage());
+    } else if (e instanceof IOException io) {
+      complain(reason(io));
+    } else if (e instanceof UncheckedIOException && e.getCause() instanceof IOException io) {
+      complain(reason(io));
+    } else {
+      complain("this is a bug; please report it with the lines below.");
+      trace = true;
+    }
+    if (trace) {
+      e.printStackTrace(Output.ERRORS);
+    }
+    return e instanceof UsageException ? USAGE : FAILED;
+  }
+
+  private static void complain(@Nullable String message) {
+    Output.note("blindrelay: " + message);
+  }
+}

@@ -1,0 +1,91 @@
+package org.blindrelay.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.BufferedInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.ByteBuffer;
+import java.nio.charset.CharacterCodingException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.blindrelay.format.BlindrelayException;
+import org.jspecify.annotations.Nullable;
+
+/** A file argument, or standard input if it is absent or "-". Text must be UTF-8. */
+final class Input implements AutoCloseable {
+  /** For a whole text, or for one line of a text that is read by line. */
+  static final int MAX_TEXT_BYTES = 64 << 20;
+
+  private final String name;
+  private final InputStream stream;
+
+  private Input(String name, InputStream stream) {
+    this.name = name;
+    this.stream = new BufferedInputStream(stream);
+  }
+
+  static Input open(@Nullable Path file) throws IOException {
+    if (file == null || file.toString().equals("-")) {
+      return new Input("standard input", System.in);
+    }
+    if (Files.isDirectory(file)) {
+      throw new BlindrelayException(file + " is a folder. Name a file.");
+    }
+    return new Input(file.toString(), Files.newInputStream(file));
+  }
+
+  /** Reads a whole text. */
+  static String text(@Nullable Path file) throws IOException {
+    try (Input input = open(file)) {
+      return input.decode(input.stream.readNBytes(MAX_TEXT_BYTES + 1));
+    }
+  }
+
+  /** Refuses text in which the JVM replaced bytes: two names or passphrases could become one. */
+  static String requireDecoded(String text, String what) {
+    if (text.indexOf(0xFFFD) >= 0) {
+      throw new Exit.UsageException(what + " is not UTF-8. Use a UTF-8 terminal and locale.");
+    }
+    return text;
+  }
+
+  String name() {
+    return name;
+  }
+
+  InputStream stream() {
+    return stream;
+  }
+
+  /** Reads the next line, or returns null at the end. */
+  @Nullable String line() throws IOException {
+    ByteArrayOutputStream line = new ByteArrayOutputStream();
+    int next = stream.read();
+    if (next < 0) {
+      return null;
+    }
+    for (; next >= 0 && next != '\n' && line.size() <= MAX_TEXT_BYTES; next = stream.read()) {
+      line.write(next);
+    }
+    return decode(line.toByteArray());
+  }
+
+  @Override
+  public void close() throws IOException {
+    stream.close();
+  }
+
+  private String decode(byte[] bytes) {
+    if (bytes.length > MAX_TEXT_BYTES) {
+      throw new BlindrelayException(
+          name + " is over the limit of 64 MiB of text. Store large data with 'doc attach'.");
+    }
+    try {
+      return UTF_8.newDecoder().decode(ByteBuffer.wrap(bytes)).toString();
+    } catch (CharacterCodingException e) {
+      throw new BlindrelayException(name + " is not UTF-8. Save it again as UTF-8.", e);
+    }
+  }
+}

@@ -1,0 +1,62 @@
+package org.blindrelay.cli;
+
+import java.util.List;
+import java.util.Objects;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.IVersionProvider;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ScopeType;
+
+/** The entry point, and the list of commands. */
+@Command(
+    name = "blindrelay",
+    description = "An end-to-end encrypted, offline-first document database.",
+    versionProvider = Main.Version.class,
+    footer = {
+      "",
+      "A device's keys are locked with BLINDRELAY_PASSPHRASE, asked for when unset.",
+      "Exit status: 0 success, 1 refused or failed, 2 wrong usage, 75 not up to date.",
+      "Start with: blindrelay demo"
+    })
+public final class Main {
+  @Option(
+      names = {"-h", "--help"},
+      usageHelp = true,
+      scope = ScopeType.INHERIT,
+      description = "Show this help.")
+  boolean help;
+
+  @Option(names = "--version", versionHelp = true, description = "Show the version.")
+  boolean version;
+
+  private Main() {}
+
+  public static void main(String[] args) {
+    System.exit(run(args));
+  }
+
+  /** Runs one command, and returns its exit status. */
+  static int run(String... args) {
+    CommandLine root = new CommandLine(new Main());
+    Home home = new Home();
+    root.addMixin("home", home);
+    commands(home).forEach(root::addSubcommand);
+    root.setExpandAtFiles(false).setCaseInsensitiveEnumValuesAllowed(true);
+    root.setOut(Output.writer()).setErr(Output.ERRORS);
+    return Exit.execute(root, args);
+  }
+
+  /** In the order of the help. */
+  private static List<Object> commands(Home home) {
+    return List.of();
+  }
+
+  static final class Version implements IVersionProvider {
+    @Override
+    public String[] getVersion() {
+      String version = Main.class.getPackage().getImplementationVersion();
+      return new String[] {"blindrelay " + Objects.requireNonNullElse(version, "(unpackaged)")};
+    }
+  }
+}

@@ -1,0 +1,56 @@
+package org.blindrelay.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.FileDescriptor;
+import java.io.FileOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.PrintWriter;
+import java.util.List;
+import java.util.Locale;
+import org.blindrelay.format.BlindrelayException;
+
+/**
+ * Standard output and standard error, in UTF-8 whatever the locale. Unlike with {@code System.out},
+ * a result that cannot be written fails the command.
+ */
+final class Output {
+  /** Standard output, unbuffered. */
+  static final OutputStream RESULTS = new FileOutputStream(FileDescriptor.out);
+
+  static final PrintWriter ERRORS =
+      new PrintWriter(new FileOutputStream(FileDescriptor.err), true, UTF_8);
+
+  private Output() {}
+
+  /** Prints a result, and ends its last line. */
+  static void print(String text) {
+    try {
+      RESULTS.write((text.endsWith("\n") ? text : text + "\n").getBytes(UTF_8));
+    } catch (IOException e) {
+      throw new BlindrelayException("cannot write to standard output: " + e.getMessage(), e);
+    }
+  }
+
+  /** Prints each result on a line of its own; nothing if there are none. */
+  static void print(List<String> lines) {
+    if (!lines.isEmpty()) {
+      print(String.join("\n", lines));
+    }
+  }
+
+  /** Prints progress, a confirmation or a warning. */
+  static void note(String text) {
+    ERRORS.println(text);
+  }
+
+  /** "1 change", "2,000 changes". */
+  static String count(long number, String noun) {
+    return String.format(Locale.ROOT, "%,d %s%s", number, noun, number == 1 ? "" : "s");
+  }
+
+  static PrintWriter writer() {
+    return new PrintWriter(RESULTS, true, UTF_8);
+  }
+}

@@ -1,0 +1,47 @@
+package org.blindrelay.cli;
+
+import java.nio.file.Path;
+import java.util.Arrays;
+import org.blindrelay.format.BlindrelayException;
+
+/** Gets a passphrase from an environment variable, or asks for it on the terminal. */
+final class Passphrase {
+  static final String VARIABLE = "BLINDRELAY_PASSPHRASE";
+
+  private Passphrase() {}
+
+  /** The passphrase that a device already has. */
+  static char[] existing(Path home) {
+    String given = System.getenv(VARIABLE);
+    return given != null ? checked(given) : ask(VARIABLE, "Passphrase for " + home + ": ");
+  }
+
+  /** A passphrase to lock a device with. When typed, it must be typed twice. */
+  static char[] fresh(String variable, Path home) {
+    String given = System.getenv(variable);
+    if (given != null) {
+      return checked(given);
+    }
+    char[] first = ask(variable, "New passphrase for " + home + ": ");
+    if (!Arrays.equals(first, ask(variable, "The same again: "))) {
+      throw new BlindrelayException("the two passphrases differ. Nothing was changed; try again.");
+    }
+    return first;
+  }
+
+  private static char[] ask(String variable, String prompt) {
+    String typed = Terminal.readSecret(prompt);
+    if (typed == null) {
+      throw new BlindrelayException(
+          "no passphrase: " + variable + " is not set, and there is no terminal to ask on.");
+    }
+    return checked(typed);
+  }
+
+  private static char[] checked(String passphrase) {
+    if (passphrase.isEmpty()) {
+      throw new BlindrelayException("the passphrase is empty. Give one that is hard to guess.");
+    }
+    return Input.requireDecoded(passphrase, "the passphrase").toCharArray();
+  }
+}
