@@ -1,0 +1,36 @@
+package org.blindrelay.client.internal;
+
+import org.blindrelay.format.BundleHeader;
+import org.blindrelay.format.ChangeContext;
+import org.blindrelay.format.Hash;
+import org.blindrelay.format.PublicKey;
+import org.blindrelay.format.Topic;
+import org.blindrelay.secrets.ContentKey;
+import org.jspecify.annotations.Nullable;
+
+/** What documents need to know of keys and rights. Call it only inside a transaction. */
+public interface Keyring {
+  /**
+   * The context for this device's next change. It starts an epoch if none follows every known
+   * removal, and throws a message for the user if the device may not write.
+   */
+  ChangeContext writeContext(Hash space);
+
+  /** An epoch's key. Null means that it has not arrived yet. */
+  @Nullable ContentKey key(Hash space, Hash epoch);
+
+  /** A document's id, which is the same in all epochs. */
+  Topic topic(Hash space, String name);
+
+  /** Whether a stored bundle is without effect, because its author lost the right to write. */
+  boolean isHeld(Hash bundleId, BundleHeader header);
+
+  /**
+   * Changes whenever {@link #isHeld} may have changed for a stored bundle. It is empty in a space
+   * without removals, and equal on devices that hold the same items.
+   */
+  byte[] accessVersion(Hash space);
+
+  /** The name under which a device was granted access, or else the start of its id. */
+  String deviceName(Hash space, PublicKey device);
+}

@@ -1,0 +1,66 @@
+package org.blindrelay.secrets;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.Arrays;
+import java.util.Random;
+import javax.crypto.spec.SecretKeySpec;
+import org.blindrelay.format.Domain;
+import org.blindrelay.format.FormatException;
+import org.blindrelay.format.Hash;
+import org.blindrelay.format.Topic;
+import org.bouncycastle.crypto.digests.SHA256Digest;
+import org.bouncycastle.crypto.generators.HKDFBytesGenerator;
+import org.bouncycastle.crypto.params.HKDFParameters;
+
+/** A 256-bit secret, such as an epoch's key. It is only ever used through keys derived from it. */
+public final class ContentKey {
+  public static final int BYTES = 32;
+
+  private final byte[] secret;
+
+  private ContentKey(byte[] secret) {
+    FormatException.check(secret.length == BYTES, "a key must have 32 bytes");
+    this.secret = secret;
+  }
+
+  /** Makes a key. Outside simulations, {@code random} must be a {@code SecureRandom}. */
+  public static ContentKey generate(Random random) {
+    byte[] secret = new byte[BYTES];
+    random.nextBytes(secret);
+    return new ContentKey(secret);
+  }
+
+  public static ContentKey fromSecret(byte[] secret) {
+    return new ContentKey(secret.clone());
+  }
+
+  /** Returns the secret, for wrapping it or storing it under another key. */
+  public byte[] exportSecret() {
+    return secret.clone();
+  }
+
+  /** A public value that only this key has. */
+  public Hash commitment() {
+    return Domain.KEY_COMMITMENT.begin().raw(derive("commitment")).hash();
+  }
+
+  /** A keyed hash of a name, which tells nothing of the name to anyone without this key. */
+  public Topic blind(String name) {
+    return Topic.fromBytes(Arrays.copyOf(derive("name " + name), Topic.BYTES));
+  }
+
+  /** The AES-256 key for one purpose. Deriving takes about a microsecond, so keep the result. */
+  SecretKeySpec aesKey(String purpose) {
+    return new SecretKeySpec(derive("aes " + purpose), "AES");
+  }
+
+  /** HKDF-Expand with SHA-256. */
+  byte[] derive(String label) {
+    HKDFBytesGenerator hkdf = new HKDFBytesGenerator(new SHA256Digest());
+    hkdf.init(HKDFParameters.skipExtractParameters(secret, label.getBytes(UTF_8)));
+    byte[] derived = new byte[BYTES];
+    hkdf.generateBytes(derived, 0, BYTES);
+    return derived;
+  }
+}
