@@ -1,0 +1,83 @@
+package org.blindrelay.access;
+
+import java.util.List;
+import org.blindrelay.format.Hash;
+import org.blindrelay.format.PublicKey;
+
+/** What an access record does. Fields named "sealed" are ciphertext that only members can open. */
+@SuppressWarnings("ArrayRecordComponent") // Actions are never compared.
+public sealed interface Action {
+  int MAX_GRANTS = 1000;
+  int MAX_EPOCHS = 16;
+
+  /** The role that the record's author needs. */
+  default Role requires() {
+    return Role.ADMIN;
+  }
+
+  /** The epochs that the record mentions, all of which it must need. */
+  default List<Hash> epochs() {
+    return List.of();
+  }
+
+  /** An action that names a new key. The record's id names the epoch. */
+  sealed interface StartsEpoch extends Action {
+    Hash commitment();
+  }
+
+  /** An action that gives roles. */
+  sealed interface GivesRoles extends Action {
+    List<Grant> grants();
+
+    /** The devices' names, under the key of the first epoch that the record delivers. */
+    byte[] sealedNames();
+  }
+
+  /** Founds a space, with its first epoch and members. */
+  record Found(
+      byte[] credential, Hash commitment, byte[] sealedName, List<Grant> grants, byte[] sealedNames)
+      implements StartsEpoch, GivesRoles {}
+
+  /** Gives roles, and wraps the keys of some epochs to the devices that get them. */
+  record Add(List<Hash> epochs, List<Grant> grants, byte[] sealedNames) implements GivesRoles {}
+
+  /**
+   * Ends every grant of a device that does not follow this record.
+   *
+   * @param kept the heads of the device's bundles that stay in effect
+   * @param overruled records by the device that lose effect although this record follows them
+   * @param erase whether the device is asked to erase the space
+   */
+  record Remove(PublicKey device, List<Hash> kept, List<Hash> overruled, boolean erase)
+      implements Action {}
+
+  /** Starts an epoch, wraps its key to all members, and seals earlier epochs' keys under it. */
+  record Rotate(Hash commitment, List<Hash> epochs, byte[] sealedKeys) implements StartsEpoch {
+    @Override
+    public Role requires() {
+      return Role.WRITER;
+    }
+  }
+
+  /** Asks for keys that the author lacks. */
+  record Request(List<Hash> epochs, Hash encryptionKey) implements Action {
+    @Override
+    public Role requires() {
+      return Role.READER;
+    }
+  }
+
+  /** Wraps keys to the author of a request, or to the devices that a record gave roles. */
+  record Repair(List<Hash> epochs, Hash repaired) implements Action {
+    @Override
+    public Role requires() {
+      return Role.READER;
+    }
+  }
+
+  /** Gives effect to held bundles. */
+  record Admit(List<Hash> bundles) implements Action {}
+
+  /** Shares entries of the organization's directory, under the key of its one epoch. */
+  record Note(List<Hash> epochs, byte[] sealedEntries) implements Action {}
+}

@@ -1,0 +1,96 @@
+package org.blindrelay.access;
+
+import static org.blindrelay.format.FormatException.check;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.blindrelay.access.Action.Add;
+import org.blindrelay.access.Action.Admit;
+import org.blindrelay.access.Action.Found;
+import org.blindrelay.access.Action.Note;
+import org.blindrelay.access.Action.Remove;
+import org.blindrelay.access.Action.Repair;
+import org.blindrelay.access.Action.Request;
+import org.blindrelay.access.Action.Rotate;
+import org.blindrelay.format.Decoder;
+import org.blindrelay.format.Encoder;
+import org.blindrelay.format.FormatException;
+import org.blindrelay.format.Hash;
+import org.blindrelay.format.PublicKey;
+
+/** An action's one encoding: a tag, then its fields in order. */
+final class ActionCodec {
+  private static final int FOUND = 1;
+  private static final int ADD = 2;
+  private static final int REMOVE = 3;
+  private static final int ROTATE = 4;
+  private static final int REQUEST = 5;
+  private static final int REPAIR = 6;
+  private static final int ADMIT = 7;
+  private static final int NOTE = 8;
+
+  private ActionCodec() {}
+
+  static void encode(Action action, Encoder out) {
+    if (action instanceof Found found) {
+      out.u8(FOUND).bytes(found.credential()).id(found.commitment()).bytes(found.sealedName());
+      encode(found.grants(), out).bytes(found.sealedNames());
+    } else if (action instanceof Add add) {
+      encode(add.grants(), out.u8(ADD).ids(add.epochs())).bytes(add.sealedNames());
+    } else if (action instanceof Remove remove) {
+      out.u8(REMOVE).id(remove.device()).ids(remove.kept()).ids(remove.overruled());
+      out.varint(remove.erase() ? 1 : 0);
+    } else if (action instanceof Rotate rotate) {
+      out.u8(ROTATE).id(rotate.commitment()).ids(rotate.epochs()).bytes(rotate.sealedKeys());
+    } else if (action instanceof Request request) {
+      out.u8(REQUEST).ids(request.epochs()).id(request.encryptionKey());
+    } else if (action instanceof Repair repair) {
+      out.u8(REPAIR).ids(repair.epochs()).id(repair.repaired());
+    } else if (action instanceof Admit admit) {
+      out.u8(ADMIT).ids(admit.bundles());
+    } else if (action instanceof Note note) {
+      out.u8(NOTE).ids(note.epochs()).bytes(note.sealedEntries());
+    }
+  }
+
+  static Action decode(Decoder in) {
+    return switch (in.u8()) {
+      case FOUND -> new Found(in.bytes(), in.hash(), in.bytes(), grants(in), in.bytes());
+      case ADD -> new Add(epochs(in), grants(in), in.bytes());
+      case REMOVE -> new Remove(in.publicKey(), in.hashes(), in.hashes(), in.varint(1) == 1);
+      case ROTATE -> new Rotate(in.hash(), epochs(in), in.bytes());
+      case REQUEST -> new Request(epochs(in), in.hash());
+      case REPAIR -> new Repair(epochs(in), in.hash());
+      case ADMIT -> new Admit(in.hashes());
+      case NOTE -> new Note(epochs(in), in.bytes());
+      default ->
+          throw new FormatException("an access record is of an unknown kind; is this build old?");
+    };
+  }
+
+  private static Encoder encode(List<Grant> grants, Encoder out) {
+    out.varint(grants.size());
+    grants.forEach(grant -> grant.role().encode(grant.device().encode(out)));
+    return out;
+  }
+
+  private static List<Grant> grants(Decoder in) {
+    List<Grant> grants = new ArrayList<>();
+    PublicKey last = null;
+    for (int left = in.varint(Action.MAX_GRANTS); left > 0; left--) {
+      DeviceKeys device = DeviceKeys.decode(in);
+      check(last == null || last.compareTo(device.id()) < 0, "grants are not in order");
+      last = device.id();
+      grants.add(new Grant(device, Role.decode(in)));
+    }
+    return grants;
+  }
+
+  private static List<Hash> epochs(Decoder in) {
+    List<Hash> epochs = in.hashes();
+    check(
+        !epochs.isEmpty() && epochs.size() <= Action.MAX_EPOCHS,
+        "an access record must name from 1 to 16 epochs");
+    return epochs;
+  }
+}

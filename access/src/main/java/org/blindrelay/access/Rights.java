@@ -1,0 +1,182 @@
+package org.blindrelay.access;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.blindrelay.format.Hash;
+import org.blindrelay.format.PublicKey;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Which records and grants are in effect. Every answer depends only on the set of records.
+ *
+ * <p>A removal <em>ends</em> the target's grants that do not follow it. It <em>undercuts</em> what
+ * the target did under those grants and the remover had not seen. A record <em>stands</em> if its
+ * authority stands and no effective removal undercuts it.
+ */
+public final class Rights {
+  private final RecordGraph graph;
+  private final List<AccessRecord> removals = new ArrayList<>();
+  private final Map<PublicKey, List<AccessRecord>> removalsOf = new HashMap<>();
+  private final Map<PublicKey, List<AccessRecord>> grantsOf = new LinkedHashMap<>();
+
+  /** Null from the arrival of a removal until the next question. */
+  private @Nullable Disputes disputes;
+
+  /** For each administrator's record that does not stand, a removal that is to blame. */
+  private final Map<Hash, Hash> fallen = new HashMap<>();
+
+  Rights(RecordGraph graph) {
+    this.graph = graph;
+  }
+
+  void add(AccessRecord record) {
+    for (Grant grant : record.grants()) {
+      grantsOf.computeIfAbsent(grant.device().id(), id -> new ArrayList<>(1)).add(record);
+    }
+    if (record.action() instanceof Action.Remove remove) {
+      removals.add(record);
+      removalsOf.computeIfAbsent(remove.device(), id -> new ArrayList<>(1)).add(record);
+      disputes = null;
+    } else if (disputes != null) {
+      judge(record, disputes);
+    }
+  }
+
+  /** The device's role, or null if it is no member. */
+  public @Nullable Role role(PublicKey device) {
+    Role best = null;
+    for (AccessRecord record : liveGrants(device)) {
+      Role role = record.grants().get(record.indexOf(device)).role();
+      best = best == null || role.includes(best) ? role : best;
+    }
+    return best;
+  }
+
+  /** The records that give the device a role now, in order of arrival. */
+  public List<AccessRecord> liveGrants(PublicKey device) {
+    List<AccessRecord> live = new ArrayList<>(allGrants(device));
+    live.removeIf(record -> !isLive(device, record.id()));
+    return live;
+  }
+
+  /** The records that ever gave the device a role, in order of arrival. */
+  public List<AccessRecord> allGrants(PublicKey device) {
+    return Collections.unmodifiableList(grantsOf.getOrDefault(device, List.of()));
+  }
+
+  /** Every device that was ever given a role. */
+  public Set<PublicKey> everGranted() {
+    return Collections.unmodifiableSet(grantsOf.keySet());
+  }
+
+  /** Whether the role that a record gave a device is still in effect. */
+  public boolean isLive(PublicKey device, Hash grant) {
+    return stands(grant) && endings(device, grant).isEmpty();
+  }
+
+  /** Whether an administrator's record, other than a removal, is in effect. */
+  public boolean stands(Hash record) {
+    settled();
+    return !fallen.containsKey(record);
+  }
+
+  /** The effective removals that end the role that a record gave a device. */
+  public List<AccessRecord> endings(PublicKey device, Hash grant) {
+    List<AccessRecord> endings = new ArrayList<>();
+    for (AccessRecord removal : removalsOf.getOrDefault(device, List.of())) {
+      if (takesEffect(removal.id()) && !graph.follows(grant, removal.id())) {
+        endings.add(removal);
+      }
+    }
+    return endings;
+  }
+
+  /** Every removal, effective or not, in order of arrival. */
+  public List<AccessRecord> removals() {
+    return Collections.unmodifiableList(removals);
+  }
+
+  public boolean takesEffect(Hash removal) {
+    return settled().takesEffect(removal);
+  }
+
+  /** Whether a removal takes effect only because it is part of a cycle of removals. */
+  public boolean isInCycle(Hash removal) {
+    return settled().isInCycle(removal);
+  }
+
+  /** The device's grants, and for each one that is not live, the removals that are to blame. */
+  Set<Hash> evidence(PublicKey device) {
+    Set<Hash> evidence = new HashSet<>();
+    for (AccessRecord grant : allGrants(device)) {
+      evidence.add(grant.id());
+      endings(device, grant.id()).forEach(removal -> evidence.add(removal.id()));
+      if (!stands(grant.id())) {
+        evidence.add(requireNonNull(fallen.get(grant.id())));
+      }
+    }
+    return evidence;
+  }
+
+  private Disputes settled() {
+    if (disputes == null) {
+      Disputes decided = new Disputes(opponents());
+      fallen.clear();
+      graph.records().forEach(record -> judge(record, decided));
+      disputes = decided;
+    }
+    return disputes;
+  }
+
+  /** For each removal, those that undercut it or any record that its authority rests on. */
+  private Map<Hash, Set<Hash>> opponents() {
+    Map<Hash, Set<Hash>> against = new HashMap<>();
+    Map<Hash, Set<Hash>> ofRemovals = new LinkedHashMap<>();
+    for (AccessRecord record : graph.records()) {
+      if (record.action().requires() == Role.ADMIN) {
+        Set<Hash> all = against.getOrDefault(record.authority(), Set.of());
+        List<Hash> own = undercutters(record);
+        if (!own.isEmpty()) {
+          all = new HashSet<>(all);
+          all.addAll(own);
+        }
+        (record.action() instanceof Action.Remove ? ofRemovals : against).put(record.id(), all);
+      }
+    }
+    return ofRemovals;
+  }
+
+  private void judge(AccessRecord record, Disputes decided) {
+    if (record.action().requires() == Role.ADMIN) {
+      Hash blamed = fallen.get(record.authority());
+      for (Hash removal : undercutters(record)) {
+        blamed = blamed == null && decided.takesEffect(removal) ? removal : blamed;
+      }
+      if (blamed != null) {
+        fallen.put(record.id(), blamed);
+      }
+    }
+  }
+
+  private List<Hash> undercutters(AccessRecord record) {
+    List<Hash> undercutters = new ArrayList<>();
+    for (AccessRecord removal : removalsOf.getOrDefault(record.author(), List.of())) {
+      boolean accepted =
+          graph.follows(removal.id(), record.id())
+              && (record.founds()
+                  || !((Action.Remove) removal.action()).overruled().contains(record.id()));
+      if (!accepted && !graph.follows(record.authority(), removal.id())) {
+        undercutters.add(removal.id());
+      }
+    }
+    return undercutters;
+  }
+}

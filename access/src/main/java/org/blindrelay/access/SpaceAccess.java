@@ -1,0 +1,182 @@
+package org.blindrelay.access;
+
+import static java.util.stream.Collectors.toList;
+
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.blindrelay.format.Bundle;
+import org.blindrelay.format.ChangeContext;
+import org.blindrelay.format.FormatException;
+import org.blindrelay.format.Hash;
+import org.blindrelay.format.Item;
+import org.blindrelay.format.Part;
+import org.blindrelay.format.PublicKey;
+import org.blindrelay.format.Statement;
+import org.blindrelay.format.Verifier;
+
+/**
+ * One space's access records, as servers and devices alike see them. Not thread-safe.
+ *
+ * <p>Whether an item is <em>admissible</em> depends only on the item and its past, so all stores
+ * agree on it for ever. Whether it has <em>effect</em> depends on all the records held, and is for
+ * {@link Rights} to say: a removed author's bundle is admissible, but held.
+ */
+public final class SpaceAccess {
+  private final Organization organization;
+  private final Hash space;
+  private final RecordGraph graph = new RecordGraph();
+  private final Rights rights = new Rights(graph);
+
+  public SpaceAccess(Organization organization, Hash space) {
+    this.organization = organization;
+    this.space = space;
+  }
+
+  /**
+   * Throws {@link FormatException} unless the item is admissible. Its signature must have been
+   * checked, and its needs must be held.
+   */
+  public void check(Item item, Verifier verifier) {
+    require(item.space().equals(space), "an item belongs to another space");
+    if (item instanceof Bundle bundle) {
+      ChangeContext context = bundle.context();
+      requireGrant(context.grant(), context.author(), Role.WRITER);
+      requireEpoch(context.epoch());
+    } else if (item instanceof Statement statement && statement.isAccessRecord()) {
+      checkRecord(new AccessRecord(statement), verifier);
+    } else if (item instanceof Statement snapshot) {
+      require(
+          snapshot.needs().stream().anyMatch(id -> gives(id, snapshot.author(), Role.WRITER)),
+          "a snapshot does not name a record that lets its author write");
+    } else {
+      throw new FormatException("a notice belongs in an inbox");
+    }
+  }
+
+  private void checkRecord(AccessRecord record, Verifier verifier) {
+    Action action = record.action();
+    if (action instanceof Action.Found found) {
+      checkFounding(record, found, verifier);
+      return;
+    }
+    require(
+        record.needs().stream().allMatch(need -> graph.find(need) != null),
+        "an access record needs something other than access records");
+    Set<Hash> needs = new HashSet<>(record.needs());
+    require(
+        needs.contains(record.authority())
+            && needs.containsAll(action.epochs())
+            && (!(action instanceof Action.Repair repair) || needs.contains(repair.repaired())),
+        "an access record mentions one that it does not need");
+    requireGrant(record.authority(), record.author(), action.requires());
+    action.epochs().forEach(this::requireEpoch);
+    PublicKey recovery = organization.recovery().id();
+    require(
+        !(action instanceof Action.Remove remove && remove.device().equals(recovery))
+            && record.indexOf(recovery) < 0,
+        "the recovery key's role cannot be changed");
+  }
+
+  private void checkFounding(AccessRecord record, Action.Found found, Verifier verifier) {
+    require(
+        organization.authenticate(found.credential(), verifier).equals(record.author())
+            && Credential.decode(found.credential()).isAdministrator(),
+        "only an administrator of the organization may found a space");
+    require(
+        record.gives(record.author(), Role.ADMIN)
+            && found.grants().contains(new Grant(organization.recovery(), Role.ADMIN)),
+        "a space must start with its founder and the recovery key as administrators");
+  }
+
+  /** Adds an admissible record after its needs. Adding one again does nothing. */
+  public void add(Statement statement) {
+    if (graph.find(statement.id()) == null) {
+      AccessRecord record = new AccessRecord(statement);
+      graph.add(record);
+      rights.add(record);
+    }
+  }
+
+  /** Whether the device has any role now. */
+  public boolean isMember(PublicKey device) {
+    return rights.role(device) != null;
+  }
+
+  /**
+   * The records, each after its needs, with which a former member can check that it was removed.
+   * Empty for a member, and for a device that never was one.
+   */
+  public List<Hash> removalEvidence(PublicKey device) {
+    boolean removed = !rights.allGrants(device).isEmpty() && !isMember(device);
+    return removed ? graph.withPast(rights.evidence(device)) : List.of();
+  }
+
+  /** The devices to which a record gives a role. */
+  public static List<PublicKey> grantees(Statement record) {
+    if (!record.isAccessRecord()) {
+      return List.of();
+    }
+    return new AccessRecord(record).grants().stream().map(g -> g.device().id()).collect(toList());
+  }
+
+  /** Which of an access record's parts lead to the device's wrapped keys: one at most. */
+  public static List<Hash> partsFor(PublicKey device, Statement record) {
+    return record.parts().isEmpty() ? List.of() : new AccessRecord(record).partsFor(device);
+  }
+
+  /** Which children of such a part lead on to them: one at most. */
+  public static List<Hash> childrenFor(PublicKey device, Part part) {
+    return Wraps.route(device, part.children(), part.payload());
+  }
+
+  public Hash space() {
+    return space;
+  }
+
+  public Rights rights() {
+    return rights;
+  }
+
+  /** All records, each after its needs. The list only grows. */
+  public List<AccessRecord> records() {
+    return graph.records();
+  }
+
+  /** A record that must be here. */
+  public AccessRecord record(Hash id) {
+    return graph.get(id);
+  }
+
+  /** What a new record names in order to follow every administrator's record. */
+  public List<Hash> heads() {
+    return graph.heads();
+  }
+
+  /** Whether {@code earlier}, an administrator's record, is {@code later} or in its past. */
+  public boolean follows(Hash later, Hash earlier) {
+    return graph.follows(later, earlier);
+  }
+
+  private boolean gives(Hash id, PublicKey device, Role role) {
+    AccessRecord record = graph.find(id);
+    return record != null && record.gives(device, role);
+  }
+
+  private void requireGrant(Hash id, PublicKey device, Role role) {
+    if (!gives(id, device, role)) {
+      throw new FormatException("device " + device.brief() + " was not made " + role + " here");
+    }
+  }
+
+  private void requireEpoch(Hash id) {
+    AccessRecord record = graph.find(id);
+    require(
+        record != null && record.action() instanceof Action.StartsEpoch,
+        "an item names a key epoch that is none");
+  }
+
+  private static void require(boolean condition, String problem) {
+    FormatException.check(condition, problem);
+  }
+}
