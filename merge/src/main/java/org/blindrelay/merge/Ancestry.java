@@ -1,0 +1,58 @@
+package org.blindrelay.merge;
+
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Tells whether one change is in the past of another, in logarithmic time.
+ *
+ * <p>Lines are strung into <i>chains</i>, each of which is a path in the graph, and every line
+ * records how far its past reaches along each other chain. Chains have nothing to do with authors,
+ * so a cloned device is no special case. The index is built on first use: a history without
+ * concurrency never pays for it.
+ */
+final class Ancestry {
+  private final Graph graph;
+  private final IntList chainOfLine = new IntList();
+  private final IntList lastLineOfChain = new IntList();
+  private final List<Reach> reachOfLine = new ArrayList<>();
+
+  Ancestry(Graph graph) {
+    this.graph = graph;
+  }
+
+  /** Whether the newest node depends on this older one, directly or not. */
+  boolean newestFollows(int node) {
+    Lines lines = graph.allLines();
+    while (chainOfLine.size() < lines.count()) {
+      index(lines, chainOfLine.size());
+    }
+    int chain = chainOfLine.get(lines.lineOf(node));
+    return chain == chainOfLine.last() || node < reachOfLine.get(lines.count() - 1).bound(chain);
+  }
+
+  private void index(Lines lines, int line) {
+    int chain = -1;
+    Reach reach = Reach.NONE;
+    for (int parent : lines.dependencies(line)) {
+      int parentLine = lines.lineOf(parent);
+      int parentChain = chainOfLine.get(parentLine);
+      reach = reach.union(reachOfLine.get(parentLine));
+      boolean endsChain =
+          lastLineOfChain.get(parentChain) == parentLine
+              && parent + 1 == lines.firstNode(parentLine + 1);
+      if (chain < 0 && endsChain) {
+        chain = parentChain;
+      } else {
+        reach = reach.with(parentChain, parent + 1);
+      }
+    }
+    if (chain < 0) {
+      chain = lastLineOfChain.size();
+      lastLineOfChain.add(line);
+    }
+    lastLineOfChain.set(chain, line);
+    chainOfLine.add(chain);
+    reachOfLine.add(reach);
+  }
+}

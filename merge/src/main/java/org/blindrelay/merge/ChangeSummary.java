@@ -1,0 +1,46 @@
+package org.blindrelay.merge;
+
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import org.blindrelay.merge.Operation.Kind;
+
+/** Reads a change's plaintext on its own, without its document. */
+public final class ChangeSummary {
+  private static final int MAX_PHRASES = 4;
+
+  private ChangeSummary() {}
+
+  /** Says on one line what a change does, such as "set /hull/frame12, edit text /notes". */
+  public static String describe(byte[] plaintext) {
+    Set<String> distinct = new LinkedHashSet<>();
+    for (Operation operation : operations(plaintext)) {
+      Path path = operation.path();
+      boolean isAttachment = operation.kind() == Kind.ATTACH || operation.kind() == Kind.DETACH;
+      String object = Json.abbreviate(isAttachment ? String.valueOf(path.key) : path.toString());
+      distinct.add((operation.kind().verb + " " + object).trim());
+    }
+    List<String> phrases = new ArrayList<>(distinct);
+    int shown = Math.min(phrases.size(), MAX_PHRASES);
+    // Keys come from other devices, and this goes to a terminal.
+    String line = String.join(", ", phrases.subList(0, shown)).replaceAll("\\p{Cc}", "?");
+    if (shown < phrases.size()) {
+      return line + " and " + (phrases.size() - shown) + " more";
+    }
+    return line.isEmpty() ? "no edit" : line;
+  }
+
+  /** The name that the change gives its document. Check it before you trust it. */
+  public static Optional<String> name(byte[] plaintext) {
+    return operations(plaintext).stream()
+        .filter(operation -> operation.kind() == Kind.NAME)
+        .map(operation -> operation.value().text())
+        .findFirst();
+  }
+
+  private static List<Operation> operations(byte[] plaintext) {
+    return OperationReader.read(plaintext, 0, (distance, rank) -> 0);
+  }
+}

@@ -1,0 +1,23 @@
+package org.blindrelay.merge;
+
+import com.google.gson.JsonElement;
+import java.util.function.IntConsumer;
+
+/** A slot's map, list, text or counter. It is identified by its path, not by who created it. */
+interface Container {
+  /** Whether it has content that nobody has overwritten. */
+  boolean isVisible();
+
+  /** Whether it holds nothing at all, not even places that a late edit could name. */
+  boolean isEmpty();
+
+  /** Removes the content that the change saw. */
+  void clear(Context context);
+
+  JsonElement toJson();
+
+  /** Reports the changes that wrote its visible content. */
+  void forEachWriter(IntConsumer action);
+
+  void write(StateWriter out);
+}

@@ -1,0 +1,61 @@
+package org.blindrelay.merge;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The change on whose behalf operations run: the history's newest, or an edit in the making, which
+ * has seen everything and whose every step is undone afterwards.
+ */
+final class Context {
+  final History history;
+  final int node;
+  final boolean held;
+  private final @Nullable List<Runnable> undo;
+
+  private Context(History history, int node, boolean held, @Nullable List<Runnable> undo) {
+    this.history = history;
+    this.node = node;
+    this.held = held;
+    this.undo = undo;
+  }
+
+  static Context ofNewest(History history, boolean held) {
+    return new Context(history, history.size() - 1, held, null);
+  }
+
+  static Context trial(History history) {
+    return new Context(history, history.size(), false, new ArrayList<>());
+  }
+
+  /** Whether that node is this change or lies in its past. */
+  boolean saw(int other) {
+    return isTrial() || history.newestSaw(other);
+  }
+
+  /** Whether this change is that one, or comes after it in the total order. */
+  boolean isAfter(int other) {
+    return saw(other) || history.compare(node, other) > 0;
+  }
+
+  boolean isTrial() {
+    return undo != null;
+  }
+
+  void onUndo(Runnable step) {
+    if (undo != null) {
+      undo.add(step);
+    }
+  }
+
+  int savepoint() {
+    return undo == null ? 0 : undo.size();
+  }
+
+  void rollBackTo(int savepoint) {
+    while (undo != null && undo.size() > savepoint) {
+      undo.remove(undo.size() - 1).run();
+    }
+  }
+}

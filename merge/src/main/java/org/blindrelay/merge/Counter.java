@@ -1,0 +1,124 @@
+package org.blindrelay.merge;
+
+import static org.blindrelay.format.FormatException.check;
+
+import com.google.gson.JsonElement;
+import com.google.gson.JsonPrimitive;
+import java.math.BigDecimal;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.IntConsumer;
+import org.blindrelay.format.Decoder;
+
+/**
+ * The increments to a slot that no write has seen. Each is kept apart, because a write that forked
+ * long ago cancels exactly those in its past.
+ */
+final class Counter implements Container {
+  /** A sum of numbers at the limit has a few more digits than they do. */
+  private static final int MAX_SUM_DIGITS = ExactNumber.MAX_DIGITS + 16;
+
+  private record Increment(int node, BigDecimal amount) {}
+
+  private Lazy<List<Increment>> increments = Lazy.of(new ArrayList<>());
+  private BigDecimal sum = BigDecimal.ZERO;
+
+  static BigDecimal parseSum(String literal) {
+    return ExactNumber.parse(literal, MAX_SUM_DIGITS);
+  }
+
+  static Counter read(StateReader in) {
+    Counter counter = new Counter();
+    BigDecimal sum = parseSum(in.root.string());
+    counter.sum = sum;
+    counter.increments = in.detail(detail -> readIncrements(detail, in.nodes, sum));
+    return counter;
+  }
+
+  private static List<Increment> readIncrements(Decoder in, int nodes, BigDecimal expected) {
+    List<Increment> increments = new ArrayList<>();
+    BigDecimal sum = BigDecimal.ZERO;
+    for (int node = 0; in.remaining() > 0; ) {
+      node += in.varint(nodes - 1 - node);
+      BigDecimal amount = ExactNumber.parse(in.string());
+      increments.add(new Increment(node, amount));
+      sum = sum.add(amount);
+    }
+    check(!increments.isEmpty() && sum.compareTo(expected) == 0, "a counter does not add up");
+    return increments;
+  }
+
+  @Override
+  public void write(StateWriter out) {
+    List<Increment> sorted = new ArrayList<>(increments.get());
+    sorted.sort(Comparator.comparingInt(increment -> out.numbering.of(increment.node())));
+    out.root.string(ExactNumber.format(sum));
+    out.detail(
+        detail -> {
+          int previous = 0;
+          for (Increment increment : sorted) {
+            int node = out.numbering.of(increment.node());
+            detail.varint(node - previous).string(ExactNumber.format(increment.amount()));
+            previous = node;
+          }
+        });
+  }
+
+  void add(BigDecimal amount, Context context) {
+    List<Increment> list = increments.get();
+    BigDecimal old = sum;
+    list.add(new Increment(context.node, amount));
+    sum = sum.add(amount);
+    context.onUndo(
+        () -> {
+          list.remove(list.size() - 1);
+          sum = old;
+        });
+  }
+
+  @Override
+  public void clear(Context context) {
+    Lazy<List<Increment>> old = increments;
+    BigDecimal oldSum = sum;
+    List<Increment> kept = new ArrayList<>();
+    BigDecimal keptSum = BigDecimal.ZERO;
+    for (Increment increment : old.get()) {
+      if (!context.saw(increment.node())) {
+        kept.add(increment);
+        keptSum = keptSum.add(increment.amount());
+      }
+    }
+    increments = Lazy.of(kept);
+    sum = keptSum;
+    context.onUndo(
+        () -> {
+          increments = old;
+          sum = oldSum;
+        });
+  }
+
+  JsonElement addedTo(BigDecimal base) {
+    return new JsonPrimitive(new ExactNumber(ExactNumber.format(base.add(sum))));
+  }
+
+  @Override
+  public JsonElement toJson() {
+    return addedTo(BigDecimal.ZERO);
+  }
+
+  @Override
+  public boolean isVisible() {
+    return !isEmpty();
+  }
+
+  @Override
+  public boolean isEmpty() {
+    return increments.isRead() && increments.get().isEmpty();
+  }
+
+  @Override
+  public void forEachWriter(IntConsumer action) {
+    increments.get().forEach(increment -> action.accept(increment.node()));
+  }
+}

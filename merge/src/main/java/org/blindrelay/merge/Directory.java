@@ -1,0 +1,33 @@
+package org.blindrelay.merge;
+
+import static org.blindrelay.format.FormatException.check;
+
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import org.blindrelay.format.Decoder;
+import org.blindrelay.format.Encoder;
+import org.blindrelay.format.Hash;
+
+/** The start of a snapshot's root: the format's version and the digests of the sections. */
+record Directory(Hash graph, Hash details, List<Hash> pages) {
+  private static final int VERSION = 1;
+
+  static Directory read(Decoder in) {
+    check(in.u8() == VERSION, "its format is unknown to this version");
+    return new Directory(in.hash(), in.hash(), in.hashes());
+  }
+
+  void write(Encoder out) {
+    out.u8(VERSION).id(graph).id(details).ids(pages);
+  }
+
+  List<Hash> digests() {
+    Set<Hash> digests = new LinkedHashSet<>();
+    digests.add(graph);
+    digests.add(details);
+    digests.addAll(pages);
+    return new ArrayList<>(digests);
+  }
+}

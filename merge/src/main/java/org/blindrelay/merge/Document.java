@@ -1,0 +1,228 @@
+package org.blindrelay.merge;
+
+import com.google.gson.JsonElement;
+import com.google.gson.JsonObject;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.IntBinaryOperator;
+import java.util.function.Predicate;
+import org.blindrelay.format.Decoder;
+import org.blindrelay.format.Encoder;
+import org.blindrelay.format.Hash;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One JSON document, as a function of the set of changes applied to it. Their order, duplicates and
+ * any snapshot on the way make no difference, whatever the changes contain.
+ *
+ * <pre>{@code
+ * Draft draft = document.edit(edit -> edit.set("/hull/frame12", "pitted"));
+ * List<Change> changes = draft.seal(me, this::encrypt);
+ * store(changes);
+ * changes.forEach(document::apply);
+ * }</pre>
+ *
+ * <p>Not thread-safe, not even for reading. On a loaded document, any method but those that read
+ * the whole value may fetch a section, and so may throw {@link SnapshotException}.
+ */
+public final class Document {
+  private final History history;
+  private final State state;
+  private final Sections sections;
+  private final IntBinaryOperator resolver;
+  private final WaitingChanges waiting = new WaitingChanges();
+  private final Queue<Change> released = new ArrayDeque<>();
+  private boolean editing;
+
+  /** Set when a section failed part-way through a change. */
+  private @Nullable SnapshotException failure;
+
+  public Document() {
+    this(name -> true);
+  }
+
+  /** Makes an empty document that ignores any name in a change which fails the test. */
+  public Document(Predicate<String> isName) {
+    this(new History(), new State(isName), Sections.NONE);
+  }
+
+  private Document(History history, State state, Sections sections) {
+    this.history = history;
+    this.state = state;
+    this.sections = sections;
+    this.resolver = history::resolve;
+  }
+
+  public static Document load(byte[] root, Snapshot.Source source) {
+    return load(root, source, name -> true);
+  }
+
+  /** Opens a snapshot, reading only its root. */
+  public static Document load(byte[] root, Snapshot.Source source, Predicate<String> isName) {
+    return Sections.parse(root, in -> read(in, new Sections(source), isName));
+  }
+
+  private static Document read(Decoder in, Sections sections, Predicate<String> isName) {
+    Directory directory = Directory.read(in);
+    History history = History.read(in, directory, sections);
+    State state =
+        new State(isName, new StateReader(in, history.size(), sections, directory.details()));
+    in.finish();
+    return new Document(history, state, sections);
+  }
+
+  /** Encodes the applied changes' state. Waiting changes are not part of it. */
+  public Snapshot snapshot() {
+    checkIdle();
+    Numbering numbering = new Numbering(history);
+    StateWriter out = new StateWriter(numbering);
+    history.write(out.root, numbering);
+    state.write(out);
+    Map<Hash, byte[]> written = new HashMap<>();
+    Encoder root = new Encoder();
+    new Directory(
+            Sections.add(written, numbering.writeGraph()),
+            Sections.add(written, out.details.toBytes()),
+            numbering.writePages(written))
+        .write(root);
+    return new Snapshot(root.raw(out.root.toBytes()).toBytes(), written, sections);
+  }
+
+  /**
+   * Applies a change, or keeps it until its dependencies have been applied. A change that is
+   * already here is ignored, so to hold or admit one, build the document anew.
+   */
+  public void apply(Change change) {
+    checkIdle();
+    try {
+      for (Change next = change; next != null; next = released.poll()) {
+        offer(next);
+      }
+    } catch (SnapshotException e) {
+      failure = e;
+      throw e;
+    }
+  }
+
+  private void offer(Change change) {
+    History.Outcome outcome = history.add(change, OperationReader.pageHint(change.plaintext()));
+    if (outcome == History.Outcome.WAITS) {
+      waiting.add(change, history.missing());
+    } else if (outcome == History.Outcome.ADDED) {
+      Context context = Context.ofNewest(history, change.held());
+      for (Operation operation : OperationReader.read(change.plaintext(), context.node, resolver)) {
+        state.apply(operation, context);
+      }
+      waiting.release(change.id(), released);
+    }
+  }
+
+  /** Records some edits as a draft. The document is unchanged afterwards, even if they throw. */
+  public Draft edit(Consumer<Transaction> edits) {
+    checkIdle();
+    Editor editor = new Editor(state, history);
+    editing = true;
+    try {
+      edits.accept(new Transaction(editor));
+    } finally {
+      editor.close();
+      editing = false;
+    }
+    return new Draft(editor.operations(), history);
+  }
+
+  /** A copy of the value, with its keys in order. A deleted document keeps its value. */
+  public JsonObject value() {
+    return state().value.toJson();
+  }
+
+  public Optional<JsonElement> get(String pointer) {
+    return Optional.ofNullable(new Location(state().value).find(pointer)).map(Location::toJson);
+  }
+
+  /** The number of code points in a string, or of items in a list. */
+  public int length(String pointer) {
+    return new Location(state().value).length(pointer);
+  }
+
+  public Optional<String> name() {
+    return Optional.ofNullable(state().name());
+  }
+
+  /** Whether any change has been in effect: false if all are held, empty or malformed. */
+  public boolean exists() {
+    return state().exists();
+  }
+
+  public boolean isDeleted() {
+    return state().isDeleted();
+  }
+
+  /** The attachments' references by name. Of concurrent ones with one name, the latest shows. */
+  public SortedMap<String, byte[]> attachments() {
+    SortedMap<String, byte[]> attachments = new TreeMap<>();
+    for (Map.Entry<String, Slot> entry : state().attachments.entries()) {
+      for (Slot.Write write : entry.getValue().writes()) {
+        attachments.put(entry.getKey(), write.value().toBytes());
+      }
+    }
+    return attachments;
+  }
+
+  /** The places in the value that have competing values, in document order. */
+  public List<Conflict> conflicts() {
+    return ConflictFinder.find(state().value, history);
+  }
+
+  /** The applied changes on which no other depends, in ascending order. */
+  public List<Hash> heads() {
+    checkSound();
+    return new ArrayList<>(history.heads().keySet());
+  }
+
+  /** Whether a change has been applied. On a loaded document, "no" costs reading every page. */
+  public boolean contains(Hash id) {
+    checkSound();
+    return history.contains(id);
+  }
+
+  /** The number of changes applied, those that a snapshot covered included. */
+  public int changeCount() {
+    return history.size();
+  }
+
+  public boolean hasWaiting() {
+    return !waiting.isEmpty();
+  }
+
+  /** The changes that still lack a dependency. */
+  public List<Change> waiting() {
+    return waiting.all();
+  }
+
+  private State state() {
+    checkSound();
+    return state;
+  }
+
+  private void checkSound() {
+    if (failure != null) {
+      throw failure;
+    }
+  }
+
+  private void checkIdle() {
+    checkSound();
+    if (editing) {
+      throw new IllegalStateException("the document is in the middle of an edit");
+    }
+  }
+}

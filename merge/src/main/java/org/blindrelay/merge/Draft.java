@@ -1,0 +1,75 @@
+package org.blindrelay.merge;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import org.blindrelay.format.Hash;
+import org.blindrelay.format.PublicKey;
+
+/**
+ * An edit that has been encoded but is not yet part of its document: {@link #seal} it, store the
+ * result, and apply that. A draft that is dropped leaves no trace.
+ *
+ * <p>An edit always has the whole document in its past. If there are more heads than one change may
+ * name, empty changes join them first.
+ */
+public final class Draft {
+  /** Encrypts a change and returns its id. */
+  @FunctionalInterface
+  public interface Sealer {
+    Hash seal(List<Hash> dependencies, byte[] plaintext);
+  }
+
+  /** Deepest first, so every join is deeper than all that exists and disturbs no rank. */
+  private final List<Hash> heads = new ArrayList<>();
+
+  private final byte[] plaintext;
+  private final boolean empty;
+
+  Draft(List<Operation> operations, History history) {
+    List<Map.Entry<Hash, History.Head>> entries = new ArrayList<>(history.heads().entrySet());
+    entries.sort(Comparator.comparingInt(entry -> -entry.getValue().depth()));
+    entries.forEach(entry -> heads.add(entry.getKey()));
+    int joins = Math.max(heads.size() - 2, 0) / (Change.MAX_DEPENDENCIES - 1);
+    int depth = entries.isEmpty() ? 0 : entries.get(0).getValue().depth() + 1 + joins;
+    empty = operations.isEmpty();
+    plaintext = OperationWriter.write(operations, history, depth);
+    Editor.checkSize(plaintext.length);
+  }
+
+  /** Whether the transaction wrote nothing. */
+  public boolean isEmpty() {
+    return empty;
+  }
+
+  /** The length of the plaintext in bytes. */
+  public int size() {
+    return plaintext.length;
+  }
+
+  /** Returns the changes in order. The last is the edit; any before it are empty joins. */
+  public List<Change> seal(PublicKey author, Sealer sealer) {
+    List<Change> changes = new ArrayList<>(1);
+    List<Hash> dependencies = new ArrayList<>();
+    for (Hash head : heads) {
+      if (dependencies.size() == Change.MAX_DEPENDENCIES) {
+        Change join = change(author, sealer, dependencies, new byte[0]);
+        changes.add(join);
+        dependencies = new ArrayList<>();
+        dependencies.add(join.id());
+      }
+      dependencies.add(head);
+    }
+    changes.add(change(author, sealer, dependencies, plaintext));
+    return changes;
+  }
+
+  private static Change change(
+      PublicKey author, Sealer sealer, List<Hash> dependencies, byte[] plaintext) {
+    Collections.sort(dependencies);
+    List<Hash> sorted = Collections.unmodifiableList(dependencies);
+    return Change.of(sealer.seal(sorted, plaintext), author, sorted, plaintext);
+  }
+}

@@ -1,0 +1,161 @@
+package org.blindrelay.merge;
+
+import com.google.gson.JsonArray;
+import com.google.gson.JsonElement;
+import com.google.gson.JsonObject;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.blindrelay.format.BlindrelayException;
+import org.blindrelay.merge.Operation.Kind;
+
+/**
+ * Turns edits whose arguments have been checked into operations. Each is applied to the real state
+ * at once, by the code that applies received changes, so that later steps see it; {@link #close}
+ * undoes them all.
+ */
+final class Editor {
+  private final State state;
+  private final Context context;
+  private final List<Operation> operations = new ArrayList<>();
+  private Ids ids;
+  private long leastBytes;
+  private boolean closed;
+
+  Editor(State state, History history) {
+    this.state = state;
+    this.context = Context.trial(history);
+    this.ids = new Ids(context.node);
+  }
+
+  static void checkSize(long bytes) {
+    if (bytes > Change.MAX_PLAINTEXT_BYTES) {
+      throw new BlindrelayException(
+          "an edit may hold at most "
+              + Change.MAX_PLAINTEXT_BYTES
+              + " bytes; split it into several, or attach the large part as a file");
+    }
+  }
+
+  State state() {
+    if (closed) {
+      throw new IllegalStateException("the transaction has ended");
+    }
+    return state;
+  }
+
+  Location root() {
+    return new Location(state().value);
+  }
+
+  List<Operation> operations() {
+    return operations;
+  }
+
+  void close() {
+    closed = true;
+    context.rollBackTo(0);
+  }
+
+  /** Runs several steps. If one throws, none of them remains. */
+  void atomically(Runnable steps) {
+    int savepoint = context.savepoint();
+    int count = operations.size();
+    Ids oldIds = ids.copy();
+    long oldBytes = leastBytes;
+    try {
+      steps.run();
+    } catch (RuntimeException e) {
+      context.rollBackTo(savepoint);
+      operations.subList(count, operations.size()).clear();
+      ids = oldIds;
+      leastBytes = oldBytes;
+      throw e;
+    }
+  }
+
+  void emit(Kind kind, Path path, Value value) {
+    emit(kind, path, Ids.START, Ids.START, value);
+  }
+
+  void set(Path path, JsonElement json) {
+    emit(Kind.SET, path, Value.of(json));
+    fill(path, json);
+  }
+
+  void remove(Path path) {
+    emit(Kind.REMOVE, path, Value.NULL);
+  }
+
+  void insert(Location list, int index, JsonElement json) {
+    insertAfter(list.path, list.slot().list().sequence().idBefore(index), json);
+  }
+
+  void move(Location list, int from, int to) {
+    if (from != to) {
+      SharedList items = list.slot().list();
+      long place = items.sequence().idBefore(to < from ? to : to + 1);
+      emit(Kind.MOVE, list.path, place, items.itemAt(from).id, Value.NULL);
+    }
+  }
+
+  void splice(Location string, int at, int delete, String insert) {
+    if (delete == 0 && insert.isEmpty()) {
+      return;
+    }
+    Slot slot = string.slot();
+    if (string.is(ValueType.STRING)) {
+      // The text may hold a conflicting value, which the author was not shown.
+      erase(string.path, slot.text(), 0, slot.text().length());
+      long seed = Ids.seed(slot.winner().node());
+      emit(Kind.ADOPT, string.path, seed, Ids.START, Value.NULL);
+    }
+    long place = slot.text().sequence().idBefore(at);
+    erase(string.path, slot.text(), at, delete);
+    if (!insert.isEmpty()) {
+      emit(Kind.TYPE, string.path, place, Ids.START, Value.string(Json.checkText(insert)));
+    }
+  }
+
+  /** Emits one range for the characters outside seeds, and one for those of each seed. */
+  private void erase(Path path, SharedText text, int at, int count) {
+    Map<Integer, long[]> ranges = new LinkedHashMap<>();
+    for (int index = at; index < at + count; ) {
+      long first = text.sequence().idAt(index);
+      long last = Math.min(text.sequence().spanAt(index).lastId(), first + at + count - index - 1);
+      ranges.computeIfAbsent(Ids.seedNode(first), unused -> new long[] {first, last})[1] = last;
+      index += (int) (last - first + 1);
+    }
+    for (long[] range : ranges.values()) {
+      Kind kind = range[0] == range[1] ? Kind.ERASE_ONE : Kind.ERASE;
+      emit(kind, path, range[0], range[1], Value.NULL);
+    }
+  }
+
+  private long insertAfter(Path list, long place, JsonElement json) {
+    long id = emit(Kind.INSERT, list, place, Ids.START, Value.of(json));
+    fill(list.item(id), json);
+    return id;
+  }
+
+  private void fill(Path path, JsonElement json) {
+    if (json instanceof JsonObject object) {
+      object.asMap().forEach((key, child) -> set(path.key(Json.checkText(key)), child));
+    } else if (json instanceof JsonArray array) {
+      long place = Ids.START;
+      for (JsonElement item : array) {
+        place = insertAfter(path, place, item);
+      }
+    }
+  }
+
+  private long emit(Kind kind, Path path, long place, long subject, Value value) {
+    leastBytes += 1 + value.text().length();
+    checkSize(leastBytes);
+    Operation operation = Operation.of(kind, path, place, subject, value, ids);
+    state().apply(operation, context);
+    operations.add(operation);
+    return operation.id();
+  }
+}

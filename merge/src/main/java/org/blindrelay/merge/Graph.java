@@ -1,0 +1,62 @@
+package org.blindrelay.merge;
+
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The whole change graph. Nodes below {@link #covered} came from a snapshot, are numbered by depth
+ * and then by hash, and are read only when asked about. The rest are numbered as they were applied.
+ */
+final class Graph {
+  final int covered;
+  private Lines lines;
+  private @Nullable Supplier<Lines> unread;
+
+  Graph(int covered, @Nullable Supplier<Lines> coveredLines) {
+    this.covered = covered;
+    this.lines = new Lines(covered);
+    this.unread = coveredLines;
+  }
+
+  int size() {
+    return lines.end();
+  }
+
+  void add(int[] dependencies, int depth) {
+    lines.add(dependencies, depth, 1);
+  }
+
+  /** The first node of the line that ends in the newest node. */
+  int newestLineStart() {
+    return lines.firstNode(lines.count() - 1);
+  }
+
+  int depth(int node) {
+    return (node < covered ? allLines() : lines).depth(node);
+  }
+
+  /** The first covered node at this depth or deeper, or {@link #covered} if there is none. */
+  int firstCoveredAt(int depth) {
+    int low = 0;
+    int high = covered;
+    while (low < high) {
+      int middle = (low + high) >>> 1;
+      if (depth(middle) < depth) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    return low;
+  }
+
+  Lines allLines() {
+    if (unread != null) {
+      Lines all = unread.get();
+      all.addAll(lines, lines.end());
+      lines = all;
+      unread = null;
+    }
+    return lines;
+  }
+}

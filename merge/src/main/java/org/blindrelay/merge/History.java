@@ -1,0 +1,186 @@
+package org.blindrelay.merge;
+
+import static org.blindrelay.format.FormatException.check;
+
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.blindrelay.format.Decoder;
+import org.blindrelay.format.Encoder;
+import org.blindrelay.format.FormatException;
+import org.blindrelay.format.Hash;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Which changes a document holds and how they are related.
+ *
+ * <p>Changes have one total order, by depth and then by hash, in which every change comes after its
+ * past. A change that depends on all heads has everything in its past, so adding it reads no
+ * section of a snapshot and builds no index.
+ */
+final class History {
+  /** Keeps every node and depth well inside an int. */
+  private static final int MAX_COVERED_CHANGES = 1 << 30;
+
+  /** A change on which no other depends. */
+  record Head(int node, int depth) {}
+
+  /** What became of a change that was offered. */
+  enum Outcome {
+    ADDED,
+    DUPLICATE,
+    WAITS
+  }
+
+  final Graph graph;
+  final ChangeIds ids;
+  private final Map<Hash, Head> heads;
+  private final Ancestry ancestry;
+  private final Levels levels;
+  private int newestDepth;
+  private Hash missing = Hash.ZERO;
+
+  History() {
+    this(new Graph(0, null), new HashMap<>(), Sections.NONE, Collections.emptyList());
+  }
+
+  private History(Graph graph, Map<Hash, Head> heads, Sections sections, List<Hash> pages) {
+    this.graph = graph;
+    this.heads = heads;
+    this.ids = new ChangeIds(graph, sections, pages);
+    this.ancestry = new Ancestry(graph);
+    this.levels = new Levels(graph, this::compare);
+  }
+
+  static History read(Decoder in, Directory directory, Sections sections) {
+    int covered = in.varint(MAX_COVERED_CHANGES);
+    Map<Hash, Head> heads = new HashMap<>();
+    int pages = 0;
+    for (Hash id : in.sortedHashes()) {
+      Head head = new Head(in.varint(covered - 1), in.varint(covered - 1));
+      heads.put(id, head);
+      pages = Math.max(pages, head.depth() / Page.DEPTHS + 1);
+    }
+    check(pages == directory.pages().size() && (pages > 0 || covered == 0), "its heads are wrong");
+    Head[] claimed = heads.values().toArray(new Head[0]);
+    Graph graph =
+        new Graph(
+            covered,
+            () ->
+                Sections.parse(
+                    sections.fetch(directory.graph()), from -> readLines(from, covered, claimed)));
+    return new History(graph, heads, sections, directory.pages());
+  }
+
+  private static Lines readLines(Decoder in, int covered, Head[] heads) {
+    Lines lines = Lines.read(in, covered);
+    boolean endsInHead = covered == 0;
+    for (Head head : heads) {
+      check(lines.depth(head.node()) == head.depth(), "a head does not match the graph");
+      endsInHead |= head.node() == covered - 1;
+    }
+    check(endsInHead, "a head is missing");
+    return lines;
+  }
+
+  void write(Encoder out, Numbering numbering) {
+    SortedMap<Hash, Head> sorted = heads();
+    out.varint(size()).ids(sorted.keySet());
+    for (Head head : sorted.values()) {
+      out.varint(numbering.of(head.node())).varint(head.depth());
+    }
+  }
+
+  int size() {
+    return graph.size();
+  }
+
+  SortedMap<Hash, Head> heads() {
+    return new TreeMap<>(heads);
+  }
+
+  boolean contains(Hash id) {
+    return heads.containsKey(id) || ids.find(id, ChangeIds.ABSENT) != ChangeIds.ABSENT;
+  }
+
+  /** Makes the change the newest node, unless it is known or lacks a dependency. */
+  Outcome add(Change change, int pageHint) {
+    List<Hash> dependencies = change.dependencies();
+    int[] parents = new int[dependencies.size()];
+    int depth = 0;
+    boolean followsHead = false;
+    for (int i = 0; i < parents.length; i++) {
+      @Nullable Head head = heads.get(dependencies.get(i));
+      followsHead |= head != null;
+      parents[i] = head != null ? head.node() : ids.find(dependencies.get(i), pageHint);
+      if (parents[i] == ChangeIds.ABSENT) {
+        missing = dependencies.get(i);
+        return Outcome.WAITS;
+      }
+      depth = Math.max(depth, 1 + (head != null ? head.depth() : graph.depth(parents[i])));
+    }
+    // Nothing known depends on a head, so a change that does is new.
+    if (!followsHead && ids.contains(change.id(), depth)) {
+      return Outcome.DUPLICATE;
+    }
+    for (int i = 0; i < parents.length; i++) {
+      heads.remove(dependencies.get(i));
+    }
+    heads.put(change.id(), new Head(size(), depth));
+    graph.add(parents, depth);
+    ids.add(change.id(), change.author());
+    newestDepth = depth;
+    return Outcome.ADDED;
+  }
+
+  /** The dependency that the last change to wait was lacking. */
+  Hash missing() {
+    return missing;
+  }
+
+  /** Whether this node is the newest one or lies in its past. */
+  boolean newestSaw(int node) {
+    return heads.size() == 1 || node >= graph.newestLineStart() || ancestry.newestFollows(node);
+  }
+
+  /** The total order. The node {@link #size} stands for an edit in the making, and is last. */
+  int compare(int a, int b) {
+    int higher = Math.max(a, b);
+    if (a == b || higher < graph.covered || higher >= size()) {
+      return Integer.compare(a, b);
+    }
+    int byDepth = Integer.compare(graph.depth(a), graph.depth(b));
+    return byDepth != 0 ? byDepth : ids.id(a).compareTo(ids.id(b));
+  }
+
+  /**
+   * Finds the change that the newest one names: of those in its past that lie {@code distance}
+   * above it, the one with this rank by hash. Nothing outside its past has such a name.
+   */
+  int resolve(int distance, int rank) {
+    int newest = size() - 1;
+    if (rank == 0 && distance <= newest - graph.newestLineStart()) {
+      return newest - distance;
+    }
+    if (distance > 0 && distance <= newestDepth) {
+      IntList level = levels.at(newestDepth - distance);
+      if (heads.size() == 1 && rank < level.size()) {
+        return level.get(rank);
+      }
+      for (int i = 0, seen = 0; i < level.size(); i++) {
+        if (newestSaw(level.get(i)) && seen++ == rank) {
+          return level.get(i);
+        }
+      }
+    }
+    throw new FormatException("a change refers to something outside its past");
+  }
+
+  /** The rank by which a change that has seen everything names this node. */
+  int rank(int node) {
+    return levels.rank(levels.at(graph.depth(node)), node);
+  }
+}

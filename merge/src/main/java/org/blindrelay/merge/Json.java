@@ -1,0 +1,176 @@
+package org.blindrelay.merge;
+
+import com.google.gson.Gson;
+import com.google.gson.GsonBuilder;
+import com.google.gson.JsonArray;
+import com.google.gson.JsonElement;
+import com.google.gson.JsonNull;
+import com.google.gson.JsonObject;
+import com.google.gson.JsonPrimitive;
+import com.google.gson.Strictness;
+import com.google.gson.stream.JsonReader;
+import com.google.gson.stream.JsonToken;
+import java.io.IOException;
+import java.io.StringReader;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.blindrelay.format.FormatException;
+
+/** Strict JSON in, canonical JSON out. Numbers keep their digits both ways. */
+public final class Json {
+  /** The most objects and arrays that may enclose a value, the document itself included. */
+  public static final int MAX_DEPTH = 64;
+
+  private static final int MAX_QUOTED_CHARACTERS = 60;
+  private static final Pattern PLACE = Pattern.compile("at line \\d+ column \\d+");
+  private static final Gson COMPACT =
+      new GsonBuilder().serializeNulls().disableHtmlEscaping().create();
+  private static final Gson PRETTY = COMPACT.newBuilder().setPrettyPrinting().create();
+
+  private Json() {}
+
+  /** Parses one RFC 8259 value. Repeated keys and lone surrogates are refused. */
+  public static JsonElement parse(String text) {
+    JsonReader in = new JsonReader(new StringReader(text));
+    in.setStrictness(Strictness.STRICT);
+    try {
+      JsonElement value = read(in, 0);
+      FormatException.check(in.peek() == JsonToken.END_DOCUMENT, "give only one JSON value");
+      return value;
+    } catch (IOException e) {
+      Matcher place = PLACE.matcher(String.valueOf(e.getMessage()));
+      throw new FormatException(
+          "the JSON is malformed or cut short"
+              + (place.find() ? " " + place.group() : "")
+              + "; correct it and try again",
+          e);
+    }
+  }
+
+  public static JsonObject parseObject(String text) {
+    return asDocument(parse(text));
+  }
+
+  /** Prints on one line, with keys sorted by UTF-16 code unit. */
+  public static String print(JsonElement value) {
+    return COMPACT.toJson(sorted(value));
+  }
+
+  /** As {@link #print}, indented. */
+  public static String pretty(JsonElement value) {
+    return PRETTY.toJson(sorted(value));
+  }
+
+  /** Equality as RFC 6902 has it. Gson's own would compare numbers as doubles. */
+  public static boolean equal(JsonElement a, JsonElement b) {
+    if (a instanceof JsonObject left && b instanceof JsonObject right) {
+      return left.keySet().equals(right.keySet())
+          && left.keySet().stream().allMatch(key -> equal(left.get(key), right.get(key)));
+    }
+    if (a instanceof JsonArray left && b instanceof JsonArray right) {
+      boolean same = left.size() == right.size();
+      for (int i = 0; same && i < left.size(); i++) {
+        same = equal(left.get(i), right.get(i));
+      }
+      return same;
+    }
+    if (isNumber(a) && isNumber(b)) {
+      return Counter.parseSum(a.getAsString()).compareTo(Counter.parseSum(b.getAsString())) == 0;
+    }
+    return a.equals(b);
+  }
+
+  static boolean isNumber(JsonElement value) {
+    return value instanceof JsonPrimitive primitive && primitive.isNumber();
+  }
+
+  static boolean isString(JsonElement value) {
+    return value instanceof JsonPrimitive primitive && primitive.isString();
+  }
+
+  static JsonObject asDocument(JsonElement value) {
+    FormatException.check(value.isJsonObject(), "a document is a JSON object; wrap it in { }");
+    return value.getAsJsonObject();
+  }
+
+  /** Returns the text, unless it has no UTF-8 form. */
+  static String checkText(String text) {
+    for (int i = 0; i < text.length(); ) {
+      int codePoint = text.codePointAt(i);
+      FormatException.check(
+          codePoint < Character.MIN_SURROGATE || codePoint > Character.MAX_SURROGATE,
+          "text holds a lone surrogate, which is half of a character; remove it or complete it");
+      i += Character.charCount(codePoint);
+    }
+    return text;
+  }
+
+  static void checkDepth(int depth) {
+    FormatException.check(
+        depth <= MAX_DEPTH, "JSON may nest at most " + MAX_DEPTH + " levels deep; flatten it");
+  }
+
+  static String abbreviate(String text) {
+    return text.codePointCount(0, text.length()) <= MAX_QUOTED_CHARACTERS
+        ? text
+        : text.substring(0, text.offsetByCodePoints(0, MAX_QUOTED_CHARACTERS)) + "...";
+  }
+
+  private static JsonElement read(JsonReader in, int depth) throws IOException {
+    return switch (in.peek()) {
+      case BEGIN_OBJECT -> readObject(in, depth + 1);
+      case BEGIN_ARRAY -> readArray(in, depth + 1);
+      case STRING -> new JsonPrimitive(checkText(in.nextString()));
+      case NUMBER -> Value.number(in.nextString()).toJson();
+      case BOOLEAN -> new JsonPrimitive(in.nextBoolean());
+      default -> {
+        in.nextNull();
+        yield JsonNull.INSTANCE;
+      }
+    };
+  }
+
+  private static JsonObject readObject(JsonReader in, int depth) throws IOException {
+    checkDepth(depth);
+    JsonObject object = new JsonObject();
+    in.beginObject();
+    while (in.hasNext()) {
+      String key = checkText(in.nextName());
+      if (object.has(key)) {
+        throw new FormatException("the key \"" + abbreviate(key) + "\" appears twice; keep one");
+      }
+      object.add(key, read(in, depth));
+    }
+    in.endObject();
+    return object;
+  }
+
+  private static JsonArray readArray(JsonReader in, int depth) throws IOException {
+    checkDepth(depth);
+    JsonArray array = new JsonArray();
+    in.beginArray();
+    while (in.hasNext()) {
+      array.add(read(in, depth));
+    }
+    in.endArray();
+    return array;
+  }
+
+  private static JsonElement sorted(JsonElement value) {
+    if (value instanceof JsonObject object) {
+      JsonObject copy = new JsonObject();
+      for (Map.Entry<String, JsonElement> entry : new TreeMap<>(object.asMap()).entrySet()) {
+        copy.add(entry.getKey(), sorted(entry.getValue()));
+      }
+      return copy;
+    }
+    if (value instanceof JsonArray array) {
+      JsonArray copy = new JsonArray(array.size());
+      array.forEach(item -> copy.add(sorted(item)));
+      return copy;
+    }
+    return value;
+  }
+}

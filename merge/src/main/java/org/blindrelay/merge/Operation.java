@@ -1,0 +1,73 @@
+package org.blindrelay.merge;
+
+/**
+ * One step of a change.
+ *
+ * @param place the element after which to insert, or the first to erase, or a seed to adopt
+ * @param subject the last element to erase, or the item to move
+ * @param id the first id that the operation creates
+ */
+record Operation(Kind kind, Path path, long place, long subject, Value value, long id) {
+  /** The order is part of the format. */
+  enum Kind {
+    SET("set"),
+    REMOVE("remove"),
+    INCREMENT("increment"),
+    TYPE("edit text"),
+    ERASE("edit text"),
+    ERASE_ONE("edit text"),
+    ADOPT("edit text"),
+    INSERT("insert into"),
+    MOVE("move within"),
+    ATTACH("attach"),
+    DETACH("detach"),
+    NAME("create"),
+    DELETE("delete the document"),
+    UNDELETE("undelete the document");
+
+    final String verb;
+
+    Kind(String verb) {
+      this.verb = verb;
+    }
+
+    boolean hasPath() {
+      return this != NAME && this != DELETE && this != UNDELETE;
+    }
+
+    boolean hasPlace() {
+      return editsText() || editsList();
+    }
+
+    boolean hasSubject() {
+      return this == ERASE || this == MOVE;
+    }
+
+    boolean hasValue() {
+      return switch (this) {
+        case SET, INCREMENT, TYPE, INSERT, ATTACH, NAME -> true;
+        default -> false;
+      };
+    }
+
+    boolean editsText() {
+      return this == TYPE || this == ERASE || this == ERASE_ONE || this == ADOPT;
+    }
+
+    boolean editsList() {
+      return this == INSERT || this == MOVE;
+    }
+  }
+
+  /** Makes an operation, taking the ids that it needs. Writer and reader both come through here. */
+  static Operation of(Kind kind, Path path, long place, long subject, Value value, Ids ids) {
+    Json.checkDepth(path.length + (kind.editsList() ? 1 : 0) + (value.nests() ? 1 : 0));
+    long id = Ids.START;
+    if (kind == Kind.TYPE) {
+      id = ids.next(value.text().codePointCount(0, value.text().length()));
+    } else if (kind.editsList()) {
+      id = ids.next(1);
+    }
+    return new Operation(kind, path, place, kind == Kind.ERASE_ONE ? place : subject, value, id);
+  }
+}

@@ -1,0 +1,61 @@
+package org.blindrelay.merge;
+
+import org.jspecify.annotations.Nullable;
+
+/** An immutable route from a document's root: map keys, and list items named by id. */
+final class Path {
+  static final Path ROOT = new Path(null, null, Ids.START);
+
+  final int length;
+
+  /** The last step is this key, or if it is null, {@link #item}. */
+  final @Nullable String key;
+
+  final long item;
+  private final @Nullable Path parent;
+
+  private Path(@Nullable Path parent, @Nullable String key, long item) {
+    this.parent = parent;
+    this.key = key;
+    this.item = item;
+    this.length = parent == null ? 0 : parent.length + 1;
+  }
+
+  Path key(String next) {
+    Json.checkDepth(length + 1);
+    return new Path(this, next, Ids.START);
+  }
+
+  Path item(long next) {
+    Json.checkDepth(length + 1);
+    return new Path(this, null, next);
+  }
+
+  /** The path of the first {@code steps} steps. */
+  Path prefix(int steps) {
+    Path path = this;
+    while (path.length > steps && path.parent != null) {
+      path = path.parent;
+    }
+    return path;
+  }
+
+  /** The number of steps that two paths share from the root. */
+  int shared(Path other) {
+    int shared = Math.min(length, other.length);
+    Path a = prefix(shared);
+    Path b = other.prefix(shared);
+    for (; a.length > 0; a = a.prefix(a.length - 1), b = b.prefix(b.length - 1)) {
+      if (a.item != b.item || (a.key != null && !a.key.equals(b.key))) {
+        shared = a.length - 1;
+      }
+    }
+    return shared;
+  }
+
+  /** As a JSON Pointer, with a star for each list item. */
+  @Override
+  public String toString() {
+    return parent == null ? "" : Pointer.child(parent.toString(), key == null ? "*" : key);
+  }
+}

@@ -1,0 +1,61 @@
+package org.blindrelay.merge;
+
+import static org.blindrelay.format.FormatException.check;
+
+import java.util.Map;
+import java.util.function.Function;
+import org.blindrelay.format.Decoder;
+import org.blindrelay.format.Domain;
+import org.blindrelay.format.FormatException;
+import org.blindrelay.format.Hash;
+
+/**
+ * Fetches and parses the parts of a snapshot. Every failure leaves here as a {@link
+ * SnapshotException}, so that it is never mistaken for a fault of the change being applied.
+ */
+final class Sections {
+  static final Sections NONE =
+      new Sections(
+          digest -> {
+            throw new IllegalArgumentException("no section " + digest.brief());
+          });
+
+  private final Snapshot.Source source;
+
+  Sections(Snapshot.Source source) {
+    this.source = source;
+  }
+
+  /** Adds a section to those of a new snapshot, and returns its digest. */
+  static Hash add(Map<Hash, byte[]> written, byte[] section) {
+    Hash digest = digest(section);
+    written.put(digest, section);
+    return digest;
+  }
+
+  static <T> T parse(byte[] bytes, Function<Decoder, T> parser) {
+    return parse(bytes, 0, bytes.length, parser);
+  }
+
+  static <T> T parse(byte[] bytes, int offset, int length, Function<Decoder, T> parser) {
+    try {
+      return parser.apply(new Decoder(bytes, offset, length));
+    } catch (FormatException e) {
+      throw new SnapshotException(e);
+    }
+  }
+
+  byte[] fetch(Hash digest) {
+    try {
+      byte[] section = source.section(digest);
+      check(digest(section).equals(digest), "a section does not match its digest");
+      return section;
+    } catch (RuntimeException e) {
+      throw new SnapshotException(e);
+    }
+  }
+
+  private static Hash digest(byte[] section) {
+    return Domain.SNAPSHOT.begin().raw(section).hash();
+  }
+}

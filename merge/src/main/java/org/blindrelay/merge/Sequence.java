@@ -1,0 +1,272 @@
+package org.blindrelay.merge;
+
+import static java.util.Objects.requireNonNull;
+import static org.blindrelay.format.FormatException.check;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The order of a text's characters or a list's positions, by the Fugue algorithm. Elements are
+ * hidden but never removed, since an edit from any time in the past may yet name one.
+ *
+ * <p>An insertion names only the element before it. Its right neighbour is the next element in its
+ * own past, which every replica works out alike, so an author cannot state a false one.
+ */
+final class Sequence {
+  /** The hidden element {@link Ids#START}. */
+  final Span start;
+
+  private final SpanTree tree;
+  private final TreeMap<Long, Span> byId = new TreeMap<>();
+  private Span recent;
+
+  Sequence() {
+    this(new ArrayList<>());
+  }
+
+  /** Takes ownership of a snapshot's spans, in document order. */
+  Sequence(List<Span> spans) {
+    start = new Span(Ids.START, 1, 0, 0);
+    recent = start;
+    spans.add(0, start);
+    tree = new SpanTree(spans);
+    for (Span span : spans) {
+      byId.put(span.id, span);
+    }
+    long end = Long.MIN_VALUE;
+    for (Span span : byId.values()) {
+      check(span.id >= end, "two elements share an id");
+      check(span.id == end || !Ids.continuesSeed(span.id), "part of a seed is missing");
+      check(span.id == end || !Ids.continuesSeed(end), "part of a seed is missing");
+      end = span.id + span.length;
+    }
+    check(!Ids.continuesSeed(end), "part of a seed is missing");
+    check(byId.size() == spans.size(), "two elements share an id");
+  }
+
+  boolean isEmpty() {
+    return start.next == null;
+  }
+
+  int visibleLength() {
+    return tree.visibleLength();
+  }
+
+  boolean contains(long id) {
+    return find(id) != null;
+  }
+
+  long idAt(int index) {
+    Span span = tree.at(index);
+    return span.id + index - tree.indexOf(span);
+  }
+
+  /** The element after which to insert, for the new one to get this index. */
+  long idBefore(int index) {
+    return index == 0 ? Ids.START : idAt(index - 1);
+  }
+
+  /** The span that holds the visible element with this index. */
+  Span spanAt(int index) {
+    return tree.at(index);
+  }
+
+  /**
+   * Inserts elements with consecutive ids after an element that exists.
+   *
+   * @param content where their content starts, or -1 to insert them hidden
+   */
+  void insert(long after, long id, int length, int content, Context context) {
+    Span left = endingAt(after);
+    int level = left.level + left.length;
+    // Pass over what was inserted here concurrently.
+    Span before = left;
+    Span right = left.next;
+    while (right != null && right.level >= level && !context.saw(Ids.node(right.id))) {
+      before = right;
+      right = right.next;
+    }
+    int nest = right != null && right.level == level ? right.nest + 1 : 0;
+    // Step back over the siblings that come later in the total order, with their descendants.
+    for (Span other = before; other != left; other = other.previous) {
+      if (other.level == level) {
+        if (other.nest < nest || (other.nest == nest && context.isAfter(Ids.node(other.id)))) {
+          break;
+        }
+        before = other.previous;
+      }
+    }
+    Span span = new Span(id, length, level, nest);
+    span.visible = content >= 0;
+    span.start = content;
+    add(before, span, context);
+  }
+
+  /** Adds a hidden seed. Seeds follow all else, in the total order of their changes. */
+  void insertSeed(int node, Context context) {
+    Span before = tree.last();
+    for (Span other = before; other != start; other = other.previous) {
+      if (other.level == 0) {
+        if (context.history.compare(Ids.node(other.id), node) < 0) {
+          break;
+        }
+        before = other.previous;
+      }
+    }
+    add(before, new Span(Ids.seed(node), Ids.SEED_LENGTH, 0, 0), context);
+  }
+
+  /** Shows elements with consecutive ids, whose content starts at {@code content}. */
+  void show(long id, int length, int content, Context context) {
+    forEach(id, length, span -> span.start = content + (int) (span.id - id));
+    setVisible(id, length, true, context);
+  }
+
+  /** Shows or hides elements with consecutive ids, all of which are now the opposite. */
+  void setVisible(long id, int length, boolean visible, Context context) {
+    setVisible(id, length, visible);
+    if (context.isTrial()) {
+      context.onUndo(() -> setVisible(id, length, !visible));
+    }
+  }
+
+  /**
+   * Hides what the change saw between two elements that exist, both included. A seed may appear
+   * between them at any time, so a range covers either its first element's seed, or no seed.
+   */
+  void erase(long first, long last, Context context) {
+    Span firstSpan = startingAt(first);
+    Span lastSpan = endingAt(last);
+    int from = tree.indexOf(firstSpan);
+    int to = tree.indexOf(lastSpan) + lastSpan.visibleLength();
+    hideSeen(from, to, Ids.seedNode(first), context);
+  }
+
+  /** Hides everything that the change saw. */
+  void clear(Context context) {
+    hideSeen(0, visibleLength(), null, context);
+  }
+
+  private void hideSeen(int from, int to, @Nullable Integer onlySeed, Context context) {
+    int index = from;
+    for (int left = to - from; left > 0; ) {
+      Span span = tree.at(index);
+      int length = span.length;
+      int seen = onlySeed == null || onlySeed == Ids.seedNode(span.id) ? seen(span, context) : 0;
+      if (seen > 0) {
+        recent = span;
+        setVisible(span.id, seen, false, context);
+      }
+      index += length - seen;
+      left -= length;
+    }
+  }
+
+  /** Each element of a span follows the one before, so those that a change saw come first. */
+  private static int seen(Span span, Context context) {
+    if (context.saw(Ids.node(span.lastId()))) {
+      return span.length;
+    }
+    int low = 0;
+    int high = Ids.isKeystroke(span.id) ? span.length - 1 : 0;
+    while (low < high) {
+      int middle = (low + high) >>> 1;
+      if (context.saw(Ids.node(span.id + middle))) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    return low;
+  }
+
+  private void add(Span before, Span span, Context context) {
+    if (before.isContinuedBy(span)
+        && (!span.visible || span.start == before.start + before.length)) {
+      before.length += span.length;
+      tree.changed(before);
+    } else {
+      link(before, span);
+    }
+    if (context.isTrial()) {
+      long id = span.id;
+      int length = span.length;
+      context.onUndo(() -> forEach(id, length, this::unlink));
+    }
+  }
+
+  private void link(Span before, Span span) {
+    tree.insertAfter(before, span);
+    byId.put(span.id, span);
+    recent = span;
+  }
+
+  private void unlink(Span span) {
+    tree.remove(span);
+    byId.remove(span.id);
+    recent = start;
+  }
+
+  private void setVisible(long id, int length, boolean visible) {
+    forEach(
+        id,
+        length,
+        span -> {
+          span.visible = visible;
+          tree.changed(span);
+        });
+  }
+
+  /** Visits the elements with these ids, split from their neighbours. */
+  private void forEach(long id, int length, Consumer<Span> action) {
+    long end = id + length;
+    for (long next = id; next < end; ) {
+      Span span = startingAt(next);
+      split(span, end - next);
+      next += span.length;
+      action.accept(span);
+    }
+  }
+
+  private Span startingAt(long id) {
+    Span span = requireNonNull(find(id));
+    if (span.id == id) {
+      return span;
+    }
+    split(span, id - span.id);
+    return requireNonNull(span.next);
+  }
+
+  private Span endingAt(long id) {
+    Span span = requireNonNull(find(id));
+    split(span, id - span.id + 1);
+    return span;
+  }
+
+  /** Cuts a span after its first {@code keep} elements, if it has more. */
+  private void split(Span span, long keep) {
+    if (keep < span.length) {
+      Span rest = span.part((int) keep, span.length - (int) keep, span.id + keep);
+      span.length = (int) keep;
+      link(span, rest);
+    }
+  }
+
+  private @Nullable Span find(long id) {
+    if (!recent.holds(id) && recent.previous.holds(id)) {
+      recent = recent.previous;
+    } else if (!recent.holds(id)) {
+      Map.Entry<Long, Span> floor = byId.floorEntry(id);
+      if (floor == null || !floor.getValue().holds(id)) {
+        return null;
+      }
+      recent = floor.getValue();
+    }
+    return recent;
+  }
+}

@@ -1,0 +1,103 @@
+package org.blindrelay.merge;
+
+import static org.blindrelay.format.FormatException.check;
+
+import com.google.gson.JsonObject;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.IntConsumer;
+import org.jspecify.annotations.Nullable;
+
+/** Slots by key. A slot that holds nothing is dropped at once, so removed keys cost nothing. */
+final class SharedMap implements Container {
+  private final Map<String, Slot> slots = new HashMap<>();
+
+  static SharedMap read(StateReader in, int depth) {
+    SharedMap map = new SharedMap();
+    for (int i = in.root.count(); i > 0; i--) {
+      check(map.slots.put(in.root.string(), Slot.read(in, depth)) == null, "a key appears twice");
+    }
+    return map;
+  }
+
+  @Override
+  public void write(StateWriter out) {
+    out.root.varint(slots.size());
+    for (Map.Entry<String, Slot> entry : sortedEntries()) {
+      out.root.string(entry.getKey());
+      entry.getValue().write(out);
+    }
+  }
+
+  /** The slot, if it has a value. */
+  @Nullable Slot get(String key) {
+    Slot slot = slots.get(key);
+    return slot != null && slot.isVisible() ? slot : null;
+  }
+
+  /** The slots that have a value, by key. */
+  List<Map.Entry<String, Slot>> entries() {
+    List<Map.Entry<String, Slot>> entries = sortedEntries();
+    entries.removeIf(entry -> !entry.getValue().isVisible());
+    return entries;
+  }
+
+  /** Applies an operation whose path has this key at step {@code steps}. */
+  void descend(String key, Operation operation, int steps, Context context) {
+    Slot slot = slots.get(key);
+    if (slot == null) {
+      slot = new Slot();
+      slots.put(key, slot);
+      context.onUndo(() -> slots.remove(key));
+    }
+    slot.apply(operation, steps, context);
+    dropIfEmpty(key, slot, context);
+  }
+
+  @Override
+  public void clear(Context context) {
+    new HashMap<>(slots)
+        .forEach(
+            (key, slot) -> {
+              slot.clear(context);
+              dropIfEmpty(key, slot, context);
+            });
+  }
+
+  @Override
+  public JsonObject toJson() {
+    JsonObject object = new JsonObject();
+    entries().forEach(entry -> object.add(entry.getKey(), entry.getValue().toJson()));
+    return object;
+  }
+
+  @Override
+  public boolean isVisible() {
+    return slots.values().stream().anyMatch(Slot::isVisible);
+  }
+
+  @Override
+  public boolean isEmpty() {
+    return slots.isEmpty();
+  }
+
+  @Override
+  public void forEachWriter(IntConsumer action) {
+    slots.values().forEach(slot -> slot.forEachWriter(action));
+  }
+
+  private List<Map.Entry<String, Slot>> sortedEntries() {
+    List<Map.Entry<String, Slot>> entries = new ArrayList<>(slots.entrySet());
+    entries.sort(Map.Entry.comparingByKey());
+    return entries;
+  }
+
+  private void dropIfEmpty(String key, Slot slot, Context context) {
+    if (slot.isEmpty()) {
+      slots.remove(key);
+      context.onUndo(() -> slots.put(key, slot));
+    }
+  }
+}

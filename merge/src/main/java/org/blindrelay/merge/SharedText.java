@@ -1,0 +1,200 @@
+package org.blindrelay.merge;
+
+import com.google.gson.JsonElement;
+import com.google.gson.JsonPrimitive;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.IntConsumer;
+import org.blindrelay.format.Decoder;
+import org.blindrelay.merge.Operation.Kind;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A slot's text: code points in a {@link Sequence}.
+ *
+ * <p>A string that was written whole joins the text when a change first names one of its
+ * characters. That <i>adopts</i> it as a seed: its characters get ids under the write that made it,
+ * so devices that splice it concurrently agree on them. If the string has been overwritten by then,
+ * the seed is there but hidden, which is also the state that the opposite order leads to.
+ */
+final class SharedText implements Container {
+  /** A held change named this seed. The first change in effect to build on that adopts it. */
+  private record HeldSeed(int seed, int namedBy) {}
+
+  private record Body(Sequence sequence, IntList codePoints, List<HeldSeed> heldSeeds) {}
+
+  private Lazy<Body> body = Lazy.of(new Body(new Sequence(), new IntList(), new ArrayList<>()));
+
+  /** The visible text, if known. Always known while the body is unread. */
+  private @Nullable String content;
+
+  static SharedText read(StateReader in) {
+    SharedText text = new SharedText();
+    String content = in.root.string();
+    text.content = content;
+    text.body = in.detail(detail -> readBody(detail, in, content));
+    return text;
+  }
+
+  private static Body readBody(Decoder detail, StateReader in, String content) {
+    IntList codePoints = new IntList(new int[content.length()]);
+    codePoints.truncate(0);
+    append(codePoints, content);
+    Sequence sequence = SequenceCodec.read(detail, in.nodes, codePoints.size());
+    List<HeldSeed> heldSeeds = new ArrayList<>();
+    while (detail.remaining() > 0) {
+      heldSeeds.add(new HeldSeed(in.node(detail), in.node(detail)));
+    }
+    return new Body(sequence, codePoints, heldSeeds);
+  }
+
+  @Override
+  public void write(StateWriter out) {
+    List<HeldSeed> heldSeeds = new ArrayList<>();
+    for (HeldSeed held : body.get().heldSeeds()) {
+      heldSeeds.add(new HeldSeed(out.numbering.of(held.seed()), out.numbering.of(held.namedBy())));
+    }
+    heldSeeds.sort(Comparator.comparingInt(HeldSeed::seed).thenComparingInt(HeldSeed::namedBy));
+    out.root.string(content());
+    out.detail(
+        detail -> {
+          SequenceCodec.write(sequence(), detail, out.numbering);
+          heldSeeds.forEach(held -> detail.varint(held.seed()).varint(held.namedBy()));
+        });
+  }
+
+  Sequence sequence() {
+    return body.get().sequence();
+  }
+
+  /** Applies a text operation. One that names an element which does not exist does nothing. */
+  void apply(Operation operation, Slot slot, Context context) {
+    Body parts = changing(context);
+    for (int i = 0; i < parts.heldSeeds().size() && !context.held; i++) {
+      if (context.saw(parts.heldSeeds().get(i).namedBy())) {
+        adopt(parts.heldSeeds().get(i).seed(), slot, context);
+      }
+    }
+    if (!prepare(operation.place(), slot, context)) {
+      return;
+    }
+    if (operation.kind() == Kind.TYPE) {
+      String typed = operation.value().text();
+      int start = context.held ? -1 : store(typed, context);
+      int length = typed.codePointCount(0, typed.length());
+      parts.sequence().insert(operation.place(), operation.id(), length, start, context);
+    } else if (operation.kind() != Kind.ADOPT
+        && prepare(operation.subject(), slot, context)
+        && !context.held) {
+      parts.sequence().erase(operation.place(), operation.subject(), context);
+    }
+  }
+
+  @Override
+  public void clear(Context context) {
+    if (isVisible()) {
+      changing(context).sequence().clear(context);
+    }
+  }
+
+  /** In code points. */
+  int length() {
+    return body.isRead()
+        ? sequence().visibleLength()
+        : content().codePointCount(0, content().length());
+  }
+
+  String content() {
+    if (content == null) {
+      int[] visible = new int[sequence().visibleLength()];
+      int length = 0;
+      for (Span span = sequence().start; span != null; span = span.next) {
+        if (span.visible) {
+          body.get().codePoints().copy(span.start, visible, length, span.length);
+          length += span.length;
+        }
+      }
+      content = new String(visible, 0, length);
+    }
+    return content;
+  }
+
+  @Override
+  public JsonElement toJson() {
+    return new JsonPrimitive(content());
+  }
+
+  @Override
+  public boolean isVisible() {
+    return body.isRead() ? sequence().visibleLength() > 0 : !content().isEmpty();
+  }
+
+  @Override
+  public boolean isEmpty() {
+    return body.isRead() && sequence().isEmpty();
+  }
+
+  @Override
+  public void forEachWriter(IntConsumer action) {
+    for (Span span = sequence().start; span != null; span = span.next) {
+      if (span.visible) {
+        action.accept(Ids.node(span.lastId()));
+      }
+    }
+  }
+
+  private Body changing(Context context) {
+    Body parts = body.get();
+    content = null;
+    if (context.isTrial()) {
+      context.onUndo(() -> content = null);
+    }
+    return parts;
+  }
+
+  /** Adopts the element's seed, if it has one, and returns whether the element exists. */
+  private boolean prepare(long id, Slot slot, Context context) {
+    int seed = Ids.seedNode(id);
+    if (seed < 0) {
+      return sequence().contains(id);
+    }
+    if (!sequence().contains(id)) {
+      sequence().insertSeed(seed, context);
+    }
+    List<HeldSeed> heldSeeds = body.get().heldSeeds();
+    if (!context.held) {
+      adopt(seed, slot, context);
+    } else if (heldSeeds.stream()
+        .noneMatch(held -> held.seed() == seed && context.saw(held.namedBy()))) {
+      heldSeeds.add(new HeldSeed(seed, context.node));
+    }
+    return true;
+  }
+
+  private void adopt(int seed, Slot slot, Context context) {
+    String string = sequence().contains(Ids.seed(seed)) ? slot.surrender(seed, context) : null;
+    if (string != null) {
+      int length = string.codePointCount(0, string.length());
+      sequence().show(Ids.seed(seed), length, store(string, context), context);
+    }
+  }
+
+  private int store(String text, Context context) {
+    IntList codePoints = body.get().codePoints();
+    int start = codePoints.size();
+    append(codePoints, text);
+    if (context.isTrial()) {
+      context.onUndo(() -> codePoints.truncate(start));
+    }
+    return start;
+  }
+
+  private static void append(IntList codePoints, String text) {
+    for (int i = 0; i < text.length(); ) {
+      int codePoint = text.codePointAt(i);
+      codePoints.add(codePoint);
+      i += Character.charCount(codePoint);
+    }
+  }
+}

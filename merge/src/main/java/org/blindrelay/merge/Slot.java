@@ -1,0 +1,260 @@
+package org.blindrelay.merge;
+
+import static java.util.Objects.requireNonNull;
+import static org.blindrelay.format.FormatException.check;
+
+import com.google.gson.JsonElement;
+import java.math.BigDecimal;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.function.IntConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What stands at one map key or list item: the writes that nobody has overwritten, and one map,
+ * list, text and counter, which all writers of this path share.
+ *
+ * <p>A write or removal deletes exactly what it saw, here and below. The last write in the total
+ * order decides which value shows. With no write left, whatever content survived shows.
+ */
+final class Slot {
+  /** A value, and the change that wrote it. */
+  record Write(int node, Value value) {}
+
+  /** The containers by the type that they show as, in order of precedence. */
+  static final List<ValueType> CONTAINERS =
+      List.of(ValueType.MAP, ValueType.LIST, ValueType.TEXT, ValueType.NUMBER);
+
+  private static final int MAP = 0;
+  private static final int LIST = 1;
+  private static final int TEXT = 2;
+  private static final int COUNTER = 3;
+  private static final int CONTAINER_COUNT = 4;
+  private static final Container[] NO_CONTAINERS = {};
+
+  /** In the total order. Replaced, never modified. */
+  private List<Write> writes = Collections.emptyList();
+
+  private @Nullable Container[] containers = NO_CONTAINERS;
+
+  /** Reads a slot that {@code depth} maps and lists enclose. */
+  static Slot read(StateReader in, int depth) {
+    Json.checkDepth(depth);
+    Slot slot = new Slot();
+    int header = in.root.varint(Integer.MAX_VALUE);
+    slot.writes = new ArrayList<>(1);
+    for (int i = header >> CONTAINER_COUNT; i > 0; i--) {
+      Write write = new Write(in.node(in.root), Value.read(in.root));
+      check(write.value().text().length() <= Ids.SEED_LENGTH, "a value is too long");
+      slot.writes.add(write);
+    }
+    for (int index = 0; index < CONTAINER_COUNT; index++) {
+      if ((header & 1 << index) != 0) {
+        slot.put(
+            index,
+            switch (index) {
+              case MAP -> SharedMap.read(in, depth + 1);
+              case LIST -> SharedList.read(in, depth + 1);
+              case TEXT -> SharedText.read(in);
+              default -> Counter.read(in);
+            });
+      }
+    }
+    return slot;
+  }
+
+  void write(StateWriter out) {
+    int header = writes.size() << CONTAINER_COUNT;
+    for (int index = 0; index < containers.length; index++) {
+      header |= isEmpty(containers[index]) ? 0 : 1 << index;
+    }
+    out.root.varint(header);
+    for (Write write : writes) {
+      write.value().write(out.root.varint(out.numbering.of(write.node())));
+    }
+    for (Container container : containers) {
+      if (container != null && !container.isEmpty()) {
+        container.write(out);
+      }
+    }
+  }
+
+  /** Applies an operation whose path reaches this slot after {@code steps} steps. */
+  void apply(Operation operation, int steps, Context context) {
+    if (steps < operation.path().length) {
+      Path next = operation.path().prefix(steps + 1);
+      if (next.key != null) {
+        map().descend(next.key, operation, steps + 1, context);
+      } else {
+        list().descend(next.item, operation, steps + 1, context);
+      }
+    } else if (operation.kind().editsText()) {
+      text().apply(operation, this, context);
+    } else if (operation.kind().editsList()) {
+      list().place(operation, context);
+    } else if (!context.held) {
+      switch (operation.kind()) {
+        case INCREMENT -> counter().add(new BigDecimal(operation.value().text()), context);
+        case SET, ATTACH, DELETE -> set(operation.value(), context);
+        default -> clear(context);
+      }
+    }
+  }
+
+  void set(Value value, Context context) {
+    List<Write> kept = unseenWrites(context);
+    int index = kept.size();
+    while (index > 0 && context.history.compare(kept.get(index - 1).node(), context.node) > 0) {
+      index--;
+    }
+    kept.add(index, new Write(context.node, value));
+    replace(kept, context);
+    clearContainers(context);
+  }
+
+  void clear(Context context) {
+    replace(unseenWrites(context), context);
+    clearContainers(context);
+  }
+
+  /** Hands the string that this node wrote, if it is still here, over to the shared text. */
+  @Nullable String surrender(int node, Context context) {
+    for (int i = 0; i < writes.size(); i++) {
+      Write write = writes.get(i);
+      if (write.node() == node && write.value().type() == ValueType.STRING) {
+        List<Write> changed = new ArrayList<>(writes);
+        changed.set(i, new Write(node, Value.mark(ValueType.TEXT)));
+        replace(changed, context);
+        return write.value().text();
+      }
+    }
+    return null;
+  }
+
+  List<Write> writes() {
+    return writes;
+  }
+
+  /** The write that decides the value. There must be one. */
+  Write winner() {
+    return writes.get(writes.size() - 1);
+  }
+
+  /** The type of the value, or null if there is none. */
+  @Nullable ValueType type() {
+    if (!writes.isEmpty()) {
+      return winner().value().type();
+    }
+    for (ValueType type : CONTAINERS) {
+      if (visible(type) != null) {
+        return type;
+      }
+    }
+    return null;
+  }
+
+  /** The container that shows as this type, if it has content. */
+  @Nullable Container visible(ValueType type) {
+    Container container = at(CONTAINERS.indexOf(type));
+    return container != null && container.isVisible() ? container : null;
+  }
+
+  boolean isVisible() {
+    return type() != null;
+  }
+
+  boolean isEmpty() {
+    boolean empty = writes.isEmpty();
+    for (int index = 0; empty && index < containers.length; index++) {
+      empty = isEmpty(containers[index]);
+    }
+    return empty;
+  }
+
+  /** The value. The slot must be visible. */
+  JsonElement toJson() {
+    return writes.isEmpty()
+        ? requireNonNull(visible(requireNonNull(type()))).toJson()
+        : toJson(winner().value());
+  }
+
+  /** The value that this slot would show if that write were the winner. */
+  JsonElement toJson(Value value) {
+    return switch (value.type()) {
+      case MAP -> map().toJson();
+      case LIST -> list().toJson();
+      case TEXT -> text().toJson();
+      case NUMBER ->
+          isEmpty(at(COUNTER)) ? value.toJson() : counter().addedTo(new BigDecimal(value.text()));
+      default -> value.toJson();
+    };
+  }
+
+  void forEachWriter(IntConsumer action) {
+    writes.forEach(write -> action.accept(write.node()));
+    for (Container container : containers) {
+      if (container != null && container.isVisible()) {
+        container.forEachWriter(action);
+      }
+    }
+  }
+
+  SharedMap map() {
+    return at(MAP) instanceof SharedMap map ? map : put(MAP, new SharedMap());
+  }
+
+  SharedList list() {
+    return at(LIST) instanceof SharedList list ? list : put(LIST, new SharedList());
+  }
+
+  SharedText text() {
+    return at(TEXT) instanceof SharedText text ? text : put(TEXT, new SharedText());
+  }
+
+  private Counter counter() {
+    return at(COUNTER) instanceof Counter counter ? counter : put(COUNTER, new Counter());
+  }
+
+  private @Nullable Container at(int index) {
+    return containers.length == 0 ? null : containers[index];
+  }
+
+  private <T extends Container> T put(int index, T container) {
+    if (containers.length == 0) {
+      containers = new Container[CONTAINER_COUNT];
+    }
+    containers[index] = container;
+    return container;
+  }
+
+  private static boolean isEmpty(@Nullable Container container) {
+    return container == null || container.isEmpty();
+  }
+
+  private List<Write> unseenWrites(Context context) {
+    List<Write> unseen = new ArrayList<>(1);
+    for (Write write : writes) {
+      if (!context.saw(write.node())) {
+        unseen.add(write);
+      }
+    }
+    return unseen;
+  }
+
+  private void replace(List<Write> changed, Context context) {
+    List<Write> old = writes;
+    writes = changed;
+    if (context.isTrial()) {
+      context.onUndo(() -> writes = old);
+    }
+  }
+
+  private void clearContainers(Context context) {
+    for (Container container : containers) {
+      if (container != null) {
+        container.clear(context);
+      }
+    }
+  }
+}

@@ -1,0 +1,67 @@
+package org.blindrelay.merge;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A run of a sequence's elements with consecutive ids, each inserted directly after the one before.
+ *
+ * <p>Two numbers stand for an element's place in the Fugue tree. Its {@link #level} is one more
+ * than that of the element it was inserted after. Its {@link #nest} is zero for a right child, and
+ * for a left child one more than its parent's.
+ */
+final class Span {
+  final long id;
+
+  /** Of the first element. Each later one is a level deeper, with a nest of zero. */
+  final int level;
+
+  final int nest;
+  int length;
+  boolean visible;
+
+  /** Where the content starts in the owner's buffer, if it has one. */
+  int start;
+
+  // The rest belongs to SpanTree.
+  @Nullable Span next;
+  Span previous = this;
+  @Nullable Span parent;
+  @Nullable Span left;
+  @Nullable Span right;
+  int weight;
+
+  Span(long id, int length, int level, int nest) {
+    this.id = id;
+    this.length = length;
+    this.level = level;
+    this.nest = nest;
+  }
+
+  int visibleLength() {
+    return visible ? length : 0;
+  }
+
+  boolean holds(long element) {
+    return element >= id && element < id + length;
+  }
+
+  long lastId() {
+    return id + length - 1;
+  }
+
+  /** Whether the other span's elements could be the next ones of this span. */
+  boolean isContinuedBy(Span other) {
+    return other.id == id + length
+        && other.level == level + length
+        && other.nest == 0
+        && other.visible == visible;
+  }
+
+  /** A new, unlinked span for {@code count} elements from {@code offset}, under another id. */
+  Span part(int offset, int count, long partId) {
+    Span part = new Span(partId, count, level + offset, offset == 0 ? nest : 0);
+    part.visible = visible;
+    part.start = start + offset;
+    return part;
+  }
+}

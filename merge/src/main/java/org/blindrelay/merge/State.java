@@ -1,0 +1,77 @@
+package org.blindrelay.merge;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Everything that operations act on: the value, the attachments, the name and the deletion mark.
+ */
+final class State {
+  final SharedMap value;
+  final SharedMap attachments;
+  private final Slot deletions;
+  private final Predicate<String> isName;
+  private @Nullable String name;
+  private boolean exists;
+
+  State(Predicate<String> isName) {
+    this.isName = isName;
+    this.value = new SharedMap();
+    this.attachments = new SharedMap();
+    this.deletions = new Slot();
+  }
+
+  State(Predicate<String> isName, StateReader in) {
+    this.isName = isName;
+    this.exists = in.root.varint(1) == 1;
+    String claimed = in.root.string();
+    this.name = !claimed.isEmpty() && isName.test(claimed) ? claimed : null;
+    this.deletions = Slot.read(in, 1);
+    this.attachments = SharedMap.read(in, 1);
+    this.value = SharedMap.read(in, 1);
+  }
+
+  void write(StateWriter out) {
+    out.root.varint(exists ? 1 : 0).string(name == null ? "" : name);
+    deletions.write(out);
+    attachments.write(out);
+    value.write(out);
+  }
+
+  void apply(Operation operation, Context context) {
+    exists |= !context.held && !context.isTrial();
+    switch (operation.kind()) {
+      case NAME -> offerName(operation.value().text(), context);
+      case DELETE, UNDELETE -> deletions.apply(operation, 0, context);
+      case ATTACH, DETACH -> descend(attachments, operation, context);
+      default -> descend(value, operation, context);
+    }
+  }
+
+  @Nullable String name() {
+    return name;
+  }
+
+  boolean exists() {
+    return exists;
+  }
+
+  boolean isDeleted() {
+    return deletions.isVisible();
+  }
+
+  private static void descend(SharedMap map, Operation operation, Context context) {
+    map.descend(requireNonNull(operation.path().prefix(1).key), operation, 1, context);
+  }
+
+  /** Held changes count too: the changes that built on them do not repeat the name. */
+  private void offerName(String offered, Context context) {
+    String old = name;
+    if ((old == null || offered.compareTo(old) < 0) && isName.test(offered)) {
+      name = offered;
+      context.onUndo(() -> name = old);
+    }
+  }
+}

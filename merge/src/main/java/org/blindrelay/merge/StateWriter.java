@@ -1,0 +1,31 @@
+package org.blindrelay.merge;
+
+import java.util.function.Consumer;
+import org.blindrelay.format.Encoder;
+
+/** Where a document's state goes: values to the root, and merge metadata to one section. */
+final class StateWriter {
+  final Encoder root = new Encoder();
+  final Encoder details = new Encoder();
+  final Numbering numbering;
+
+  StateWriter(Numbering numbering) {
+    this.numbering = numbering;
+  }
+
+  /** Writes one container's metadata, and its length to the root. */
+  void detail(Consumer<Encoder> writer) {
+    int start = details.size();
+    writer.accept(details);
+    root.varint(details.size() - start);
+  }
+
+  /** The id that an element has in the snapshot. */
+  long renumber(long id) {
+    return Ids.of(numbering.of(Ids.node(id)), Ids.code(id));
+  }
+
+  void id(Encoder out, long id) {
+    out.varint(numbering.of(Ids.node(id))).varint(Ids.code(id));
+  }
+}

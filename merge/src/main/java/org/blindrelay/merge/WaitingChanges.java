@@ -1,0 +1,40 @@
+package org.blindrelay.merge;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import org.blindrelay.format.Hash;
+
+/** Changes that lack a dependency. Each is filed once, under one dependency that it lacks. */
+final class WaitingChanges {
+  private final Map<Hash, Change> byId = new LinkedHashMap<>();
+  private final Map<Hash, List<Change>> byMissing = new HashMap<>();
+
+  void add(Change change, Hash missing) {
+    if (byId.putIfAbsent(change.id(), change) == null) {
+      byMissing.computeIfAbsent(missing, unused -> new ArrayList<>(1)).add(change);
+    }
+  }
+
+  /** Moves those that waited for this change to the queue. They may have to wait again. */
+  void release(Hash arrived, Queue<Change> ready) {
+    List<Change> released = isEmpty() ? null : byMissing.remove(arrived);
+    if (released != null) {
+      for (Change change : released) {
+        byId.remove(change.id());
+        ready.add(change);
+      }
+    }
+  }
+
+  boolean isEmpty() {
+    return byId.isEmpty();
+  }
+
+  List<Change> all() {
+    return new ArrayList<>(byId.values());
+  }
+}

@@ -1,0 +1,95 @@
+package org.blindrelay.merge;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.gson.JsonObject;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+
+class ConvergenceTest {
+  @Test
+  void everyDeliveryOrderWithDuplicatesGivesTheSameState() {
+    Seeds.forEach(100, random -> checkOrders(RandomHistory.honest(random), random, false));
+  }
+
+  @Test
+  void hostileAndHeldChangesHaveTheSameEffectInEveryOrder() {
+    Seeds.forEach(200, random -> checkOrders(RandomHistory.hostile(random), random, false));
+  }
+
+  @Test
+  void snapshotsOnTheWayMakeNoDifference() {
+    Seeds.forEach(200, random -> checkOrders(RandomHistory.hostile(random), random, true));
+  }
+
+  @Test
+  void anEditThatThrowsLeavesNoTrace() {
+    Seeds.forEach(
+        80,
+        random -> {
+          Document document = Device.replay(RandomHistory.hostile(random));
+          byte[] before = document.snapshot().root();
+          RandomEdits edits = new RandomEdits(random);
+          assertThatThrownBy(
+                  () ->
+                      document.edit(
+                          edit -> {
+                            for (int i = 0; i < 20; i++) {
+                              RandomEdits.perform(edits.next(edit.get("").orElseThrow()), edit);
+                            }
+                            throw new ArithmeticException();
+                          }))
+              .isInstanceOf(ArithmeticException.class);
+          assertThat(document.snapshot().root()).isEqualTo(before);
+        });
+  }
+
+  @Test
+  void putMakesAnyStateEqualToItsArgumentAndThenHasNothingToWrite() {
+    Seeds.forEach(
+        100,
+        random -> {
+          Device device = new Device("writer");
+          RandomHistory.honest(random).forEach(device::receive);
+          Document scratch = Device.reload(device.document);
+          RandomEdits edits = new RandomEdits(random);
+          List<JsonObject> wanted = new ArrayList<>();
+          scratch.edit(
+              edit -> {
+                for (int i = 0; i < 12; i++) {
+                  RandomEdits.perform(edits.next(edit.get("").orElseThrow()), edit);
+                }
+                wanted.add(edit.get("").orElseThrow().getAsJsonObject());
+              });
+          device.edit(edit -> edit.put(wanted.get(0)));
+          assertThat(Json.print(device.document.value())).isEqualTo(Json.print(wanted.get(0)));
+          assertThat(device.document.edit(edit -> edit.put(wanted.get(0))).isEmpty()).isTrue();
+        });
+  }
+
+  private static void checkOrders(List<Change> changes, Random random, boolean reload) {
+    Document expected = Device.replay(changes);
+    for (int order = 0; order < 3; order++) {
+      List<Change> delivery = new ArrayList<>(changes);
+      delivery.addAll(changes.subList(0, random.nextInt(changes.size())));
+      Collections.shuffle(delivery, random);
+      Document document = new Document();
+      for (Change change : delivery) {
+        document.apply(change);
+        if (reload && random.nextInt(10) == 0) {
+          List<Change> waiting = document.waiting();
+          document = Device.reload(document);
+          waiting.forEach(document::apply);
+        }
+      }
+      assertThat(document.hasWaiting()).isFalse();
+      assertThat(Device.json(document)).isEqualTo(Device.json(expected));
+      assertThat(document.conflicts()).isEqualTo(expected.conflicts());
+      assertThat(document.snapshot().root()).isEqualTo(expected.snapshot().root());
+    }
+  }
+}
