@@ -1,0 +1,68 @@
+package org.blindrelay.store.sqlite;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.blindrelay.store.Engine.Table.BODIES;
+import static org.blindrelay.store.Engine.Table.INDEX;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import org.blindrelay.store.Batch;
+import org.blindrelay.store.Engine;
+import org.blindrelay.store.EngineContract;
+import org.junit.jupiter.api.Test;
+
+public class SqliteEngineTest extends EngineContract {
+  @Override
+  protected SqliteEngine open(Path folder) {
+    return SqliteEngine.open(folder.resolve("store"), true);
+  }
+
+  @Test
+  void aFullDiskDropsOnlyUnsyncedWritesAndTheEngineWorksOnceThereIsRoom() throws SQLException {
+    Batch large = new Batch().put(INDEX, key(3), key(3)).put(BODIES, key(3), value(3, 1 << 20));
+    try (SqliteEngine engine = open(dir)) {
+      engine.write(new Batch().put(INDEX, key(1), key(1)));
+      engine.sync();
+      engine.limitPages(20);
+      engine.write(new Batch().put(INDEX, key(2), key(2)));
+      assertThatThrownBy(() -> engine.write(large)).hasMessageContaining("is full");
+      assertThat(engine.get(INDEX, key(1))).isNotNull();
+      assertThat(engine.get(INDEX, key(2))).isNull();
+      assertThat(engine.get(INDEX, key(3))).isNull();
+      engine.limitPages(1_000_000);
+      engine.write(large);
+      engine.sync();
+    }
+    try (Engine engine = open(dir)) {
+      assertThat(engine.get(BODIES, key(3))).isEqualTo(value(3, 1 << 20));
+    }
+  }
+
+  @Test
+  void theLogStaysSmallWhileTheStoreGrows() throws IOException {
+    try (Engine engine = open(dir)) {
+      for (int i = 0; i < 200; i++) {
+        engine.write(new Batch().put(BODIES, key(i), value(i, 250_000)));
+        engine.sync();
+      }
+      assertThat(Files.size(dir.resolve("store-wal"))).isLessThan(16L << 20);
+    }
+  }
+
+  @Test
+  void aFileThatIsNoStoreIsNamedAndLeftAlone() throws IOException {
+    Files.write(dir.resolve("store"), value(1, 20_000));
+    assertThatThrownBy(() -> open(dir)).hasMessageContaining("is damaged");
+    assertThat(dir.resolve("store")).hasBinaryContent(value(1, 20_000));
+  }
+
+  @Test
+  void aFolderMayHaveAnyName() throws IOException {
+    Path odd = Files.createDirectory(dir.resolve("a b?journal_mode=off#%41"));
+    open(odd).close();
+    assertThat(odd.resolve("store")).exists();
+  }
+}

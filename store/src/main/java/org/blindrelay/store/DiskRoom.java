@@ -1,0 +1,29 @@
+package org.blindrelay.store;
+
+import java.io.File;
+import java.util.concurrent.TimeUnit;
+
+/** Whether a disk has more than a reserve free. It asks the system at most 50 times a second. */
+public final class DiskRoom {
+  private static final long MAX_AGE_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+
+  private final File place;
+  private final long reserveBytes;
+  private volatile long askedNanos = System.nanoTime() - MAX_AGE_NANOS;
+  private volatile boolean room;
+
+  /** The reserve is at most a tenth of the disk, so that a small one stays usable. */
+  public DiskRoom(File place, long reserveBytes) {
+    this.place = place;
+    this.reserveBytes = Math.min(reserveBytes, place.getTotalSpace() / 10);
+  }
+
+  public boolean hasRoom() {
+    long now = System.nanoTime();
+    if (now - askedNanos >= MAX_AGE_NANOS) {
+      room = place.getUsableSpace() > reserveBytes;
+      askedNanos = now;
+    }
+    return room;
+  }
+}
