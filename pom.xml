@@ -77,7 +77,7 @@
       </dependency>
       <dependency>
         <groupId>io.grpc</groupId>
-        <artifactId>grpc-stub</artifactId>
+        <artifactId>grpc-core</artifactId>
         <version>${grpc.version}</version>
       </dependency>
       <dependency>

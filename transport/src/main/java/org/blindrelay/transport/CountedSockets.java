@@ -1,0 +1,45 @@
+package org.blindrelay.transport;
+
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.Proxy;
+import java.net.Socket;
+import javax.net.SocketFactory;
+import org.jspecify.annotations.Nullable;
+
+/** Opens one link's socket, and ties it to the link's {@link Traffic}. */
+final class CountedSockets extends SocketFactory {
+  private final @Nullable SocketFactory custom;
+  private final Traffic traffic;
+
+  CountedSockets(@Nullable SocketFactory custom, Traffic traffic) {
+    this.custom = custom;
+    this.traffic = traffic;
+  }
+
+  @Override
+  public Socket createSocket(InetAddress host, int port) throws IOException {
+    Socket socket = custom == null ? new Socket(Proxy.NO_PROXY) : custom.createSocket(host, port);
+    traffic.countAt(socket);
+    if (custom == null) {
+      socket.connect(new InetSocketAddress(host, port));
+    }
+    return new CountedSocket(socket, traffic);
+  }
+
+  @Override
+  public Socket createSocket(String host, int port) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public Socket createSocket(String host, int port, InetAddress local, int localPort) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public Socket createSocket(InetAddress host, int port, InetAddress local, int localPort) {
+    throw new UnsupportedOperationException();
+  }
+}

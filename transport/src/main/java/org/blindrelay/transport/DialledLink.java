@@ -1,0 +1,135 @@
+package org.blindrelay.transport;
+
+import io.grpc.CallOptions;
+import io.grpc.ChannelLogger;
+import io.grpc.ClientStreamTracer;
+import io.grpc.DecompressorRegistry;
+import io.grpc.Metadata;
+import io.grpc.Status;
+import io.grpc.internal.ClientStream;
+import io.grpc.internal.ClientStreamListener;
+import io.grpc.internal.ClientTransportFactory;
+import io.grpc.internal.DisconnectError;
+import io.grpc.internal.ManagedClientTransport;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.security.GeneralSecurityException;
+import java.util.concurrent.Executor;
+import org.blindrelay.format.Hash;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The dialling end of a link. Its stream starts with the connection, so the first frames leave with
+ * the end of the TLS handshake, a round trip before a gRPC channel would send them.
+ */
+final class DialledLink extends StreamLink<ClientStream> implements ClientStreamListener {
+  private static final CallOptions OPTIONS =
+      CallOptions.DEFAULT.withOnReadyThreshold(Wire.BUFFER_BYTES);
+  private static final ChannelLogger SILENT =
+      new ChannelLogger() {
+        @Override
+        public void log(ChannelLogLevel level, String message) {}
+
+        @Override
+        public void log(ChannelLogLevel level, String format, Object... arguments) {}
+      };
+
+  private final PinnedTrust trust;
+  private final Traffic traffic = new Traffic();
+  private volatile @Nullable ManagedClientTransport transport;
+
+  DialledLink(PinnedTrust trust, Listener listener, Executor callbacks) {
+    super(listener, callbacks);
+    this.trust = trust;
+  }
+
+  /** May block, to look up the host. */
+  void connect(String address, Dialling dialer) {
+    try {
+      InetSocketAddress target = Addresses.resolve(address);
+      start(dialer.transport(target, trust, traffic), target);
+    } catch (IOException | GeneralSecurityException | RuntimeException e) {
+      close(Status.UNAVAILABLE.withCause(e));
+    }
+  }
+
+  private void start(ClientTransportFactory factory, InetSocketAddress target) {
+    ManagedClientTransport connection =
+        factory.newClientTransport(
+            target,
+            new ClientTransportFactory.ClientTransportOptions().setAuthority("blindrelay"),
+            SILENT);
+    Runnable begin = connection.start(new Cleaner(factory));
+    if (begin != null) {
+      begin.run();
+    }
+    ClientStream stream =
+        connection.newStream(
+            Wire.CONNECT, new Metadata(), OPTIONS, new ClientStreamTracer[] {traffic});
+    stream.optimizeForDirectExecutor();
+    stream.setDecompressorRegistry(DecompressorRegistry.emptyInstance());
+    stream.setMaxInboundMessageSize(MAX_FRAME_BYTES);
+    stream.start(this);
+    attach(stream);
+    transport = connection;
+    if (isClosed()) {
+      release(Status.CANCELLED);
+    }
+  }
+
+  @Override
+  Hash tlsPin() {
+    return trust.pin();
+  }
+
+  @Override
+  void end(ClientStream stream) {
+    stream.halfClose();
+  }
+
+  @Override
+  void release(Status why) {
+    // TLS cannot say goodbye while a write is stuck, or in mid-handshake.
+    Wire.later(1, traffic::hangUp);
+    ManagedClientTransport connection = transport;
+    if (connection != null) {
+      connection.shutdownNow(Status.CANCELLED);
+    }
+  }
+
+  @Override
+  public void headersRead(Metadata headers) {}
+
+  @Override
+  public void closed(Status status, RpcProgress progress, Metadata trailers) {
+    afterFrames(() -> close(status));
+  }
+
+  @Override
+  public long bytesSent() {
+    return traffic.sent.get();
+  }
+
+  @Override
+  public long bytesReceived() {
+    return traffic.received.get();
+  }
+
+  /** Frees a connection's maker once the connection has gone. The stream reports all else. */
+  private record Cleaner(ClientTransportFactory factory)
+      implements ManagedClientTransport.Listener {
+    @Override
+    public void transportTerminated() {
+      factory.close();
+    }
+
+    @Override
+    public void transportShutdown(Status status, DisconnectError error) {}
+
+    @Override
+    public void transportReady() {}
+
+    @Override
+    public void transportInUse(boolean inUse) {}
+  }
+}

@@ -1,0 +1,71 @@
+package org.blindrelay.transport;
+
+import java.net.Socket;
+import java.security.cert.CertificateException;
+import java.security.cert.X509Certificate;
+import java.util.Objects;
+import javax.net.ssl.SSLEngine;
+import javax.net.ssl.X509ExtendedTrustManager;
+import org.blindrelay.format.Hash;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Trusts one certificate for one connection: the pinned one or, given no pin, the first it sees.
+ */
+final class PinnedTrust extends X509ExtendedTrustManager {
+  private volatile @Nullable Hash pin;
+
+  PinnedTrust(@Nullable Hash pin) {
+    this.pin = pin;
+  }
+
+  /** The hash of the other side's certificate, once the handshake is over. */
+  Hash pin() {
+    return Objects.requireNonNull(pin);
+  }
+
+  @Override
+  public void checkServerTrusted(X509Certificate[] chain, String type) throws CertificateException {
+    Hash seen = TlsIdentity.pinOf(chain[0]);
+    if (pin != null && !seen.equals(pin)) {
+      throw new CertificateException(
+          "its certificate is not the one in the cluster map; something else answers at that"
+              + " address, such as a login page or another cluster");
+    }
+    pin = seen;
+  }
+
+  @Override
+  public void checkServerTrusted(X509Certificate[] chain, String type, Socket socket)
+      throws CertificateException {
+    checkServerTrusted(chain, type);
+  }
+
+  @Override
+  public void checkServerTrusted(X509Certificate[] chain, String type, SSLEngine engine)
+      throws CertificateException {
+    checkServerTrusted(chain, type);
+  }
+
+  @Override
+  public void checkClientTrusted(X509Certificate[] chain, String type) throws CertificateException {
+    throw new CertificateException("diallers prove who they are in their first frame");
+  }
+
+  @Override
+  public void checkClientTrusted(X509Certificate[] chain, String type, Socket socket)
+      throws CertificateException {
+    checkClientTrusted(chain, type);
+  }
+
+  @Override
+  public void checkClientTrusted(X509Certificate[] chain, String type, SSLEngine engine)
+      throws CertificateException {
+    checkClientTrusted(chain, type);
+  }
+
+  @Override
+  public X509Certificate[] getAcceptedIssuers() {
+    return new X509Certificate[0];
+  }
+}
