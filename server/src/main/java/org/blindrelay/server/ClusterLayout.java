@@ -1,0 +1,94 @@
+package org.blindrelay.server;
+
+import static org.blindrelay.server.NodeDirectory.MAP_FILE;
+import static org.blindrelay.server.NodeDirectory.ORGANIZATION_FILE;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.util.HashSet;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.blindrelay.access.Organization;
+import org.blindrelay.format.BlindrelayException;
+import org.blindrelay.format.ClusterMap;
+import org.blindrelay.format.Signer;
+import org.blindrelay.transport.Addresses;
+import org.blindrelay.transport.ClusterMapJson;
+
+/**
+ * A cluster's files: the map, the operator's key, and for each node a directory that can be copied
+ * to its host as it is. The map is written last, so a directory that has one is complete.
+ */
+public final class ClusterLayout {
+  /**
+   * Where one node runs.
+   *
+   * @param address the host and port that devices and other nodes dial
+   * @param listen the host and port that it binds
+   * @param zone what fails together with it, or empty
+   */
+  public record Host(String address, String listen, String zone) {
+    /** A node that listens on every interface of its host, at the port of its address. */
+    public static Host of(String address, String zone) {
+      return new Host(address, "0.0.0.0:" + Addresses.parse(address).getPort(), zone);
+    }
+  }
+
+  private ClusterLayout() {}
+
+  public static NodeDirectory node(Path dir, int node) {
+    return new NodeDirectory(dir.resolve("node-" + node));
+  }
+
+  /** Whether the directory holds a cluster. */
+  public static boolean exists(Path dir) {
+    return Files.exists(dir.resolve(MAP_FILE));
+  }
+
+  /** Makes a new cluster's keys and files. It never replaces those of another. */
+  public static ClusterMap create(Path dir, List<Host> hosts, String organizationJson) {
+    Organization.fromJson(organizationJson);
+    List<ClusterMap.Partition> partitions =
+        Placement.place(hosts.stream().map(Host::zone).toList());
+    checkAddresses(hosts);
+    if (exists(dir) || Files.exists(node(dir, 0).data())) {
+      throw new BlindrelayException(dir + " already holds a cluster; choose another directory");
+    }
+    Signer operator = Signer.generate(new SecureRandom());
+    Disk.write(dir.resolve("operator.key"), HexFormat.of().formatHex(operator.exportSeed()) + "\n");
+    List<ClusterMap.Node> nodes =
+        IntStream.range(0, hosts.size())
+            .parallel()
+            .mapToObj(i -> node(dir, i).create(hosts.get(i)))
+            .toList();
+    ClusterMap map = new ClusterMap(operator.publicKey(), nodes, partitions);
+    share(dir, hosts.size(), ORGANIZATION_FILE, organizationJson);
+    share(dir, hosts.size(), MAP_FILE, ClusterMapJson.print(map));
+    return map;
+  }
+
+  private static void checkAddresses(List<Host> hosts) {
+    Set<String> seen = new HashSet<>();
+    for (Host host : hosts) {
+      Addresses.parse(host.address());
+      if (!seen.add(host.address())) {
+        throw new BlindrelayException(
+            "two nodes have the address " + host.address() + "; change one");
+      }
+    }
+  }
+
+  /** Links, not copies: the map of a thousand nodes is half a megabyte. */
+  private static void share(Path dir, int nodes, String name, String text) {
+    Path first = node(dir, 0).path().resolve(name);
+    Disk.write(first, text);
+    for (int i = 1; i <= nodes; i++) {
+      Path link = (i < nodes ? node(dir, i).path() : dir).resolve(name);
+      Disk.attempt("replace", link, () -> Files.deleteIfExists(link));
+      Disk.attempt("link", link, () -> Files.createLink(link, first));
+    }
+  }
+}

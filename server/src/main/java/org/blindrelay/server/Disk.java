@@ -1,0 +1,73 @@
+package org.blindrelay.server;
+
+import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
+import static java.nio.file.StandardOpenOption.SYNC;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.Stream;
+import org.blindrelay.format.BlindrelayException;
+
+/** File operations whose failures name the file. */
+final class Disk {
+  /** Work on files. */
+  interface Work<T> {
+    T run() throws IOException;
+  }
+
+  private Disk() {}
+
+  static <T> T attempt(String verb, Path path, Work<T> work) {
+    try {
+      return work.run();
+    } catch (NoSuchFileException e) {
+      throw new BlindrelayException(e.getFile() + " does not exist; check the directory's name", e);
+    } catch (IOException e) {
+      throw new BlindrelayException(
+          "cannot " + verb + " " + path + " (" + e + "); check its permissions and its disk", e);
+    }
+  }
+
+  static String read(Path file) {
+    return attempt("read", file, () -> Files.readString(file));
+  }
+
+  /** Replaces a file at once and whole. Only its owner can read it. */
+  static void write(Path file, String text) {
+    attempt(
+        "write",
+        file,
+        () -> {
+          Path folder = Files.createDirectories(file.toAbsolutePath().getParent());
+          Path partial = Files.createTempFile(folder, ".", ".partial");
+          return Files.move(Files.writeString(partial, text, WRITE, SYNC), file, ATOMIC_MOVE);
+        });
+  }
+
+  static void deleteTree(Path root) {
+    List<Path> paths = tree(root).stream().sorted(Comparator.reverseOrder()).toList();
+    paths.forEach(path -> attempt("delete", path, () -> Files.deleteIfExists(path)));
+  }
+
+  static void copyTree(Path from, Path to) {
+    for (Path path : tree(from)) {
+      attempt("copy", path, () -> Files.copy(path, to.resolve(from.relativize(path))));
+    }
+  }
+
+  private static List<Path> tree(Path root) {
+    return attempt(
+        "list",
+        root,
+        () -> {
+          try (Stream<Path> paths = Files.exists(root) ? Files.walk(root) : Stream.empty()) {
+            return paths.toList();
+          }
+        });
+  }
+}

@@ -1,0 +1,371 @@
+package org.blindrelay.server;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.IntFunction;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import org.blindrelay.format.BlindrelayException;
+import org.blindrelay.format.ClusterMap;
+import org.blindrelay.format.Hash;
+import org.blindrelay.transport.ClusterMapJson;
+import org.blindrelay.wire.NodeStatus;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A cluster on this machine's loopback, with a process for each node, and the faults that tests
+ * inflict on it. All state is in its directory, so any process can open and control it.
+ * Thread-safe.
+ */
+public final class LocalCluster {
+  private static final Duration UP_LIMIT = Duration.ofMinutes(3);
+  private static final Duration STATUS_LIMIT = Duration.ofSeconds(3);
+
+  /**
+   * How to run the nodes that this object starts. Nothing here is stored.
+   *
+   * @param cpuSets for each node, its cores as taskset takes them, such as "0-3"; or empty
+   * @param memoryMib each node's memory, of which the heap may take half
+   * @param isolatable whether nodes reach each other through this process, for {@link #isolate}
+   * @param owned whether nodes stop when this process ends, however it ends
+   */
+  public record Options(
+      List<String> cpuSets,
+      int memoryMib,
+      boolean isolatable,
+      boolean owned,
+      List<String> jvmOptions) {
+    public static Options defaults() {
+      return new Options(List.of(), 4096, false, false, List.of());
+    }
+
+    public Options withCpuSets(List<String> sets) {
+      return new Options(List.copyOf(sets), memoryMib, isolatable, owned, jvmOptions);
+    }
+
+    public Options withMemoryMib(int mib) {
+      return new Options(cpuSets, mib, isolatable, owned, jvmOptions);
+    }
+
+    public Options withIsolatable(boolean on) {
+      return new Options(cpuSets, memoryMib, on, owned, jvmOptions);
+    }
+
+    public Options withOwned(boolean on) {
+      return new Options(cpuSets, memoryMib, isolatable, on, jvmOptions);
+    }
+
+    public Options withJvmOptions(List<String> flags) {
+      return new Options(cpuSets, memoryMib, isolatable, owned, List.copyOf(flags));
+    }
+  }
+
+  /** How a node is doing. */
+  public enum State {
+    DOWN,
+    /** Its process runs but does not answer: it is starting, frozen or cannot open its store. */
+    SILENT,
+    CATCHING_UP,
+    /** It counts toward the quorums of all its partitions. */
+    SERVING
+  }
+
+  /**
+   * One node's status.
+   *
+   * @param pid 0 if it is down
+   * @param voting in how many of its partitions it counts toward quorums
+   */
+  public record Status(
+      int node, String address, State state, long pid, int partitions, int voting) {}
+
+  private final Path dir;
+  private final Options options;
+  private final ClusterMap map;
+  private final Relays relays;
+  private final List<NodeProcess> processes = new ArrayList<>();
+  private final Map<Integer, Inspector> inspectors = new ConcurrentHashMap<>();
+
+  private LocalCluster(Path dir, Options options) {
+    this.dir = dir;
+    this.options = options;
+    this.map = ClusterMapJson.parse(Disk.read(dir.resolve(NodeDirectory.MAP_FILE)));
+    this.relays = new Relays(map);
+    for (int node = 0; node < map.nodes().size(); node++) {
+      processes.add(new NodeProcess(ClusterLayout.node(dir, node)));
+    }
+  }
+
+  /** Lays out a new cluster, in which node {@code i} has port {@code basePort + i}. */
+  public static LocalCluster create(
+      Path dir, int nodes, int basePort, String orgJson, Options options) {
+    Placement.checkSize(nodes);
+    List<ClusterLayout.Host> hosts =
+        IntStream.range(0, nodes)
+            .mapToObj(node -> Ports.LOOPBACK + ":" + (basePort + node))
+            .map(address -> new ClusterLayout.Host(address, address, ""))
+            .toList();
+    ClusterLayout.create(dir, hosts, orgJson);
+    return open(dir, options);
+  }
+
+  public static boolean exists(Path dir) {
+    return ClusterLayout.exists(dir);
+  }
+
+  public static LocalCluster open(Path dir) {
+    return open(dir, Options.defaults());
+  }
+
+  public static LocalCluster open(Path dir, Options options) {
+    if (!exists(dir)) {
+      throw new BlindrelayException(
+          dir + " holds no cluster; make one with 'blindrelay cluster up'");
+    }
+    return new LocalCluster(Disk.attempt("find", dir, dir::toRealPath), options);
+  }
+
+  /** A base port that is free for a cluster of up to 16 nodes. */
+  public static int freeBasePort() {
+    return freeBasePort(16);
+  }
+
+  public static int freeBasePort(int nodes) {
+    return Ports.freeRange(nodes);
+  }
+
+  public ClusterMap map() {
+    return map;
+  }
+
+  public String clusterJson() {
+    return ClusterMapJson.print(map);
+  }
+
+  /** The public identity of the organization that this cluster serves. */
+  public String organizationJson() {
+    return Disk.read(dir.resolve(NodeDirectory.ORGANIZATION_FILE));
+  }
+
+  /** The directory that {@code RocksEngine.open} takes. */
+  public Path dataDir(int node) {
+    return directory(node).data();
+  }
+
+  public Path logFile(int node) {
+    return directory(node).log();
+  }
+
+  /** Starts the nodes that are down, and returns once all have caught up. */
+  public void up() {
+    IntStream.range(0, processes.size()).forEach(this::spawn);
+    processes.forEach(NodeProcess::awaitListening);
+    IntStream.range(0, processes.size()).forEach(node -> awaitServing(node, UP_LIMIT));
+  }
+
+  /** Starts a node unless it runs, and returns once it listens, caught up or not. */
+  public void start(int node) {
+    spawn(node);
+    process(node).awaitListening();
+  }
+
+  /** Waits until the node answers requests, caught up or not. Throws if it exits or is late. */
+  public void awaitAnswering(int node, Duration limit) {
+    await(node, limit, status -> true, "does not answer");
+  }
+
+  /** Waits until the node counts toward the quorums of all its partitions, or throws. */
+  public void awaitServing(int node, Duration limit) {
+    await(node, limit, LocalCluster::votesEverywhere, "has not caught up, which needs its peers");
+  }
+
+  /** Stops every node gracefully. */
+  public void down() {
+    forAll(
+        node -> {
+          stop(node);
+          return node;
+        });
+    relays.close();
+  }
+
+  /** Stops a node gracefully, and returns once it has gone. */
+  public void stop(int node) {
+    process(node).stop();
+    forgetInspector(node);
+  }
+
+  /** Sends SIGKILL, and returns once the process has gone. */
+  public void kill(int node) {
+    process(node).kill();
+    forgetInspector(node);
+  }
+
+  /** Freezes a node with its connections open. */
+  public void pause(int node) {
+    process(node).signal("STOP");
+  }
+
+  public void resume(int node) {
+    process(node).signal("CONT");
+  }
+
+  /** Kills a node and deletes its data. It stays down. */
+  public void wipe(int node) {
+    kill(node);
+    Disk.deleteTree(dataDir(node));
+  }
+
+  /** Kills a node and copies its data, in place of any earlier backup. It stays down. */
+  public void backup(int node) {
+    kill(node);
+    Disk.deleteTree(backupDir(node));
+    Disk.copyTree(dataDir(node), backupDir(node));
+  }
+
+  /** Kills a node and rolls its data back to its backup. It stays down. */
+  public void restore(int node) {
+    if (!Files.exists(backupDir(node))) {
+      throw new BlindrelayException("node " + node + " has no backup; make one first");
+    }
+    wipe(node);
+    Disk.copyTree(backupDir(node), dataDir(node));
+  }
+
+  /** Silently cuts a node off from the others, also across restarts. Devices still reach it. */
+  public void isolate(int node) {
+    if (!options.isolatable()) {
+      throw new IllegalStateException("the cluster was not opened as isolatable");
+    }
+    relays.isolate(node);
+  }
+
+  public void rejoin(int node) {
+    relays.rejoin(node);
+  }
+
+  /** The node's process id. Throws if it is down. */
+  public long pid(int node) {
+    return process(node).require().pid();
+  }
+
+  public boolean isRunning(int node) {
+    return process(node).running().isPresent();
+  }
+
+  /** User and system time, including that of the node's processes that this object has ended. */
+  public long cpuMillis(int node) {
+    return process(node).cpuMillis();
+  }
+
+  /** The highest resident size of those same processes, or 0 where the system does not tell. */
+  public long peakMemoryBytes(int node) {
+    return process(node).peakMemoryBytes();
+  }
+
+  /** Which of a space's items a node lacks. Throws if the node does not answer. */
+  public List<Hash> missing(int node, Hash space, List<Hash> ids) {
+    return inspector(node).missing(space, ids);
+  }
+
+  public List<Status> status() {
+    return forAll(this::status);
+  }
+
+  private Status status(int node) {
+    String address = map.nodes().get(node).address();
+    long pid = process(node).running().map(ProcessHandle::pid).orElse(0L);
+    NodeStatus answer = pid == 0 ? null : ask(node, STATUS_LIMIT);
+    if (answer == null) {
+      long held = map.partitions().stream().filter(p -> p.replicas().contains(node)).count();
+      return new Status(node, address, pid == 0 ? State.DOWN : State.SILENT, pid, (int) held, 0);
+    }
+    State state = votesEverywhere(answer) ? State.SERVING : State.CATCHING_UP;
+    return new Status(node, address, state, pid, answer.getPartitions(), answer.getVoting());
+  }
+
+  private static boolean votesEverywhere(NodeStatus status) {
+    return status.getVoting() == status.getPartitions();
+  }
+
+  private void await(int node, Duration limit, Predicate<NodeStatus> wanted, String otherwise) {
+    boolean reached =
+        Polling.until(
+            limit,
+            () -> {
+              process(node).require();
+              return Optional.ofNullable(ask(node, STATUS_LIMIT)).filter(wanted).isPresent();
+            });
+    if (!reached) {
+      throw process(node).failure(otherwise);
+    }
+  }
+
+  private @Nullable NodeStatus ask(int node, Duration limit) {
+    Inspector inspector = inspector(node);
+    try {
+      return inspector.status(limit);
+    } catch (BlindrelayException e) {
+      return null;
+    }
+  }
+
+  private void spawn(int node) {
+    List<String> properties = new ArrayList<>();
+    if (options.isolatable()) {
+      properties.add("-D" + NodeCommand.ROUTES_PROPERTY + "=" + relays.routes(node));
+    }
+    if (options.owned() || options.isolatable()) {
+      properties.add("-D" + NodeCommand.OWNER_PROPERTY + "=" + ProcessHandle.current().pid());
+    }
+    process(node).spawn(() -> NodeCommand.of(directory(node), node, options, properties));
+  }
+
+  /** Runs a blocking step for all nodes at once. */
+  private <T> List<T> forAll(IntFunction<T> step) {
+    List<CompletableFuture<T>> results = new ArrayList<>();
+    IntStream.range(0, processes.size())
+        .forEach(
+            node ->
+                results.add(
+                    CompletableFuture.supplyAsync(
+                        () -> step.apply(node), task -> new Thread(task).start())));
+    return results.stream().map(Polling::result).toList();
+  }
+
+  private Inspector inspector(int node) {
+    return inspectors.computeIfAbsent(node, unused -> new Inspector(map, node, directory(node)));
+  }
+
+  /** Its connection is dead, and may not have noticed yet. */
+  private void forgetInspector(int node) {
+    Optional.ofNullable(inspectors.remove(node)).ifPresent(Inspector::close);
+  }
+
+  private Path backupDir(int node) {
+    return directory(node).path().resolve("backup");
+  }
+
+  private NodeProcess process(int node) {
+    return processes.get(checked(node));
+  }
+
+  private NodeDirectory directory(int node) {
+    return ClusterLayout.node(dir, checked(node));
+  }
+
+  private int checked(int node) {
+    if (node < 0 || node >= processes.size()) {
+      throw new BlindrelayException(
+          "there is no node " + node + "; choose one from 0 to " + (processes.size() - 1));
+    }
+    return node;
+  }
+}

@@ -1,0 +1,77 @@
+package org.blindrelay.server;
+
+import java.io.File;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.Collectors;
+import org.blindrelay.format.BlindrelayException;
+
+/** The command line that runs one node in a JVM of its own, from this JVM's class path. */
+final class NodeCommand {
+  /** The addresses at which to dial each node, in place of the map's, separated by commas. */
+  static final String ROUTES_PROPERTY = "blindrelay.routes";
+
+  /** The id of a process with which the node is to end. */
+  static final String OWNER_PROPERTY = "blindrelay.owner";
+
+  private static final String MAIN = "org.blindrelay.server.ServerMain";
+  private static final List<String> JVM_FLAGS =
+      List.of(
+          // Little survives a request, so young collections are short, and cheaper than G1's.
+          "-XX:+UseParallelGC",
+          "-XX:ParallelGCThreads=2",
+          "-Xms160m",
+          "-Xmn96m",
+          "-XX:+ExitOnOutOfMemoryError",
+          // Otherwise each killed node leaves a file in the temporary folder.
+          "-XX:-UsePerfData");
+
+  private NodeCommand() {}
+
+  /** How the command line ends, which tells this node's process from any other. */
+  static String signature(NodeDirectory node) {
+    return MAIN + " " + node.path();
+  }
+
+  static ProcessBuilder of(
+      NodeDirectory node, int number, LocalCluster.Options options, List<String> properties) {
+    List<String> command = new ArrayList<>();
+    if (isInstalled("setsid")) {
+      command.add("setsid"); // Out of reach of the terminal's Ctrl-C and hang-up.
+    }
+    if (!options.cpuSets().isEmpty()) {
+      if (!isInstalled("taskset")) {
+        throw new BlindrelayException("confining nodes to cores needs taskset; install util-linux");
+      }
+      command.addAll(List.of("taskset", "-c", options.cpuSets().get(number)));
+    }
+    command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+    command.addAll(JVM_FLAGS);
+    // Half for the heap; the rest is RocksDB's, Netty's and the page cache's.
+    command.add("-Xmx" + options.memoryMib() / 2 + "m");
+    command.addAll(options.jvmOptions());
+    command.addAll(properties);
+    command.addAll(List.of(MAIN, node.path().toString()));
+    ProcessBuilder builder = new ProcessBuilder(command).directory(node.path().toFile());
+    // Not an argument, since only a short command line can be read back from a process.
+    builder.environment().put("CLASSPATH", absoluteClassPath());
+    builder.environment().putIfAbsent("MALLOC_ARENA_MAX", "4");
+    return builder
+        .redirectErrorStream(true)
+        .redirectOutput(ProcessBuilder.Redirect.appendTo(node.log().toFile()));
+  }
+
+  private static String absoluteClassPath() {
+    return Arrays.stream(System.getProperty("java.class.path").split(File.pathSeparator))
+        .map(entry -> Path.of(entry).toAbsolutePath().toString())
+        .collect(Collectors.joining(File.pathSeparator));
+  }
+
+  private static boolean isInstalled(String program) {
+    return Arrays.stream(System.getenv().getOrDefault("PATH", "").split(File.pathSeparator))
+        .anyMatch(folder -> Files.isExecutable(Path.of(folder, program)));
+  }
+}

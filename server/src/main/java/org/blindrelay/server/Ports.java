@@ -1,0 +1,39 @@
+package org.blindrelay.server;
+
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.IntStream;
+import org.blindrelay.format.BlindrelayException;
+
+/** Finds free ports on loopback, below the range from which the system numbers outgoing ones. */
+final class Ports {
+  static final String LOOPBACK = "127.0.0.1";
+  private static final int FIRST = 10_000;
+  private static final int END = 32_000;
+  private static final int MAX_TRIES = 200;
+
+  private Ports() {}
+
+  /** The first of so many consecutive ports that are free now. */
+  static int freeRange(int count) {
+    for (int i = 0; i < MAX_TRIES; i++) {
+      int first = ThreadLocalRandom.current().nextInt(FIRST, END - count);
+      if (IntStream.range(first, first + count).allMatch(Ports::isFree)) {
+        return first;
+      }
+    }
+    throw new BlindrelayException("found no " + count + " free ports in a row; stop some clusters");
+  }
+
+  private static boolean isFree(int port) {
+    try (ServerSocket socket = new ServerSocket()) {
+      socket.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), port));
+      return true;
+    } catch (IOException e) {
+      return false;
+    }
+  }
+}
