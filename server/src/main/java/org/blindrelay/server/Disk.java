@@ -14,7 +14,7 @@ import java.util.stream.Stream;
 import org.blindrelay.format.BlindrelayException;
 
 /** File operations whose failures name the file. */
-final class Disk {
+public final class Disk {
   /** Work on files. */
   interface Work<T> {
     T run() throws IOException;
@@ -49,7 +49,8 @@ final class Disk {
         });
   }
 
-  static void deleteTree(Path root) {
+  /** Deletes a folder and all in it, if it exists. */
+  public static void deleteTree(Path root) {
     List<Path> paths = tree(root).stream().sorted(Comparator.reverseOrder()).toList();
     paths.forEach(path -> attempt("delete", path, () -> Files.deleteIfExists(path)));
   }

@@ -107,6 +107,7 @@ public final class LocalCluster {
   public static LocalCluster create(
       Path dir, int nodes, int basePort, String orgJson, Options options) {
     Placement.checkSize(nodes);
+    Ports.requireFree(basePort, nodes);
     List<ClusterLayout.Host> hosts =
         IntStream.range(0, nodes)
             .mapToObj(node -> Ports.LOOPBACK + ":" + (basePort + node))

@@ -13,6 +13,7 @@ final class Ports {
   static final String LOOPBACK = "127.0.0.1";
   private static final int FIRST = 10_000;
   private static final int END = 32_000;
+  private static final int LAST = 65_535;
   private static final int MAX_TRIES = 200;
 
   private Ports() {}
@@ -26,6 +27,20 @@ final class Ports {
       }
     }
     throw new BlindrelayException("found no " + count + " free ports in a row; stop some clusters");
+  }
+
+  /** Checked before a cluster is laid out, since its map fixes its ports. */
+  static void requireFree(int first, int count) {
+    if (first < 1 || first + count - 1 > LAST) {
+      throw new BlindrelayException(
+          "a base port for " + count + " nodes must be from 1 to " + (LAST + 1 - count));
+    }
+    for (int port = first; port < first + count; port++) {
+      if (!isFree(port)) {
+        throw new BlindrelayException(
+            "port " + port + " is in use or not allowed; free it, or choose another base port");
+      }
+    }
   }
 
   private static boolean isFree(int port) {
