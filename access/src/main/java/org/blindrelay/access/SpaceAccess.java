@@ -2,6 +2,8 @@ package org.blindrelay.access;
 
 import static java.util.stream.Collectors.toList;
 
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -27,6 +29,7 @@ public final class SpaceAccess {
   private final Hash space;
   private final RecordGraph graph = new RecordGraph();
   private final Rights rights = new Rights(graph);
+  private final List<AccessRecord> epochs = new ArrayList<>();
 
   public SpaceAccess(Organization organization, Hash space) {
     this.organization = organization;
@@ -95,6 +98,9 @@ public final class SpaceAccess {
       AccessRecord record = new AccessRecord(statement);
       graph.add(record);
       rights.add(record);
+      if (record.action() instanceof Action.StartsEpoch) {
+        epochs.add(record);
+      }
     }
   }
 
@@ -141,6 +147,11 @@ public final class SpaceAccess {
   /** All records, each after its needs. The list only grows. */
   public List<AccessRecord> records() {
     return graph.records();
+  }
+
+  /** The records that start epochs, each after those that it names. */
+  public List<AccessRecord> epochs() {
+    return Collections.unmodifiableList(epochs);
   }
 
   /** A record that must be here. */

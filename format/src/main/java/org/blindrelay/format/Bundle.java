@@ -27,6 +27,11 @@ public final class Bundle implements Item {
     return BundleCodec.decodeChanges(BundleHeader.decode(space, in), in, document);
   }
 
+  /** Whether a stored item is a bundle, without parsing it. */
+  public static boolean isBundle(byte[] encoded) {
+    return encoded[0] == TAG;
+  }
+
   public BundleHeader header() {
     return header;
   }

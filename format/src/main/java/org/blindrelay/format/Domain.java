@@ -20,7 +20,8 @@ public enum Domain {
   TLS_PIN(16),
   ENROLMENT(17),
   KEY_COMMITMENT(18),
-  SNAPSHOT(19);
+  SNAPSHOT(19),
+  ACCESS_VERSION(20);
 
   final int tag;
 

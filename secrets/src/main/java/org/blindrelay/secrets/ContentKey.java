@@ -2,10 +2,14 @@ package org.blindrelay.secrets;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Random;
 import javax.crypto.spec.SecretKeySpec;
+import org.blindrelay.format.Decoder;
 import org.blindrelay.format.Domain;
+import org.blindrelay.format.Encoder;
 import org.blindrelay.format.FormatException;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.Topic;
@@ -38,6 +42,22 @@ public final class ContentKey {
   /** Returns the secret, for wrapping it or storing it under another key. */
   public byte[] exportSecret() {
     return secret.clone();
+  }
+
+  /** Several secrets end to end, for wrapping or sealing together. */
+  public static byte[] join(List<ContentKey> keys) {
+    Encoder out = new Encoder();
+    keys.forEach(key -> out.raw(key.secret));
+    return out.toBytes();
+  }
+
+  /** The whole keys in what {@link #join} made. */
+  public static List<ContentKey> split(byte[] joined) {
+    List<ContentKey> keys = new ArrayList<>();
+    for (Decoder in = new Decoder(joined); in.remaining() >= BYTES; ) {
+      keys.add(new ContentKey(in.raw(BYTES)));
+    }
+    return keys;
   }
 
   /** A public value that only this key has. */

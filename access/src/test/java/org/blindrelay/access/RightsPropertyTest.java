@@ -1,0 +1,116 @@
+package org.blindrelay.access;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import org.blindrelay.format.Statement;
+import org.junit.jupiter.api.Test;
+
+/** Random histories in which devices sign anything admissible, at any point of the past. */
+class RightsPropertyTest {
+  private static final int SEEDS = Integer.getInteger("seeds", 150);
+  private static final List<String> NAMES = List.of("ann", "bob", "cy", "di", "ed", "flo");
+
+  private record Power(String device, Statement grant) {}
+
+  /** One seed's history so far. */
+  private static final class History {
+    final Scene scene = new Scene();
+    final List<Power> powers = new ArrayList<>(List.of(new Power("ann", scene.founding)));
+    final Random random;
+
+    History(int seed) {
+      random = new Random(seed);
+      for (int step = 0; step < 24; step++) {
+        act(any(powers), any(NAMES));
+      }
+    }
+
+    void act(Power power, String target) {
+      Statement[] after = {any(scene.records), any(scene.records)};
+      if (random.nextInt(3) == 0) {
+        scene.remove(power.device, power.grant, target, after);
+      } else {
+        Role role = random.nextInt(4) == 0 ? Role.WRITER : Role.ADMIN;
+        Statement grant = scene.add(power.device, power.grant, target, role, after);
+        if (role == Role.ADMIN) {
+          powers.add(new Power(target, grant));
+        }
+      }
+    }
+
+    <T> T any(List<T> choices) {
+      return choices.get(random.nextInt(choices.size()));
+    }
+
+    Map<String, Role> roles() {
+      return scene.roles(scene.load(scene.records));
+    }
+  }
+
+  @Test
+  void everyDeliveryOrderGivesTheSameRights() {
+    int cycles = 0;
+    for (int seed = 0; seed < SEEDS; seed++) {
+      History history = new History(seed);
+      SpaceAccess expected = history.scene.load(history.scene.records);
+      for (int order = 0; order < 5; order++) {
+        SpaceAccess actual = history.scene.load(history.scene.shuffled(history.random));
+        assertThat(verdicts(history, actual))
+            .as("seed %d", seed)
+            .isEqualTo(verdicts(history, expected));
+      }
+      Rights rights = expected.rights();
+      cycles += rights.removals().stream().anyMatch(each -> rights.isInCycle(each.id())) ? 1 : 0;
+    }
+    assertThat(cycles).as("histories with a cycle").isGreaterThan(SEEDS / 20);
+  }
+
+  private static List<Object> verdicts(History history, SpaceAccess access) {
+    List<Object> verdicts = new ArrayList<>(List.of(history.scene.roles(access), access.heads()));
+    for (Statement record : history.scene.records) {
+      verdicts.add(access.rights().stands(record.id()));
+      verdicts.add(access.rights().takesEffect(record.id()));
+    }
+    return verdicts;
+  }
+
+  @Test
+  void afterTheRecoveryKeyRemovesADeviceNoBackdatingChangesAnyRole() {
+    for (int seed = 0; seed < SEEDS; seed++) {
+      History history = new History(seed);
+      String thief = history.any(history.powers).device;
+      Statement[] all = history.scene.records.toArray(Statement[]::new);
+      history.scene.remove("root", history.scene.founding, thief, all);
+      Map<String, Role> before = history.roles();
+      history.powers.removeIf(power -> !power.device.equals(thief));
+      for (int step = 0; step < 12; step++) {
+        history.act(history.any(history.powers), history.any(NAMES));
+      }
+      assertThat(history.roles()).as("seed %d", seed).isEqualTo(before).doesNotContainKey(thief);
+    }
+  }
+
+  @Test
+  void aThiefThatAnAdministratorRemovedNeverGetsItselfOrAPuppetIn() {
+    List<String> gang = List.of("thief", "puppet", "dummy");
+    for (int seed = 0; seed < SEEDS; seed++) {
+      History history = new History(seed);
+      Scene scene = history.scene;
+      Statement[] all = scene.records.toArray(Statement[]::new);
+      Statement boss = scene.add("root", scene.founding, "boss", Role.ADMIN, all);
+      Statement thief = scene.add("boss", boss, "thief", Role.ADMIN);
+      scene.remove("boss", boss, "thief", thief);
+      history.powers.clear();
+      history.powers.add(new Power("thief", thief));
+      for (int step = 0; step < 16; step++) {
+        String target = history.random.nextInt(4) == 0 ? "boss" : history.any(gang);
+        history.act(history.any(history.powers), target);
+      }
+      assertThat(history.roles().keySet()).as("seed %d", seed).noneMatch(gang::contains);
+    }
+  }
+}

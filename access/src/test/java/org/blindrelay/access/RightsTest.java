@@ -1,0 +1,103 @@
+package org.blindrelay.access;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.blindrelay.access.Role.ADMIN;
+import static org.blindrelay.access.Role.READER;
+import static org.blindrelay.access.Role.WRITER;
+
+import java.util.List;
+import org.blindrelay.format.Hash;
+import org.blindrelay.format.Statement;
+import org.junit.jupiter.api.Test;
+
+class RightsTest {
+  private final Scene scene = new Scene();
+  private final Statement first = scene.founding;
+  private final Statement thief = scene.add("ann", first, "thief", ADMIN);
+  private final Statement bob = scene.add("ann", first, "bob", ADMIN, thief);
+
+  @Test
+  void whatARemoverHadSeenStays() {
+    Statement crew = scene.add("thief", thief, "crew", WRITER, bob);
+    scene.remove("ann", first, "thief", crew);
+    assertThat(scene.members()).containsExactly("ann", "bob", "crew");
+  }
+
+  @Test
+  void aBackdatedGrantFallsWithAllThatRestsOnIt() {
+    scene.remove("ann", first, "thief", bob);
+    Statement puppet = scene.add("thief", thief, "puppet", ADMIN);
+    scene.add("puppet", puppet, "friend", READER);
+    scene.remove("puppet", puppet, "bob", bob);
+    assertThat(scene.members()).containsExactly("ann", "bob");
+  }
+
+  @Test
+  void aRemovalWinsOverAConcurrentGrantButNotOverALaterOne() {
+    Statement removal = scene.remove("ann", first, "thief", bob);
+    scene.add("bob", bob, "thief", WRITER);
+    assertThat(scene.members()).containsExactly("ann", "bob");
+    scene.add("bob", bob, "thief", READER, removal);
+    assertThat(scene.roles(scene.load(scene.records))).containsEntry("thief", READER);
+  }
+
+  @Test
+  void aDeviceThatIsGrantedAnewCannotActUnderItsOldGrant() {
+    Statement again =
+        scene.add("ann", first, "thief", READER, scene.remove("ann", first, "thief", bob));
+    scene.remove("thief", thief, "ann", again);
+    assertThat(scene.members()).containsExactly("ann", "bob", "thief");
+  }
+
+  @Test
+  void twoWhoRemoveEachOtherAreBothOutAndNobodyElseIs() {
+    scene.remove("ann", first, "thief", bob);
+    scene.remove("thief", thief, "ann", bob);
+    scene.remove("thief", thief, "bob", bob);
+    assertThat(scene.members()).containsExactly("bob");
+  }
+
+  @Test
+  void aCycleOfThreeRemovesAllThree() {
+    scene.remove("ann", first, "thief", bob);
+    scene.remove("thief", thief, "bob", bob);
+    scene.remove("bob", bob, "ann", bob);
+    assertThat(scene.members()).isEmpty();
+  }
+
+  @Test
+  void aPuppetCannotWinACycleForItsMaster() {
+    scene.remove("ann", first, "thief", bob);
+    scene.remove("puppet", scene.add("thief", thief, "puppet", ADMIN), "ann", bob);
+    assertThat(scene.members()).containsExactly("bob");
+  }
+
+  @Test
+  void theRecoveryKeyEndsADisputeForGood() {
+    Statement honest = scene.remove("ann", first, "thief", bob);
+    Statement revenge = scene.remove("thief", thief, "ann");
+    assertThat(scene.members()).isEmpty();
+    Action overrule = new Action.Remove(scene.id("thief"), List.of(), List.of(revenge.id()), false);
+    scene.sign("root", first, overrule, honest, revenge);
+    scene.remove("thief", thief, "ann", bob);
+    assertThat(scene.members()).containsExactly("ann", "bob");
+  }
+
+  @Test
+  void theEvidenceAloneShowsADeviceThatItIsOut() {
+    Statement removal = scene.remove("ann", first, "thief", bob);
+    scene.add("thief", thief, "puppet", READER);
+    Statement later = scene.add("ann", first, "newcomer", READER, removal);
+    SpaceAccess access = scene.load(scene.records);
+    for (String name : List.of("thief", "puppet")) {
+      List<Hash> evidence = access.removalEvidence(scene.id(name));
+      SpaceAccess shown =
+          scene.load(scene.records.stream().filter(each -> evidence.contains(each.id())).toList());
+      assertThat(evidence).doesNotContain(later.id());
+      assertThat(shown.rights().allGrants(scene.id(name))).isNotEmpty();
+      assertThat(shown.isMember(scene.id(name))).isFalse();
+    }
+    assertThat(access.removalEvidence(scene.id("bob"))).isEmpty();
+    assertThat(access.removalEvidence(scene.id("stranger"))).isEmpty();
+  }
+}

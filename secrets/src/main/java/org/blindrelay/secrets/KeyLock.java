@@ -1,0 +1,105 @@
+package org.blindrelay.secrets;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.blindrelay.format.FormatException.check;
+
+import java.nio.CharBuffer;
+import java.text.Normalizer;
+import java.util.Arrays;
+import java.util.Random;
+import org.blindrelay.format.BlindrelayException;
+import org.blindrelay.format.Decoder;
+import org.blindrelay.format.Encoder;
+import org.bouncycastle.crypto.generators.Argon2BytesGenerator;
+import org.bouncycastle.crypto.params.Argon2Parameters;
+
+/** Locks a device's store key under a passphrase, or under a key from the platform's keystore. */
+public final class KeyLock {
+  private static final int BY_KEY = 1;
+  private static final int BY_PASSPHRASE = 2;
+  private static final int SALT_BYTES = 16;
+  private static final int MEMORY_KIB = 32 * 1024;
+  private static final int PASSES = 2;
+  private static final int MAX_MEMORY_KIB = 256 * 1024;
+  private static final int MAX_PASSES = 16;
+
+  private final int method;
+  private final byte[] secret;
+
+  private KeyLock(int method, byte[] secret) {
+    this.method = method;
+    this.secret = secret;
+  }
+
+  /** The same text opens the lock however a keyboard composes its accents. */
+  public static KeyLock ofPassphrase(char[] passphrase) {
+    if (passphrase.length == 0) {
+      throw new BlindrelayException("The passphrase is empty. Choose one of several words.");
+    }
+    String text = Normalizer.normalize(CharBuffer.wrap(passphrase), Normalizer.Form.NFC);
+    return new KeyLock(BY_PASSPHRASE, text.getBytes(UTF_8));
+  }
+
+  public static KeyLock ofKey(byte[] key) {
+    return new KeyLock(BY_KEY, ContentKey.fromSecret(key).exportSecret());
+  }
+
+  /** Returns the bytes to keep on disk. */
+  public byte[] lock(ContentKey storeKey, Random random) {
+    Encoder out = new Encoder().u8(method);
+    if (method == BY_PASSPHRASE) {
+      byte[] salt = new byte[SALT_BYTES];
+      random.nextBytes(salt);
+      out.varint(MEMORY_KIB).varint(PASSES).raw(salt);
+    }
+    byte[] header = out.toBytes();
+    SecretBox box = box(new Decoder(header));
+    return out.raw(box.seal(storeKey.exportSecret(), header, random)).toBytes();
+  }
+
+  /** Returns the store key. Throws {@link FormatException} if the bytes are no lock at all. */
+  public ContentKey unlock(byte[] locked) {
+    Decoder in = new Decoder(locked);
+    SecretBox box = box(in);
+    byte[] header = Arrays.copyOf(locked, in.position());
+    byte[] storeKey = box.open(in.raw(in.remaining()), header);
+    if (storeKey == null) {
+      throw new BlindrelayException(
+          "Wrong "
+              + describe(method)
+              + " for this device, or its key file is damaged. Nothing was changed. Try again.");
+    }
+    return ContentKey.fromSecret(storeKey);
+  }
+
+  private SecretBox box(Decoder header) {
+    int used = header.u8();
+    check(used == BY_KEY || used == BY_PASSPHRASE, "it is of an unknown kind");
+    if (used != method) {
+      throw new BlindrelayException(
+          "This device is locked with a " + describe(used) + ", not a " + describe(method) + ".");
+    }
+    return new SecretBox(ContentKey.fromSecret(used == BY_KEY ? secret : stretch(header)), "lock");
+  }
+
+  private byte[] stretch(Decoder header) {
+    int memory = header.varint(MAX_MEMORY_KIB);
+    int passes = header.varint(MAX_PASSES);
+    check(memory >= 8 && passes >= 1, "its cost settings are out of range");
+    Argon2BytesGenerator argon2 = new Argon2BytesGenerator();
+    argon2.init(
+        new Argon2Parameters.Builder(Argon2Parameters.ARGON2_id)
+            .withMemoryAsKB(memory)
+            .withIterations(passes)
+            .withParallelism(1)
+            .withSalt(header.raw(SALT_BYTES))
+            .build());
+    byte[] key = new byte[ContentKey.BYTES];
+    argon2.generateBytes(secret, key);
+    return key;
+  }
+
+  private static String describe(int method) {
+    return method == BY_KEY ? "keystore key" : "passphrase";
+  }
+}
