@@ -215,6 +215,11 @@ public final class SpaceStore {
     engine.write(batch.put(INDEX, damageKey(part), new byte[] {1}));
   }
 
+  /** Whether an item or part belongs here but is unreadable. */
+  public boolean isDamaged(Hash object) {
+    return engine.get(INDEX, damageKey(object)) != null;
+  }
+
   /** How far another store's log has been read, or null if it never was. */
   public @Nullable Cursor cursor(FixedBytes<?> source) {
     byte[] row = number == 0 ? null : engine.get(INDEX, key(Row.CURSOR, source));

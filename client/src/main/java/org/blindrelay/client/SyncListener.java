@@ -1,0 +1,15 @@
+package org.blindrelay.client;
+
+import org.blindrelay.format.Item;
+
+/** Hears how a sync goes. It is called with the device locked, so it must return quickly. */
+public interface SyncListener {
+  /** Two replicas have given matching receipts for the item: it is saved. */
+  default void acked(Item item) {}
+
+  /** The item was received, verified and fsynced. */
+  default void stored(Item item) {}
+
+  /** Something is wrong with the host, though the sync goes on. */
+  default void warning(String message) {}
+}

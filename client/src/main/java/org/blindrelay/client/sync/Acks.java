@@ -1,0 +1,153 @@
+package org.blindrelay.client.sync;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.blindrelay.client.Loss;
+import org.blindrelay.client.SyncListener;
+import org.blindrelay.client.sync.Outbox.Entry;
+import org.blindrelay.format.Hash;
+import org.blindrelay.format.Item;
+import org.blindrelay.store.Batch;
+import org.blindrelay.store.Engine;
+import org.blindrelay.wire.Receipt;
+import org.jspecify.annotations.Nullable;
+
+/** What one sync has learned of its outbox: what is acked, what is refused, what the host lost. */
+final class Acks {
+  private static final int MAX_HINTS_PER_SPACE = 64;
+
+  final List<Loss> losses = new ArrayList<>();
+  final List<String> warnings = new ArrayList<>();
+
+  /** Spaces whose replicas will not take what is left, and why. */
+  final Map<Hash, String> refused = new LinkedHashMap<>();
+
+  private final SyncHost host;
+  private final Tally tally;
+  private final SyncListener listener;
+  private final Map<Hash, Entry> confirmed = new LinkedHashMap<>();
+  private final Set<Hash> rejectedOnce = new HashSet<>();
+  private final Set<Hash> neverSent = new HashSet<>();
+  private final Set<Hash> warnedSpaces = new LinkedHashSet<>();
+
+  Acks(SyncHost host, Tally tally, SyncListener listener) {
+    this.host = host;
+    this.tally = tally;
+    this.listener = listener;
+  }
+
+  /** Seals, durably, and remembers which bundles nobody else can have. */
+  void seal() {
+    List<Entry> before = host.outbox().entries();
+    host.seal();
+    engine().sync();
+    host.outbox().entries().forEach(entry -> neverSent.add(entry.id()));
+    before.forEach(entry -> neverSent.remove(entry.id()));
+  }
+
+  /** Whether an item can go without an offer. It is true once at most. */
+  boolean takeNeverSent(Entry entry) {
+    return neverSent.remove(entry.id()) || entry.kind() == Outbox.Kind.NOTICE;
+  }
+
+  /** What remains to be acked over this connection. */
+  List<Entry> pending(boolean caches) {
+    List<Entry> pending = host.outbox().entries();
+    pending.removeIf(
+        entry ->
+            confirmed.containsKey(entry.id())
+                || refused.containsKey(entry.space())
+                || caches != (entry.kind() == Outbox.Kind.CACHE));
+    return pending;
+  }
+
+  /** Every server may have been restored from a backup since the last connection. */
+  void reconnected() {
+    confirmed.clear();
+    rejectedOnce.clear();
+  }
+
+  /** The newly acked items, by space, so that a read need not send them back. */
+  Map<Hash, List<Hash>> hints() {
+    Map<Hash, List<Hash>> hints = new HashMap<>();
+    for (Entry entry : confirmed.values()) {
+      List<Hash> ids = hints.computeIfAbsent(entry.space(), unused -> new ArrayList<>());
+      if (ids.size() < MAX_HINTS_PER_SPACE) {
+        ids.add(entry.id());
+      }
+    }
+    return hints;
+  }
+
+  void acked(List<Entry> entries, Map<Integer, Receipt> pair) {
+    Batch batch = new Batch();
+    List<Hash> ids = new ArrayList<>();
+    for (Entry entry : entries) {
+      confirmed.put(entry.id(), entry);
+      if (!entry.saved()) {
+        ids.add(entry.id());
+        host.outbox().put(batch, entry.withSaved(true));
+        tally.changesSent += entry.changes();
+        tally.progress++;
+        Item item = item(entry);
+        if (item != null) {
+          listener.acked(item);
+        }
+      }
+    }
+    if (!ids.isEmpty()) {
+      Receipts.put(batch, ids, pair);
+      engine().write(batch);
+    }
+  }
+
+  /**
+   * Two replicas will not take a space's items. That is final the second time: the first may only
+   * mean that they have lost this device's grant, which the same round's download finds out.
+   */
+  void rejected(Hash space, String cause) {
+    if (!rejectedOnce.add(space)) {
+      refused.put(space, "work in space " + host.describe(space) + " was refused: " + cause);
+    }
+  }
+
+  @Nullable Item item(Entry entry) {
+    long position = host.holdings().store().space(entry.space()).position(entry.id());
+    return position == 0 ? null : host.holdings().item(entry.space(), position);
+  }
+
+  /** Two voting replicas lack an item that the cluster once had. Returns its new entry. */
+  Entry lost(Entry entry) {
+    Map<Integer, Receipt> receipts = Receipts.of(engine(), entry.id());
+    if (!receipts.isEmpty()) {
+      losses.add(new Loss(entry.space(), entry.id(), receipts));
+    }
+    if (entry.kind() != Outbox.Kind.NOTICE && warnedSpaces.add(entry.space())) {
+      String warning =
+          "the host lacks data of space "
+              + host.describe(entry.space())
+              + " that it had before, as if restored from a backup; uploading it again";
+      warnings.add(warning);
+      listener.warning(warning);
+    }
+    Entry unsaved = entry.withSaved(false);
+    engine().write(host.outbox().put(new Batch(), unsaved));
+    return unsaved;
+  }
+
+  /** A quorum has been read since these acks, so saved cursors now cover their items. */
+  void retireConfirmed() {
+    host.outbox().remove(new ArrayList<>(confirmed.values()));
+    confirmed.clear();
+  }
+
+  private Engine engine() {
+    return host.holdings().store().engine();
+  }
+}

@@ -1,0 +1,403 @@
+package org.blindrelay.client.sync;
+
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.blindrelay.client.SyncOptions;
+import org.blindrelay.client.SyncResult;
+import org.blindrelay.client.sync.Outbox.Entry;
+import org.blindrelay.format.FormatException;
+import org.blindrelay.format.Hash;
+import org.blindrelay.format.Notice;
+import org.blindrelay.format.Topic;
+import org.blindrelay.reconcile.Calls;
+import org.blindrelay.reconcile.Dialer;
+import org.blindrelay.reconcile.Loop;
+import org.blindrelay.reconcile.Vouching;
+import org.blindrelay.store.Store;
+import org.blindrelay.wire.Frame;
+import org.blindrelay.wire.Release;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The port sync: rounds of upload and download, until one round needs nothing but its answers.
+ *
+ * <p>A round with nothing to upload takes read leases. The sync completes only if that round's
+ * signed answers named nothing that is not now on disk, and the leases still stand after the fsync.
+ * A round gives its leases up as soon as it has to fetch, so no bulk transfer holds one, and no
+ * round both holds leases and waits for receipts.
+ *
+ * <p>Every call and every task of the loop must run inside {@link SyncHost#transact}.
+ */
+public final class ClusterSync {
+  private static final int MIN_LEASE_MILLIS = 250;
+  private static final int LEASE_ROUND_TRIPS = 4;
+
+  /** Allows for clocks whose rates differ, and for the resolution of ours. */
+  private static final double LEASE_USABLE_SHARE = 0.9;
+
+  private static final int LEASE_MARGIN_MILLIS = 10;
+  private static final int MIN_BACKOFF_MILLIS = 20;
+  private static final int MAX_BACKOFF_MILLIS = 500;
+  private static final int MAX_RETRY_AFTER_MILLIS = 30_000;
+  private static final int MIN_RECEIPT_WAIT_MILLIS = 600;
+  private static final int MIN_STALL_MILLIS = 3000;
+  private static final int SLOWEST_LINK_BYTES_PER_MILLI = 8;
+  private static final int MIN_LINGER_MILLIS = 20;
+  private static final int MAX_DOUBLINGS = 4;
+
+  /** A moment by both of the device's clocks. */
+  public record Moment(Instant time, long nanos) {}
+
+  /**
+   * What the sync runs on.
+   *
+   * @param lastReading the moment at which the loop last told the time
+   */
+  public record Environment(Loop loop, Dialer dialer, Supplier<Moment> lastReading) {}
+
+  private final SyncHost host;
+  private final Environment environment;
+  private final Loop loop;
+  private final SyncOptions options;
+  private final Consumer<SyncResult> done;
+  private final Tally tally;
+  private final Acks acks;
+  private final Calls calls = new Calls();
+  private final Connector connector;
+  private final Deadline deadline;
+  private final Set<String> troubles = new LinkedHashSet<>();
+  private @Nullable Round round;
+  private @Nullable Moment completed;
+  private Set<Hash> givenUp = Set.of();
+  private int connections;
+  private int notEnrolledReplies;
+  private int failedRounds;
+  private int lateRounds;
+  private int stalls;
+  private long usefulFrames;
+  private boolean finished;
+
+  /** Seals the device's changes, and connects. {@code done} is called once. */
+  public static ClusterSync start(
+      SyncHost host, Environment environment, SyncOptions options, Consumer<SyncResult> done) {
+    ClusterSync sync = new ClusterSync(host, environment, options, done);
+    sync.connector.connect();
+    return sync;
+  }
+
+  private ClusterSync(
+      SyncHost host, Environment environment, SyncOptions options, Consumer<SyncResult> done) {
+    this.host = host;
+    this.environment = environment;
+    this.loop = environment.loop;
+    this.options = options;
+    this.done = done;
+    this.tally = new Tally(host.holdings().store().engine(), options.listener());
+    this.acks = new Acks(host, tally, options.listener());
+    acks.seal();
+    this.connector =
+        new Connector(
+            host, loop, environment.dialer, tally, Gateways.inOrder(host), new LinkEvents());
+    this.deadline = new Deadline(loop, options.timeout(), tally, this::timedOut);
+  }
+
+  /** Ends the sync with no result, and without touching the store. */
+  public void abandon() {
+    finished = true;
+    endRound();
+    deadline.cancel();
+    connector.stop();
+  }
+
+  private final class LinkEvents implements Connector.Events {
+    @Override
+    public void connected() {
+      connections++;
+      acks.reconnected();
+      startRound();
+    }
+
+    @Override
+    public void received(Frame frame) {
+      Round current = round;
+      if (current == null) {
+        return;
+      }
+      try {
+        if (frame.hasPulse()) {
+          frame.getPulse().getUnreachableList().forEach(current::unreachable);
+        } else if (calls.deliver(frame)) {
+          usefulFrames++;
+          // Parts count too, or a long attachment would look like no progress.
+          tally.progress += frame.hasObjects() && frame.getSerializedSize() > 4096 ? 1 : 0;
+        }
+      } catch (FormatException e) {
+        connector.drop("it sent a malformed reply: " + e.getMessage());
+      }
+    }
+
+    @Override
+    public void lost(String reason, boolean notEnrolled) {
+      endRound();
+      troubles.removeIf(trouble -> trouble.startsWith("no link"));
+      troubles.add("no link to the cluster; last tried " + reason);
+      if (completed != null) {
+        finish();
+      } else if (notEnrolled && ++notEnrolledReplies == 2) {
+        giveUp(List.of("the cluster does not accept this device: " + reason));
+      }
+    }
+  }
+
+  private Set<Hash> spaces() {
+    Set<Hash> spaces = Following.spaces(host);
+    spaces.add(Notice.inboxOf(host.signer().publicKey()));
+    return spaces;
+  }
+
+  private Round newRound() {
+    endRound();
+    Round next = new Round(host, loop, tally, calls, connector);
+    round = next;
+    return next;
+  }
+
+  private void endRound() {
+    if (round != null) {
+      round.end();
+      round = null;
+    }
+  }
+
+  private void startRound() {
+    new Pass(newRound()).start();
+  }
+
+  private long receiptWaitMillis(Round current) {
+    long base = MIN_RECEIPT_WAIT_MILLIS + 2L * LEASE_ROUND_TRIPS * current.roundTripMillis;
+    return base << Math.min(failedRounds, MAX_DOUBLINGS);
+  }
+
+  /** Drops a gateway that keeps pulsing while a request goes unanswered. */
+  private void watchForStall(Round current, Upload upload) {
+    long frames = usefulFrames;
+    long bytes = tally.bytesReceived();
+    long wait = MIN_STALL_MILLIS + upload.bytesInFlight() / SLOWEST_LINK_BYTES_PER_MILLI;
+    long millis = wait << Math.min(stalls, MAX_DOUBLINGS);
+    current.after(
+        millis,
+        () -> {
+          // Pulses alone stay under a byte a millisecond.
+          if (usefulFrames != frames || tally.bytesReceived() - bytes > millis) {
+            watchForStall(current, upload);
+          } else {
+            stalls++;
+            connector.drop("requests go unanswered");
+          }
+        });
+  }
+
+  /** One round, from its requests to the decision of what comes next. */
+  private final class Pass implements Download.Events {
+    private final Round current;
+    private final Set<Hash> spaces = spaces();
+    private final List<Store.Damage> damage = Repairs.damage(host, spaces);
+    private final ClusterIntake intake = new ClusterIntake(host, tally, connections > 1);
+    private final long progressBefore = tally.progress;
+    private final Download download;
+    private final Upload upload;
+    private final int leaseMillis;
+    private long sentAt;
+    private boolean leased;
+    private int jobsLeft = 3;
+
+    Pass(Round current) {
+      this.current = current;
+      List<Entry> pending = acks.pending(false);
+      Topic topic = options.accessOnly() ? Topic.ACCESS : null;
+      download = new Download(current, intake, spaces, topic, acks.hints(), this);
+      upload = new Upload(current, acks, pending, receiptWaitMillis(current), this::done);
+      long lease = MIN_LEASE_MILLIS + LEASE_ROUND_TRIPS * current.roundTripMillis;
+      lease = Math.min(Vouching.LEASE_CAP_MILLIS, lease << Math.min(lateRounds, MAX_DOUBLINGS));
+      leaseMillis = pending.isEmpty() && damage.isEmpty() ? (int) lease : 0;
+    }
+
+    void start() {
+      leased = leaseMillis > 0;
+      sentAt = loop.nowMillis();
+      download.start(leaseMillis);
+      upload.start();
+      new Repairs(current, intake, this::done).start(damage);
+      watchForStall(current, upload);
+    }
+
+    @Override
+    public void fetching() {
+      release();
+    }
+
+    private void release() {
+      if (leased) {
+        leased = false;
+        connector.send(
+            Frame.newBuilder().setRelease(Release.newBuilder().setNonce(download.nonce())));
+      }
+    }
+
+    @Override
+    public void done() {
+      if (--jobsLeft == 0) {
+        current.soon(this::decide);
+      }
+    }
+
+    private void decide() {
+      host.afterDownload();
+      boolean settled =
+          upload.allAcked() && spaces.containsAll(spaces()) && acks.pending(false).isEmpty();
+      boolean complete = download.spaces().stream().allMatch(SpaceDownload::isComplete);
+      if (leased && settled && complete && Repairs.damage(host, spaces).isEmpty()) {
+        acks.retireConfirmed();
+        tryToComplete();
+        return;
+      }
+      release();
+      tally.makeDurable();
+      if (!settled || !giveUpOnDamage()) {
+        retry();
+      }
+    }
+
+    private void tryToComplete() {
+      List<String> problems = lastingProblems();
+      tally.makeDurable();
+      long usable = (long) (leaseMillis * LEASE_USABLE_SHARE) - LEASE_MARGIN_MILLIS;
+      boolean inTime = loop.nowMillis() - sentAt <= usable;
+      if (inTime && problems.isEmpty()) {
+        completed = environment.lastReading.get();
+      }
+      release();
+      if (!problems.isEmpty()) {
+        giveUp(problems);
+      } else if (!inTime) {
+        lateRounds++;
+        troubles.add("the link is too slow: answers come after their leases have run out");
+        startRound();
+      } else if (download.spaces().stream().anyMatch(SpaceDownload::awaitsStaleReplica)) {
+        current.after(MIN_LINGER_MILLIS + current.roundTripMillis, ClusterSync.this::sendCaches);
+      } else {
+        sendCaches();
+      }
+    }
+
+    /** What no further round can mend. */
+    private List<String> lastingProblems() {
+      List<String> problems = new ArrayList<>(acks.refused.values());
+      spaces.stream()
+          .filter(space -> Following.isMember(host, space))
+          .forEach(space -> problems.addAll(host.missingKeys(space)));
+      return problems;
+    }
+
+    /**
+     * Ends the sync if all else is done, and two rounds in a row could not get the same objects.
+     */
+    private boolean giveUpOnDamage() {
+      Set<Hash> lacking = new LinkedHashSet<>(intake.unobtained().keySet());
+      List<String> problems = new ArrayList<>(intake.unobtained().values());
+      for (Store.Damage one : Repairs.damage(host, spaces)) {
+        if (lacking.add(one.id())) {
+          String what = (one.isPart() ? "part " : "item ") + one.id();
+          problems.add(what + " of space " + host.describe(one.space()) + " is damaged everywhere");
+        }
+      }
+      boolean again = !lacking.isEmpty() && lacking.equals(givenUp);
+      givenUp = lacking;
+      if (again && download.spaces().stream().allMatch(SpaceDownload::isExhausted)) {
+        problems.addAll(lastingProblems());
+        giveUp(problems);
+      }
+      return finished;
+    }
+
+    private void retry() {
+      troubles.clear();
+      troubles.addAll(current.troubles);
+      boolean progressed = tally.progress != progressBefore;
+      if (progressed) {
+        connector.madeProgress();
+      }
+      if (current.troubles.isEmpty()) {
+        startRound();
+      } else if (current.gatewayCutOff) {
+        connector.drop("it cannot reach the other replicas");
+      } else {
+        long backoff = (long) MIN_BACKOFF_MILLIS << Math.min(failedRounds++, MAX_DOUBLINGS + 1);
+        long asked = Math.min(current.retryAfterMillis, MAX_RETRY_AFTER_MILLIS);
+        long delay = Math.max(Math.min(backoff, MAX_BACKOFF_MILLIS), asked);
+        newRound()
+            .after(delay / 2 + host.random().nextInt((int) delay), ClusterSync.this::startRound);
+      }
+    }
+  }
+
+  /** Snapshots go up after completion, since nobody waits for them. One try is enough. */
+  private void sendCaches() {
+    List<Entry> caches = acks.pending(true);
+    if (caches.isEmpty()) {
+      finish();
+      return;
+    }
+    Round last = newRound();
+    Upload upload = new Upload(last, acks, caches, receiptWaitMillis(last), this::cachesSent);
+    upload.start();
+    watchForStall(last, upload);
+  }
+
+  private void cachesSent() {
+    acks.retireConfirmed();
+    finish();
+  }
+
+  private void timedOut() {
+    if (round != null) {
+      troubles.addAll(round.troubles);
+    }
+    List<String> problems = new ArrayList<>(List.of("the sync ran out of time"));
+    problems.addAll(troubles);
+    giveUp(problems);
+  }
+
+  private void giveUp(List<String> problems) {
+    finish(completed == null ? problems : List.of());
+  }
+
+  private void finish() {
+    finish(List.of());
+  }
+
+  private void finish(List<String> problems) {
+    if (finished) {
+      return;
+    }
+    abandon();
+    host.holdings().store().tidy();
+    tally.makeDurable();
+    done.accept(
+        new SyncResult(
+            completed == null ? null : completed.time,
+            completed == null ? 0 : completed.nanos,
+            tally.changesSent,
+            tally.changesReceived,
+            tally.bytesSent(),
+            tally.bytesReceived(),
+            List.copyOf(problems),
+            List.copyOf(acks.warnings),
+            List.copyOf(acks.losses)));
+  }
+}

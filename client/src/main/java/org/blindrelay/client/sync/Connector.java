@@ -1,0 +1,226 @@
+package org.blindrelay.client.sync;
+
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.blindrelay.format.ClusterMap;
+import org.blindrelay.format.Hash;
+import org.blindrelay.reconcile.Dialer;
+import org.blindrelay.reconcile.Hellos;
+import org.blindrelay.reconcile.Link;
+import org.blindrelay.reconcile.Loop;
+import org.blindrelay.reconcile.LoopListener;
+import org.blindrelay.reconcile.Wire;
+import org.blindrelay.wire.Frame;
+import org.blindrelay.wire.Refusal;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps a link to some gateway. If one is slow to connect, it tries the next as well, and the first
+ * to open wins. A gateway that falls silent is dropped, with more patience each time.
+ */
+final class Connector implements Link.Listener {
+  private static final int HEDGE_MILLIS = 300;
+  private static final int MAX_ATTEMPTS_AT_ONCE = 3;
+  private static final int MIN_RETRY_MILLIS = 25;
+  private static final int MAX_RETRY_MILLIS = 500;
+  private static final int MIN_CHECK_MILLIS = 100;
+  private static final int MAX_PATIENCE = 5;
+
+  /** Counted in checks rather than time, so that a pause of this device blames no gateway. */
+  private static final int MAX_SILENT_CHECKS = 5;
+
+  /** TCP, TLS and the HTTP/2 settings. */
+  private static final int ROUND_TRIPS_TO_OPEN = 3;
+
+  interface Events {
+    void connected();
+
+    void received(Frame frame);
+
+    /** A link was lost, or could not be opened. Another is on its way. */
+    void lost(String reason, boolean notEnrolled);
+  }
+
+  private record Attempt(int node, long startedAt) {}
+
+  private final SyncHost host;
+  private final Loop loop;
+  private final Dialer dialer;
+  private final Tally tally;
+  private final Events events;
+  private final List<Integer> candidates;
+  private final Map<Link, Attempt> attempts = new LinkedHashMap<>();
+  private @Nullable Link link;
+  private Loop.@Nullable Timer timer;
+  private int gateway = -1;
+  private int dialled;
+  private int failuresInARow;
+  private int hedges;
+  private int patience;
+  private int silentChecks;
+  private long bytesAtCheck;
+  private long roundTripMillis;
+  private boolean stopped;
+
+  /** {@code candidates} are nodes, best first. */
+  Connector(
+      SyncHost host,
+      Loop loop,
+      Dialer dialer,
+      Tally tally,
+      List<Integer> candidates,
+      Events events) {
+    this.host = host;
+    this.loop = loop;
+    this.dialer = dialer;
+    this.tally = tally;
+    this.candidates = candidates;
+    this.events = events;
+  }
+
+  int gateway() {
+    return gateway;
+  }
+
+  long roundTripMillis() {
+    return roundTripMillis;
+  }
+
+  void send(Frame.Builder frame) {
+    if (link != null) {
+      link.send(frame.build());
+    }
+  }
+
+  void connect() {
+    if (attempts.size() == MAX_ATTEMPTS_AT_ONCE) {
+      Link oldest = attempts.keySet().iterator().next();
+      attempts.remove(oldest);
+      oldest.abort();
+    }
+    int node = candidates.get(dialled++ % candidates.size());
+    ClusterMap.Node target = host.map().nodes().get(node);
+    Link attempt = dialer.dial(target.address(), target.tlsPin(), new LoopListener(loop, this));
+    attempts.put(attempt, new Attempt(node, loop.nowMillis()));
+    tally.count(attempt);
+    attempt.send(Hellos.ofDevice(host.credential(), host.signer(), target.tlsPin()));
+    after(
+        (long) HEDGE_MILLIS << Math.min(hedges, MAX_PATIENCE),
+        () -> {
+          hedges++;
+          connect();
+        });
+  }
+
+  /** Gives up on this gateway, and moves to the next. */
+  void drop(String reason) {
+    drop(reason, false);
+  }
+
+  private void drop(String reason, boolean notEnrolled) {
+    if (link != null) {
+      link.abort();
+      link = null;
+      failed("node " + gateway + ": " + reason, notEnrolled);
+    }
+  }
+
+  private void failed(String reason, boolean notEnrolled) {
+    // The replicas of the busiest space are tried back to back; after that the fault is wider.
+    int waits = ++failuresInARow - ClusterMap.REPLICAS;
+    long delay = waits < 0 ? 0 : (long) MIN_RETRY_MILLIS << Math.min(waits, MAX_PATIENCE);
+    after(Math.min(delay, MAX_RETRY_MILLIS), this::connect);
+    events.lost(reason, notEnrolled);
+  }
+
+  /** The sync got somewhere, so the next failure is retried at once. */
+  void madeProgress() {
+    failuresInARow = 0;
+  }
+
+  void stop() {
+    stopped = true;
+    cancelTimer();
+    abortAttempts();
+    if (link != null) {
+      link.finish();
+      link = null;
+    }
+  }
+
+  @Override
+  public void opened(Link opened, Hash tlsPin) {
+    Attempt attempt = attempts.remove(opened);
+    if (attempt != null) {
+      abortAttempts();
+      link = opened;
+      gateway = attempt.node;
+      dialled = candidates.indexOf(gateway) + 1;
+      hedges = 0;
+      roundTripMillis = (loop.nowMillis() - attempt.startedAt) / ROUND_TRIPS_TO_OPEN;
+      silentChecks = 0;
+      checkLater();
+      events.connected();
+    }
+  }
+
+  @Override
+  public void received(Link from, Frame frame) {
+    if (!from.equals(link)) {
+      return;
+    }
+    if (frame.hasRefusal() && frame.getRefusal().getReason() == Refusal.Reason.UNAUTHENTICATED) {
+      drop(Wire.detail(frame.getRefusal()), true);
+    } else {
+      events.received(frame);
+    }
+  }
+
+  @Override
+  public void closed(Link closed, String reason) {
+    Attempt attempt = attempts.remove(closed);
+    if (attempt != null) {
+      failed("node " + attempt.node + ": " + reason, false);
+    } else if (closed.equals(link)) {
+      drop(reason);
+    }
+  }
+
+  private void checkLater() {
+    after(Math.max(MIN_CHECK_MILLIS, roundTripMillis) << patience, this::check);
+  }
+
+  private void check() {
+    if (link == null) {
+      return;
+    }
+    silentChecks = link.bytesReceived() == bytesAtCheck ? silentChecks + 1 : 0;
+    bytesAtCheck = link.bytesReceived();
+    if (silentChecks < MAX_SILENT_CHECKS) {
+      checkLater();
+    } else {
+      patience = Math.min(patience + 1, MAX_PATIENCE);
+      drop("it has gone silent");
+    }
+  }
+
+  private void abortAttempts() {
+    new ArrayList<>(attempts.keySet()).forEach(Link::abort);
+    attempts.clear();
+  }
+
+  private void after(long millis, Runnable task) {
+    cancelTimer();
+    if (!stopped) {
+      timer = loop.after(millis, task);
+    }
+  }
+
+  private void cancelTimer() {
+    if (timer != null) {
+      timer.cancel();
+    }
+  }
+}

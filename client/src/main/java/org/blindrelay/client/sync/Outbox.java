@@ -1,0 +1,172 @@
+package org.blindrelay.client.sync;
+
+import static org.blindrelay.store.Engine.Table.PRIVATE;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.blindrelay.access.SpaceAccess;
+import org.blindrelay.format.Decoder;
+import org.blindrelay.format.Encoder;
+import org.blindrelay.format.Hash;
+import org.blindrelay.format.Item;
+import org.blindrelay.format.Notice;
+import org.blindrelay.format.PublicKey;
+import org.blindrelay.format.Statement;
+import org.blindrelay.format.Topic;
+import org.blindrelay.reconcile.Holdings;
+import org.blindrelay.store.Batch;
+import org.blindrelay.store.Engine;
+
+/**
+ * The items that this device must get acked: its own, and those from shipmates.
+ *
+ * <p>An item enters in the same write that stores it. It leaves only when a sync that saw it acked
+ * completes. Until then no saved cursor need cover it, and a host that lost it would go unnoticed,
+ * so every new connection offers it again.
+ */
+public final class Outbox {
+  private static final int PREFIX = 'o';
+
+  /** In the order of upload. */
+  enum Kind {
+    NOTICE,
+    ACCESS,
+    BUNDLE,
+    CACHE
+  }
+
+  /**
+   * One item.
+   *
+   * @param saved whether the cluster has had it, so that it is only being confirmed
+   */
+  record Entry(Hash space, Hash id, Kind kind, int changes, boolean saved) {
+    static Entry of(Item item, boolean saved) {
+      return new Entry(item.space(), item.id(), kindOf(item), item.changeCount(), saved);
+    }
+
+    private static Kind kindOf(Item item) {
+      if (item instanceof Statement) {
+        return item.topics().contains(Topic.ACCESS) ? Kind.ACCESS : Kind.CACHE;
+      }
+      return item instanceof Notice ? Kind.NOTICE : Kind.BUNDLE;
+    }
+
+    Entry withSaved(boolean now) {
+      return new Entry(space, id, kind, changes, now);
+    }
+  }
+
+  private final Holdings holdings;
+
+  public Outbox(Holdings holdings) {
+    this.holdings = holdings;
+  }
+
+  /** Stores and queues an item that this device made. Its parts must have been added. */
+  public void publish(Item item, Batch alsoWrite) {
+    holdings.add(item, queue(item, alsoWrite));
+    addNotices(item);
+  }
+
+  /** Stores and queues a verified item from a shipmate, who may never reach the cluster. */
+  void relay(Item item) {
+    holdings.admit(item, item.isCache() ? new Batch() : queue(item, new Batch()));
+    addNotices(item);
+  }
+
+  /** Queues a stored item that the cluster had, but now may not. */
+  void doubt(Hash space, Hash id) {
+    long position = holdings.store().space(space).position(id);
+    if (position != 0 && engine().get(PRIVATE, key(space, id)) == null) {
+      Item item = holdings.item(space, position);
+      if (item != null && !item.isCache()) {
+        engine().write(put(new Batch(), Entry.of(item, true)));
+        addNotices(item);
+      }
+    }
+  }
+
+  /** Makes sure that the notices for a grant are queued, since they must be acked before it. */
+  void addNotices(Item item) {
+    if (item instanceof Statement record && record.isAccessRecord()) {
+      for (PublicKey grantee : SpaceAccess.grantees(record)) {
+        Notice notice = new Notice(grantee, record.space(), record.id());
+        holdings.admit(notice, queue(notice, new Batch()));
+      }
+    }
+  }
+
+  private Batch queue(Item item, Batch batch) {
+    boolean held = holdings.store().space(item.space()).holds(item.id());
+    return held ? batch : put(batch, Entry.of(item, false));
+  }
+
+  public long unackedChanges() {
+    return unackedChanges(entries());
+  }
+
+  public long unackedChanges(Hash space) {
+    return unackedChanges(entries(space));
+  }
+
+  private static long unackedChanges(List<Entry> entries) {
+    return entries.stream().filter(entry -> !entry.saved).mapToLong(Entry::changes).sum();
+  }
+
+  /** Counts bundles, access records and notices. */
+  public long unackedItems() {
+    return entries().stream().filter(entry -> !entry.saved && entry.kind != Kind.CACHE).count();
+  }
+
+  /** Forgets a space's items, acked or not. */
+  public void erase(Hash space) {
+    remove(entries(space));
+  }
+
+  void remove(List<Entry> entries) {
+    if (!entries.isEmpty()) {
+      Batch batch = new Batch();
+      entries.forEach(entry -> batch.delete(PRIVATE, key(entry.space, entry.id)));
+      engine().write(batch);
+    }
+  }
+
+  Batch put(Batch batch, Entry entry) {
+    Encoder value = new Encoder().string(entry.kind.name()).varint(entry.changes);
+    return batch.put(PRIVATE, key(entry.space, entry.id), value.u8(entry.saved ? 1 : 0).toBytes());
+  }
+
+  /** All entries, grouped by space. */
+  List<Entry> entries() {
+    return scan(new Encoder().u8(PREFIX).toBytes());
+  }
+
+  private List<Entry> entries(Hash space) {
+    return scan(new Encoder().u8(PREFIX).id(space).toBytes());
+  }
+
+  private List<Entry> scan(byte[] prefix) {
+    List<Entry> entries = new ArrayList<>();
+    engine()
+        .scan(
+            PRIVATE,
+            prefix,
+            (key, value) -> {
+              Decoder ids = new Decoder(key, 1, key.length - 1);
+              Decoder in = new Decoder(value);
+              Kind kind = Kind.valueOf(in.string());
+              return entries.add(
+                  new Entry(ids.hash(), ids.hash(), kind, in.varint(Item.MAX_BYTES), in.u8() == 1));
+            });
+    return entries;
+  }
+
+  private static byte[] key(Hash space, Hash id) {
+    return new Encoder().u8(PREFIX).id(space).id(id).toBytes();
+  }
+
+  private Engine engine() {
+    return holdings.store().engine();
+  }
+}

@@ -1,0 +1,98 @@
+package org.blindrelay.client.sync;
+
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.IntConsumer;
+import org.blindrelay.format.ClusterMap;
+import org.blindrelay.format.Hash;
+import org.blindrelay.reconcile.Calls;
+import org.blindrelay.reconcile.Loop;
+import org.blindrelay.reconcile.Wire;
+import org.blindrelay.wire.Refusal;
+
+/**
+ * What one round's upload and download share: their requests, their timers, and what went wrong.
+ * Ending a round silences all of it, and the next starts again from what is on disk.
+ */
+final class Round {
+  final SyncHost host;
+  final Tally tally;
+  final Calls.Group calls;
+  final int gateway;
+  final long roundTripMillis;
+
+  /** Why this round falls short, in words for the user. */
+  final Set<String> troubles = new LinkedHashSet<>();
+
+  /** Whether the gateway could not reach enough replicas, so that another might do better. */
+  boolean gatewayCutOff;
+
+  long retryAfterMillis;
+
+  private final Loop loop;
+  private final Set<Integer> unreachable = new LinkedHashSet<>();
+  private final List<IntConsumer> unreachableListeners = new ArrayList<>();
+  private boolean ended;
+
+  Round(SyncHost host, Loop loop, Tally tally, Calls calls, Connector connector) {
+    this.host = host;
+    this.loop = loop;
+    this.tally = tally;
+    this.calls = calls.group(connector::send);
+    this.gateway = connector.gateway();
+    this.roundTripMillis = connector.roundTripMillis();
+  }
+
+  void end() {
+    ended = true;
+    calls.forget();
+  }
+
+  /** Runs a task later, unless the round has ended by then. */
+  Loop.Timer after(long millis, Runnable task) {
+    return loop.after(millis, () -> ifRunning(task));
+  }
+
+  /** Runs a task once the current one is over, unless the round has ended by then. */
+  void soon(Runnable task) {
+    loop.execute(() -> ifRunning(task));
+  }
+
+  private void ifRunning(Runnable task) {
+    if (!ended) {
+      task.run();
+    }
+  }
+
+  List<Integer> replicas(Hash space) {
+    return host.map().partitionOf(space).replicas();
+  }
+
+  void onUnreachable(IntConsumer listener) {
+    unreachableListeners.add(listener);
+  }
+
+  /** The gateway says that requests to a node may have been lost. */
+  void unreachable(int node) {
+    unreachable.add(node);
+    new ArrayList<>(unreachableListeners).forEach(each -> ifRunning(() -> each.accept(node)));
+  }
+
+  String refused(int node, Refusal refusal) {
+    retryAfterMillis = Math.max(retryAfterMillis, refusal.getRetryAfterMs());
+    return "node " + node + ": " + Wire.detail(refusal);
+  }
+
+  /** Records that a space had no quorum. */
+  void noQuorum(Hash space, String toDo, Set<String> refusals) {
+    List<Integer> lost = new ArrayList<>(replicas(space));
+    lost.retainAll(unreachable);
+    gatewayCutOff |= lost.size() >= ClusterMap.REPLICAS - 1;
+    List<String> causes = new ArrayList<>(refusals);
+    lost.forEach(node -> causes.add("node " + node + " is unreachable"));
+    String cause = causes.isEmpty() ? "no two agreed in time" : String.join("; ", causes);
+    troubles.add("no two replicas could " + toDo + " space " + host.describe(space) + ": " + cause);
+  }
+}

@@ -1,0 +1,261 @@
+package org.blindrelay.client.sync;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.blindrelay.format.ClusterMap;
+import org.blindrelay.format.Hash;
+import org.blindrelay.format.Notice;
+import org.blindrelay.format.Topic;
+import org.blindrelay.reconcile.Pull;
+import org.blindrelay.reconcile.Pull.Outcome;
+import org.blindrelay.reconcile.Source;
+import org.blindrelay.reconcile.Vouching.Vote;
+import org.blindrelay.store.SpaceStore;
+import org.blindrelay.wire.Ask;
+import org.blindrelay.wire.Frame;
+import org.blindrelay.wire.Listing;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One space in one round. It waits for two answers that form a quorum, and pulls from each in turn:
+ * the first sends the bodies, and the second usually has nothing to add.
+ */
+final class SpaceDownload {
+  /** A third replica's answer is worth a short wait if its cursor is this far behind. */
+  private static final int STALE_CURSOR_ENTRIES = 64;
+
+  private record Heard(int slot, Listing listing) {
+    Vote vote() {
+      return new Vote(slot, listing.getIncarnationsList());
+    }
+
+    boolean serves() {
+      return listing.getStatus() == Listing.Status.FOLLOWS
+          || listing.getStatus() == Listing.Status.DIVERGED;
+    }
+  }
+
+  private final Download download;
+  private final Round round;
+  private final ClusterIntake intake;
+  private final Hash space;
+  private final List<Integer> replicas;
+  private final List<Pull.Target> targets = new ArrayList<>();
+  private final Ask ask;
+  private final List<Heard> heard = new ArrayList<>();
+  private final Set<Integer> failedSlots = new HashSet<>();
+  private final Set<String> refusals = new LinkedHashSet<>();
+  private final Deque<Heard> toPull = new ArrayDeque<>();
+  private final List<Outcome> outcomes = new ArrayList<>();
+  private List<Heard> chosen = List.of();
+  private @Nullable Pull pull;
+  private int pullSlot = -1;
+  private boolean decided;
+  private boolean hasQuorum;
+  private boolean triedThird;
+  private boolean finished;
+
+  SpaceDownload(
+      Download download,
+      Round round,
+      ClusterIntake intake,
+      Hash space,
+      @Nullable Topic topic,
+      List<Hash> held) {
+    this.download = download;
+    this.round = round;
+    this.intake = intake;
+    this.space = space;
+    this.replicas = round.replicas(space);
+    ClusterMap map = round.host.map();
+    replicas.forEach(
+        node -> targets.add(new Pull.Target(space, map.nodes().get(node).key(), topic)));
+    Ask.Builder builder = targets.get(0).ask().setEpoch(map.partitionOf(space).epoch());
+    targets.forEach(target -> builder.addPlaces(target.place(intake.holdings().store())));
+    held.forEach(id -> builder.addHeld(id.longAt(0)));
+    this.ask = builder.build();
+  }
+
+  Hash space() {
+    return space;
+  }
+
+  Ask ask() {
+    return ask;
+  }
+
+  int slotOf(int node) {
+    return replicas.indexOf(node);
+  }
+
+  /**
+   * Whether everything that a quorum listed is here, or a quorum rightly turned the device away.
+   */
+  boolean isComplete() {
+    return hasQuorum
+        && (outcomes.equals(List.of(Outcome.COMPLETE, Outcome.COMPLETE))
+            || (isTurnedAway() && !belongs()));
+  }
+
+  /** Whether a quorum was read to its end, but for items that could not be had. */
+  boolean isExhausted() {
+    return isComplete()
+        || (hasQuorum
+            && !outcomes.contains(Outcome.TURNED_AWAY)
+            && !outcomes.subList(0, 2).contains(Outcome.FAILED));
+  }
+
+  /** Whether the third replica has yet to answer, and its cursor would fall far behind. */
+  boolean awaitsStaleReplica() {
+    long end = intake.holdings().store().space(space).end().position();
+    for (int slot = 0; slot < ClusterMap.REPLICAS; slot++) {
+      if (isAwaited(slot)
+          && ask.getTopic().isEmpty()
+          && ask.getPlaces(slot).getPosition() + STALE_CURSOR_ENTRIES < end) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private boolean isTurnedAway() {
+    return outcomes.equals(List.of(Outcome.TURNED_AWAY, Outcome.TURNED_AWAY));
+  }
+
+  private boolean belongs() {
+    return space.equals(Notice.inboxOf(round.host.signer().publicKey()))
+        || Following.isMember(round.host, space);
+  }
+
+  private boolean isAwaited(int slot) {
+    return !failedSlots.contains(slot) && heard.stream().noneMatch(one -> one.slot == slot);
+  }
+
+  void answered(int node, Listing listing) {
+    Heard answer = new Heard(slotOf(node), listing);
+    if (heard.stream().anyMatch(one -> one.slot == answer.slot)) {
+      return;
+    }
+    heard.add(answer);
+    if (finished) {
+      advanceCursor(answer);
+    } else {
+      decide();
+    }
+  }
+
+  void refused(int node, String cause) {
+    if (slotOf(node) >= 0 && failedSlots.add(slotOf(node))) {
+      refusals.add(cause);
+      decide();
+    }
+  }
+
+  void unreachable(int node) {
+    int slot = slotOf(node);
+    if (slot >= 0) {
+      failedSlots.add(slot);
+      if (pull != null && slot == pullSlot) {
+        pull.fail("it is unreachable");
+      }
+      decide();
+    }
+  }
+
+  private void decide() {
+    if (decided) {
+      return;
+    }
+    for (Heard one : heard) {
+      for (Heard other : heard) {
+        // One replica that lacks the grant says nothing of the bundles that it may hold.
+        if (!hasQuorum
+            && one.vote().formsQuorumWith(other.vote())
+            && one.serves() == other.serves()) {
+          hasQuorum = true;
+          chosen = List.of(one, other);
+        }
+      }
+    }
+    if (!hasQuorum) {
+      long awaited = replicas.stream().filter(node -> isAwaited(slotOf(node))).count();
+      if (awaited > 0 && awaited + heard.size() >= 2) {
+        return;
+      }
+      round.noQuorum(space, "vouch for", refusals);
+      chosen = List.copyOf(heard);
+    }
+    decided = true;
+    chosen.stream()
+        .sorted(
+            Comparator.comparing((Heard one) -> one.listing.getStatus() != Listing.Status.FOLLOWS)
+                .thenComparing(one -> replicas.get(one.slot) != round.gateway))
+        .forEach(toPull::add);
+    download.ready(this);
+  }
+
+  void pullNext() {
+    Heard next = toPull.poll();
+    if (next != null) {
+      newPull(next.slot).start(ask.getPlaces(next.slot), next.listing);
+      return;
+    }
+    if (hasQuorum && outcomes.contains(Outcome.INCOMPLETE) && !triedThird) {
+      triedThird = true;
+      newPull(ClusterMap.REPLICAS - chosen.get(0).slot - chosen.get(1).slot).start();
+      return;
+    }
+    finished = true;
+    heard.stream().filter(one -> !chosen.contains(one)).forEach(this::advanceCursor);
+    if (hasQuorum && isTurnedAway() && belongs()) {
+      offerAccessRecords();
+    }
+    download.finished();
+  }
+
+  private Pull newPull(int slot) {
+    Source source =
+        (Frame.Builder request, Consumer<Frame> replies) -> {
+          download.fetching();
+          round.calls.ask(request.setNode(replicas.get(slot)), replies);
+        };
+    pullSlot = slot;
+    pull = new Pull(intake, targets.get(slot), source, this::pulled);
+    return pull;
+  }
+
+  private void pulled(Pull ended) {
+    Outcome outcome = ended.outcome();
+    outcomes.add(outcome == null ? Outcome.FAILED : outcome);
+    if (outcome == Outcome.FAILED) {
+      String from = round.host.describe(space) + " from node " + replicas.get(pullSlot);
+      round.troubles.add("could not read space " + from + ": " + ended.failure());
+    }
+    pullNext();
+  }
+
+  /** Uses an answer from outside the quorum, if that takes no request. */
+  private void advanceCursor(Heard answer) {
+    SpaceStore stored = intake.holdings().store().space(space);
+    if (answer.serves() && stored.end().position() > 0) {
+      new Pull(intake, targets.get(answer.slot), (request, replies) -> {}, unused -> {})
+          .start(ask.getPlaces(answer.slot), answer.listing);
+    }
+  }
+
+  /** The cluster has lost this device's grant, or never had it. */
+  private void offerAccessRecords() {
+    SpaceStore stored = intake.holdings().store().space(space);
+    for (long position : stored.positions(Topic.ACCESS, 0, Integer.MAX_VALUE)) {
+      round.host.outbox().doubt(space, stored.entry(position).id());
+    }
+    round.troubles.add("the cluster denies this device's grant in " + round.host.describe(space));
+  }
+}

@@ -1,0 +1,291 @@
+package org.blindrelay.client.sync;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import org.blindrelay.client.sync.Outbox.Entry;
+import org.blindrelay.format.ClusterMap;
+import org.blindrelay.format.Hash;
+import org.blindrelay.format.Item;
+import org.blindrelay.reconcile.Holdings;
+import org.blindrelay.reconcile.Vouching;
+import org.blindrelay.reconcile.Vouching.Vote;
+import org.blindrelay.reconcile.Wire;
+import org.blindrelay.store.SpaceStore;
+import org.blindrelay.wire.Frame;
+import org.blindrelay.wire.Put;
+import org.blindrelay.wire.Receipt;
+import org.blindrelay.wire.Refusal;
+import org.blindrelay.wire.Stored;
+
+/**
+ * One pass over one space's outbox: offer ids, send what the replicas lack, and collect receipts.
+ * An item is acked only by two signed receipts that form a quorum. Whatever goes wrong ends the
+ * pass, and the next round offers again.
+ */
+final class SpaceUpload {
+  private static final int MAX_IDS_PER_OFFER = 2048;
+  private static final int QUORUM = 2;
+
+  private record Signed(int node, Vote vote, Receipt receipt) {}
+
+  private final Upload upload;
+  private final Round round;
+  private final Holdings holdings;
+  private final Hash space;
+  private final boolean inbox;
+  private final List<Integer> replicas;
+  private final Map<Hash, Entry> unacked = new LinkedHashMap<>();
+  private final Map<Hash, List<Signed>> receipts = new HashMap<>();
+  private final Deque<Put.Builder> offers = new ArrayDeque<>();
+  private final Map<Hash, Integer> lackedBy = new LinkedHashMap<>();
+  private final List<Sent> open = new ArrayList<>();
+  private final Set<Integer> failedNodes = new HashSet<>();
+  private final Set<Integer> rejectingNodes = new HashSet<>();
+  private final Set<String> refusals = new LinkedHashSet<>();
+  private final PutPlan plan;
+  private boolean offering;
+  private boolean finished;
+
+  SpaceUpload(Upload upload, List<Entry> entries, boolean inbox) {
+    this.upload = upload;
+    this.round = upload.round;
+    this.holdings = round.host.holdings();
+    this.space = entries.get(0).space();
+    this.inbox = inbox;
+    this.replicas = round.replicas(space);
+    this.plan = new PutPlan(holdings, space);
+    SpaceStore stored = holdings.store().space(space);
+    Map<Hash, Long> positions = new HashMap<>();
+    for (Entry entry : entries) {
+      positions.put(entry.id(), stored.position(entry.id()));
+      offering |= !upload.acks.takeNeverSent(entry);
+    }
+    // Access records need only each other, and one of them may be what lets this device upload.
+    entries.stream()
+        .sorted(
+            Comparator.comparing(Entry::kind)
+                .thenComparing(e -> positions.getOrDefault(e.id(), 0L)))
+        .forEach(entry -> unacked.put(entry.id(), entry));
+    if (offering) {
+      prepareOffers(stored, positions);
+    } else {
+      planBodies(true);
+    }
+  }
+
+  private void prepareOffers(SpaceStore stored, Map<Hash, Long> positions) {
+    Set<Hash> parts = new LinkedHashSet<>();
+    for (Entry entry : unacked.values()) {
+      long position = positions.getOrDefault(entry.id(), 0L);
+      if (position != 0 && stored.entry(position).partCount() > 0) {
+        Item item = upload.acks.item(entry);
+        parts.addAll(item == null ? List.of() : holdings.reachableParts(item));
+      }
+    }
+    List<Hash> ids = new ArrayList<>(unacked.keySet());
+    int items = ids.size();
+    ids.addAll(parts);
+    for (int from = 0; from < ids.size(); from += MAX_IDS_PER_OFFER) {
+      int to = Math.min(ids.size(), from + MAX_IDS_PER_OFFER);
+      int split = Math.max(from, Math.min(to, items));
+      Put.Builder offer = newPut().setOfferedItems(Wire.bytes(ids.subList(from, split)));
+      offers.add(offer.setOfferedParts(Wire.bytes(ids.subList(split, to))));
+    }
+  }
+
+  private void planBodies(boolean everything) {
+    Set<Hash> plannedParts = new HashSet<>();
+    for (Entry entry : new ArrayList<>(unacked.values())) {
+      int lacking = everything ? 1 : lackedBy.getOrDefault(entry.id(), 0);
+      if (lacking >= QUORUM && entry.saved()) {
+        unacked.put(entry.id(), upload.acks.lost(entry));
+      }
+      Item item = lacking == 0 ? null : upload.acks.item(entry);
+      if (item != null) {
+        List<Hash> parts = holdings.reachableParts(item);
+        parts.removeIf(
+            part -> !(everything || lackedBy.containsKey(part)) || !plannedParts.add(part));
+        plan.add(item, parts);
+      } else if (lacking > 0) {
+        refusals.add("this device's copy of item " + entry.id() + " is damaged");
+      }
+    }
+    lackedBy.clear();
+    awaitReceiptsIfAllSent();
+  }
+
+  private Put.Builder newPut() {
+    return Put.newBuilder().setSpace(Wire.bytes(space)).setEpoch(epoch());
+  }
+
+  private long epoch() {
+    return round.host.map().partitionOf(space).epoch();
+  }
+
+  /** Sends one frame, and returns whether there was one to send. */
+  boolean sendNext(boolean attachmentsToo) {
+    if (finished || (offering && offers.isEmpty())) {
+      return false;
+    }
+    Put.Builder put = offering ? offers.remove() : newPut();
+    if (!offering && !plan.next(put, attachmentsToo)) {
+      return false;
+    }
+    Put built = put.build();
+    Sent sent = new Sent(built.getSerializedSize(), offering);
+    open.add(sent);
+    upload.inFlight(sent.bytes);
+    round.calls.ask(Frame.newBuilder().setPut(built), sent::replied);
+    return true;
+  }
+
+  /** One Put, until two replicas have said what they stored. */
+  private final class Sent {
+    final int bytes;
+    final boolean isOffer;
+    final Set<Integer> replied = new HashSet<>();
+
+    Sent(int bytes, boolean isOffer) {
+      this.isOffer = isOffer;
+      this.bytes = bytes;
+    }
+
+    void replied(Frame reply) {
+      int node = reply.getNode();
+      if (finished || !replicas.contains(node)) {
+        return;
+      }
+      if (reply.hasReceipt()) {
+        receipt(node, reply.getReceipt());
+      } else if (reply.hasRefusal()) {
+        refused(node, reply.getRefusal());
+      } else if (!isOffer || open.contains(this)) {
+        stored(node, reply.getStored());
+      }
+    }
+
+    private void stored(int node, Stored stored) {
+      if (!replied.add(node)) {
+        return;
+      }
+      List<Hash> missing = Wire.hashes(stored.getMissingItems());
+      missing.addAll(Wire.hashes(stored.getMissingParts()));
+      new LinkedHashSet<>(missing).forEach(id -> lackedBy.merge(id, 1, Integer::sum));
+      if (!isOffer && !missing.isEmpty()) {
+        refusals.add("node " + node + " lacks what an item needs");
+        failed(node);
+      }
+      if (!finished && replied.size() == QUORUM && open.remove(this)) {
+        round.tally.progress += isOffer ? 0 : 1;
+        upload.inFlight(-bytes);
+        settled();
+      }
+    }
+  }
+
+  private void settled() {
+    if (offering && offers.isEmpty() && open.isEmpty()) {
+      offering = false;
+      planBodies(false);
+    } else {
+      awaitReceiptsIfAllSent();
+    }
+  }
+
+  private void awaitReceiptsIfAllSent() {
+    if (!offering && open.isEmpty() && plan.isEmpty()) {
+      round.after(upload.receiptWaitMillis, this::giveUp);
+    }
+  }
+
+  private void receipt(int node, Receipt receipt) {
+    ClusterMap map = round.host.map();
+    Hash digest = Vouching.receiptDigest(map.cluster(), receipt);
+    if (!receipt.getSpace().equals(Wire.bytes(space))
+        || receipt.getEpoch() != epoch()
+        || !map.nodes().get(node).key().signed(digest, receipt.getSignature().toByteArray())) {
+      refusals.add("node " + node + ": its receipt is wrongly signed");
+      failed(node);
+      return;
+    }
+    Signed signed =
+        new Signed(node, new Vote(replicas.indexOf(node), receipt.getIncarnationsList()), receipt);
+    Map<Signed, List<Entry>> matches = new LinkedHashMap<>();
+    for (Hash id : Wire.hashes(receipt.getIds())) {
+      Entry entry = unacked.get(id);
+      if (entry != null) {
+        List<Signed> earlier = receipts.computeIfAbsent(id, unused -> new ArrayList<>());
+        earlier.stream()
+            .filter(other -> other.vote.formsQuorumWith(signed.vote))
+            .findFirst()
+            .ifPresent(
+                other -> {
+                  matches.computeIfAbsent(other, unused -> new ArrayList<>()).add(entry);
+                  unacked.remove(id);
+                });
+        earlier.add(signed);
+      }
+    }
+    matches.forEach(
+        (other, entries) ->
+            upload.acks.acked(
+                entries, new TreeMap<>(Map.of(other.node, other.receipt, node, receipt))));
+    if (unacked.isEmpty()) {
+      finish(true);
+    }
+  }
+
+  private void refused(int node, Refusal refusal) {
+    refusals.add(round.refused(node, refusal));
+    if (refusal.getReason() == Refusal.Reason.NOT_A_MEMBER
+        || refusal.getReason() == Refusal.Reason.INVALID_ITEM) {
+      rejectingNodes.add(node);
+    }
+    failed(node);
+  }
+
+  void unreachable(int node) {
+    if (replicas.contains(node)) {
+      failed(node);
+    }
+  }
+
+  private void failed(int node) {
+    failedNodes.add(node);
+    if (failedNodes.size() > ClusterMap.REPLICAS - QUORUM) {
+      giveUp();
+    }
+  }
+
+  private void giveUp() {
+    if (finished) {
+      return;
+    }
+    if (!offering) {
+      // What the replicas said that they need, this device may hold: it goes up next round.
+      lackedBy.keySet().forEach(id -> round.host.outbox().doubt(space, id));
+    }
+    if (rejectingNodes.size() >= QUORUM) {
+      upload.acks.rejected(space, String.join("; ", refusals));
+    }
+    round.noQuorum(space, "save the changes to", refusals);
+    finish(false);
+  }
+
+  private void finish(boolean acked) {
+    finished = true;
+    open.forEach(sent -> upload.inFlight(-sent.bytes));
+    open.clear();
+    upload.finished(this, inbox, acked);
+  }
+}

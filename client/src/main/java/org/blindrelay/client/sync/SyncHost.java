@@ -1,0 +1,43 @@
+package org.blindrelay.client.sync;
+
+import java.util.List;
+import java.util.Random;
+import java.util.function.Supplier;
+import org.blindrelay.format.ClusterMap;
+import org.blindrelay.format.Hash;
+import org.blindrelay.format.Signer;
+import org.blindrelay.reconcile.Holdings;
+
+/** What a sync needs from its device. The other methods are called inside {@link #transact}. */
+public interface SyncHost {
+  /**
+   * Runs work under the device's lock, then syncs the engine if anything was written. On a {@code
+   * StoreException} it drops every cache and rethrows.
+   */
+  <T> T transact(Supplier<T> work);
+
+  Holdings holdings();
+
+  Outbox outbox();
+
+  Signer signer();
+
+  /** The proof that the organization enrolled this device. */
+  byte[] credential();
+
+  ClusterMap map();
+
+  Random random();
+
+  /** Puts every unsealed change in a bundle, and so in the outbox. */
+  void seal();
+
+  /** Called when downloads have paused. It may publish key repairs. */
+  void afterDownload();
+
+  /** A message for each key that this device lacks in a space. */
+  List<String> missingKeys(Hash space);
+
+  /** A space's name if it is known, for messages. */
+  String describe(Hash space);
+}

@@ -1,0 +1,128 @@
+package org.blindrelay.client.sync;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
+import org.blindrelay.client.PeerSyncResult;
+import org.blindrelay.client.SyncOptions;
+import org.blindrelay.client.SyncResult;
+import org.blindrelay.format.BlindrelayException;
+import org.blindrelay.format.Hash;
+import org.blindrelay.reconcile.Dialer;
+import org.blindrelay.reconcile.Link;
+import org.blindrelay.reconcile.LoopListener;
+import org.blindrelay.wire.Frame;
+import org.jspecify.annotations.Nullable;
+
+/** Runs syncs to their end with real threads and clocks. Thread-safe. */
+public final class Syncer {
+  private static final int MAX_INCOMING_PEERS = 16;
+
+  private final SyncHost host;
+  private final Dialer dialer;
+  private final AtomicInteger incomingPeers = new AtomicInteger();
+
+  public Syncer(SyncHost host, Dialer dialer) {
+    this.host = host;
+    this.dialer = dialer;
+  }
+
+  /** Syncs with the cluster, retrying until it is up to date or has to give up. */
+  public SyncResult sync(SyncOptions options) {
+    DeviceLoop loop = new DeviceLoop(host);
+    ClusterSync.Environment environment =
+        new ClusterSync.Environment(loop, dialer, loop.clock::lastReading);
+    AtomicReference<@Nullable SyncResult> result = new AtomicReference<>();
+    ClusterSync sync =
+        host.transact(() -> ClusterSync.start(host, environment, options, result::set));
+    try {
+      loop.runUntil(() -> result.get() != null);
+    } finally {
+      sync.abandon();
+    }
+    return requireNonNull(result.get());
+  }
+
+  /** Syncs both ways with the device that listens at {@code host:port}, or throws. */
+  public PeerSyncResult syncWithPeer(String address, SyncOptions options) {
+    PeerRun run = new PeerRun(options);
+    Link link = dialer.dial(address, null, run.listener);
+    run.toEnd(link);
+    if (run.result == null) {
+      throw new BlindrelayException("the sync with " + address + " failed: " + run.failure);
+    }
+    return run.result;
+  }
+
+  /** Returns the listener for one incoming link, which is served on a thread of its own. */
+  public Link.Listener acceptPeer() {
+    PeerRun run = new PeerRun(SyncOptions.defaults());
+    return new Link.Listener() {
+      @Override
+      public void opened(Link link, Hash tlsPin) {
+        if (incomingPeers.incrementAndGet() > MAX_INCOMING_PEERS) {
+          incomingPeers.decrementAndGet();
+          link.abort();
+          return;
+        }
+        run.listener.opened(link, tlsPin);
+        Thread thread = new Thread(() -> serve(run, link), "blindrelay-peer");
+        thread.setDaemon(true);
+        thread.start();
+      }
+
+      @Override
+      public void received(Link link, Frame frame) {
+        run.listener.received(link, frame);
+      }
+
+      @Override
+      public void closed(Link link, String reason) {
+        run.listener.closed(link, reason);
+      }
+    };
+  }
+
+  private void serve(PeerRun run, Link link) {
+    try {
+      run.toEnd(link);
+    } catch (BlindrelayException e) {
+      // The device was closed or its disk is full. The side that dialled reports the broken link.
+    } finally {
+      incomingPeers.decrementAndGet();
+    }
+  }
+
+  private final class PeerRun implements PeerSync.Events {
+    final DeviceLoop loop = new DeviceLoop(host);
+    final PeerSync sync;
+    final Link.Listener listener;
+    @Nullable PeerSyncResult result;
+    @Nullable String failure;
+
+    PeerRun(SyncOptions options) {
+      sync = new PeerSync(host, loop, options, this);
+      listener = new LoopListener(loop, sync);
+    }
+
+    void toEnd(Link link) {
+      try {
+        loop.runUntil(() -> result != null || failure != null);
+      } finally {
+        sync.abandon();
+        link.finish();
+      }
+    }
+
+    @Override
+    public void done(PeerSyncResult outcome) {
+      result = outcome;
+    }
+
+    @Override
+    public void failed(String cause) {
+      failure = cause;
+    }
+  }
+}

@@ -1,0 +1,58 @@
+package org.blindrelay.client.sync;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.blindrelay.client.SyncListener;
+import org.blindrelay.format.Item;
+import org.blindrelay.reconcile.Link;
+import org.blindrelay.store.Engine;
+
+/** Counts what a sync has moved, and tells the listener of items once they are durable. */
+final class Tally {
+  private static final int MAX_UNREPORTED_BYTES = 8 * 1024 * 1024;
+
+  private final Engine engine;
+  private final SyncListener listener;
+  private final List<Item> unreported = new ArrayList<>();
+  private final List<Link> links = new ArrayList<>();
+  private long unreportedBytes;
+  long changesSent;
+  long changesReceived;
+
+  /** Rises whenever the sync gets anywhere. */
+  long progress;
+
+  Tally(Engine engine, SyncListener listener) {
+    this.engine = engine;
+    this.listener = listener;
+  }
+
+  void count(Link link) {
+    links.add(link);
+  }
+
+  long bytesSent() {
+    return links.stream().mapToLong(Link::bytesSent).sum();
+  }
+
+  long bytesReceived() {
+    return links.stream().mapToLong(Link::bytesReceived).sum();
+  }
+
+  void stored(Item item) {
+    progress++;
+    changesReceived += item.changeCount();
+    unreported.add(item);
+    unreportedBytes += item.encoded().length;
+    if (unreportedBytes > MAX_UNREPORTED_BYTES) {
+      makeDurable();
+    }
+  }
+
+  void makeDurable() {
+    engine.sync();
+    unreported.forEach(listener::stored);
+    unreported.clear();
+    unreportedBytes = 0;
+  }
+}

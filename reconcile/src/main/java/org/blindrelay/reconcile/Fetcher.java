@@ -1,0 +1,294 @@
+package org.blindrelay.reconcile;
+
+import static org.blindrelay.format.FormatException.check;
+
+import com.google.protobuf.ByteString;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Deque;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.blindrelay.format.FormatException;
+import org.blindrelay.format.Hash;
+import org.blindrelay.format.Item;
+import org.blindrelay.format.Part;
+import org.blindrelay.store.SpaceStore;
+import org.blindrelay.wire.Frame;
+import org.blindrelay.wire.Get;
+import org.blindrelay.wire.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Fetches items by id, verifies them, and stores them in the order given, each after its parts.
+ * Parts are stored as they come, so an interrupted attachment resumes. Memory is bounded by the
+ * intake's window.
+ */
+final class Fetcher {
+  private static final int GET_BYTES = 512 * 1024;
+  private static final int MIN_WEIGHT = 256;
+
+  /** Kept low, since what is on its way when a link drops must be sent again. */
+  private static final int PARTS_PER_GET = 4;
+
+  private static final int MAX_OPEN_PARTS = 2 * PARTS_PER_GET;
+
+  /** An item or part to fetch. */
+  static final class Want {
+    final Hash id;
+    private final int weight;
+    private final boolean isPart;
+    private boolean settled;
+    private boolean rechecked;
+    private @Nullable Item item;
+    private String failure = "";
+
+    private Want(Hash id, int weight, boolean isPart) {
+      this.id = id;
+      this.weight = Math.max(MIN_WEIGHT, weight);
+      this.isPart = isPart;
+    }
+
+    static Want item(Hash id, int weight) {
+      return new Want(id, weight, false);
+    }
+
+    static Want part(Hash id) {
+      return new Want(id, Part.MAX_BYTES, true);
+    }
+
+    /** Supplies a copy that came along with the listing, and has been verified. */
+    void supply(Item copy) {
+      item = copy;
+      settled = true;
+    }
+  }
+
+  private final Intake intake;
+  private final Holdings holdings;
+  private final Hash space;
+  private final Source source;
+  private final Consumer<Boolean> done;
+  private final Deque<Want> unasked = new ArrayDeque<>();
+  private final Deque<Want> asked = new ArrayDeque<>();
+  private final Deque<Want> unaskedParts = new ArrayDeque<>();
+  private final Set<Hash> triedParts = new HashSet<>();
+
+  /** What the source has never heard of. It may have lost its disk since it listed them. */
+  private final Set<Hash> unknown = new HashSet<>();
+
+  private long askedBytes;
+  private int openParts;
+  private boolean withParts = true;
+  private boolean passable = true;
+  private boolean finished;
+
+  /** {@code done} is told whether the reader may move its cursor past all these items. */
+  Fetcher(Intake intake, Hash space, Source source, List<Want> wants, Consumer<Boolean> done) {
+    this.intake = intake;
+    this.holdings = intake.holdings();
+    this.space = space;
+    this.source = source;
+    this.done = done;
+    wants.forEach(want -> (want.isPart ? unaskedParts : unasked).add(want));
+  }
+
+  /** Leaves the items' parts alone. */
+  Fetcher withoutParts() {
+    withParts = false;
+    return this;
+  }
+
+  void pump() {
+    do {
+      askForItems();
+    } while (storeFirst());
+    while (!unaskedParts.isEmpty() && openParts + PARTS_PER_GET <= MAX_OPEN_PARTS) {
+      List<Want> batch = new ArrayList<>();
+      while (batch.size() < PARTS_PER_GET && !unaskedParts.isEmpty()) {
+        batch.add(unaskedParts.remove());
+      }
+      openParts += batch.size();
+      get(batch);
+    }
+    if (!finished && asked.isEmpty() && openParts == 0) {
+      finished = true;
+      done.accept(passable);
+    }
+  }
+
+  private void askForItems() {
+    // Waiting for half the window to drain keeps requests large.
+    if (askedBytes > intake.windowBytes() / 2) {
+      return;
+    }
+    while (!unasked.isEmpty() && askedBytes < intake.windowBytes()) {
+      List<Want> batch = new ArrayList<>();
+      long limit = Math.min(askedBytes + GET_BYTES, intake.windowBytes());
+      while (!unasked.isEmpty() && askedBytes < limit && batch.size() < Shipment.MAX_IDS) {
+        Want want = unasked.remove();
+        asked.add(want);
+        askedBytes += want.weight;
+        if (!want.settled) {
+          batch.add(want);
+        }
+      }
+      if (!batch.isEmpty()) {
+        get(batch);
+      }
+    }
+  }
+
+  /** Asks for items, or for parts. */
+  private void get(List<Want> batch) {
+    List<Hash> ids = new ArrayList<>();
+    batch.forEach(want -> ids.add(want.id));
+    Want first = batch.get(0);
+    Get.Builder get = Get.newBuilder().setSpace(Wire.bytes(space)).setRecheck(first.rechecked);
+    if (first.isPart) {
+      get.setParts(Wire.bytes(ids));
+    } else {
+      get.setItems(Wire.bytes(ids)).setWithParts(intake.takesRidingParts());
+    }
+    source.ask(Frame.newBuilder().setGet(get), new Reply(batch));
+  }
+
+  /** Takes the frames that answer one Get. */
+  private final class Reply implements Consumer<Frame> {
+    private final List<@Nullable Want> open;
+    private long ridingBytesLeft;
+
+    Reply(List<Want> batch) {
+      open = new ArrayList<>(batch);
+      batch.forEach(want -> ridingBytesLeft += want.weight);
+    }
+
+    @Override
+    public void accept(Frame frame) {
+      check(frame.hasObjects(), "the reply is not the objects asked for");
+      for (ByteString riding : frame.getObjects().getPartsList()) {
+        ridingBytesLeft -= Math.max(MIN_WEIGHT, riding.size());
+        if (ridingBytesLeft >= 0) {
+          storeRiding(riding.toByteArray());
+        }
+      }
+      for (Objects.Body body : frame.getObjects().getBodiesList()) {
+        check(body.getIndex() >= 0 && body.getIndex() < open.size(), "an object was not asked for");
+        Want want = open.set(body.getIndex(), null);
+        if (want != null) {
+          take(want, body);
+        }
+      }
+      pump();
+    }
+  }
+
+  private void storeRiding(byte[] encoded) {
+    try {
+      storePart(Part.decode(encoded));
+    } catch (FormatException e) {
+      // The item that names it will find it missing, and ask for it.
+    }
+  }
+
+  private void storePart(Part part) {
+    if (!stored().holdsPart(part.id())) {
+      stored().addPart(part);
+    }
+  }
+
+  private void take(Want want, Objects.Body body) {
+    byte[] encoded = body.getEncoded().toByteArray();
+    if (encoded.length == 0 && !body.getDamaged()) {
+      unknown.add(want.id);
+    }
+    try {
+      check(encoded.length > 0, "the source has no readable copy");
+      if (want.isPart) {
+        Part part = Part.decode(encoded);
+        check(part.id().equals(want.id), "its bytes do not match its id");
+        storePart(part);
+      } else {
+        Item item = holdings.verifier().verify(space, encoded);
+        check(item.id().equals(want.id), "its bytes do not match its id");
+        want.item = item;
+      }
+    } catch (FormatException e) {
+      if (encoded.length > 0 && !want.rechecked) {
+        want.rechecked = true;
+        get(List.of(want));
+        return;
+      }
+      want.failure = String.valueOf(e.getMessage());
+    }
+    want.settled = true;
+    if (want.isPart) {
+      openParts--;
+    }
+  }
+
+  /** Stores or gives up on the oldest item, if its turn has come. */
+  private boolean storeFirst() {
+    Want want = asked.peek();
+    if (want == null || !want.settled || openParts > 0 || !unaskedParts.isEmpty()) {
+      return false;
+    }
+    Item item = want.item;
+    if (item != null && !stored().holds(want.id)) {
+      try {
+        if (!storeWithParts(item)) {
+          return false;
+        }
+      } catch (FormatException e) {
+        want.failure = String.valueOf(e.getMessage());
+      }
+    }
+    if (!want.failure.isEmpty() && !stored().holds(want.id)) {
+      check(
+          !unknown.contains(want.id) || stored().knows(want.id),
+          "the source no longer has what it listed");
+      passable &= intake.giveUpOnItem(space, want.id, want.failure);
+    }
+    want.item = null;
+    askedBytes -= asked.remove().weight;
+    return true;
+  }
+
+  /** Returns false if parts must be fetched first. */
+  private boolean storeWithParts(Item item) {
+    List<Hash> missing =
+        holdings.missingParts(
+            space,
+            withParts ? intake.wantedParts(item) : List.of(),
+            (part, children) -> intake.wantedChildren(item, part, children));
+    for (Hash part : missing) {
+      if (triedParts.add(part)) {
+        unaskedParts.add(Want.part(part));
+      }
+    }
+    if (!unaskedParts.isEmpty()) {
+      return false;
+    }
+    for (Hash need : item.needs()) {
+      check(stored().knows(need) || intake.excuses(need), "it needs an item that was not sent");
+    }
+    if (intake.mayLackParts(item)) {
+      missing.clear();
+    }
+    if (!Collections.disjoint(unknown, missing)) {
+      unknown.add(item.id());
+      throw new FormatException("the source lacks one of its parts");
+    }
+    for (Hash part : missing) {
+      check(intake.giveUpOnPart(item, part), "the source has no readable copy of one of its parts");
+    }
+    intake.store(item);
+    return true;
+  }
+
+  private SpaceStore stored() {
+    return holdings.store().space(space);
+  }
+}

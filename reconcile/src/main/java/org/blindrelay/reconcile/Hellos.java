@@ -1,0 +1,65 @@
+package org.blindrelay.reconcile;
+
+import static org.blindrelay.format.FormatException.check;
+
+import org.blindrelay.access.Organization;
+import org.blindrelay.format.ClusterMap;
+import org.blindrelay.format.Domain;
+import org.blindrelay.format.Hash;
+import org.blindrelay.format.PublicKey;
+import org.blindrelay.format.Signer;
+import org.blindrelay.format.Verifier;
+import org.blindrelay.wire.Frame;
+import org.blindrelay.wire.Hello;
+
+/**
+ * How a connection's opener says who it is, with no round trip. It signs the hash of the TLS
+ * certificate that it is talking to, so whoever receives a hello can use it nowhere else.
+ */
+public final class Hellos {
+  private static final int VERSION = 1;
+
+  private Hellos() {}
+
+  public static Frame ofNode(int node, Signer signer, Hash tlsPin) {
+    return sign(Hello.newBuilder().setNode(node), signer, tlsPin);
+  }
+
+  public static Frame ofDevice(byte[] credential, Signer signer, Hash tlsPin) {
+    return sign(Hello.newBuilder().setDeviceCredential(Wire.bytes(credential)), signer, tlsPin);
+  }
+
+  /** Returns the node that said hello, or throws {@code FormatException}. */
+  public static int node(Hello hello, ClusterMap map, Hash tlsPin, Verifier verifier) {
+    int node = hello.getNode();
+    check(hello.hasNode() && node >= 0 && node < map.nodes().size(), "no such node is in the map");
+    verify(hello, map.nodes().get(node).key(), tlsPin, verifier);
+    return node;
+  }
+
+  /** Returns the enrolled device that said hello, or throws {@code FormatException}. */
+  public static PublicKey device(
+      Hello hello, Organization organization, Hash tlsPin, Verifier verifier) {
+    check(hello.hasDeviceCredential(), "the connection did not start with a device's hello");
+    PublicKey device =
+        organization.authenticate(hello.getDeviceCredential().toByteArray(), verifier);
+    verify(hello, device, tlsPin, verifier);
+    return device;
+  }
+
+  private static Frame sign(Hello.Builder hello, Signer signer, Hash tlsPin) {
+    hello.setVersion(VERSION).setSignature(Wire.bytes(signer.sign(digest(tlsPin))));
+    return Frame.newBuilder().setHello(hello).build();
+  }
+
+  private static void verify(Hello hello, PublicKey key, Hash tlsPin, Verifier verifier) {
+    check(hello.getVersion() == VERSION, "the two sides speak different protocol versions");
+    check(
+        verifier.signed(key, digest(tlsPin), hello.getSignature().toByteArray()),
+        "the hello is not signed by its sender for this connection");
+  }
+
+  private static Hash digest(Hash tlsPin) {
+    return Domain.HELLO.begin().varint(VERSION).id(tlsPin).hash();
+  }
+}

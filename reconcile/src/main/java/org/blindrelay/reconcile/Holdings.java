@@ -1,0 +1,208 @@
+package org.blindrelay.reconcile;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.BiFunction;
+import java.util.function.Consumer;
+import org.blindrelay.access.Organization;
+import org.blindrelay.access.SpaceAccess;
+import org.blindrelay.format.FormatException;
+import org.blindrelay.format.Hash;
+import org.blindrelay.format.Item;
+import org.blindrelay.format.LruMap;
+import org.blindrelay.format.Notice;
+import org.blindrelay.format.Statement;
+import org.blindrelay.format.Topic;
+import org.blindrelay.format.Verifier;
+import org.blindrelay.store.Batch;
+import org.blindrelay.store.SpaceStore;
+import org.blindrelay.store.Store;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A store with the one rule for what may enter it, the same on servers and devices: a correctly
+ * signed item whose author had the right to make it. Not thread-safe.
+ */
+public final class Holdings {
+  private static final int MAX_CACHED_SPACES = 1024;
+
+  /** A space's rights, and whether every stored access record went into them. */
+  private record Rights(SpaceAccess access, boolean whole) {}
+
+  private final Store store;
+  private final Organization organization;
+  private final Verifier verifier = new Verifier();
+  private final Map<Hash, Rights> rights = new LruMap<>(MAX_CACHED_SPACES);
+  private final List<Consumer<Item>> observers = new ArrayList<>();
+
+  public Holdings(Store store, Organization organization) {
+    this.store = store;
+    this.organization = organization;
+  }
+
+  public Store store() {
+    return store;
+  }
+
+  public Organization organization() {
+    return organization;
+  }
+
+  public Verifier verifier() {
+    return verifier;
+  }
+
+  /** Calls the observer after each item is added, before it is durable. */
+  public void observe(Consumer<Item> observer) {
+    observers.add(observer);
+  }
+
+  /** Forgets everything that is cached in memory. */
+  public void reload() {
+    store.reload();
+    rights.clear();
+  }
+
+  /** The rights that the space's stored access records give. Do not keep it. */
+  public SpaceAccess access(Hash space) {
+    return rights.computeIfAbsent(space, this::loadRights).access;
+  }
+
+  /** Whether damage keeps some access record from counting. */
+  public boolean isAccessDamaged(Hash space) {
+    return !rights.computeIfAbsent(space, this::loadRights).whole;
+  }
+
+  private Rights loadRights(Hash space) {
+    SpaceAccess access = new SpaceAccess(organization, space);
+    Set<Hash> loaded = new HashSet<>();
+    List<Long> positions = store.space(space).positions(Topic.ACCESS, 0, Integer.MAX_VALUE);
+    for (long position : positions) {
+      if (item(space, position) instanceof Statement record && loaded.containsAll(record.needs())) {
+        access.add(record);
+        loaded.add(record.id());
+      }
+    }
+    return new Rights(access, loaded.size() == positions.size());
+  }
+
+  /** The stored item at a position, or null after marking it damaged if it is not what it was. */
+  public @Nullable Item item(Hash space, long position) {
+    SpaceStore stored = store.space(space);
+    byte[] body = stored.body(position);
+    if (body == null) {
+      return null;
+    }
+    Hash id = stored.entry(position).id();
+    Item item = parseOrNull(space, body);
+    if (item == null || !item.id().equals(id)) {
+      stored.markDamaged(id);
+      return null;
+    }
+    return item;
+  }
+
+  /** As {@link #item}, but also checks the signature, which the id does not cover. */
+  @Nullable Item recheckedItem(Hash space, long position) {
+    Item item = item(space, position);
+    if (item != null) {
+      try {
+        verifier.checkSignature(item);
+      } catch (FormatException e) {
+        store.space(space).markDamaged(item.id());
+        return null;
+      }
+    }
+    return item;
+  }
+
+  private static @Nullable Item parseOrNull(Hash space, byte[] body) {
+    try {
+      return Item.parseStored(space, body);
+    } catch (FormatException e) {
+      return null;
+    }
+  }
+
+  /** Stores a verified or own item whose needs and parts must all be here. */
+  public void add(Item item, Batch alsoWrite) {
+    FormatException.check(missingNeeds(item).isEmpty(), "an item needs one that is not stored");
+    FormatException.check(missingParts(item).isEmpty(), "an item has a part that is not stored");
+    admit(item, alsoWrite);
+  }
+
+  /**
+   * Stores a verified item whose needs and parts the caller has seen to. Throws {@link
+   * FormatException}, and stores nothing, if its author had no right to make it.
+   */
+  public void admit(Item item, Batch alsoWrite) {
+    SpaceStore space = store.space(item.space());
+    if (space.holds(item.id())) {
+      store.engine().write(alsoWrite);
+      return;
+    }
+    if (item instanceof Notice) {
+      space.add(item, alsoWrite);
+    } else {
+      SpaceAccess access = access(item.space());
+      access.check(item, verifier);
+      boolean mends = space.knows(item.id());
+      space.add(item, alsoWrite);
+      if (item instanceof Statement record && record.isAccessRecord()) {
+        if (mends) {
+          rights.remove(item.space());
+        } else {
+          access.add(record);
+        }
+      }
+    }
+    observers.forEach(observer -> observer.accept(item));
+  }
+
+  public List<Hash> missingNeeds(Item item) {
+    SpaceStore space = store.space(item.space());
+    List<Hash> missing = new ArrayList<>(item.needs());
+    missing.removeIf(space::holds);
+    return missing;
+  }
+
+  public List<Hash> missingParts(Item item) {
+    return missingParts(item.space(), item.parts(), (part, children) -> children);
+  }
+
+  /** The parts that are not here, among the roots and those of their children that are wanted. */
+  List<Hash> missingParts(
+      Hash space, List<Hash> roots, BiFunction<Hash, List<Hash>, List<Hash>> wanted) {
+    List<Hash> missing = reachableParts(space, roots, wanted);
+    missing.removeIf(store.space(space)::holdsPart);
+    return missing;
+  }
+
+  /** An item's parts and, as far as they are here, theirs. */
+  public List<Hash> reachableParts(Item item) {
+    return reachableParts(item.space(), item.parts(), (part, children) -> children);
+  }
+
+  private List<Hash> reachableParts(
+      Hash space, List<Hash> roots, BiFunction<Hash, List<Hash>, List<Hash>> wanted) {
+    List<Hash> reached = new ArrayList<>();
+    Set<Hash> seen = new HashSet<>();
+    Deque<Hash> next = new ArrayDeque<>(roots);
+    while (!next.isEmpty()) {
+      Hash part = next.remove();
+      if (seen.add(part)) {
+        reached.add(part);
+        List<Hash> children = store.space(space).partChildren(part);
+        if (children != null && !children.isEmpty()) {
+          next.addAll(wanted.apply(part, children));
+        }
+      }
+    }
+    return reached;
+  }
+}

@@ -1,0 +1,48 @@
+package org.blindrelay.reconcile;
+
+import java.util.List;
+import org.blindrelay.format.Hash;
+import org.blindrelay.format.Item;
+
+/** What differs between those who pull: a replica, a device from the cluster, one from a peer. */
+public interface Intake {
+  Holdings holdings();
+
+  /** Admits a verified item whose needs and wanted parts are here. */
+  void store(Item item);
+
+  /** How many bytes may be on their way at once. */
+  int windowBytes();
+
+  /** Whether a bundle's parts should come along with it, unasked. */
+  default boolean takesRidingParts() {
+    return true;
+  }
+
+  default List<Hash> wantedParts(Item item) {
+    return item.parts();
+  }
+
+  /** Whether to store an item without those of its wanted parts that the source lacks. */
+  default boolean mayLackParts(Item item) {
+    return item.isCache();
+  }
+
+  default List<Hash> wantedChildren(Item item, Hash part, List<Hash> children) {
+    return children;
+  }
+
+  /** Whether an item may be stored although this need is unknown here. */
+  default boolean excuses(Hash need) {
+    return false;
+  }
+
+  /** The source's copy of an item is damaged or invalid. Returns whether to read on past it. */
+  boolean giveUpOnItem(Hash space, Hash item, String cause);
+
+  /** The source's copy of a part is damaged. Returns whether to store its item all the same. */
+  boolean giveUpOnPart(Item item, Hash part);
+
+  /** Comparing trees showed that the source lacks an item that is here. */
+  default void sourceLacks(Hash space, Hash item) {}
+}

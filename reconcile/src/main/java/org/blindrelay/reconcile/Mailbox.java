@@ -1,0 +1,34 @@
+package org.blindrelay.reconcile;
+
+import java.util.concurrent.atomic.AtomicLong;
+import org.blindrelay.wire.Frame;
+
+/** The way into a loop for frames from the network, bounded in bytes. Thread-safe. */
+public final class Mailbox {
+  /** What a frame costs in memory besides its bytes, so that a flood of small ones also counts. */
+  private static final int FRAME_OVERHEAD_BYTES = 1024;
+
+  private final Loop loop;
+  private final long maxBytes;
+  private final AtomicLong queuedBytes = new AtomicLong();
+
+  public Mailbox(Loop loop, long maxBytes) {
+    this.loop = loop;
+    this.maxBytes = maxBytes;
+  }
+
+  /** Queues the task that handles a frame, or returns false if there is no room. */
+  public boolean offer(Frame frame, Runnable task) {
+    long bytes = (long) frame.getSerializedSize() + FRAME_OVERHEAD_BYTES;
+    if (queuedBytes.addAndGet(bytes) > maxBytes) {
+      queuedBytes.addAndGet(-bytes);
+      return false;
+    }
+    loop.execute(
+        () -> {
+          queuedBytes.addAndGet(-bytes);
+          task.run();
+        });
+    return true;
+  }
+}

@@ -1,0 +1,267 @@
+package org.blindrelay.reconcile;
+
+import static org.blindrelay.format.FormatException.check;
+
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
+import org.blindrelay.format.Domain;
+import org.blindrelay.format.FixedBytes;
+import org.blindrelay.format.FormatException;
+import org.blindrelay.format.Hash;
+import org.blindrelay.format.Item;
+import org.blindrelay.format.PublicKey;
+import org.blindrelay.format.Topic;
+import org.blindrelay.reconcile.Fetcher.Want;
+import org.blindrelay.store.Cursor;
+import org.blindrelay.store.SpaceStore;
+import org.blindrelay.store.Store;
+import org.blindrelay.wire.Ask;
+import org.blindrelay.wire.Frame;
+import org.blindrelay.wire.Listing;
+import org.blindrelay.wire.Place;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Brings one space up to date from one source: by its arrival log where the saved cursor still
+ * holds, and by its Merkle tree where not.
+ *
+ * <p>The cursor is written after the items before it, to the same engine, so it is never durable
+ * without them.
+ */
+public final class Pull {
+  /** With no cursor and no more items than this, reading a whole log beats comparing trees. */
+  private static final int NEARLY_EMPTY_ITEMS = 64;
+
+  /** How a pull ended. */
+  public enum Outcome {
+    /** Everything that the source had when it last answered is here. */
+    COMPLETE,
+    /** All of it but what the intake was told to give up on. */
+    INCOMPLETE,
+    /** The source does not count the reader as a member. */
+    TURNED_AWAY,
+    /** The source refused, talked nonsense or was abandoned. */
+    FAILED
+  }
+
+  /**
+   * What to pull.
+   *
+   * @param topic limits the pull to some of the space's items
+   */
+  public record Target(Hash space, PublicKey source, @Nullable Topic topic) {
+    /** Where to ask the source to go on from. */
+    public Place place(Store store) {
+      SpaceStore stored = store.space(space);
+      Cursor cursor = stored.cursor(cursorKey());
+      if (cursor == null && stored.end().position() <= NEARLY_EMPTY_ITEMS) {
+        cursor = Cursor.START;
+      }
+      return cursor == null ? Place.getDefaultInstance() : Wire.place(cursor);
+    }
+
+    /** Starts an ask, which still needs its places. */
+    public Ask.Builder ask() {
+      Ask.Builder ask = Ask.newBuilder().setSpace(Wire.bytes(space));
+      return topic == null ? ask : ask.setTopic(Wire.bytes(topic));
+    }
+
+    private FixedBytes<?> cursorKey() {
+      return topic == null ? source : Domain.ARRIVAL_LOG.begin().id(source).id(topic).hash();
+    }
+  }
+
+  private final Intake intake;
+  private final Target target;
+  private final Source unguarded;
+  private final Consumer<Pull> done;
+  private @Nullable Outcome outcome;
+  private String failure = "";
+  private boolean passable = true;
+
+  /** {@code done} is called once, perhaps before the call that starts the pull returns. */
+  public Pull(Intake intake, Target target, Source source, Consumer<Pull> done) {
+    this.intake = intake;
+    this.target = target;
+    this.unguarded = source;
+    this.done = done;
+  }
+
+  /** How it ended, or null while it runs. */
+  public @Nullable Outcome outcome() {
+    return outcome;
+  }
+
+  /** Why it failed. */
+  public String failure() {
+    return failure;
+  }
+
+  public void start() {
+    list(target.place(intake.holdings().store()));
+  }
+
+  /** Starts from a listing that the caller already has. */
+  public void start(Place asked, Listing listing) {
+    guarded(() -> follow(asked, listing));
+  }
+
+  /** Fetches just these damaged items and parts of the space again. */
+  public void repair(List<Store.Damage> damage) {
+    List<Want> wants = new ArrayList<>();
+    for (Store.Damage one : damage) {
+      wants.add(one.isPart() ? Want.part(one.id()) : Want.item(one.id(), Item.MAX_BYTES));
+    }
+    fetch(wants, this::complete);
+  }
+
+  /** Ends the pull as failed, unless it has ended. */
+  public void fail(String cause) {
+    if (outcome == null) {
+      failure = cause;
+      end(Outcome.FAILED);
+    }
+  }
+
+  private void list(Place from) {
+    ask(
+        Frame.newBuilder().setList(target.ask().addPlaces(from)),
+        once(
+            reply -> {
+              check(reply.hasListing(), "the reply is not the listing asked for");
+              follow(from, reply.getListing());
+            }));
+  }
+
+  private void follow(Place asked, Listing listing) {
+    List<Hash> ids = Wire.hashes(listing.getIds());
+    check(listing.getWeightsCount() == ids.size(), "a listing is malformed");
+    switch (listing.getStatus()) {
+      case FOLLOWS -> {
+        Cursor end = Wire.cursor(target.topic == null ? asked : listing.getEnd());
+        for (Hash id : target.topic == null ? ids : List.<Hash>of()) {
+          end = end.then(id);
+        }
+        fetchUpTo(asked, end, wants(ids, listing), listing.getMore());
+      }
+      case DIVERGED -> {
+        check(target.topic == null, "a listing is malformed");
+        Cursor end = Wire.cursor(listing.getEnd());
+        Consumer<List<Want>> fetch = wants -> fetchUpTo(asked, end, wants, false);
+        if (stored().tree().root().equals(Wire.hash(listing.getRoot()))) {
+          fetch.accept(List.of());
+        } else {
+          new TreeWalk(intake, target.space, this::ask, end, fetch).step();
+        }
+      }
+      case NO_GRANT, REMOVED ->
+          fetcher(wants(ids, listing), () -> end(Outcome.TURNED_AWAY)).withoutParts().pump();
+      case UNRECOGNIZED -> throw new FormatException("a listing is of an unknown kind");
+    }
+  }
+
+  private List<Want> wants(List<Hash> ids, Listing listing) {
+    Map<Hash, Want> wants = new LinkedHashMap<>();
+    SpaceStore stored = stored();
+    for (int i = 0; i < ids.size(); i++) {
+      if (!stored.holds(ids.get(i))) {
+        wants.put(ids.get(i), Want.item(ids.get(i), listing.getWeights(i)));
+      }
+    }
+    for (ByteString inline : wants.isEmpty() ? List.<ByteString>of() : listing.getItemsList()) {
+      try {
+        Item item = Item.parseStored(target.space, inline.toByteArray());
+        Want want = wants.get(item.id());
+        if (want != null) {
+          intake.holdings().verifier().checkSignature(item);
+          want.supply(item);
+        }
+      } catch (FormatException e) {
+        // It is asked for by id instead, where a bad copy is checked at its source and reported.
+      }
+    }
+    return new ArrayList<>(wants.values());
+  }
+
+  private void fetchUpTo(Place asked, Cursor end, List<Want> wants, boolean more) {
+    fetch(
+        wants,
+        () -> {
+          Place reached = Wire.place(end);
+          if (passable && !reached.equals(asked)) {
+            stored().saveCursor(target.cursorKey(), end);
+          }
+          if (more) {
+            list(reached);
+          } else {
+            complete();
+          }
+        });
+  }
+
+  private void fetch(List<Want> wants, Runnable next) {
+    fetcher(wants, next).pump();
+  }
+
+  private Fetcher fetcher(List<Want> wants, Runnable next) {
+    Consumer<Boolean> fetched =
+        all -> {
+          passable &= all;
+          next.run();
+        };
+    return new Fetcher(intake, target.space, this::ask, wants, fetched);
+  }
+
+  private void ask(Frame.Builder request, Consumer<Frame> replies) {
+    unguarded.ask(
+        request,
+        reply -> {
+          if (reply.hasRefusal()) {
+            fail(Wire.detail(reply.getRefusal()));
+          } else if (outcome == null) {
+            guarded(() -> replies.accept(reply));
+          }
+        });
+  }
+
+  private void guarded(Runnable step) {
+    try {
+      step.run();
+    } catch (FormatException e) {
+      if (outcome != null) {
+        throw e; // From whatever ran after this pull ended.
+      }
+      fail(String.valueOf(e.getMessage()));
+    }
+  }
+
+  /** Passes on only the first of the replies, since the network may repeat one. */
+  static Consumer<Frame> once(Consumer<Frame> replies) {
+    AtomicBoolean heard = new AtomicBoolean();
+    return reply -> {
+      if (!heard.getAndSet(true)) {
+        replies.accept(reply);
+      }
+    };
+  }
+
+  private void complete() {
+    end(passable ? Outcome.COMPLETE : Outcome.INCOMPLETE);
+  }
+
+  private void end(Outcome how) {
+    if (outcome == null) {
+      outcome = how;
+      done.accept(this);
+    }
+  }
+
+  private SpaceStore stored() {
+    return intake.holdings().store().space(target.space);
+  }
+}

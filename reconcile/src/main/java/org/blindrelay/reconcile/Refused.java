@@ -1,0 +1,23 @@
+package org.blindrelay.reconcile;
+
+import org.blindrelay.format.BlindrelayException;
+import org.blindrelay.wire.Frame;
+import org.blindrelay.wire.Refusal;
+
+/** A request will not be served. Whoever dispatched it sends {@link #frame} back. */
+public final class Refused extends BlindrelayException {
+  private static final long serialVersionUID = 1;
+
+  private final Refusal.Reason reason;
+  private final String detail;
+
+  public Refused(Refusal.Reason reason, String detail) {
+    super(detail);
+    this.reason = reason;
+    this.detail = detail;
+  }
+
+  public Frame.Builder frame() {
+    return Wire.refusal(reason, detail);
+  }
+}

@@ -1,0 +1,68 @@
+package org.blindrelay.reconcile;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import org.blindrelay.format.Decoder;
+import org.blindrelay.format.Encoder;
+import org.blindrelay.format.FixedBytes;
+import org.blindrelay.format.FormatException;
+import org.blindrelay.format.Hash;
+import org.blindrelay.store.Cursor;
+import org.blindrelay.wire.Frame;
+import org.blindrelay.wire.Place;
+import org.blindrelay.wire.Refusal;
+
+/** Converts between our types and the wire's. Bad input throws {@link FormatException}. */
+public final class Wire {
+  private Wire() {}
+
+  /** Wraps an array that nobody will change. */
+  public static ByteString bytes(byte[] bytes) {
+    return UnsafeByteOperations.unsafeWrap(bytes);
+  }
+
+  public static ByteString bytes(FixedBytes<?> id) {
+    return bytes(id.toBytes());
+  }
+
+  public static ByteString bytes(Collection<Hash> ids) {
+    Encoder out = new Encoder(ids.size() * Hash.BYTES);
+    ids.forEach(out::id);
+    return bytes(out.toBytes());
+  }
+
+  public static Hash hash(ByteString bytes) {
+    return Hash.fromBytes(bytes.toByteArray());
+  }
+
+  public static List<Hash> hashes(ByteString bytes) {
+    Decoder in = new Decoder(bytes.toByteArray());
+    List<Hash> ids = new ArrayList<>(bytes.size() / Hash.BYTES);
+    while (in.remaining() > 0) {
+      ids.add(in.hash());
+    }
+    return ids;
+  }
+
+  public static Place place(Cursor cursor) {
+    return Place.newBuilder().setPosition(cursor.position()).setHash(bytes(cursor.hash())).build();
+  }
+
+  public static Cursor cursor(Place place) {
+    FormatException.check(place.getPosition() >= 0, "a log position is out of range");
+    return new Cursor(place.getPosition(), hash(place.getHash()));
+  }
+
+  public static Frame.Builder refusal(Refusal.Reason reason, String detail) {
+    return Frame.newBuilder().setRefusal(Refusal.newBuilder().setReason(reason).setDetail(detail));
+  }
+
+  /** Another party's words, made safe to show. */
+  public static String detail(Refusal refusal) {
+    String text = refusal.getDetail().replaceAll("[^\\x20-\\x7e]", "?");
+    return text.substring(0, Math.min(text.length(), 300));
+  }
+}

@@ -1,0 +1,221 @@
+package org.blindrelay.replica;
+
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import org.blindrelay.format.Decoder;
+import org.blindrelay.format.Encoder;
+import org.blindrelay.format.Hash;
+import org.blindrelay.format.PublicKey;
+import org.blindrelay.reconcile.Calls;
+import org.blindrelay.reconcile.Loop;
+import org.blindrelay.reconcile.Pull;
+import org.blindrelay.reconcile.Wire;
+import org.blindrelay.store.Batch;
+import org.blindrelay.store.Store;
+import org.blindrelay.wire.Feed;
+import org.blindrelay.wire.Follow;
+import org.blindrelay.wire.Frame;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps one replica in step with one of its peers: reads its feed, and pulls each space that grew.
+ * The same loop announces the incarnation, catches up after a start, makes the third copy and
+ * repairs damage.
+ */
+final class Follower {
+  static final int RETRY_MILLIS = 250;
+  private static final int TIMEOUT_MILLIS = 2000;
+  private static final int REPAIR_EVERY_MILLIS = 4000;
+  private static final int MAX_REPAIRS = 1024;
+
+  /** A reply to any of this many polls counts, so a peer slower than the timeout is still heard. */
+  private static final int MAX_OPEN_POLLS = 16;
+
+  private final Replica replica;
+  private final Loop loop;
+  private final Store store;
+  private final int slot;
+  private final int node;
+  private final PublicKey peer;
+  private final String cursorName;
+  private final Calls.Group calls;
+  private Loop.@Nullable Timer timer;
+
+  /** Counts polls, so that work left over from an earlier one can be told apart. */
+  private long turn;
+
+  private int unanswered;
+  private int pullsLeft;
+  private long peerProcess;
+  private long repairAt = Long.MIN_VALUE;
+  private boolean confirmed;
+  private boolean caughtUp;
+  private boolean behind = true;
+
+  Follower(Replica replica, int slot, int node) {
+    this.replica = replica;
+    this.loop = replica.shard.loop;
+    this.store = replica.holdings.store();
+    this.slot = slot;
+    this.node = node;
+    this.peer = replica.shard.host.config().map().nodes().get(node).key();
+    this.cursorName = "feed/" + peer;
+    this.calls = newCalls();
+  }
+
+  /** Whether the peer has answered a request made after the incarnation was established. */
+  boolean isConfirmed() {
+    return confirmed;
+  }
+
+  /** Whether all that the peer held at some moment after that is here. */
+  boolean isCaughtUp() {
+    return caughtUp;
+  }
+
+  /** A peer that has restarted has forgotten the request that it held. */
+  void sawProcess(long process) {
+    if (process != peerProcess) {
+      peerProcess = process;
+      poll();
+    }
+  }
+
+  /** Abandons whatever is under way, and asks afresh. */
+  void poll() {
+    turn++;
+    if (++unanswered > MAX_OPEN_POLLS) {
+      forgetPolls();
+    }
+    if (replica.incarnations.isEstablished()) {
+      follow();
+    } else if (replica.incarnations.awaits(slot)) {
+      pollAfter(RETRY_MILLIS);
+      // Unnumbered, since any reply will do, even from a peer that is slower than the retries.
+      replica.sendToPeer(
+          node, Frame.newBuilder().setFollow(Follow.newBuilder().setNoEntries(true)));
+    }
+  }
+
+  private void follow() {
+    Follow.Builder follow = Follow.newBuilder().setWait(!behind);
+    byte[] saved = store.meta(cursorName);
+    if (saved != null) {
+      Decoder in = new Decoder(saved);
+      follow.setProcess(in.varint()).setPosition(in.varint());
+    }
+    pollAfter(TIMEOUT_MILLIS + (behind ? 0 : FeedServer.MAX_HOLD_MILLIS));
+    behind = true;
+    Follow asked = follow.build();
+    calls.ask(Frame.newBuilder().setFollow(asked), reply -> fed(asked, reply));
+  }
+
+  private void forgetPolls() {
+    calls.forget();
+    unanswered = 0;
+  }
+
+  private void fed(Follow asked, Frame reply) {
+    if (!reply.hasFeed()) {
+      return;
+    }
+    forgetPolls();
+    cancelTimer();
+    peerProcess = reply.getReplica().getProcess();
+    confirmed = true;
+    replica.considerVoting();
+    long thisTurn = turn;
+    BooleanSupplier current = () -> turn == thisTurn;
+    Consumer<Boolean> pulled =
+        complete -> {
+          if (!current.getAsBoolean()) {
+            return;
+          }
+          if (!complete) {
+            turn++;
+            pollAfter(RETRY_MILLIS);
+          } else if (--pullsLeft == 0) {
+            pageDone(asked, reply);
+          }
+        };
+    List<Hash> spaces = grownSpaces(reply.getFeed());
+    pullsLeft = spaces.size() + 1;
+    for (Hash space : spaces) {
+      replica.shard.pulls.add(job(space, Pull::start, current, pulled));
+    }
+    pulled.accept(true);
+  }
+
+  private List<Hash> grownSpaces(Feed feed) {
+    List<Hash> spaces = new ArrayList<>();
+    for (Feed.Entry entry : feed.getEntriesList()) {
+      Hash space = Wire.hash(entry.getSpace());
+      if (!Wire.cursor(entry.getEnd()).equals(store.space(space).cursor(peer))) {
+        spaces.add(space);
+      }
+    }
+    return spaces;
+  }
+
+  private void pageDone(Follow asked, Frame reply) {
+    Feed feed = reply.getFeed();
+    long process = reply.getReplica().getProcess();
+    if (process != asked.getProcess() || feed.getPosition() != asked.getPosition()) {
+      byte[] cursor = new Encoder().varint(process).varint(feed.getPosition()).toBytes();
+      store.engine().write(store.putMeta(Batch.recomputable(), cursorName, cursor));
+    }
+    behind = feed.getMore();
+    caughtUp |= !behind;
+    replica.considerVoting();
+    if (loop.nowMillis() >= repairAt) {
+      repairAt = loop.nowMillis() + REPAIR_EVERY_MILLIS;
+      replica.tidy();
+      repair();
+    }
+    poll();
+  }
+
+  private void repair() {
+    Map<Hash, List<Store.Damage>> bySpace = new LinkedHashMap<>();
+    for (Store.Damage damage : store.damage(MAX_REPAIRS)) {
+      bySpace.computeIfAbsent(damage.space(), unused -> new ArrayList<>()).add(damage);
+    }
+    bySpace.forEach(
+        (space, damage) -> {
+          String what = damage.size() + " damaged objects in space " + space;
+          replica.shard.host.events().log(what + ", such as " + damage.get(0).id());
+          replica.shard.pulls.add(
+              job(space, pull -> pull.repair(damage), () -> true, unused -> {}));
+        });
+  }
+
+  void pullNow(Hash space) {
+    replica.shard.pulls.addUrgent(job(space, Pull::start, () -> true, unused -> {}));
+  }
+
+  private PullQueue.Job job(
+      Hash space, Consumer<Pull> start, BooleanSupplier wanted, Consumer<Boolean> done) {
+    Pull.Target target = new Pull.Target(space, peer, null);
+    return new PullQueue.Job(
+        new ReplicaIntake(replica.holdings), target, newCalls(), start, wanted, done);
+  }
+
+  private Calls.Group newCalls() {
+    return replica.shard.calls.group(request -> replica.sendToPeer(node, request));
+  }
+
+  private void pollAfter(long millis) {
+    cancelTimer();
+    timer = loop.after(millis, this::poll);
+  }
+
+  private void cancelTimer() {
+    if (timer != null) {
+      timer.cancel();
+    }
+  }
+}

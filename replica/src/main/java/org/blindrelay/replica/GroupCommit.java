@@ -1,0 +1,70 @@
+package org.blindrelay.replica;
+
+import java.util.ArrayDeque;
+import java.util.Deque;
+import org.blindrelay.reconcile.Loop;
+import org.blindrelay.store.Batch;
+import org.blindrelay.store.Engine;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A shard's view of the disk. Writes go through at once, and every reply made after one waits for
+ * an fsync, so nothing is shown that a power cut could take back. The fsync queues behind the
+ * requests that have already arrived, and they share it.
+ */
+final class GroupCommit implements Engine {
+  private final Engine engine;
+  private final Loop loop;
+  private final Deque<Runnable> waiting = new ArrayDeque<>();
+  private boolean dirty;
+
+  GroupCommit(Engine engine, Loop loop) {
+    this.engine = engine;
+    this.loop = loop;
+  }
+
+  /** Runs a task once all that this shard has written is fsynced. Tasks keep their order. */
+  void whenDurable(Runnable task) {
+    if (dirty) {
+      waiting.add(task);
+    } else {
+      task.run();
+    }
+  }
+
+  @Override
+  public void write(Batch batch) {
+    engine.write(batch);
+    if (!dirty && !batch.isRecomputable()) {
+      dirty = true;
+      loop.execute(this::sync);
+    }
+  }
+
+  @Override
+  public void sync() {
+    engine.sync();
+    dirty = false;
+    while (!dirty && !waiting.isEmpty()) {
+      waiting.remove().run();
+    }
+  }
+
+  @Override
+  public byte @Nullable [] get(Table table, byte[] key) {
+    return engine.get(table, key);
+  }
+
+  @Override
+  public void scan(Table table, byte[] from, byte[] to, Visitor visitor) {
+    engine.scan(table, from, to, visitor);
+  }
+
+  @Override
+  public boolean hasRoom() {
+    return engine.hasRoom();
+  }
+
+  @Override
+  public void close() {}
+}

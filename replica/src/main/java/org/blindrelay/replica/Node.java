@@ -1,0 +1,57 @@
+package org.blindrelay.replica;
+
+import java.util.List;
+import java.util.Random;
+import org.blindrelay.access.Organization;
+import org.blindrelay.format.ClusterMap;
+import org.blindrelay.format.Signer;
+import org.blindrelay.reconcile.Dialer;
+import org.blindrelay.reconcile.Link;
+import org.blindrelay.reconcile.Loop;
+import org.blindrelay.store.Engine;
+
+/**
+ * One server, for the life of one process: a gateway for devices, and a replica of some partitions.
+ *
+ * <p>A task that throws {@code StoreException} means that the disk failed. Its owner must then stop
+ * every loop, reopen the engine and make a new node, which catches up like any other.
+ */
+public final class Node {
+  /** Who this node is. */
+  public record Config(ClusterMap map, int self, Signer signer, Organization organization) {}
+
+  /** What the node runs on. Partitions are dealt to the shards' loops. */
+  public record Environment(
+      Loop gateway, List<Loop> shards, Dialer dialer, Random random, Events events) {}
+
+  /** What the node tells its owner, from any loop. */
+  public interface Events {
+    void log(String line);
+
+    /** Another process has taken over this node's identity, so this one must exit. */
+    void superseded();
+  }
+
+  private final Config config;
+  private final Environment environment;
+  private final Shards shards;
+  private final Gateway gateway;
+
+  public Node(Config config, Engine engine, Environment environment) {
+    this.config = config;
+    this.environment = environment;
+    this.shards = new Shards(config, environment);
+    this.gateway = new Gateway(config, environment, shards);
+    shards.open(engine, gateway::sendToPeer);
+  }
+
+  /** Starts catching up. Links may be accepted before or after. */
+  public void start() {
+    shards.start();
+  }
+
+  /** Returns the listener for one incoming link. */
+  public Link.Listener accept() {
+    return new Inbound(config, environment.gateway(), gateway, shards);
+  }
+}

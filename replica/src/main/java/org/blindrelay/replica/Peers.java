@@ -1,0 +1,146 @@
+package org.blindrelay.replica;
+
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.BiConsumer;
+import java.util.function.IntConsumer;
+import org.blindrelay.format.ClusterMap;
+import org.blindrelay.format.Hash;
+import org.blindrelay.reconcile.Hellos;
+import org.blindrelay.reconcile.Link;
+import org.blindrelay.reconcile.Loop;
+import org.blindrelay.reconcile.LoopListener;
+import org.blindrelay.wire.Frame;
+import org.blindrelay.wire.Ping;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * This node's outgoing links, dialled when first needed, and whether each peer still answers.
+ * Frames may be lost: whoever sent one is told of trouble, or has a timeout, and asks again.
+ */
+final class Peers {
+  private static final int CHECK_MILLIS = 100;
+
+  /** Counted in checks rather than time, so that a pause of this node blames no peer. */
+  private static final int SUSPECT_AFTER_CHECKS = 4;
+
+  private static final int REDIAL_AFTER_CHECKS = 30;
+  private static final int MIN_DIAL_GAP_MILLIS = 100;
+  private static final Frame PING = Frame.newBuilder().setPing(Ping.getDefaultInstance()).build();
+
+  private final Node.Config config;
+  private final Node.Environment environment;
+  private final Loop loop;
+  private final BiConsumer<Integer, Frame> received;
+  private final IntConsumer lost;
+  private final Map<Integer, Peer> peers = new HashMap<>();
+
+  Peers(
+      Node.Config config,
+      Node.Environment environment,
+      BiConsumer<Integer, Frame> received,
+      IntConsumer lost) {
+    this.config = config;
+    this.environment = environment;
+    this.loop = environment.gateway();
+    this.received = received;
+    this.lost = lost;
+  }
+
+  /** Sends a frame if it can, and returns whether the peer seems to be there. */
+  boolean send(int node, Frame frame) {
+    return peers.computeIfAbsent(node, Peer::new).send(frame);
+  }
+
+  /** Someone still waits for this peer, so find out if it has gone silent. */
+  void watch(int node) {
+    peers.computeIfAbsent(node, Peer::new).watch();
+  }
+
+  private final class Peer implements Link.Listener {
+    private final int node;
+    private @Nullable Link link;
+    private long mayDialAt = Long.MIN_VALUE;
+    private boolean suspect;
+    private boolean watching;
+    private int silentChecks;
+    private long bytesAtWatch;
+
+    Peer(int node) {
+      this.node = node;
+    }
+
+    boolean send(Frame frame) {
+      if (link == null && loop.nowMillis() >= mayDialAt) {
+        mayDialAt = loop.nowMillis() + MIN_DIAL_GAP_MILLIS;
+        ClusterMap.Node peer = config.map().nodes().get(node);
+        link =
+            environment.dialer().dial(peer.address(), peer.tlsPin(), new LoopListener(loop, this));
+        link.send(Hellos.ofNode(config.self(), config.signer(), peer.tlsPin()));
+        link.send(PING);
+        silentChecks = 0;
+        bytesAtWatch = 0;
+      }
+      if (link == null) {
+        return false;
+      }
+      link.send(frame);
+      watch();
+      return !suspect;
+    }
+
+    void watch() {
+      if (!watching && link != null) {
+        watching = true;
+        silentChecks = 0;
+        bytesAtWatch = link.bytesReceived();
+        loop.after(CHECK_MILLIS, this::check);
+      }
+    }
+
+    private void check() {
+      if (link == null || link.bytesReceived() != bytesAtWatch) {
+        watching = false;
+        return;
+      }
+      link.send(PING);
+      if (++silentChecks == SUSPECT_AFTER_CHECKS) {
+        lose("it does not answer");
+      } else if (silentChecks == REDIAL_AFTER_CHECKS) {
+        link.abort();
+        link = null;
+      }
+      loop.after(CHECK_MILLIS, this::check);
+    }
+
+    private void lose(String reason) {
+      if (!suspect) {
+        environment.events().log("node " + node + " is unreachable: " + reason);
+      }
+      suspect = true;
+      lost.accept(node);
+    }
+
+    @Override
+    public void opened(Link opened, Hash tlsPin) {}
+
+    @Override
+    public void received(Link from, Frame frame) {
+      if (suspect && from.equals(link)) {
+        suspect = false;
+        environment.events().log("node " + node + " is reachable");
+      }
+      if (!frame.hasPulse()) {
+        received.accept(node, frame);
+      }
+    }
+
+    @Override
+    public void closed(Link closed, String reason) {
+      if (closed.equals(link)) {
+        link = null;
+        lose(reason);
+      }
+    }
+  }
+}

@@ -1,0 +1,37 @@
+package org.blindrelay.replica;
+
+import org.blindrelay.format.Hash;
+import org.blindrelay.format.Item;
+import org.blindrelay.reconcile.Holdings;
+import org.blindrelay.reconcile.Intake;
+import org.blindrelay.store.Batch;
+
+/**
+ * A replica takes everything. What a peer lists but cannot supply is recorded as damaged: catch-up
+ * goes on, repair keeps trying, and readers are still told that it exists.
+ */
+record ReplicaIntake(Holdings holdings) implements Intake {
+  private static final int WINDOW_BYTES = 1024 * 1024;
+
+  @Override
+  public void store(Item item) {
+    holdings.admit(item, new Batch());
+  }
+
+  @Override
+  public int windowBytes() {
+    return WINDOW_BYTES;
+  }
+
+  @Override
+  public boolean giveUpOnItem(Hash space, Hash item, String cause) {
+    holdings.store().space(space).markDamaged(item);
+    return true;
+  }
+
+  @Override
+  public boolean giveUpOnPart(Item item, Hash part) {
+    holdings.store().space(item.space()).markPartDamaged(part);
+    return true;
+  }
+}

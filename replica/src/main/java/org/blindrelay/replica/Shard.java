@@ -1,0 +1,140 @@
+package org.blindrelay.replica;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import org.blindrelay.format.FormatException;
+import org.blindrelay.format.Hash;
+import org.blindrelay.format.PublicKey;
+import org.blindrelay.reconcile.Calls;
+import org.blindrelay.reconcile.Loop;
+import org.blindrelay.reconcile.Mailbox;
+import org.blindrelay.reconcile.Refused;
+import org.blindrelay.reconcile.Responder;
+import org.blindrelay.reconcile.Wire;
+import org.blindrelay.store.Engine;
+import org.blindrelay.store.StoreException;
+import org.blindrelay.wire.Frame;
+import org.blindrelay.wire.NodeStatus;
+import org.blindrelay.wire.Refusal;
+
+/** One loop, and the replicas that run on it. They share its fsyncs, leases and background work. */
+final class Shard {
+  private static final int MAX_QUEUED_BYTES = 64 * 1024 * 1024;
+  private static final int BUSY_RETRY_MILLIS = 500;
+
+  /**
+   * What all of a node's shards share.
+   *
+   * @param process a random name for this run of the node
+   * @param votes told when a replica starts to count toward quorums
+   */
+  record Host(
+      Node.Config config,
+      long process,
+      Node.Events events,
+      BiConsumer<Integer, Frame> sendToPeer,
+      Runnable votes) {}
+
+  final Host host;
+  final Loop loop;
+  final GroupCommit disk;
+  final Leases leases;
+  final Calls calls = new Calls();
+  final PullQueue pulls;
+  private final Mailbox mailbox;
+  private final Map<Integer, Replica> replicas = new TreeMap<>();
+
+  Shard(Host host, Loop loop, Engine engine) {
+    this.host = host;
+    this.loop = loop;
+    this.disk = new GroupCommit(engine, loop);
+    this.leases = new Leases(loop);
+    this.pulls = new PullQueue(loop);
+    this.mailbox = new Mailbox(loop, MAX_QUEUED_BYTES);
+  }
+
+  void open(int partition) {
+    loop.execute(() -> replicas.put(partition, new Replica(this, partition)));
+  }
+
+  void start() {
+    loop.execute(() -> replicas.values().forEach(Replica::start));
+  }
+
+  /** Queues a frame for one of this shard's partitions. May be called from any thread. */
+  void offer(Frame frame, Consumer<Frame.Builder> reply) {
+    if (!mailbox.offer(frame, () -> handle(frame, reply)) && !frame.hasReplica()) {
+      Refusal.Builder busy = Refusal.newBuilder().setReason(Refusal.Reason.BUSY);
+      busy.setDetail("the server is overloaded").setRetryAfterMs(BUSY_RETRY_MILLIS);
+      reply.accept(Frame.newBuilder().setRefusal(busy));
+    }
+  }
+
+  private void handle(Frame frame, Consumer<Frame.Builder> unsyncedReply) {
+    Consumer<Frame.Builder> reply =
+        message -> disk.whenDurable(() -> unsyncedReply.accept(message));
+    if (frame.hasReplica()) {
+      requireNonNull(replicas.get(frame.getReplica().getPartition())).fromPeer(frame, reply);
+    } else {
+      refusing(() -> serve(frame, reply), reply);
+    }
+  }
+
+  private void serve(Frame frame, Consumer<Frame.Builder> reply) {
+    if (frame.hasRelease()) {
+      leases.release(frame.getRelease().getNonce());
+    } else if (frame.hasInspect()) {
+      Hash space = spaceOf(frame);
+      List<Hash> missing = new ArrayList<>(Wire.hashes(frame.getInspect().getItems()));
+      missing.removeIf(replica(space).holdings.store().space(space)::holds);
+      NodeStatus.Builder status = NodeStatus.newBuilder().setMissingItems(Wire.bytes(missing));
+      reply.accept(Frame.newBuilder().setNodeStatus(status));
+    } else {
+      PublicKey device = PublicKey.fromBytes(frame.getDevice().toByteArray());
+      if (frame.hasRead()) {
+        new Reads(this, device, frame, reply).answer();
+      } else if (frame.hasPut()) {
+        new Writes(replica(spaceOf(frame)), device, frame.getPut(), reply).accept();
+      } else {
+        // Nothing is vouched for here, so a replica that is catching up may serve it too.
+        new Responder(replica(spaceOf(frame)).holdings, device).serve(frame, reply);
+      }
+    }
+  }
+
+  /**
+   * Serves a request. Whatever was wrong with it goes back to its sender, and harms nobody else.
+   */
+  void refusing(Runnable serve, Consumer<Frame.Builder> reply) {
+    try {
+      serve.run();
+    } catch (Refused e) {
+      reply.accept(e.frame());
+    } catch (FormatException e) {
+      reply.accept(Wire.refusal(Refusal.Reason.MALFORMED, String.valueOf(e.getMessage())));
+    } catch (StoreException e) {
+      throw e;
+    } catch (RuntimeException e) {
+      host.events.log("a request failed: " + e + " at " + List.of(e.getStackTrace()));
+      replicas.values().forEach(replica -> replica.holdings.reload());
+      reply.accept(Wire.refusal(Refusal.Reason.MALFORMED, "the server could not handle a request"));
+    }
+  }
+
+  Replica replica(Hash space) {
+    return requireNonNull(replicas.get(host.config.map().partitionNumber(space)));
+  }
+
+  static Hash spaceOf(Frame frame) {
+    if (frame.hasPut()) {
+      return Wire.hash(frame.getPut().getSpace());
+    }
+    return frame.hasInspect() ? Wire.hash(frame.getInspect().getSpace()) : Responder.spaceOf(frame);
+  }
+}

@@ -1,0 +1,186 @@
+package org.blindrelay.replica;
+
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.blindrelay.format.FormatException;
+import org.blindrelay.format.Hash;
+import org.blindrelay.format.Item;
+import org.blindrelay.format.Part;
+import org.blindrelay.format.PublicKey;
+import org.blindrelay.format.Topic;
+import org.blindrelay.reconcile.Holdings;
+import org.blindrelay.reconcile.Refused;
+import org.blindrelay.reconcile.Vouching;
+import org.blindrelay.reconcile.Wire;
+import org.blindrelay.store.Batch;
+import org.blindrelay.store.SpaceStore;
+import org.blindrelay.wire.Frame;
+import org.blindrelay.wire.Put;
+import org.blindrelay.wire.Receipt;
+import org.blindrelay.wire.Refusal;
+import org.blindrelay.wire.Stored;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One replica's handling of a Put. The uploader learns at once what is missing. The receipt follows
+ * the fsync and any read lease that missed the items, and names the incarnations known by then.
+ */
+final class Writes {
+  /** Keeps the reply within a frame. The uploader hears of the rest when it tries again. */
+  private static final int MAX_REPORTED_IDS = 12_000;
+
+  private final Replica replica;
+  private final Holdings holdings;
+  private final SpaceStore space;
+  private final PublicKey uploader;
+  private final Put put;
+  private final Consumer<Frame.Builder> reply;
+  private final Set<Hash> held = new LinkedHashSet<>();
+  private final Set<Hash> missingItems = new LinkedHashSet<>();
+  private final Set<Hash> missingParts = new LinkedHashSet<>();
+  private long lastPosition;
+  private @Nullable Refused refused;
+
+  Writes(Replica replica, PublicKey uploader, Put put, Consumer<Frame.Builder> reply) {
+    this.replica = replica;
+    this.holdings = replica.holdings;
+    this.space = holdings.store().space(Wire.hash(put.getSpace()));
+    this.uploader = uploader;
+    this.put = put;
+    this.reply = reply;
+  }
+
+  void accept() {
+    replica.requireVoting(put.getEpoch());
+    answerOffers();
+    for (ByteString part : put.getPartsList()) {
+      attempt(() -> takePart(Part.decode(part.toByteArray())));
+    }
+    for (ByteString item : put.getItemsList()) {
+      attempt(() -> takeItem(Item.parseStored(space.id(), item.toByteArray())));
+    }
+    Stored.Builder stored = Stored.newBuilder();
+    stored.setMissingItems(reported(missingItems)).setMissingParts(reported(missingParts));
+    reply.accept(refused != null ? refused.frame() : Frame.newBuilder().setStored(stored));
+    if (!held.isEmpty()) {
+      Shard shard = replica.shard;
+      Hash id = space.id();
+      shard.leases.whenClear(id, lastPosition, () -> shard.disk.whenDurable(this::sendReceipt));
+    }
+  }
+
+  private static ByteString reported(Set<Hash> ids) {
+    return Wire.bytes(new ArrayList<>(ids).subList(0, Math.min(ids.size(), MAX_REPORTED_IDS)));
+  }
+
+  /** One bad object does not keep the others out. */
+  private void attempt(Runnable step) {
+    try {
+      step.run();
+    } catch (Refused e) {
+      refused = e;
+    } catch (FormatException e) {
+      refused = new Refused(Refusal.Reason.INVALID_ITEM, String.valueOf(e.getMessage()));
+    }
+  }
+
+  /** A stranger is told that everything is missing, and so learns nothing. */
+  private void answerOffers() {
+    boolean member = isMember();
+    for (Hash id : Wire.hashes(put.getOfferedItems())) {
+      if (!member || !space.holds(id) || !noteHeld(id)) {
+        missingItems.add(id);
+      }
+    }
+    for (Hash id : Wire.hashes(put.getOfferedParts())) {
+      if (!member || !space.holdsPart(id)) {
+        missingParts.add(id);
+      }
+    }
+  }
+
+  /** Adds a stored item to the receipt, unless one of its parts has been lost since. */
+  private boolean noteHeld(Hash id) {
+    long position = space.position(id);
+    if (space.entry(position).partCount() > 0) {
+      Item item = holdings.item(space.id(), position);
+      if (item == null || (!item.isCache() && lacksParts(item))) {
+        return false;
+      }
+    }
+    held.add(id);
+    lastPosition = Math.max(lastPosition, position);
+    return true;
+  }
+
+  private boolean lacksParts(Item item) {
+    List<Hash> missing = holdings.missingParts(item);
+    missingParts.addAll(missing);
+    return !missing.isEmpty();
+  }
+
+  private void takePart(Part part) {
+    requireMember();
+    if (!space.holdsPart(part.id())) {
+      requireRoom();
+      space.addPart(part);
+    }
+  }
+
+  private void takeItem(Item item) {
+    if (space.holds(item.id())) {
+      if (!noteHeld(item.id())) {
+        missingItems.add(item.id());
+      }
+      return;
+    }
+    // Access records and notices are how one becomes a member, so any enrolled device may bring
+    // them.
+    if (!item.topics().equals(List.of(Topic.ACCESS))) {
+      requireMember();
+    }
+    holdings.verifier().checkSignature(item);
+    List<Hash> needs = holdings.missingNeeds(item);
+    if (lacksParts(item) || !needs.isEmpty()) {
+      missingItems.add(item.id());
+      missingItems.addAll(needs);
+      replica.pullNow(space.id());
+      return;
+    }
+    requireRoom();
+    holdings.admit(item, new Batch());
+    held.add(item.id());
+    lastPosition = Math.max(lastPosition, space.position(item.id()));
+  }
+
+  private boolean isMember() {
+    return holdings.access(space.id()).isMember(uploader);
+  }
+
+  private void requireMember() {
+    if (!isMember()) {
+      replica.pullNow(space.id());
+      throw new Refused(Refusal.Reason.NOT_A_MEMBER, "this device is not a member of the space");
+    }
+  }
+
+  private void requireRoom() {
+    if (!replica.shard.disk.hasRoom()) {
+      throw new Refused(Refusal.Reason.DISK_FULL, "the server's disk is full; tell its operator");
+    }
+  }
+
+  private void sendReceipt() {
+    Node.Config config = replica.shard.host.config();
+    Receipt.Builder receipt =
+        Receipt.newBuilder().setSpace(put.getSpace()).setEpoch(put.getEpoch());
+    receipt.addAllIncarnations(replica.incarnations()).setIds(Wire.bytes(held));
+    Hash digest = Vouching.receiptDigest(config.map().cluster(), receipt);
+    receipt.setSignature(Wire.bytes(config.signer().sign(digest)));
+    reply.accept(Frame.newBuilder().setReceipt(receipt));
+  }
+}
