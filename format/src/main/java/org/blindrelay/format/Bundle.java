@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BiFunction;
 
 /** Changes that one device released together in one space, under one signature. */
 public final class Bundle implements Item {
@@ -22,9 +23,14 @@ public final class Bundle implements Item {
   }
 
   /** Reads one document's changes from a stored bundle, without hashing the others. */
-  public static List<Change> storedChanges(Hash space, byte[] encoded, Topic document) {
+  public static <T> T storedChanges(
+      Hash space,
+      byte[] encoded,
+      Topic document,
+      BiFunction<BundleHeader, List<Change>, T> result) {
     Decoder in = new Decoder(encoded);
-    return BundleCodec.decodeChanges(BundleHeader.decode(space, in), in, document);
+    BundleHeader header = BundleHeader.decode(space, in);
+    return result.apply(header, BundleCodec.decodeChanges(header, in, document));
   }
 
   /** Whether a stored item is a bundle, without parsing it. */
@@ -73,10 +79,7 @@ public final class Bundle implements Item {
   @Override
   public List<Hash> needs() {
     Set<Hash> needs = new LinkedHashSet<>(List.of(context().grant(), context().epoch()));
-    if (header.previous() != null) {
-      needs.add(header.previous());
-    }
-    needs.addAll(header.sources());
+    needs.addAll(header.earlierBundles());
     return new ArrayList<>(needs);
   }
 

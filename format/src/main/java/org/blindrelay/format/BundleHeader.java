@@ -2,6 +2,7 @@ package org.blindrelay.format;
 
 import static org.blindrelay.format.FormatException.check;
 
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -33,6 +34,15 @@ public record BundleHeader(
     int changeCount = in.varint(Item.MAX_BYTES);
     check(changeCount > 0, "a bundle has no changes");
     return new BundleHeader(context, previous, sources, parts, changeCount);
+  }
+
+  /** The previous bundle, if any, and then the sources. */
+  public List<Hash> earlierBundles() {
+    List<Hash> bundles = new ArrayList<>(sources);
+    if (previous != null) {
+      bundles.add(0, previous);
+    }
+    return bundles;
   }
 
   Encoder encode(Encoder out) {

@@ -21,7 +21,8 @@ public enum Domain {
   ENROLMENT(17),
   KEY_COMMITMENT(18),
   SNAPSHOT(19),
-  ACCESS_VERSION(20);
+  ACCESS_VERSION(20),
+  EXPORT(21);
 
   final int tag;
 

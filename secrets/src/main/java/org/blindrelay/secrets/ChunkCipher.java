@@ -3,8 +3,8 @@ package org.blindrelay.secrets;
 import java.util.Random;
 import javax.crypto.SecretKey;
 import org.blindrelay.format.Encoder;
+import org.blindrelay.format.FixedBytes;
 import org.blindrelay.format.FormatException;
-import org.blindrelay.format.Hash;
 
 /**
  * Encrypts the numbered chunks of one byte string. Not thread-safe.
@@ -32,7 +32,7 @@ public final class ChunkCipher {
   }
 
   /** The key for the one string with this digest. All members get the same ciphertext for it. */
-  public static ChunkCipher forContent(ContentKey epochKey, Hash digest) {
+  public static ChunkCipher forContent(ContentKey epochKey, FixedBytes<?> digest) {
     return new ChunkCipher(epochKey.derive("content " + digest));
   }
 

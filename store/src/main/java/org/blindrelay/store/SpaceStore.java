@@ -110,16 +110,22 @@ public final class SpaceStore {
 
   /** Every topic in the space, in order. Costs one seek for each. */
   public List<Topic> topics() {
+    return topics(EMPTY, Integer.MAX_VALUE);
+  }
+
+  /** The first topics that start with these bytes. */
+  public List<Topic> topics(byte[] start, int limit) {
     List<Topic> topics = new ArrayList<>();
     byte[] prefix = key(Row.TOPIC).toBytes();
-    for (byte[] from = prefix; ; from = Keys.after(key(Row.TOPIC, topics.get(topics.size() - 1)))) {
+    byte[] first = key(Row.TOPIC).raw(start).toBytes();
+    for (byte[] from = first; ; from = Keys.after(key(Row.TOPIC, topics.get(topics.size() - 1)))) {
       int before = topics.size();
       engine.scan(
           INDEX,
           from,
-          Keys.after(prefix),
+          Keys.after(first),
           (key, value) -> !topics.add(Store.rest(key, prefix).topic()));
-      if (topics.size() == before) {
+      if (topics.size() == before || topics.size() == limit) {
         return topics;
       }
     }

@@ -1,0 +1,129 @@
+package org.blindrelay.client;
+
+import com.google.gson.JsonElement;
+import com.google.gson.JsonObject;
+import java.io.ByteArrayInputStream;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import org.blindrelay.format.Hash;
+import org.blindrelay.merge.Json;
+import org.blindrelay.merge.Transaction;
+import org.blindrelay.secrets.ChangeCipher;
+
+/**
+ * A named JSON object in a space, which devices edit offline and which merges by itself.
+ *
+ * <p>This is only a handle: it is cheap, thread-safe, and always shows what the device holds now.
+ * Each writing method makes one change, has fsynced it when it returns, and returns its id. If it
+ * refuses, it has written nothing. Failures are {@code BlindrelayException}s.
+ *
+ * <p>When two inspectors write one field without having seen each other, every device picks the
+ * same winner, and the other entry stays readable:
+ *
+ * <pre>{@code
+ * Document survey = device.space("aurora").document("survey-2027");
+ * survey.edit(tx -> tx.set("/hull/frame12", "pitted"));
+ * device.sync(SyncOptions.defaults());
+ * for (Conflict conflict : survey.conflicts()) {
+ *   conflict.values().forEach(v -> System.out.println(v.author() + " wrote " + v.value()));
+ * }
+ * }</pre>
+ */
+public interface Document {
+  int MAX_NAME_BYTES = 512;
+
+  /** The most that one change may hold, once encoded: just under 192 KiB. */
+  int MAX_EDIT_BYTES = ChangeCipher.MAX_PLAINTEXT_BYTES;
+
+  long MAX_ATTACHMENT_BYTES = 1_000_000_000;
+
+  String name();
+
+  /** Whether the document has been written and is not deleted. */
+  boolean exists();
+
+  /** Returns a copy of the value. Fails unless the document {@link #exists}. */
+  JsonObject read();
+
+  /** The value as compact JSON. Equal states give equal text. */
+  default String json() {
+    return Json.print(read());
+  }
+
+  /** The value at a JSON Pointer, if the document has one there. */
+  Optional<JsonElement> get(String pointer);
+
+  /** Why {@link #read} may not be the whole story, such as a missing key. Usually empty. */
+  List<String> warnings();
+
+  /**
+   * Creates or saves the document, writing only what differs, and brings it back if it was deleted.
+   * If nothing differs it writes nothing, and returns one of the {@link #heads}.
+   */
+  Hash put(JsonObject value);
+
+  default Hash put(String json) {
+    return put(Json.parseObject(json));
+  }
+
+  /** Applies a JSON Patch (RFC 6902, plus {@code splice} and {@code increment}) whole or not. */
+  default Hash patch(JsonElement patch) {
+    return edit(transaction -> transaction.patch(patch));
+  }
+
+  default Hash patch(String json) {
+    return patch(Json.parse(json));
+  }
+
+  /**
+   * Makes one change of all that the function does, creating the document if need be. The function
+   * runs under the device's lock, must not call the device, and may be run a second time.
+   */
+  Hash edit(Consumer<Transaction> edit);
+
+  /** Hides the document. This wins over concurrent edits, which {@link #restore} brings back. */
+  Hash delete();
+
+  /** Undoes a deletion. */
+  Hash restore();
+
+  /** The places where concurrent writes disagree. A new write to such a place resolves it. */
+  List<Conflict> conflicts();
+
+  /** The changes that no other follows. Devices with equal heads hold equal histories. */
+  List<Hash> heads();
+
+  /** Every change that this device can read, each after those that it depends on. */
+  List<Revision> history();
+
+  /** The value as it was with these changes and all before them, even if it was deleted. */
+  JsonObject readAt(List<Hash> changes);
+
+  /**
+   * Writes the whole history with its signatures, for {@link VerifiedHistory#read}. Whoever has the
+   * file can read this document, its later changes under the same keys too, but no other.
+   */
+  void exportHistory(OutputStream out);
+
+  /** The latest published snapshots, newest first, with what this device's audits found. */
+  List<SnapshotInfo> snapshots();
+
+  /** Adds or replaces an attachment. Reads the stream to its end, and does not close it. */
+  Hash attach(String name, InputStream content);
+
+  Hash attach(String name, Path file);
+
+  default Hash attach(String name, byte[] content) {
+    return attach(name, new ByteArrayInputStream(content));
+  }
+
+  /** The attachments' names, in order. */
+  List<String> attachments();
+
+  /** Writes out an attachment, and returns its size in bytes. */
+  long attachment(String name, OutputStream out);
+}

@@ -1,0 +1,34 @@
+package org.blindrelay.client;
+
+import com.google.gson.JsonObject;
+import java.io.InputStream;
+import java.util.List;
+import org.blindrelay.access.Organization;
+import org.blindrelay.client.documents.ExportReader;
+import org.blindrelay.format.Hash;
+import org.blindrelay.format.PublicKey;
+
+/**
+ * An exported history that has been checked, with no device and no key but those in the file.
+ *
+ * <p>Each revision was signed by a device that the organization let write to the space, and the
+ * value is what they merge to. That the history is the latest, which changes are held, and the
+ * devices' names rest on the word of the exporter, a member who signed the file.
+ *
+ * @param organization the root of trust that the file names; compare it with your own
+ */
+public record VerifiedHistory(
+    Organization organization,
+    Hash space,
+    String document,
+    PublicKey exporter,
+    List<Revision> revisions,
+    List<Hash> heads,
+    JsonObject value,
+    boolean deleted) {
+
+  /** Checks what {@link Document#exportHistory} wrote, and throws unless all of it is sound. */
+  public static VerifiedHistory read(InputStream export) {
+    return new ExportReader(export).read();
+  }
+}

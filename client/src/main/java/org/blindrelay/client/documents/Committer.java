@@ -1,0 +1,81 @@
+package org.blindrelay.client.documents;
+
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.blindrelay.format.BlindrelayException;
+import org.blindrelay.format.Change;
+import org.blindrelay.format.ChangeContext;
+import org.blindrelay.format.Hash;
+import org.blindrelay.merge.Draft;
+import org.blindrelay.merge.SnapshotException;
+import org.blindrelay.merge.Transaction;
+import org.blindrelay.secrets.DocumentKey;
+
+/** Turns an edit into a stored change. Every reason to refuse comes before the write. */
+final class Committer {
+  /**
+   * One edit.
+   *
+   * @param parts the stored parts of the attachment that it adds
+   * @param evenIfEmpty whether to make a change though nothing differs
+   */
+  record Request(
+      Address address, Consumer<Transaction> edit, List<Hash> parts, boolean evenIfEmpty) {}
+
+  private final DocumentSource.Shared shared;
+  private final DocumentCache cache;
+
+  Committer(DocumentSource.Shared shared, DocumentCache cache) {
+    this.shared = shared;
+    this.cache = cache;
+  }
+
+  /** Throws unless this device may write to the space, and has room to. */
+  ChangeContext checkWritable(Hash space) {
+    if (!shared.holdings().store().engine().hasRoom()) {
+      throw new BlindrelayException(
+          "the disk is full, and the edit was not saved; free some space and make it again");
+    }
+    return shared.keyring().writeContext(space);
+  }
+
+  Hash commit(Request request) {
+    ChangeContext context = checkWritable(request.address().space());
+    return cache.with(request.address(), document -> commit(request, context, document));
+  }
+
+  private Hash commit(Request request, ChangeContext context, LoadedDocument document) {
+    Draft draft = document.merged().edit(request.edit());
+    if (draft.isEmpty() && !request.evenIfEmpty()) {
+      return document.merged().heads().get(0);
+    }
+    DocumentKey key = Objects.requireNonNull(document.source.keys.key(context.epoch()));
+    Edit edit = Edit.of(draft, shared.cipher(), key, context, request.address().topic());
+    LoadedDocument current = document;
+    for (int i = 0; i < edit.changes().size(); i++) {
+      Change change = edit.changes().get(i);
+      List<Hash> parts = change.id().equals(edit.id()) ? request.parts() : List.of();
+      if (!append(current, change, parts)) {
+        shared.backlog().seal(context.space());
+        current = cache.with(request.address(), refreshed -> refreshed);
+        if (!append(current, change, parts)) {
+          throw new IllegalStateException("a change does not fit in an empty bundle");
+        }
+      }
+      try {
+        current.committed(edit.decrypted().get(i));
+      } catch (SnapshotException e) {
+        // The change is stored, so the edit must not run again.
+        cache.discardSnapshot(request.address(), e);
+        current = cache.with(request.address(), replayed -> replayed);
+      }
+    }
+    return edit.id();
+  }
+
+  private boolean append(LoadedDocument document, Change change, List<Hash> parts) {
+    List<Hash> sources = document.replay().bundlesOf(change.dependencies());
+    return shared.backlog().append(change, sources, parts);
+  }
+}

@@ -1,0 +1,38 @@
+package org.blindrelay.client.documents;
+
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.Function;
+import org.blindrelay.format.Hash;
+import org.blindrelay.format.PublicKey;
+import org.blindrelay.merge.Change;
+import org.blindrelay.secrets.ChangeCipher;
+import org.blindrelay.secrets.DocumentKey;
+import org.jspecify.annotations.Nullable;
+
+/** One document's keys, by epoch, and the one place where its changes are decrypted. */
+public final class DocumentKeys {
+  private final ChangeCipher cipher;
+  private final Function<Hash, @Nullable DocumentKey> lookUp;
+  private final Map<Hash, DocumentKey> known = new HashMap<>();
+
+  public DocumentKeys(ChangeCipher cipher, Function<Hash, @Nullable DocumentKey> lookUp) {
+    this.cipher = cipher;
+    this.lookUp = lookUp;
+  }
+
+  /** Null means that the key has not arrived, and its changes must wait. */
+  @Nullable DocumentKey key(Hash epoch) {
+    return known.computeIfAbsent(epoch, lookUp);
+  }
+
+  /** A change that does not decrypt under its epoch's key joins the history, with no effect. */
+  Change decrypt(DocumentKey key, org.blindrelay.format.Change change, boolean held) {
+    byte[] plaintext = cipher.decrypt(key, change);
+    PublicKey author = change.context().author();
+    if (plaintext == null) {
+      return Change.unreadable(change.id(), author, change.dependencies());
+    }
+    return new Change(change.id(), author, change.dependencies(), plaintext, held);
+  }
+}

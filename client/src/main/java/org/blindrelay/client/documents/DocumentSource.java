@@ -1,0 +1,96 @@
+package org.blindrelay.client.documents;
+
+import java.util.List;
+import java.util.function.BiConsumer;
+import org.blindrelay.client.internal.Keyring;
+import org.blindrelay.client.sync.Outbox;
+import org.blindrelay.format.Change;
+import org.blindrelay.format.Hash;
+import org.blindrelay.format.PublicKey;
+import org.blindrelay.reconcile.Holdings;
+import org.blindrelay.secrets.ChangeCipher;
+import org.blindrelay.secrets.ContentKey;
+import org.blindrelay.secrets.DocumentKey;
+import org.blindrelay.store.SpaceStore;
+import org.jspecify.annotations.Nullable;
+
+/** All that a device has stored of one document: its bundles, unsealed changes and keys. */
+final class DocumentSource {
+  private static final int POSITIONS_AT_ONCE = 4096;
+
+  /** What all of a device's documents are read from. */
+  record Shared(
+      Holdings holdings,
+      Outbox outbox,
+      Keyring keyring,
+      ChangeCipher cipher,
+      BundleReader bundles,
+      Backlog backlog) {}
+
+  final Shared shared;
+  final Address address;
+  final DocumentKeys keys;
+
+  DocumentSource(Shared shared, Address address) {
+    this.shared = shared;
+    this.address = address;
+    this.keys =
+        new DocumentKeys(
+            shared.cipher(),
+            epoch -> {
+              ContentKey key = shared.keyring().key(address.space(), epoch);
+              return key == null ? null : DocumentKey.of(key, address.topic());
+            });
+  }
+
+  SpaceStore store() {
+    return shared.holdings().store().space(address.space());
+  }
+
+  /** Visits the document's items after a position in the log, with null for unreadable ones. */
+  void visit(long after, BiConsumer<Hash, @Nullable Slice> visitor) {
+    SpaceStore store = store();
+    long last = after;
+    List<Long> positions;
+    do {
+      positions = store.positions(address.topic(), last, POSITIONS_AT_ONCE);
+      for (long position : positions) {
+        Hash id = store.entry(position).id();
+        visitor.accept(id, slice(position, id));
+        last = position;
+      }
+    } while (positions.size() == POSITIONS_AT_ONCE);
+  }
+
+  /** Returns null unless the store holds a readable bundle with that id. */
+  @Nullable Slice slice(Hash bundle) {
+    long position = store().position(bundle);
+    return position == 0 ? null : slice(position, bundle);
+  }
+
+  @Nullable Slice slice(long position, Hash bundle) {
+    return shared.bundles().read(store(), position, bundle, address.topic());
+  }
+
+  List<Change> unsealed() {
+    return shared.backlog().changes(address);
+  }
+
+  boolean isHeld(Slice slice) {
+    return shared.keyring().isHeld(slice.bundle(), slice.header());
+  }
+
+  byte[] accessVersion() {
+    return shared.keyring().accessVersion(address.space());
+  }
+
+  /** Whether a published snapshot is by a member, and knows of the removals that we do. */
+  boolean isCurrent(PublicKey author, SnapshotHeader header) {
+    return shared.holdings().access(address.space()).isMember(author)
+        && header.access().equals(SnapshotHeader.accessOf(accessVersion()));
+  }
+
+  boolean isName(String name) {
+    return shared.keyring().topic(address.space(), name).equals(address.topic());
+  }
+}

@@ -1,0 +1,168 @@
+package org.blindrelay.client.documents;
+
+import static org.blindrelay.store.Engine.Table.PRIVATE;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import java.util.TreeSet;
+import org.blindrelay.client.Document;
+import org.blindrelay.client.internal.Keyring;
+import org.blindrelay.client.sync.Outbox;
+import org.blindrelay.client.sync.SyncHost;
+import org.blindrelay.format.Bundle;
+import org.blindrelay.format.Change;
+import org.blindrelay.format.Hash;
+import org.blindrelay.format.Item;
+import org.blindrelay.format.Signer;
+import org.blindrelay.format.Topic;
+import org.blindrelay.merge.ChangeSummary;
+import org.blindrelay.reconcile.Holdings;
+import org.blindrelay.reconcile.SnapshotIndex;
+import org.blindrelay.secrets.ChangeCipher;
+import org.blindrelay.secrets.DocumentKey;
+import org.blindrelay.store.Batch;
+import org.blindrelay.store.Engine;
+
+/** One device's documents. But for {@link #document}, call its methods under the device's lock. */
+public final class Documents {
+  final DocumentSource.Shared shared;
+  final DocumentCache cache;
+  final Committer committer;
+  private final Upkeep upkeep;
+
+  /** Set while an application's edit function runs. */
+  boolean editing;
+
+  /** Follows what is added to the holdings from now on, so make only one for them. */
+  public Documents(
+      Holdings holdings,
+      Outbox outbox,
+      Keyring keyring,
+      Signer signer,
+      Random random,
+      int bundleLimit) {
+    Engine engine = holdings.store().engine();
+    Backlog backlog = new Backlog(engine, outbox, signer, bundleLimit);
+    shared =
+        new DocumentSource.Shared(
+            holdings, outbox, keyring, new ChangeCipher(random), new BundleReader(), backlog);
+    cache = new DocumentCache(shared);
+    committer = new Committer(shared, cache);
+    upkeep = new Upkeep(shared, cache, signer);
+    holdings.observe(this::arrived);
+  }
+
+  /** A handle, which takes the host's lock for each call. */
+  public Document document(SyncHost host, Hash space, String name) {
+    return new StoredDocument(this, host, space, name);
+  }
+
+  /** The names of a space's documents, in order. Loads each, to leave out deleted ones. */
+  public List<String> names(Hash space) {
+    Set<Topic> topics = new TreeSet<>(shared.holdings().store().space(space).topics());
+    topics.removeIf(topic -> topic.equals(Topic.ACCESS) || SnapshotIndex.isSnapshotTopic(topic));
+    topics.addAll(shared.backlog().documents(space));
+    List<String> names = new ArrayList<>();
+    for (Topic topic : topics) {
+      cache
+          .with(
+              new Address(space, topic),
+              loaded -> loaded.merged().name().filter(name -> !loaded.merged().isDeleted()))
+          .ifPresent(names::add);
+    }
+    Collections.sort(names);
+    return names;
+  }
+
+  /** Signs every unsealed change into a bundle, and queues the bundles for upload. */
+  public void seal() {
+    shared.backlog().sealAll();
+  }
+
+  public long unsealedChanges() {
+    return shared.backlog().changeCount();
+  }
+
+  public long unsealedChanges(Hash space) {
+    return shared.backlog().changeCount(space);
+  }
+
+  /** How many changes have been decrypted since the device was opened. */
+  public long changesDecrypted() {
+    return shared.cipher().decryptions();
+  }
+
+  /** Does one step of snapshot upkeep, and returns whether more is left. */
+  public boolean afterSync() {
+    return upkeep.step();
+  }
+
+  /** The documents for which {@link #publishSnapshot} is worth calling, once up to date. */
+  public List<Address> snapshotsDue() {
+    return upkeep.due();
+  }
+
+  /** Queues a snapshot for upload if the document still needs one, and returns whether it did. */
+  public boolean publishSnapshot(Address document) {
+    return upkeep.publish(document);
+  }
+
+  /** One line for each of a bundle's changes: its document's name, and what it does. */
+  public List<String> describe(Bundle bundle) {
+    Map<Topic, String> names = new HashMap<>();
+    List<String> lines = new ArrayList<>();
+    for (Change change : bundle.changes()) {
+      Address address = new Address(bundle.space(), change.document());
+      DocumentKeys keys = new DocumentSource(shared, address).keys;
+      DocumentKey key = keys.key(change.context().epoch());
+      byte[] plaintext = key == null ? new byte[0] : keys.decrypt(key, change, false).plaintext();
+      String name =
+          names.computeIfAbsent(
+              change.document(),
+              topic ->
+                  cache
+                      .with(address, loaded -> loaded.merged().name())
+                      .orElseGet(() -> ChangeSummary.name(plaintext).orElse(topic.brief())));
+      lines.add(name + ": " + (key == null ? "no key yet" : ChangeSummary.describe(plaintext)));
+    }
+    return lines;
+  }
+
+  /** Deletes this package's rows of a space, unsealed changes included. */
+  public void erase(Hash space) {
+    Engine engine = shared.holdings().store().engine();
+    Batch batch = new Batch();
+    for (Rows rows : Rows.values()) {
+      engine.scan(
+          PRIVATE,
+          rows.key(space).toBytes(),
+          (key, value) -> {
+            batch.delete(PRIVATE, key);
+            return true;
+          });
+    }
+    engine.write(batch);
+    upkeep.forget(space);
+    reload();
+  }
+
+  /** Forgets what is in memory, after a failed write. */
+  public void reload() {
+    cache.clear();
+    shared.backlog().reload();
+    shared.bundles().reload();
+  }
+
+  private void arrived(Item item) {
+    if (item instanceof Bundle bundle) {
+      shared.backlog().arrived(bundle);
+      shared.bundles().arrived(bundle);
+    }
+    upkeep.arrived(item);
+  }
+}

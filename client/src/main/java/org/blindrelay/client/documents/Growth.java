@@ -1,0 +1,73 @@
+package org.blindrelay.client.documents;
+
+import static org.blindrelay.store.Engine.Table.PRIVATE;
+
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+import org.blindrelay.format.Bundle;
+import org.blindrelay.format.Change;
+import org.blindrelay.format.Decoder;
+import org.blindrelay.format.Encoder;
+import org.blindrelay.format.Hash;
+import org.blindrelay.store.Batch;
+import org.blindrelay.store.Engine;
+
+/**
+ * Notices which documents have grown by about a thousand changes, across syncs and restarts.
+ *
+ * <p>An exact count would cost a write for every document that a sync touches. Change ids are
+ * hashes, so counting only those that start with a zero byte samples one change in 256. A missed
+ * sample merely puts a snapshot off.
+ */
+final class Growth {
+  private static final int SAMPLES_PER_UPKEEP = 4;
+
+  private final Engine engine;
+  private final Map<Address, Integer> unsaved = new LinkedHashMap<>();
+
+  Growth(Engine engine) {
+    this.engine = engine;
+  }
+
+  /** Costs no I/O, since a sync waits for it. */
+  void arrived(Bundle bundle) {
+    for (Change change : bundle.changes()) {
+      if (change.id().byteAt(0) == 0) {
+        unsaved.merge(new Address(bundle.space(), change.document()), 1, Integer::sum);
+      }
+    }
+  }
+
+  void forget(Hash space) {
+    unsaved.keySet().removeIf(document -> document.space().equals(space));
+  }
+
+  /**
+   * Returns the documents that have grown enough, and starts their counts again.
+   *
+   * @param isWatched the documents for which a single sample is enough
+   */
+  List<Address> takeGrown(Predicate<Address> isWatched) {
+    List<Address> grown = new ArrayList<>();
+    Batch batch = Batch.recomputable();
+    unsaved.forEach(
+        (document, fresh) -> {
+          byte[] key = Rows.GROWTH.key(document).toBytes();
+          byte[] row = engine.get(PRIVATE, key);
+          long samples = fresh + (row == null ? 0 : new Decoder(row).varint());
+          if (samples >= SAMPLES_PER_UPKEEP || isWatched.test(document)) {
+            grown.add(document);
+            samples = 0;
+          }
+          batch.put(PRIVATE, key, new Encoder().varint(samples).toBytes());
+        });
+    if (!unsaved.isEmpty()) {
+      engine.write(batch);
+      unsaved.clear();
+    }
+    return grown;
+  }
+}

@@ -1,0 +1,115 @@
+package org.blindrelay.client.documents;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.PriorityQueue;
+import java.util.Queue;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import org.blindrelay.client.Revision;
+import org.blindrelay.format.BlindrelayException;
+import org.blindrelay.format.Hash;
+import org.blindrelay.format.PublicKey;
+import org.blindrelay.merge.Change;
+import org.blindrelay.merge.ChangeSummary;
+import org.blindrelay.merge.Document;
+import org.blindrelay.secrets.DocumentKey;
+
+/** All of one document's changes, decrypted, for looking into its past. It needs no lock. */
+final class History {
+  private final Map<Hash, Change> changes = new HashMap<>();
+
+  static History of(DocumentSource source) {
+    History history = new History();
+    source.visit(
+        0,
+        (bundle, slice) -> {
+          if (slice != null) {
+            history.add(source.keys, slice.changes(), source.isHeld(slice));
+          }
+        });
+    history.add(source.keys, source.unsealed(), false);
+    return history;
+  }
+
+  /** Adds those changes whose keys are known. A change is held only if every copy of it is. */
+  void add(DocumentKeys keys, List<org.blindrelay.format.Change> encrypted, boolean held) {
+    for (org.blindrelay.format.Change change : encrypted) {
+      DocumentKey key = keys.key(change.context().epoch());
+      if (key != null) {
+        changes.merge(change.id(), keys.decrypt(key, change, held), (a, b) -> a.held() ? b : a);
+      }
+    }
+  }
+
+  List<Revision> revisions(Function<PublicKey, String> deviceNames) {
+    Map<PublicKey, String> names = new HashMap<>();
+    List<Revision> revisions = new ArrayList<>();
+    for (Change change : inOrder()) {
+      revisions.add(
+          new Revision(
+              change.id(),
+              names.computeIfAbsent(change.author(), deviceNames),
+              change.author(),
+              change.dependencies(),
+              ChangeSummary.describe(change.plaintext()),
+              change.held()));
+    }
+    return revisions;
+  }
+
+  /** The changes whose past is complete, in a causal order that every device agrees on. */
+  List<Change> inOrder() {
+    Map<Hash, List<Change>> followers = new HashMap<>();
+    Map<Hash, Integer> lacking = new HashMap<>();
+    Queue<Change> ready = new PriorityQueue<>(Comparator.comparing(Change::id));
+    for (Change change : changes.values()) {
+      lacking.put(change.id(), change.dependencies().size());
+      for (Hash dependency : change.dependencies()) {
+        followers.computeIfAbsent(dependency, unused -> new ArrayList<>(1)).add(change);
+      }
+      if (change.dependencies().isEmpty()) {
+        ready.add(change);
+      }
+    }
+    List<Change> ordered = new ArrayList<>();
+    while (!ready.isEmpty()) {
+      Change next = ready.remove();
+      ordered.add(next);
+      for (Change follower : followers.getOrDefault(next.id(), List.of())) {
+        if (lacking.merge(follower.id(), -1, Integer::sum) == 0) {
+          ready.add(follower);
+        }
+      }
+    }
+    return ordered;
+  }
+
+  /** Merges these changes and all before them. */
+  Document at(Collection<Hash> heads, Predicate<String> isName) {
+    Set<Hash> past = new HashSet<>(heads);
+    Deque<Hash> unvisited = new ArrayDeque<>(past);
+    while (!unvisited.isEmpty()) {
+      Hash id = unvisited.pop();
+      Change change = changes.get(id);
+      if (change == null) {
+        throw new BlindrelayException(
+            "this device has no change "
+                + id.brief()
+                + " to the document; see its history, or sync");
+      }
+      change.dependencies().stream().filter(past::add).forEach(unvisited::push);
+    }
+    Document document = new Document(isName);
+    inOrder().stream().filter(change -> past.contains(change.id())).forEach(document::apply);
+    return document;
+  }
+}

@@ -1,0 +1,143 @@
+package org.blindrelay.client.documents;
+
+import static org.blindrelay.store.Engine.Table.PRIVATE;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.blindrelay.client.sync.Outbox;
+import org.blindrelay.format.Bundle;
+import org.blindrelay.format.BundleBuilder;
+import org.blindrelay.format.Change;
+import org.blindrelay.format.ChangeContext;
+import org.blindrelay.format.Decoder;
+import org.blindrelay.format.Encoder;
+import org.blindrelay.format.FormatException;
+import org.blindrelay.format.Hash;
+import org.blindrelay.format.Signer;
+import org.blindrelay.format.Topic;
+import org.blindrelay.store.Batch;
+import org.blindrelay.store.Engine;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One space's unsealed changes: committed, but not yet signed.
+ *
+ * <p>They always fit in one bundle, which bounds the cost of loading and of sealing them. Each is
+ * in the engine once {@link #append} returns, and leaves in the write that stores its bundle.
+ */
+final class OpenBundle {
+  /** A commit rewrites the last page, so that sealing has few rows to read and delete. */
+  private static final int PAGE_BYTES = 3000;
+
+  private final Engine engine;
+  private final Hash space;
+  private final Signer signer;
+  private final Map<Topic, List<Change>> byDocument = new HashMap<>();
+  private final Encoder page = new Encoder();
+  private int pageCount;
+  private @Nullable BundleBuilder builder;
+
+  OpenBundle(Engine engine, Hash space, Signer signer) {
+    this.engine = engine;
+    this.space = space;
+    this.signer = signer;
+    byte[] head = engine.get(PRIVATE, Rows.OPEN_BUNDLE.key(space).toBytes());
+    if (head != null) {
+      Decoder in = new Decoder(head);
+      ChangeContext context = ChangeContext.of(space, signer.publicKey(), in.hash(), in.hash());
+      engine.scan(
+          PRIVATE,
+          Rows.OPEN_PAGE.key(space).toBytes(),
+          (key, value) -> {
+            loadPage(context, value);
+            return true;
+          });
+    }
+  }
+
+  /** The latest bundle that this device is known to have made in a space. */
+  static @Nullable Hash lastSealed(Engine engine, Hash space) {
+    byte[] row = engine.get(PRIVATE, Rows.LAST_BUNDLE.key(space).toBytes());
+    return row == null ? null : Hash.fromBytes(row);
+  }
+
+  static Batch putLastSealed(Batch batch, Bundle bundle) {
+    byte[] key = Rows.LAST_BUNDLE.key(bundle.space()).toBytes();
+    return batch.put(PRIVATE, key, bundle.id().toBytes());
+  }
+
+  int changeCount() {
+    return builder == null ? 0 : builder.changeCount();
+  }
+
+  Set<Topic> documents() {
+    return byDocument.keySet();
+  }
+
+  /** One document's changes, oldest first. */
+  List<Change> changes(Topic document) {
+    return byDocument.getOrDefault(document, List.of());
+  }
+
+  /** Commits a change, unless it does not fit with those already here. */
+  boolean append(Change change, List<Hash> sources, List<Hash> parts) {
+    if (!add(change, sources, parts)) {
+      return false;
+    }
+    Batch batch = new Batch();
+    if (pageCount == 0) {
+      Encoder head = new Encoder().id(change.context().grant()).id(change.context().epoch());
+      batch.put(PRIVATE, Rows.OPEN_BUNDLE.key(space).toBytes(), head.toBytes());
+    }
+    if (pageCount == 0 || page.size() + change.ciphertext().length > PAGE_BYTES) {
+      pageCount++;
+      page.truncate(0);
+    }
+    page.id(change.document()).ids(change.dependencies());
+    page.raw(change.nonce()).bytes(change.ciphertext()).ids(sources).ids(parts);
+    engine.write(batch.put(PRIVATE, pageKey(pageCount - 1), page.toBytes()));
+    return true;
+  }
+
+  /** Signs and publishes the changes, if there are any. This object is then spent. */
+  void seal(Outbox outbox) {
+    if (builder != null) {
+      Bundle bundle = builder.seal(signer);
+      Batch batch = new Batch().delete(PRIVATE, Rows.OPEN_BUNDLE.key(space).toBytes());
+      for (int i = 0; i < pageCount; i++) {
+        batch.delete(PRIVATE, pageKey(i));
+      }
+      outbox.publish(bundle, putLastSealed(batch, bundle));
+    }
+  }
+
+  private void loadPage(ChangeContext context, byte[] stored) {
+    Decoder in = new Decoder(stored);
+    while (in.remaining() > 0) {
+      Change change =
+          new Change(context, in.topic(), in.hashes(), in.raw(Change.NONCE_BYTES), in.bytes());
+      FormatException.check(
+          add(change, in.hashes(), in.hashes()), "the unsealed changes do not fit in a bundle");
+    }
+    pageCount++;
+    page.truncate(0).raw(stored);
+  }
+
+  private boolean add(Change change, List<Hash> sources, List<Hash> parts) {
+    BundleBuilder next =
+        builder != null ? builder : new BundleBuilder(change.context(), lastSealed(engine, space));
+    if (!next.add(change, sources, parts)) {
+      return false;
+    }
+    builder = next;
+    byDocument.computeIfAbsent(change.document(), unused -> new ArrayList<>()).add(change);
+    return true;
+  }
+
+  private byte[] pageKey(int number) {
+    return Rows.OPEN_PAGE.key(space).fixed(number, 4).toBytes();
+  }
+}

@@ -1,0 +1,240 @@
+package org.blindrelay.client.documents;
+
+import static org.blindrelay.store.Engine.Table.PRIVATE;
+
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import org.blindrelay.client.SnapshotInfo;
+import org.blindrelay.client.SnapshotInfo.Verdict;
+import org.blindrelay.client.documents.SnapshotBody.Setting;
+import org.blindrelay.format.ChangeContext;
+import org.blindrelay.format.Encoder;
+import org.blindrelay.format.FormatException;
+import org.blindrelay.format.Hash;
+import org.blindrelay.format.Item;
+import org.blindrelay.format.Signer;
+import org.blindrelay.format.Statement;
+import org.blindrelay.merge.Document;
+import org.blindrelay.merge.Snapshot;
+import org.blindrelay.reconcile.SnapshotIndex;
+import org.blindrelay.secrets.ContentKey;
+import org.blindrelay.store.Batch;
+import org.blindrelay.store.Engine;
+import org.blindrelay.store.SpaceStore;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Audits and replaces one document's published snapshots, on a device that holds its history.
+ *
+ * <p>Nothing of another device's snapshot is ever used here: it is computed again from the bundles
+ * that it covers, and the two are compared. The result is kept, so that the next audit replays only
+ * what came since.
+ */
+final class PublishedSnapshots {
+  /** A shorter history is fetched whole. */
+  static final int MIN_CHANGES = 10_000;
+
+  /** As many as a device that fetches the document may try. */
+  static final int CONSIDERED = 3;
+
+  private static final int MIN_UNCOVERED_CHANGES = 1000;
+  private static final int TYPICAL_CHANGE_BYTES = 64;
+  private static final int MAX_FRONTIER_BUNDLES = 4096;
+
+  private final DocumentSource source;
+  private final Engine engine;
+  private final SnapshotShelf shelf;
+
+  PublishedSnapshots(DocumentSource source) {
+    this.source = source;
+    this.engine = source.shared.holdings().store().engine();
+    this.shelf = new SnapshotShelf(source, SnapshotShelf.Use.AUDITING);
+  }
+
+  /** The latest to arrive, newest first. */
+  List<SnapshotInfo> list() {
+    List<SnapshotInfo> list = new ArrayList<>();
+    for (Statement statement : newest()) {
+      SnapshotHeader header = header(statement);
+      String author = source.shared.keyring().deviceName(statement.space(), statement.author());
+      long changes = header == null ? 0 : header.changeCount();
+      list.add(new SnapshotInfo(statement.id(), author, changes, verdict(statement)));
+    }
+    return list;
+  }
+
+  /** Audits what it can, oldest first. Returns false if something must wait for a key or repair. */
+  boolean audit() {
+    List<Statement> newest = newest();
+    boolean done = true;
+    for (int i = newest.size() - 1; i >= 0; i--) {
+      Statement statement = newest.get(i);
+      if (verdict(statement) == Verdict.UNCHECKED) {
+        Verdict verdict = check(statement);
+        done &= verdict != Verdict.UNCHECKED;
+        if (verdict != Verdict.UNCHECKED) {
+          byte[] row = {(byte) (verdict == Verdict.TRUE ? 1 : 0)};
+          engine.write(new Batch().put(PRIVATE, verdictKey(statement), row));
+        }
+      }
+    }
+    return done;
+  }
+
+  /** Whether a device that fetched the document now would get a bad snapshot, or a long tail. */
+  boolean isBehind(long changeCount) {
+    if (changeCount < MIN_CHANGES) {
+      return false;
+    }
+    List<Statement> newest = newest();
+    if (newest.isEmpty() || verdict(newest.get(0)) != Verdict.TRUE) {
+      return true;
+    }
+    SnapshotHeader header = SnapshotHeader.of(newest.get(0));
+    long worthwhile = header.manifest().bytes() / TYPICAL_CHANGE_BYTES;
+    return changeCount - header.changeCount() >= Math.max(MIN_UNCOVERED_CHANGES, worthwhile);
+  }
+
+  /** Queues a snapshot of every stored bundle, and returns whether it could. */
+  boolean publish(ChangeContext context, Signer signer) {
+    Replay replay = replayAllBut(Set.of());
+    if (replay == null || replay.frontier().size() > MAX_FRONTIER_BUNDLES) {
+      return false;
+    }
+    Snapshot snapshot = replay.merged().snapshot();
+    shelf.save(replay, snapshot, new Encoder());
+    if (snapshot.root().length > SnapshotBody.MAX_BLOB_BYTES / 2) {
+      return false;
+    }
+    SpaceStore store = source.store();
+    SnapshotBody body =
+        SnapshotBody.write(
+            replay,
+            snapshot,
+            Objects.requireNonNull(setting(context.epoch())),
+            part -> {
+              if (!store.holdsPart(part.id())) {
+                store.addPart(part);
+              }
+            });
+    Hash replaced = newest().stream().findFirst().map(Item::id).orElse(Hash.ZERO);
+    Statement statement = body.sign(context, signer, replaced);
+    Batch trusted = new Batch().put(PRIVATE, verdictKey(statement), new byte[] {1});
+    source.shared.outbox().publish(statement, trusted);
+    return true;
+  }
+
+  /** Forgets the kept result, after it proved damaged. */
+  void discardKept() {
+    shelf.discard();
+  }
+
+  private Verdict check(Statement statement) {
+    SnapshotHeader header = header(statement);
+    if (header == null) {
+      return Verdict.FALSE;
+    }
+    Setting setting = setting(header.epoch());
+    List<Long> uncovered = uncovered(header.frontier(), header.bundleCount());
+    Replay replay =
+        setting == null || uncovered == null ? null : replayAllBut(new HashSet<>(uncovered));
+    if (setting == null || replay == null) {
+      return Verdict.UNCHECKED;
+    }
+    Snapshot snapshot = replay.merged().snapshot();
+    shelf.save(replay, snapshot, new Encoder());
+    SnapshotBody expected = SnapshotBody.write(replay, snapshot, setting, part -> {});
+    return expected.equals(new SnapshotBody(header, statement.parts()))
+        ? Verdict.TRUE
+        : Verdict.FALSE;
+  }
+
+  /** Replays the document's other bundles, or returns null if one of them cannot be read. */
+  private @Nullable Replay replayAllBut(Set<Long> leftOut) {
+    SnapshotShelf.Saved kept = shelf.load();
+    Replay replay = kept == null ? null : kept.replay();
+    List<Long> rest = replay == null ? null : uncovered(replay.frontier(), replay.bundleCount());
+    if (replay == null || rest == null || !new HashSet<>(rest).containsAll(leftOut)) {
+      replay = new Replay(new Document(source::isName), source.keys);
+      rest = allPositions();
+    }
+    while (addAll(replay, rest, leftOut)) {
+      if (!replay.isSpoiled()) {
+        return replay;
+      }
+      replay = replay.restart(new Document(source::isName));
+      rest = allPositions();
+    }
+    return null;
+  }
+
+  private boolean addAll(Replay replay, List<Long> positions, Set<Long> leftOut) {
+    SpaceStore store = source.store();
+    for (long position : positions) {
+      if (!leftOut.contains(position)) {
+        Hash id = store.entry(position).id();
+        Slice slice = source.slice(position, id);
+        if (slice == null ? !store.holds(id) : !replay.add(slice, source.isHeld(slice))) {
+          return false;
+        }
+      }
+    }
+    return true;
+  }
+
+  private List<Long> allPositions() {
+    return source.store().positions(source.address.topic(), 0, Integer.MAX_VALUE);
+  }
+
+  private @Nullable List<Long> uncovered(List<Hash> frontier, long bundleCount) {
+    return SnapshotIndex.uncovered(source.store(), source.address.topic(), frontier, bundleCount);
+  }
+
+  private List<Statement> newest() {
+    SpaceStore store = source.store();
+    List<Statement> statements = new ArrayList<>();
+    for (long position :
+        SnapshotIndex.newest(store, SnapshotIndex.topicOf(source.address.topic()), CONSIDERED)) {
+      byte[] body = store.body(position);
+      if (body != null && Item.parseStored(store.id(), body) instanceof Statement statement) {
+        statements.add(statement);
+      }
+    }
+    return statements;
+  }
+
+  private Verdict verdict(Statement statement) {
+    byte[] row = engine.get(PRIVATE, verdictKey(statement));
+    if (row != null && row[0] == 0) {
+      return Verdict.FALSE;
+    }
+    SnapshotHeader header = header(statement);
+    if (!SnapshotHeader.isOfThisVersion(statement)
+        || (header != null && !source.isCurrent(statement.author(), header))) {
+      return Verdict.OUTDATED;
+    }
+    return row == null ? Verdict.UNCHECKED : Verdict.TRUE;
+  }
+
+  private @Nullable Setting setting(Hash epoch) {
+    ContentKey key = source.shared.keyring().key(source.address.space(), epoch);
+    return key == null
+        ? null
+        : new Setting(source.address.topic(), epoch, key, source.accessVersion());
+  }
+
+  private byte[] verdictKey(Statement statement) {
+    return Rows.VERDICT.key(source.address).id(statement.id()).toBytes();
+  }
+
+  private static @Nullable SnapshotHeader header(Statement statement) {
+    try {
+      return SnapshotHeader.of(statement);
+    } catch (FormatException e) {
+      return null;
+    }
+  }
+}

@@ -1,0 +1,179 @@
+package org.blindrelay.client.documents;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.Set;
+import java.util.TreeSet;
+import org.blindrelay.format.Change;
+import org.blindrelay.format.Decoder;
+import org.blindrelay.format.Encoder;
+import org.blindrelay.format.Hash;
+import org.blindrelay.merge.Document;
+import org.blindrelay.secrets.DocumentKey;
+
+/**
+ * A merged document, and which bundles it was made of. It knows no store.
+ *
+ * <p>A restored device may seal a change twice. The change is in effect if any bundle with it is,
+ * whatever their order: if a held copy was applied first, the replay is {@link #isSpoiled spoiled},
+ * and must be {@link #restart}ed.
+ */
+public final class Replay {
+  /** Roughly what the merge keeps of a change, besides its content. */
+  private static final int CHANGE_BYTES = 64;
+
+  private final Document merged;
+  private final DocumentKeys keys;
+
+  /** The bundle of each head and waiting change, and until the next trim of some others. */
+  private final Map<Hash, Hash> bundleOf = new HashMap<>();
+
+  private final NavigableSet<Hash> frontier = new TreeSet<>();
+  private final NavigableSet<Hash> held = new TreeSet<>();
+  private final Set<Hash> neverHeld = new HashSet<>();
+  private int trimAbove = 1024;
+  private long bundleCount;
+  private boolean spoiled;
+  private long appliedChanges;
+  private long appliedBytes;
+
+  public Replay(Document merged, DocumentKeys keys) {
+    this.merged = merged;
+    this.keys = keys;
+  }
+
+  public Document merged() {
+    return merged;
+  }
+
+  /** Applies a bundle that was not added before. Returns false, doing nothing, without its key. */
+  public boolean add(Slice slice, boolean isHeld) {
+    return add(slice, isHeld, 0);
+  }
+
+  /** The same, where the first {@code known} changes were applied while they were unsealed. */
+  boolean add(Slice slice, boolean isHeld, int known) {
+    if (!apply(slice, isHeld, known)) {
+      return false;
+    }
+    bundleCount++;
+    slice.header().earlierBundles().forEach(frontier::remove);
+    frontier.add(slice.bundle());
+    return true;
+  }
+
+  /** Applies a bundle's changes without counting the bundle. */
+  boolean apply(Slice slice, boolean isHeld, int known) {
+    DocumentKey key = keys.key(slice.epoch());
+    if (key == null) {
+      return false;
+    }
+    spoiled |= isHeld && known > 0;
+    List<Change> changes = slice.changes();
+    for (int i = 0; i < changes.size(); i++) {
+      Change change = changes.get(i);
+      if (i >= known) {
+        apply(keys.decrypt(key, change, isHeld && !neverHeld.contains(change.id())));
+      }
+      boolean isFollowed =
+          i + 1 < changes.size() && changes.get(i + 1).dependencies().contains(change.id());
+      if (!isFollowed || merged.hasWaiting()) {
+        bundleOf.put(change.id(), slice.bundle());
+      }
+    }
+    if (bundleOf.size() > trimAbove) {
+      trim();
+    }
+    return true;
+  }
+
+  void apply(org.blindrelay.merge.Change change) {
+    if (change.held()) {
+      held.add(change.id());
+    } else if (held.contains(change.id())) {
+      neverHeld.add(change.id());
+      spoiled = true;
+    }
+    merged.apply(change);
+    appliedChanges++;
+    appliedBytes += CHANGE_BYTES + change.plaintext().length;
+  }
+
+  boolean isSpoiled() {
+    return spoiled;
+  }
+
+  /** An empty replay that avoids what spoiled this one. */
+  Replay restart(Document empty) {
+    Replay next = new Replay(empty, keys);
+    next.neverHeld.addAll(neverHeld);
+    return next;
+  }
+
+  /** The bundles that hold these heads or waiting changes. Unsealed changes have none. */
+  List<Hash> bundlesOf(List<Hash> changes) {
+    List<Hash> bundles = new ArrayList<>();
+    for (Hash change : changes) {
+      Hash bundle = bundleOf.get(change);
+      if (bundle != null) {
+        bundles.add(bundle);
+      }
+    }
+    return bundles;
+  }
+
+  /** The changes that lack a dependency. A snapshot leaves them out. */
+  List<Hash> waiting() {
+    List<Hash> ids = new ArrayList<>();
+    merged.waiting().forEach(change -> ids.add(change.id()));
+    return ids;
+  }
+
+  /** The added bundles that no later one names. All the others can be reached from them. */
+  List<Hash> frontier() {
+    return List.copyOf(frontier);
+  }
+
+  long bundleCount() {
+    return bundleCount;
+  }
+
+  /** How many changes this object has merged itself, rather than found in a snapshot. */
+  long appliedChanges() {
+    return appliedChanges;
+  }
+
+  long appliedBytes() {
+    return appliedBytes;
+  }
+
+  /** Writes what a snapshot of the merged document lacks to become this replay again. */
+  Encoder encode(Encoder out) {
+    trim();
+    out.varint(bundleCount).ids(frontier).ids(held).varint(bundleOf.size());
+    bundleOf.forEach((change, bundle) -> out.id(change).id(bundle));
+    return out;
+  }
+
+  static Replay decode(Decoder in, Document merged, DocumentKeys keys) {
+    Replay replay = new Replay(merged, keys);
+    replay.bundleCount = in.varint();
+    replay.frontier.addAll(in.hashes());
+    replay.held.addAll(in.hashes());
+    for (int left = in.count(); left > 0; left--) {
+      replay.bundleOf.put(in.hash(), in.hash());
+    }
+    return replay;
+  }
+
+  private void trim() {
+    Set<Hash> needed = new HashSet<>(merged.heads());
+    needed.addAll(waiting());
+    bundleOf.keySet().retainAll(needed);
+    trimAbove = 2 * bundleOf.size() + 1024;
+  }
+}

@@ -1,0 +1,48 @@
+package org.blindrelay.client.documents;
+
+import org.blindrelay.format.Decoder;
+import org.blindrelay.format.Encoder;
+import org.blindrelay.format.Hash;
+
+/** The kinds of private row that this package keeps, by the two letters that start their keys. */
+enum Rows {
+  /** A space, to this device's latest bundle in it. */
+  LAST_BUNDLE("dl"),
+  /** A space with unsealed changes, to their grant and epoch. */
+  OPEN_BUNDLE("uh"),
+  /** A space and a page number, to some unsealed changes. */
+  OPEN_PAGE("up"),
+  /** A document, to its local snapshot. */
+  SNAPSHOT("sl"),
+  /** A document and a digest, to a section of its local snapshot. */
+  SECTION("ss"),
+  /** A document, to a sampled count of the changes that arrived since its last upkeep. */
+  GROWTH("sg"),
+  /** A document that may need a new published snapshot. */
+  DUE("sd"),
+  /** A document and a published snapshot's id, to whether an audit found it true. */
+  VERDICT("sv");
+
+  private final String letters;
+
+  Rows(String letters) {
+    this.letters = letters;
+  }
+
+  Encoder key() {
+    return new Encoder(96).u8(letters.charAt(0)).u8(letters.charAt(1));
+  }
+
+  Encoder key(Hash space) {
+    return key().id(space);
+  }
+
+  Encoder key(Address document) {
+    return key(document.space()).id(document.topic());
+  }
+
+  /** Reads what follows the letters. */
+  static Decoder parse(byte[] key) {
+    return new Decoder(key, 2, key.length - 2);
+  }
+}

@@ -1,0 +1,49 @@
+package org.blindrelay.client.documents;
+
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** A least-recently-used cache bounded in bytes. It keeps its newest entry, however large. */
+final class SizedCache<K, V> {
+  private record Entry<V>(V value, long bytes) {}
+
+  private final Map<K, Entry<V>> entries = new LinkedHashMap<>(16, 0.75f, true);
+  private final long maxBytes;
+  private long bytes;
+
+  SizedCache(long maxBytes) {
+    this.maxBytes = maxBytes;
+  }
+
+  @Nullable V get(K key) {
+    Entry<V> entry = entries.get(key);
+    return entry == null ? null : entry.value;
+  }
+
+  void put(K key, V value, long size) {
+    remove(key);
+    Iterator<Entry<V>> oldest = entries.values().iterator();
+    while (bytes + size > maxBytes && oldest.hasNext()) {
+      bytes -= oldest.next().bytes;
+      oldest.remove();
+    }
+    entries.put(key, new Entry<>(value, size));
+    bytes += size;
+  }
+
+  @Nullable V remove(K key) {
+    Entry<V> entry = entries.remove(key);
+    if (entry == null) {
+      return null;
+    }
+    bytes -= entry.bytes;
+    return entry.value;
+  }
+
+  void clear() {
+    entries.clear();
+    bytes = 0;
+  }
+}

@@ -1,0 +1,364 @@
+package org.blindrelay.client.documents;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.gson.JsonElement;
+import com.google.gson.JsonObject;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.blindrelay.client.Conflict;
+import org.blindrelay.client.Document;
+import org.blindrelay.client.Revision;
+import org.blindrelay.client.SnapshotInfo;
+import org.blindrelay.client.sync.SyncHost;
+import org.blindrelay.format.BlindrelayException;
+import org.blindrelay.format.FormatException;
+import org.blindrelay.format.Hash;
+import org.blindrelay.format.Part;
+import org.blindrelay.format.PublicKey;
+import org.blindrelay.merge.Transaction;
+import org.blindrelay.secrets.ChunkCipher;
+import org.blindrelay.store.SpaceStore;
+import org.jspecify.annotations.Nullable;
+
+/** The public handle. It takes the device's lock for each call, but never while streaming. */
+final class StoredDocument implements Document {
+  /** Chunks stored under one hold of the lock. A smaller attachment is a single commit. */
+  private static final int CHUNKS_AT_ONCE = 32;
+
+  private final Documents documents;
+  private final SyncHost host;
+  private final Hash space;
+  private final String name;
+  private @Nullable Address address;
+
+  StoredDocument(Documents documents, SyncHost host, Hash space, String name) {
+    this.documents = documents;
+    this.host = host;
+    this.space = space;
+    this.name = checkName("a document", name);
+  }
+
+  @Override
+  public String name() {
+    return name;
+  }
+
+  @Override
+  public boolean exists() {
+    return view(merged -> merged.exists() && !merged.isDeleted());
+  }
+
+  @Override
+  public JsonObject read() {
+    return viewExisting(merged -> merged.value());
+  }
+
+  @Override
+  public Optional<JsonElement> get(String pointer) {
+    return viewExisting(merged -> merged.get(pointer));
+  }
+
+  @Override
+  public List<String> warnings() {
+    List<String> warnings = loaded(LoadedDocument::warnings);
+    for (SnapshotInfo snapshot : snapshots()) {
+      if (snapshot.verdict() == SnapshotInfo.Verdict.FALSE) {
+        warnings.add(
+            snapshot.author()
+                + " published snapshot "
+                + snapshot.id().brief()
+                + ", which disagrees with the history; this device uses the history");
+      }
+    }
+    return warnings;
+  }
+
+  @Override
+  public List<SnapshotInfo> snapshots() {
+    return locked(() -> new PublishedSnapshots(source()).list());
+  }
+
+  @Override
+  public Hash put(JsonObject value) {
+    return locked(() -> commit(transaction -> transaction.put(value), List.of(), false));
+  }
+
+  @Override
+  public Hash edit(Consumer<Transaction> edit) {
+    return locked(() -> commit(unlessDeleted(edit), List.of(), true));
+  }
+
+  @Override
+  public Hash delete() {
+    return locked(
+        () -> {
+          viewExisting(merged -> merged);
+          return commit(Transaction::delete, List.of(), true);
+        });
+  }
+
+  @Override
+  public Hash restore() {
+    return locked(
+        () -> {
+          if (!view(merged -> merged.isDeleted())) {
+            throw new BlindrelayException(
+                quoted() + " is not deleted; there is nothing to restore");
+          }
+          return commit(Transaction::undelete, List.of(), true);
+        });
+  }
+
+  @Override
+  public List<Conflict> conflicts() {
+    return viewExisting(
+        merged -> {
+          List<Conflict> conflicts = new ArrayList<>();
+          for (org.blindrelay.merge.Conflict conflict : merged.conflicts()) {
+            List<Conflict.Value> values = new ArrayList<>();
+            conflict
+                .values()
+                .forEach(
+                    v -> values.add(new Conflict.Value(v.value(), nameOf(v.author()), v.change())));
+            conflicts.add(new Conflict(conflict.pointer(), values));
+          }
+          return conflicts;
+        });
+  }
+
+  @Override
+  public List<Hash> heads() {
+    return view(merged -> merged.heads());
+  }
+
+  @Override
+  public List<Revision> history() {
+    return locked(() -> History.of(source()).revisions(this::nameOf));
+  }
+
+  @Override
+  public void exportHistory(OutputStream out) {
+    if (!view(merged -> merged.exists())) {
+      throw missing();
+    }
+    try {
+      new ExportWriter(host, locked(this::source), out).write(name);
+    } catch (IOException e) {
+      throw new BlindrelayException("could not write out the history: " + e, e);
+    }
+  }
+
+  @Override
+  public JsonObject readAt(List<Hash> changes) {
+    return locked(() -> History.of(source())).at(changes, name::equals).value();
+  }
+
+  @Override
+  public Hash attach(String attachmentName, InputStream content) {
+    checkName("an attachment", attachmentName);
+    ChunkCipher cipher = locked(() -> ChunkCipher.generate(host.random()));
+    List<Part> unstored = new ArrayList<>();
+    Consumer<Part> collect =
+        part -> {
+          unstored.add(part);
+          if (unstored.size() == CHUNKS_AT_ONCE) {
+            locked(() -> store(unstored));
+            unstored.clear();
+          }
+        };
+    Attachment attachment;
+    try {
+      attachment = new Attachment(cipher, Blob.write(content, cipher, collect));
+    } catch (IOException e) {
+      throw unreadable(attachmentName, e);
+    }
+    Consumer<Transaction> edit = tx -> tx.attach(attachmentName, attachment.encode());
+    return locked(
+        () -> {
+          store(unstored);
+          return commit(unlessDeleted(edit), attachment.content().roots(), true);
+        });
+  }
+
+  @Override
+  public Hash attach(String attachmentName, Path file) {
+    try (InputStream in = Files.newInputStream(file)) {
+      Blob.checkSize(Files.size(file));
+      return attach(attachmentName, in);
+    } catch (IOException e) {
+      throw unreadable(attachmentName, e);
+    }
+  }
+
+  @Override
+  public List<String> attachments() {
+    return viewExisting(merged -> List.copyOf(merged.attachments().keySet()));
+  }
+
+  @Override
+  public long attachment(String attachmentName, OutputStream out) {
+    byte[] reference =
+        viewExisting(merged -> Optional.ofNullable(merged.attachments().get(attachmentName)))
+            .orElseThrow(
+                () ->
+                    new BlindrelayException(
+                        quoted()
+                            + " has no attachment '"
+                            + attachmentName
+                            + "'; it has "
+                            + attachments()));
+    try {
+      Attachment attachment = Attachment.decode(reference);
+      attachment.content().read(attachment.cipher(), ids -> locked(() -> parts(ids)), out);
+      return attachment.content().bytes();
+    } catch (FormatException e) {
+      throw new BlindrelayException(
+          "attachment '"
+              + attachmentName
+              + "' is malformed ("
+              + e.getMessage()
+              + "); attach it again",
+          e);
+    } catch (IOException e) {
+      throw new BlindrelayException("could not write out '" + attachmentName + "': " + e, e);
+    }
+  }
+
+  /** Returns how many it stored. */
+  private int store(List<Part> parts) {
+    documents.committer.checkWritable(space);
+    parts.forEach(host.holdings().store().space(space)::addPart);
+    return parts.size();
+  }
+
+  private List<Part> parts(List<Hash> ids) {
+    SpaceStore store = host.holdings().store().space(space);
+    List<Part> parts = new ArrayList<>();
+    for (Hash id : ids) {
+      byte[] encoded = store.part(id);
+      if (encoded == null) {
+        throw new BlindrelayException(
+            "chunk " + id.brief() + " is missing or damaged on this device; sync to fetch it");
+      }
+      parts.add(Part.decode(encoded));
+    }
+    return parts;
+  }
+
+  private Hash commit(Consumer<Transaction> edit, List<Hash> parts, boolean evenIfEmpty) {
+    Consumer<Transaction> named =
+        transaction -> {
+          documents.editing = true;
+          try {
+            transaction.name(name);
+            edit.accept(transaction);
+          } finally {
+            documents.editing = false;
+          }
+        };
+    return documents.committer.commit(new Committer.Request(address(), named, parts, evenIfEmpty));
+  }
+
+  private Consumer<Transaction> unlessDeleted(Consumer<Transaction> edit) {
+    return transaction -> {
+      if (transaction.isDeleted()) {
+        throw deleted();
+      }
+      edit.accept(transaction);
+    };
+  }
+
+  private <T> T viewExisting(Function<org.blindrelay.merge.Document, T> action) {
+    return view(
+        merged -> {
+          if (!merged.exists()) {
+            throw missing();
+          }
+          if (merged.isDeleted()) {
+            throw deleted();
+          }
+          return action.apply(merged);
+        });
+  }
+
+  private <T> T view(Function<org.blindrelay.merge.Document, T> action) {
+    return loaded(document -> action.apply(document.merged()));
+  }
+
+  private <T> T loaded(Function<LoadedDocument, T> action) {
+    return locked(() -> documents.cache.with(address(), action));
+  }
+
+  private <T> T locked(Supplier<T> action) {
+    return host.transact(
+        () -> {
+          if (documents.editing) {
+            throw new BlindrelayException(
+                "an edit function called a document; use only the transaction that it is given");
+          }
+          return action.get();
+        });
+  }
+
+  private DocumentSource source() {
+    return new DocumentSource(documents.shared, address());
+  }
+
+  private Address address() {
+    if (address == null) {
+      address = new Address(space, documents.shared.keyring().topic(space, name));
+    }
+    return address;
+  }
+
+  private String nameOf(PublicKey device) {
+    return documents.shared.keyring().deviceName(space, device);
+  }
+
+  private String quoted() {
+    return "document '" + name + "'";
+  }
+
+  private BlindrelayException missing() {
+    List<String> warnings = warnings();
+    String why =
+        warnings.isEmpty()
+            ? "; check the name, or sync"
+            : " that it can read: " + String.join("; ", warnings);
+    return new BlindrelayException("this device has no " + quoted() + why);
+  }
+
+  private BlindrelayException deleted() {
+    return new BlindrelayException(quoted() + " is deleted; restore it, or put a new value");
+  }
+
+  private static BlindrelayException unreadable(String attachmentName, IOException cause) {
+    return new BlindrelayException(
+        "could not read the content of '" + attachmentName + "', so it was not attached: " + cause,
+        cause);
+  }
+
+  private static String checkName(String what, String name) {
+    if (name.isEmpty()
+        || !UTF_8.newEncoder().canEncode(name)
+        || name.getBytes(UTF_8).length > MAX_NAME_BYTES
+        || name.chars().anyMatch(Character::isISOControl)) {
+      throw new BlindrelayException(
+          what
+              + " needs a name of 1 to "
+              + MAX_NAME_BYTES
+              + " bytes of valid text, without control characters");
+    }
+    return name;
+  }
+}
