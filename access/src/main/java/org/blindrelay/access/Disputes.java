@@ -54,6 +54,16 @@ final class Disputes {
     return inCycles.contains(removal);
   }
 
+  /** The removals that make one fail; none if it takes effect. */
+  Set<Hash> defeaters(Hash removal) {
+    Set<Hash> defeaters = new HashSet<>();
+    if (!takesEffect(removal)) {
+      defeaters.addAll(opponents.getOrDefault(removal, Set.of()));
+      defeaters.removeIf(other -> !takesEffect(other));
+    }
+    return defeaters;
+  }
+
   private void uphold(Set<Hash> removals) {
     effective.addAll(removals);
     for (Hash removal : removals) {

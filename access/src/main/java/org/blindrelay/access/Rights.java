@@ -113,6 +113,11 @@ public final class Rights {
     return settled().isInCycle(removal);
   }
 
+  /** The removals that make one fail; none if it takes effect. */
+  public Set<Hash> defeaters(Hash removal) {
+    return settled().defeaters(removal);
+  }
+
   /** The device's grants, and for each one that is not live, the removals that are to blame. */
   Set<Hash> evidence(PublicKey device) {
     Set<Hash> evidence = new HashSet<>();

@@ -31,6 +31,11 @@ public final class Batch {
     return this;
   }
 
+  /** Deletes the rows that the engine now has under a prefix. */
+  public void deleteAll(Engine engine, Table table, byte[] prefix) {
+    engine.scan(table, prefix, (key, value) -> writes.add(new Write(table, key, null)));
+  }
+
   public List<Write> writes() {
     return writes;
   }

@@ -3,6 +3,7 @@ package org.blindrelay.store;
 import static org.blindrelay.store.Engine.Table.INDEX;
 
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -117,6 +118,20 @@ public final class Store {
 
   public Batch putMeta(Batch batch, String name, byte[] value) {
     return batch.put(INDEX, key(Row.META).string(name).toBytes(), value);
+  }
+
+  /**
+   * Deletes every row of a space, in one write with the rest of the batch. Only devices do this.
+   */
+  public void erase(Hash id, Batch batch) {
+    SpaceStore space = space(id);
+    for (Row row : EnumSet.range(Row.LOG, Row.ROOT)) {
+      batch.deleteAll(engine, INDEX, space.key(row).toBytes());
+      batch.deleteAll(engine, Engine.Table.BODIES, space.key(row).toBytes());
+    }
+    batch.deleteAll(engine, INDEX, key(Row.DAMAGED).id(id).toBytes());
+    engine.write(batch.delete(INDEX, key(Row.SPACE).id(id).toBytes()));
+    cache.remove(id);
   }
 
   /** Does put-off work: brings lagging Merkle trees up to date, and trims the cache. */
