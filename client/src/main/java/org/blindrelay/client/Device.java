@@ -1,0 +1,237 @@
+package org.blindrelay.client;
+
+import static java.util.stream.Collectors.toList;
+
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.util.List;
+import java.util.Random;
+import java.util.function.BiFunction;
+import org.blindrelay.client.internal.Core;
+import org.blindrelay.client.internal.DeviceHome;
+import org.blindrelay.client.internal.Names;
+import org.blindrelay.client.sync.Syncer;
+import org.blindrelay.format.PublicKey;
+import org.blindrelay.store.Engine;
+import org.blindrelay.transport.GrpcDialer;
+import org.blindrelay.transport.PeerListener;
+
+/**
+ * One device: its keys, its encrypted store and its spaces. Thread-safe. While it is open, no other
+ * process can open its directory.
+ *
+ * <pre>{@code
+ * try (Device tablet = Device.open(home, Unlock.passphrase(words), DeviceOptions.defaults())) {
+ *   tablet.space("aurora").document("survey-2027").put("{\"hull\": \"sound\"}");
+ *   boolean saved = tablet.sync(SyncOptions.defaults()).upToDate();
+ * }
+ * }</pre>
+ *
+ * <p>Every refusal is a {@link BlindrelayException} whose message is meant for the user.
+ */
+public final class Device implements AutoCloseable {
+  private final DeviceHome home;
+  private final Core core;
+  private final DeviceOptions options;
+
+  private Device(DeviceHome home, Core core, DeviceOptions options) {
+    this.home = home;
+    this.core = core;
+    this.options = options;
+  }
+
+  /**
+   * Creates an organization in a new directory. The device, "admin", is its first administrator.
+   */
+  public static Device createOrganization(
+      Path home, Unlock unlock, String name, DeviceOptions options) {
+    String checked = Names.checked("organization", name);
+    return start(
+        home,
+        unlock,
+        options,
+        true,
+        (engine, random) -> Core.createOrganization(engine, random, options.bundleLimit, checked));
+  }
+
+  /**
+   * Creates a device in a new directory. Hand its {@link #enrolmentRequest} to an administrator.
+   */
+  public static Device request(Path home, Unlock unlock, String deviceName, DeviceOptions options) {
+    String checked = Names.checked("device", deviceName);
+    return start(
+        home,
+        unlock,
+        options,
+        true,
+        (engine, random) -> Core.request(engine, random, options.bundleLimit, checked));
+  }
+
+  /**
+   * Creates, in a new directory, a device that acts as the organization's recovery key. After a
+   * sync it administers every space. Delete the directory once it has done its job.
+   */
+  public static Device recover(
+      Path home, Unlock unlock, String recoveryJson, DeviceOptions options) {
+    return start(
+        home,
+        unlock,
+        options,
+        true,
+        (engine, random) -> Core.recover(engine, random, options.bundleLimit, recoveryJson));
+  }
+
+  /** Opens a device. The time this takes does not depend on what it holds. */
+  public static Device open(Path home, Unlock unlock, DeviceOptions options) {
+    return start(
+        home,
+        unlock,
+        options,
+        false,
+        (engine, random) -> Core.open(engine, random, options.bundleLimit));
+  }
+
+  private static Device start(
+      Path directory,
+      Unlock unlock,
+      DeviceOptions options,
+      boolean create,
+      BiFunction<Engine, Random, Core> load) {
+    Random random = new SecureRandom();
+    DeviceHome.Mode mode = new DeviceHome.Mode(create, options.fsync, options.lockWait);
+    DeviceHome home = DeviceHome.open(directory, unlock.lock, mode, random);
+    try {
+      return new Device(home, load.apply(home.engine(), random), options);
+    } catch (RuntimeException e) {
+      home.close();
+      throw e;
+    }
+  }
+
+  public PublicKey id() {
+    return core.identity().id();
+  }
+
+  public String name() {
+    return core.identity().name();
+  }
+
+  /** Locks the device's keys anew. Copies of its directory still open in the old way. */
+  public void changeUnlock(Unlock unlock) {
+    core.run(() -> home.relock(unlock.lock, core.random()));
+  }
+
+  /** The public file that an administrator needs to enrol this device. */
+  public String enrolmentRequest() {
+    return core.enrolmentRequest();
+  }
+
+  /** As an administrator, enrols a device, and returns the invite for it to {@link #join} with. */
+  public String enroll(String requestJson) {
+    return core.enroll(requestJson);
+  }
+
+  /** Joins the organization, and pins the cluster, that an invite names. */
+  public void join(String inviteJson) {
+    core.join(inviteJson);
+  }
+
+  public boolean hasJoined() {
+    return core.hasJoined();
+  }
+
+  /** The organization's name, fingerprint and directory. */
+  public OrganizationView organization() {
+    return new OrganizationView(core);
+  }
+
+  /** The organization's public file, which its host needs. */
+  public String organizationJson() {
+    return core.organization().toJson();
+  }
+
+  /** Pins the cluster that this file describes. Later invites carry it. */
+  public void connect(String clusterJson) {
+    core.connect(clusterJson);
+  }
+
+  /** As an administrator of the organization, founds a space. */
+  public Space createSpace(String name) {
+    return new Space(core, core.with(parts -> parts.spaces().create(name)));
+  }
+
+  /** The space with that name. Throws if this device has none. */
+  public Space space(String name) {
+    return new Space(core, core.with(parts -> parts.spaces().find(name)));
+  }
+
+  /** The spaces on this device, in order of name. */
+  public List<Space> spaces() {
+    return core.with(parts -> parts.spaces().list()).stream()
+        .map(state -> new Space(core, state))
+        .collect(toList());
+  }
+
+  /** Syncs with the cluster until this device is up to date or the time is up. */
+  public SyncResult sync(SyncOptions syncOptions) {
+    SyncResult result = syncer().sync(syncOptions);
+    for (String name : core.with(parts -> parts.erasure().obeyRemovals())) {
+      syncOptions.listener().warning(name + " was erased from this device, as its removal asked.");
+    }
+    afterSync();
+    return result;
+  }
+
+  /** Exchanges changes with a device that {@linkplain #servePeers serves}. That saves nothing. */
+  public PeerSyncResult syncWithPeer(String address, SyncOptions syncOptions) {
+    PeerSyncResult result = syncer().syncWithPeer(address, syncOptions);
+    afterSync();
+    return result;
+  }
+
+  /** Lets other devices of the organization sync the spaces that they share with this one. */
+  public PeerServer servePeers(InetSocketAddress address) {
+    Syncer syncer = syncer();
+    PeerListener listener = PeerListener.start(address, syncer::acceptPeer);
+    return new PeerServer() {
+      @Override
+      public int port() {
+        return listener.port();
+      }
+
+      @Override
+      public void close() {
+        listener.close();
+      }
+    };
+  }
+
+  public DeviceStatus status() {
+    return core.status();
+  }
+
+  /** The device's insides, for this project's own tools. They may change in any release. */
+  public Core core() {
+    return core;
+  }
+
+  /** Waits for a running edit, then frees the directory. Closing again does nothing. */
+  @Override
+  public void close() {
+    if (core.close()) {
+      home.close();
+    }
+  }
+
+  private Syncer syncer() {
+    return new Syncer(core, new GrpcDialer(options.sockets));
+  }
+
+  private void afterSync() {
+    boolean more = true;
+    while (more) {
+      more = core.transact(() -> core.documents().afterSync());
+    }
+  }
+}

@@ -1,0 +1,52 @@
+package org.blindrelay.client;
+
+import java.time.Duration;
+import javax.net.SocketFactory;
+import org.blindrelay.format.BlindrelayException;
+import org.jspecify.annotations.Nullable;
+
+/** How to open a device. Immutable; the defaults are the safe choice. */
+public final class DeviceOptions {
+  private static final DeviceOptions DEFAULTS =
+      new DeviceOptions(null, Integer.MAX_VALUE, true, Duration.ofSeconds(5));
+
+  final @Nullable SocketFactory sockets;
+  final int bundleLimit;
+  final boolean fsync;
+  final Duration lockWait;
+
+  private DeviceOptions(
+      @Nullable SocketFactory sockets, int bundleLimit, boolean fsync, Duration lockWait) {
+    this.sockets = sockets;
+    this.bundleLimit = bundleLimit;
+    this.fsync = fsync;
+    this.lockWait = lockWait;
+  }
+
+  public static DeviceOptions defaults() {
+    return DEFAULTS;
+  }
+
+  /** Makes outgoing connections with this factory, for instance to bind them to one network. */
+  public DeviceOptions withSocketFactory(SocketFactory factory) {
+    return new DeviceOptions(factory, bundleLimit, fsync, lockWait);
+  }
+
+  /** Signs at most this many changes together. By default only a bundle's size limits it. */
+  public DeviceOptions withBundleLimit(int changes) {
+    if (changes < 1) {
+      throw new BlindrelayException("A bundle limit must be at least 1 change.");
+    }
+    return new DeviceOptions(sockets, changes, fsync, lockWait);
+  }
+
+  /** Skips fsync, so that a power cut can lose edits. Only for building test data. */
+  public DeviceOptions withoutFsync() {
+    return new DeviceOptions(sockets, bundleLimit, false, lockWait);
+  }
+
+  /** How long to wait for another process to close the device. The default is 5 seconds. */
+  public DeviceOptions withLockWait(Duration wait) {
+    return new DeviceOptions(sockets, bundleLimit, fsync, wait);
+  }
+}

@@ -1,0 +1,14 @@
+package org.blindrelay.client;
+
+import java.util.List;
+
+/**
+ * Where a device stands.
+ *
+ * @param unackedChanges edits held here, this device's or a shipmate's, that are not yet saved
+ * @param unackedItems bundles and access records that wait for an ack
+ * @param heldChanges edits without effect that this device wrote or could admit
+ * @param notices what the user should know of removals, held edits and missing keys
+ */
+public record DeviceStatus(
+    long unackedChanges, long unackedItems, int spaces, long heldChanges, List<String> notices) {}

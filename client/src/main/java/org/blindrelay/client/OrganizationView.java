@@ -1,0 +1,96 @@
+package org.blindrelay.client;
+
+import static java.util.stream.Collectors.toList;
+
+import java.util.List;
+import java.util.function.Function;
+import org.blindrelay.client.internal.Administration;
+import org.blindrelay.client.internal.Core;
+import org.blindrelay.client.internal.EnrolmentRequest;
+import org.blindrelay.client.internal.Fingerprint;
+import org.blindrelay.client.internal.Invite;
+
+/** The organization as one device sees it. Most of this is for its administrators. Thread-safe. */
+public final class OrganizationView {
+  private final Core core;
+
+  OrganizationView(Core core) {
+    this.core = core;
+  }
+
+  /** Checks an enrolment request, and returns the fingerprint to compare with its device's. */
+  public static String fingerprintOfRequest(String requestJson) {
+    return EnrolmentRequest.fromJson(requestJson).fingerprint();
+  }
+
+  /** Checks an invite, and returns the {@link #fingerprint} of the organization behind it. */
+  public static String fingerprintOfInvite(String inviteJson) {
+    return Fingerprint.of(Invite.fromJson(inviteJson).organization());
+  }
+
+  public String name() {
+    return core.organization().name();
+  }
+
+  /** The same on every device of the organization. */
+  public String fingerprint() {
+    return Fingerprint.of(core.organization());
+  }
+
+  /** Whether this device may enrol, appoint and revoke devices, and found spaces. */
+  public boolean isAdministrator() {
+    return administer(Administration::isAdministrator);
+  }
+
+  /** Every enrolled device, in order of name. */
+  public List<EnrolledDevice> devices() {
+    return administer(Administration::devices);
+  }
+
+  /** Enrols all of the devices or none, and returns their invites in the same order. */
+  public List<String> enroll(List<String> requestJsons) {
+    List<EnrolmentRequest> requests =
+        requestJsons.stream().map(EnrolmentRequest::fromJson).collect(toList());
+    return administer(administration -> administration.enroll(requests));
+  }
+
+  /**
+   * Makes an enrolled device an administrator of the organization, and of every space that this
+   * device administers. Returns the number of those spaces.
+   */
+  public int promote(String deviceName) {
+    return administer(administration -> administration.promote(deviceName));
+  }
+
+  /**
+   * Removes a device from every space that this one administers, and bars it from new grants. Sync
+   * first, as for {@link Space#remove}. Returns the names of the spaces that it was removed from.
+   *
+   * @param erase whether to ask the device to erase them when it learns of it
+   */
+  public List<String> revoke(String deviceName, boolean erase) {
+    return administer(administration -> administration.revoke(deviceName, erase));
+  }
+
+  /** Whether the recovery key is still on this device, where a thief could find it. */
+  public boolean holdsRecoveryKey() {
+    return administer(Administration::holdsRecoveryKey);
+  }
+
+  /**
+   * The secret file for {@link Device#recover}. Whoever has it can read and administer every space.
+   * Store it offline, then call {@link #forgetRecoveryKey}.
+   */
+  public String exportRecoveryKey() {
+    return administer(Administration::exportRecoveryKey);
+  }
+
+  /** Deletes the recovery key from this device, for good. */
+  public void forgetRecoveryKey() {
+    core.run(() -> core.workspace().administration().forgetRecoveryKey());
+  }
+
+  private <T> T administer(Function<Administration, T> work) {
+    return core.with(parts -> work.apply(parts.administration()));
+  }
+}

@@ -1,0 +1,194 @@
+package org.blindrelay.client.internal;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.toList;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.blindrelay.access.Credential;
+import org.blindrelay.access.Role;
+import org.blindrelay.client.EnrolledDevice;
+import org.blindrelay.format.BlindrelayException;
+import org.blindrelay.format.Hash;
+import org.blindrelay.format.PublicKey;
+import org.blindrelay.secrets.ContentKey;
+import org.blindrelay.store.Batch;
+
+/** What administrators of the organization do: enrol, appoint and revoke devices. */
+public final class Administration {
+  private final Workspace workspace;
+  private final Directory directory;
+
+  Administration(Workspace workspace) {
+    this.workspace = workspace;
+    this.directory = workspace.directory;
+  }
+
+  public boolean isAdministrator() {
+    return directory.isAdministrator();
+  }
+
+  /** Enrols all of the devices or none, and returns their invites. Enrolling again is harmless. */
+  public List<String> enroll(List<EnrolmentRequest> requests) {
+    Credential own = directory.requireAdministrator();
+    Map<String, PublicKey> byName = new HashMap<>();
+    Map<PublicKey, String> byId = new HashMap<>();
+    Batch batch = new Batch();
+    for (EnrolmentRequest request : requests) {
+      PublicKey id = request.keys().id();
+      if (!byName.computeIfAbsent(request.name(), name -> id).equals(id)
+          || !byId.computeIfAbsent(id, key -> request.name()).equals(request.name())) {
+        throw new BlindrelayException(
+            "Two of the requests share the name or the key of " + request.name() + ".");
+      }
+      if (isNew(request)) {
+        directory.put(new DirectoryEntry(request.name(), request.keys(), null, false), batch);
+      }
+    }
+    workspace.engine.write(batch);
+    String cluster = workspace.identity.clusterJson();
+    List<String> invites = new ArrayList<>();
+    for (EnrolmentRequest request : requests) {
+      Credential credential = issue(own, request.keys().id(), false);
+      invites.add(
+          new Invite(workspace.organization, credential, cluster)
+              .toJson(workspace.identity.signer()));
+    }
+    return invites;
+  }
+
+  private boolean isNew(EnrolmentRequest request) {
+    String name = request.name();
+    DirectoryEntry known = directory.get(request.keys().id());
+    if (known != null && known.revoked()) {
+      throw revoked(known);
+    } else if (known != null
+        && !(known.name().equals(name) && known.keys().equals(request.keys()))) {
+      throw new BlindrelayException("That device is already enrolled, as " + known.name() + ".");
+    } else if (known == null
+        && (name.equals(Founding.RECOVERY_NAME)
+            || directory.named(name).stream().anyMatch(entry -> !entry.revoked()))) {
+      throw new BlindrelayException(
+          "Another device is already called "
+              + name
+              + ". Revoke that one first, or make a request with another name.");
+    }
+    return known == null;
+  }
+
+  /** Makes a device an administrator of the organization, and of the spaces administered here. */
+  public int promote(String name) {
+    Credential own = directory.requireAdministrator();
+    DirectoryEntry entry = active(name);
+    if (entry.appointment() == null) {
+      Credential appointment = issue(own, entry.keys().id(), true);
+      DirectoryEntry appointed = new DirectoryEntry(entry.name(), entry.keys(), appointment, false);
+      workspace.engine.write(directory.put(appointed, new Batch()));
+    }
+    List<Hash> spaces = administeredSpaces();
+    spaces.forEach(space -> workspace.membership(space).grant(List.of(entry.as(Role.ADMIN))));
+    workspace.membership(workspace.organization.directory()).grant(List.of(entry.as(Role.ADMIN)));
+    return spaces.size();
+  }
+
+  /**
+   * Removes a device from every space administered here, and bars it from new grants. Returns the
+   * names of those spaces. Running it again finishes an interrupted revocation.
+   */
+  public List<String> revoke(String name, boolean erase) {
+    directory.requireAdministrator();
+    DirectoryEntry entry = enrolled(name);
+    PublicKey device = entry.keys().id();
+    if (device.equals(workspace.identity.id())) {
+      throw new BlindrelayException("A device cannot revoke itself. Ask another administrator.");
+    }
+    // The directory goes first, so that the revocation is shared under a key that the device lacks.
+    removeFrom(workspace.organization.directory(), device, erase);
+    DirectoryEntry revoked = new DirectoryEntry(entry.name(), entry.keys(), null, true);
+    workspace.engine.write(directory.put(revoked, new Batch()));
+    List<String> removedFrom = new ArrayList<>();
+    for (Hash space : administeredSpaces()) {
+      if (removeFrom(space, device, erase)) {
+        removedFrom.add(requireNonNull(workspace.spaces.current(space)).label());
+      }
+    }
+    return removedFrom;
+  }
+
+  private boolean removeFrom(Hash space, PublicKey device, boolean erase) {
+    Membership membership = workspace.membership(space);
+    boolean worthIt = membership.isWorthRemoving(device);
+    if (worthIt) {
+      membership.removeDevices(List.of(device), erase);
+    }
+    return worthIt;
+  }
+
+  /** Every enrolled device, in order of name. */
+  public List<EnrolledDevice> devices() {
+    directory.requireAdministrator();
+    return directory.all().stream()
+        .map(e -> new EnrolledDevice(e.name(), e.keys().id(), e.administers(), e.revoked()))
+        .sorted(Comparator.comparing(EnrolledDevice::name))
+        .collect(toList());
+  }
+
+  public boolean holdsRecoveryKey() {
+    return workspace.identity.recoveryKey() != null;
+  }
+
+  /** The recovery file's text. */
+  public String exportRecoveryKey() {
+    ContentKey key = workspace.identity.recoveryKey();
+    if (key == null) {
+      throw new BlindrelayException(
+          "The recovery key is not on this device. Only the device that created the organization"
+              + " has it, and only until it is exported.");
+    }
+    return new RecoveryKit(key, workspace.organization, workspace.identity.clusterJson()).toJson();
+  }
+
+  public void forgetRecoveryKey() {
+    workspace.engine.write(Identity.putRecoveryKey(new Batch(), null));
+  }
+
+  /** The enrolled device with that name. Throws if there is none, or if it is revoked. */
+  DirectoryEntry active(String name) {
+    DirectoryEntry entry = enrolled(name);
+    if (entry.revoked()) {
+      throw revoked(entry);
+    }
+    return entry;
+  }
+
+  private DirectoryEntry enrolled(String name) {
+    DirectoryEntry entry = directory.find(name);
+    if (entry == null) {
+      throw new BlindrelayException(
+          "No device called "
+              + name
+              + " is enrolled. Enrol it with 'device enroll', or sync if another administrator did.");
+    }
+    return entry;
+  }
+
+  private static BlindrelayException revoked(DirectoryEntry entry) {
+    return new BlindrelayException(
+        entry.name() + " was revoked. Make a new request from an empty directory, and enrol that.");
+  }
+
+  private Credential issue(Credential own, PublicKey device, boolean administrator) {
+    PublicKey root = workspace.organization.recovery().id();
+    return own.issue(workspace.identity.signer(), root, device, administrator);
+  }
+
+  private List<Hash> administeredSpaces() {
+    return workspace.spaces.list().stream()
+        .filter(state -> state.role() == Role.ADMIN && !state.name().isEmpty())
+        .map(SpaceState::id)
+        .collect(toList());
+  }
+}

@@ -1,0 +1,361 @@
+package org.blindrelay.client.internal;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.blindrelay.access.Credential;
+import org.blindrelay.access.DeviceKeys;
+import org.blindrelay.access.Organization;
+import org.blindrelay.access.Role;
+import org.blindrelay.client.DeviceStatus;
+import org.blindrelay.client.documents.Documents;
+import org.blindrelay.client.sync.Outbox;
+import org.blindrelay.client.sync.SyncHost;
+import org.blindrelay.format.BlindrelayException;
+import org.blindrelay.format.ClusterMap;
+import org.blindrelay.format.Hash;
+import org.blindrelay.format.Signer;
+import org.blindrelay.reconcile.Holdings;
+import org.blindrelay.secrets.ContentKey;
+import org.blindrelay.secrets.DeviceSecrets;
+import org.blindrelay.store.Batch;
+import org.blindrelay.store.Engine;
+import org.blindrelay.store.StoreException;
+import org.blindrelay.transport.ClusterMapJson;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One device's state over any engine, with no files, sockets, clocks or threads: given the same
+ * calls and the same {@link Random}, it writes the same bytes.
+ *
+ * <p>All state is touched inside {@link #transact}, one thread at a time. When the outermost
+ * transaction returns, what it wrote is durable.
+ */
+public final class Core implements SyncHost {
+  private static final String FOUNDER_NAME = "admin";
+
+  private final ReentrantLock lock = new ReentrantLock(true);
+  private final Engine engine;
+  private final Identity identity;
+  private final Random random;
+  private final int bundleLimit;
+  private @Nullable Workspace workspace;
+  private @Nullable ClusterMap map;
+
+  /** Whether the engine failed, so that caches may show writes that it has dropped. */
+  private boolean stale;
+
+  private boolean closed;
+
+  private Core(Engine engine, Identity identity, Random random, int bundleLimit) {
+    this.engine = engine;
+    this.identity = identity;
+    this.random = random;
+    this.bundleLimit = bundleLimit;
+  }
+
+  /** Opens the device that the engine holds. */
+  public static Core open(Engine store, Random random, int bundleLimit) {
+    Engine engine = new LazySyncEngine(store);
+    Identity identity = Identity.load(engine);
+    if (identity == null) {
+      throw new BlindrelayException(
+          "This device was never set up. Start with 'org create' or 'device request'.");
+    }
+    return new Core(engine, identity, random, bundleLimit);
+  }
+
+  /** Makes a device that is yet to be enrolled, or opens one of that name that still is. */
+  public static Core request(Engine store, Random random, int bundleLimit, String deviceName) {
+    String name = Names.checked("device", deviceName);
+    Identity earlier = Identity.load(store);
+    if (earlier != null && earlier.name().equals(name) && earlier.organization() == null) {
+      return open(store, random, bundleLimit);
+    }
+    Core core = fresh(store, random, bundleLimit, ContentKey.generate(random), name);
+    core.write(core.identity.putSelf(new Batch()));
+    return core;
+  }
+
+  /** Makes an organization and its first administrator, which is called "admin". */
+  public static Core createOrganization(Engine store, Random random, int bundleLimit, String name) {
+    String checked = Names.checked("organization", name);
+    Core core = fresh(store, random, bundleLimit, ContentKey.generate(random), FOUNDER_NAME);
+    core.run(() -> core.found(checked));
+    return core;
+  }
+
+  /** Makes a device that acts as the recovery key. It must sync before it can do anything. */
+  public static Core recover(Engine store, Random random, int bundleLimit, String recoveryJson) {
+    RecoveryKit kit = RecoveryKit.fromJson(recoveryJson);
+    Core core = fresh(store, random, bundleLimit, kit.key(), Founding.RECOVERY_NAME);
+    Batch batch = Identity.putCluster(core.identity.putSelf(new Batch()), kit.clusterJson());
+    core.write(Identity.putMembership(batch, kit.organization(), Credential.OF_RECOVERY_KEY));
+    return core;
+  }
+
+  private static Core fresh(
+      Engine store, Random random, int bundleLimit, ContentKey seed, String name) {
+    Identity earlier = Identity.load(store);
+    if (earlier != null) {
+      throw new BlindrelayException(
+          "That directory already holds the device " + earlier.name() + ". Use an empty one.");
+    }
+    Engine engine = new LazySyncEngine(store);
+    Identity identity = new Identity(engine, new DeviceSecrets(seed), name);
+    return new Core(engine, identity, random, bundleLimit);
+  }
+
+  /** Writes the identity and the directory's founding record in one batch. */
+  private void found(String name) {
+    DeviceSecrets root = new DeviceSecrets(ContentKey.generate(random));
+    DeviceKeys recovery = Identity.keysOf(root);
+    Credential credential =
+        Credential.OF_RECOVERY_KEY.issue(root.signer(), recovery.id(), identity.id(), true);
+    Founding founding = Founding.of("directory", identity, credential, recovery, List.of(), random);
+    Organization organization = new Organization(name, recovery, founding.record().id());
+    workspace = new Workspace(engine, identity, organization, random, bundleLimit);
+    Batch batch = Identity.putRecoveryKey(identity.putSelf(new Batch()), root.seed());
+    Identity.putMembership(batch, organization, credential);
+    workspace.directory.put(
+        new DirectoryEntry(identity.name(), identity.keys(), credential, false), batch);
+    workspace.recorder.publish(founding.record(), founding.wraps(), batch);
+  }
+
+  public Identity identity() {
+    return identity;
+  }
+
+  public String enrolmentRequest() {
+    return new EnrolmentRequest(identity.name(), identity.keys()).toJson(identity.signer());
+  }
+
+  /** Returns the invite for a request. */
+  public String enroll(String requestJson) {
+    EnrolmentRequest request = EnrolmentRequest.fromJson(requestJson);
+    return with(parts -> parts.administration.enroll(List.of(request)).get(0));
+  }
+
+  /** Takes up an invite. Another from the same organization only renews the cluster's map. */
+  public void join(String inviteJson) {
+    Invite invite = Invite.fromJson(inviteJson);
+    if (!invite.device().equals(identity.id())) {
+      throw new BlindrelayException(
+          "That invite is for another device. Have the request of "
+              + identity.name()
+              + " enrolled.");
+    }
+    run(
+        () -> {
+          Organization joined = identity.organization();
+          Batch batch = new Batch();
+          if (joined == null) {
+            Identity.putMembership(batch, invite.organization(), invite.credential());
+          } else if (!joined.toJson().equals(invite.organization().toJson())) {
+            throw new BlindrelayException(
+                "This device already belongs to another organization, "
+                    + joined.name()
+                    + ". Make a new request from an empty directory.");
+          }
+          if (!invite.clusterJson().isEmpty()) {
+            map = ClusterMapJson.parse(invite.clusterJson());
+          }
+          engine.write(Identity.putCluster(batch, invite.clusterJson()));
+        });
+  }
+
+  /** Pins a cluster. Invites carry it from then on. */
+  public void connect(String clusterJson) {
+    ClusterMap parsed = ClusterMapJson.parse(clusterJson);
+    run(
+        () -> {
+          engine.write(Identity.putCluster(new Batch(), clusterJson));
+          map = parsed;
+        });
+  }
+
+  public Hash createSpace(String name) {
+    return with(parts -> parts.spaces.create(name).id());
+  }
+
+  /** The id of the space with that name. Throws if there is none. */
+  public Hash spaceId(String name) {
+    return with(parts -> parts.spaces.find(name).id());
+  }
+
+  public void grant(Hash space, Map<String, Role> roles) {
+    run(() -> workspace().membership(space).add(roles));
+  }
+
+  public void remove(Hash space, String deviceName) {
+    run(() -> workspace().membership(space).remove(List.of(deviceName), false));
+  }
+
+  public DeviceStatus status() {
+    return with(parts -> parts.standing().status());
+  }
+
+  public boolean hasJoined() {
+    return transact(() -> workspace != null || identity.organization() != null);
+  }
+
+  public Organization organization() {
+    return with(parts -> parts.organization);
+  }
+
+  public DeviceKeyring keyring() {
+    return with(parts -> parts.keyring);
+  }
+
+  public Documents documents() {
+    return with(parts -> parts.documents);
+  }
+
+  @Override
+  public Holdings holdings() {
+    return with(parts -> parts.holdings);
+  }
+
+  @Override
+  public Outbox outbox() {
+    return with(parts -> parts.outbox);
+  }
+
+  @Override
+  public Signer signer() {
+    return identity.signer();
+  }
+
+  @Override
+  public byte[] credential() {
+    return with(parts -> identity.credential().encode());
+  }
+
+  @Override
+  public ClusterMap map() {
+    return with(
+        parts -> {
+          if (map == null) {
+            String json = identity.clusterJson();
+            if (json.isEmpty()) {
+              throw new BlindrelayException(
+                  "This device knows no cluster. Pin one with 'org connect CLUSTER_FILE'.");
+            }
+            map = ClusterMapJson.parse(json);
+          }
+          return map;
+        });
+  }
+
+  @Override
+  public Random random() {
+    return random;
+  }
+
+  @Override
+  public void seal() {
+    run(
+        () -> {
+          workspace().documents.seal();
+          workspace().directory.share();
+        });
+  }
+
+  @Override
+  public void afterDownload() {
+    run(() -> workspace().spaces.catchUp());
+  }
+
+  @Override
+  public List<String> missingKeys(Hash space) {
+    return with(parts -> parts.standing().missingKeys(space));
+  }
+
+  @Override
+  public String describe(Hash space) {
+    return with(
+        parts -> {
+          SpaceState state = parts.spaces.stored(space);
+          if (space.equals(parts.organization.directory())) {
+            return "the organization's directory";
+          }
+          return state == null ? space.brief() : state.label();
+        });
+  }
+
+  /** Runs one transaction on the device's parts. Throws if the device has not joined. */
+  public <T> T with(Function<Workspace, T> work) {
+    return transact(() -> work.apply(workspace()));
+  }
+
+  /** Runs one transaction that returns nothing. */
+  public void run(Runnable work) {
+    transact(
+        () -> {
+          work.run();
+          return true;
+        });
+  }
+
+  @Override
+  public <T> T transact(Supplier<T> work) {
+    lock.lock();
+    try {
+      return lock.getHoldCount() > 1 ? work.get() : outermost(work);
+    } catch (StoreException e) {
+      stale = true;
+      throw e;
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  private <T> T outermost(Supplier<T> work) {
+    if (closed) {
+      throw new BlindrelayException("This device has been closed. Open it again.");
+    }
+    if (stale) {
+      map = null;
+      if (workspace != null) {
+        workspace.reload();
+      }
+      stale = false;
+    }
+    T result = work.get();
+    engine.sync();
+    return result;
+  }
+
+  /** Waits for the running transaction, refuses all later ones, and returns whether it was open. */
+  public boolean close() {
+    lock.lock();
+    try {
+      boolean wasOpen = !closed;
+      closed = true;
+      return wasOpen;
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  private void write(Batch batch) {
+    run(() -> engine.write(batch));
+  }
+
+  /** The device's parts. Call it only inside a transaction. */
+  public Workspace workspace() {
+    if (workspace == null) {
+      Organization organization = identity.organization();
+      if (organization == null) {
+        throw new BlindrelayException(
+            "This device has not joined an organization. Have its request enrolled, then run"
+                + " 'device join INVITE_FILE'.");
+      }
+      workspace = new Workspace(engine, identity, organization, random, bundleLimit);
+    }
+    return workspace;
+  }
+}

@@ -1,0 +1,136 @@
+package org.blindrelay.client.internal;
+
+import java.util.List;
+import java.util.Map;
+import org.blindrelay.access.AccessRecord;
+import org.blindrelay.access.Role;
+import org.blindrelay.access.SpaceAccess;
+import org.blindrelay.format.BlindrelayException;
+import org.blindrelay.format.BundleHeader;
+import org.blindrelay.format.ChangeContext;
+import org.blindrelay.format.Hash;
+import org.blindrelay.format.LruMap;
+import org.blindrelay.format.PublicKey;
+import org.blindrelay.format.Topic;
+import org.blindrelay.reconcile.Holdings;
+import org.blindrelay.secrets.ContentKey;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * This device's {@link Keyring}. It writes only under an epoch that follows every known removal.
+ */
+public final class DeviceKeyring implements Keyring {
+  private static final int MAX_CACHED_SPACES = 256;
+
+  /** The context that follows from a space's first so many records. */
+  private record Choice(int records, ChangeContext context) {}
+
+  private final Holdings holdings;
+  private final PublicKey self;
+  private final EpochKeys keys;
+  private final Recorder recorder;
+  private final Holds holds;
+  private final MemberNames names;
+  private final Map<Hash, Choice> choices = new LruMap<>(MAX_CACHED_SPACES);
+
+  DeviceKeyring(Holdings holdings, PublicKey self, EpochKeys keys, Recorder recorder) {
+    this.holdings = holdings;
+    this.self = self;
+    this.keys = keys;
+    this.recorder = recorder;
+    this.holds = new Holds(holdings);
+    this.names = new MemberNames(keys);
+  }
+
+  @Override
+  public ChangeContext writeContext(Hash space) {
+    SpaceAccess access = holdings.access(space);
+    Choice choice = choices.get(space);
+    if (choice == null || choice.records != access.records().size()) {
+      Hash grant = recorder.authority(access, Role.WRITER);
+      Hash epoch = currentEpoch(access);
+      ChangeContext context =
+          ChangeContext.of(space, self, grant, epoch == null ? recorder.rotate(space) : epoch);
+      choice = new Choice(holdings.access(space).records().size(), context);
+      choices.put(space, choice);
+    }
+    return choice.context;
+  }
+
+  /** The context in which another writer, knowing what this device knows, would write. */
+  public ChangeContext contextOf(Hash space, PublicKey author) {
+    Hash grant = Recorder.grantOf(holdings.access(space), author, Role.WRITER);
+    if (grant == null) {
+      throw new BlindrelayException("Device " + author.brief() + " may not write in that space.");
+    }
+    return ChangeContext.of(space, author, grant, writeContext(space).epoch());
+  }
+
+  private @Nullable Hash currentEpoch(SpaceAccess access) {
+    List<AccessRecord> epochs = access.epochs();
+    for (int i = epochs.size() - 1; i >= 0; i--) {
+      AccessRecord epoch = epochs.get(i);
+      if (access.rights().isLive(epoch.author(), epoch.authority())
+          && followsEveryRemoval(access, epoch.id())
+          && key(access.space(), epoch.id()) != null) {
+        return epoch.id();
+      }
+    }
+    return null;
+  }
+
+  /** Failed removals count too: each can change which of the others take effect. */
+  private static boolean followsEveryRemoval(SpaceAccess access, Hash epoch) {
+    List<AccessRecord> removals = access.rights().removals();
+    for (int i = removals.size() - 1; i >= 0; i--) {
+      if (!access.follows(epoch, removals.get(i).id())) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  @Override
+  public @Nullable ContentKey key(Hash space, Hash epoch) {
+    return keys.key(space, epoch);
+  }
+
+  /** Document ids are blinded with the key of the first epoch, whose id is the space's. */
+  @Override
+  public Topic topic(Hash space, String name) {
+    ContentKey first = key(space, space);
+    if (first == null) {
+      throw Recorder.noKey();
+    }
+    return first.blind(name);
+  }
+
+  @Override
+  public boolean isHeld(Hash bundleId, BundleHeader header) {
+    return holds.isHeld(bundleId, header);
+  }
+
+  @Override
+  public byte[] accessVersion(Hash space) {
+    return holds.version(space);
+  }
+
+  @Override
+  public String deviceName(Hash space, PublicKey device) {
+    return names.of(holdings.access(space), device);
+  }
+
+  List<Hash> heldBundles(Hash space) {
+    return holds.held(space);
+  }
+
+  @Nullable PublicKey findDevice(Hash space, String reference) {
+    return names.find(holdings.access(space), reference);
+  }
+
+  void reload() {
+    choices.clear();
+    keys.reload();
+    holds.reload();
+  }
+}

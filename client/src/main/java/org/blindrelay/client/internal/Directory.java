@@ -1,0 +1,209 @@
+package org.blindrelay.client.internal;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.toList;
+import static org.blindrelay.store.Engine.Table.PRIVATE;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.blindrelay.access.AccessRecord;
+import org.blindrelay.access.Action;
+import org.blindrelay.access.Chunks;
+import org.blindrelay.access.Credential;
+import org.blindrelay.access.Organization;
+import org.blindrelay.access.Role;
+import org.blindrelay.access.SpaceAccess;
+import org.blindrelay.format.BlindrelayException;
+import org.blindrelay.format.Decoder;
+import org.blindrelay.format.Encoder;
+import org.blindrelay.format.FormatException;
+import org.blindrelay.format.Hash;
+import org.blindrelay.format.PublicKey;
+import org.blindrelay.format.Topic;
+import org.blindrelay.secrets.ContentKey;
+import org.blindrelay.store.Batch;
+import org.blindrelay.store.Engine;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The organization's enrolled devices, which only its administrators hold.
+ *
+ * <p>Look-ups and additions use local rows, so they cost the same however many devices there are.
+ * Before each sync, new entries are shared as encrypted notes in the directory space. The rows are
+ * always the merge of the notes that stand and the entries not yet shared.
+ */
+final class Directory {
+  private static final byte[] ABSORBED = Rows.config("directory");
+
+  /** With the longest names and credentials, a note stays under the size limit of an item. */
+  private static final int MAX_NOTE_ENTRIES = 128;
+
+  private final Workspace workspace;
+  private final Engine engine;
+  private final Hash space;
+
+  Directory(Workspace workspace) {
+    this.workspace = workspace;
+    this.engine = workspace.engine;
+    this.space = workspace.organization.directory();
+  }
+
+  boolean isAdministrator() {
+    SpaceState state = workspace.spaces.current(space);
+    return state != null
+        && state.role() == Role.ADMIN
+        && workspace.identity.credential().isAdministrator();
+  }
+
+  /** Returns this device's credential, or throws unless it administers the organization. */
+  Credential requireAdministrator() {
+    if (!isAdministrator()) {
+      throw new BlindrelayException(
+          "This device is not an administrator of the organization. Use one that is; or have one"
+              + " run 'org promote' for this device and sync, then sync here.");
+    }
+    return workspace.identity.credential();
+  }
+
+  @Nullable DirectoryEntry get(PublicKey device) {
+    byte[] row = engine.get(PRIVATE, Rows.DEVICE.key(device));
+    return row == null ? null : DirectoryEntry.decode(new Decoder(row));
+  }
+
+  /** The device that a user means, preferring those that are not revoked; or null. */
+  @Nullable DirectoryEntry find(String reference) {
+    List<PublicKey> active = new ArrayList<>();
+    List<PublicKey> revoked = new ArrayList<>();
+    for (DirectoryEntry entry : named(Names.base(reference))) {
+      (entry.revoked() ? revoked : active).add(entry.keys().id());
+    }
+    PublicKey device = Names.pick(reference, active);
+    if (device == null && !revoked.isEmpty()) {
+      device = Names.pick(reference, revoked);
+    }
+    return device == null ? null : get(device);
+  }
+
+  List<DirectoryEntry> named(String name) {
+    return entriesOf(Rows.DEVICE_NAME.values(engine, blind(name)));
+  }
+
+  List<DirectoryEntry> all() {
+    return decode(Rows.DEVICE.values(engine));
+  }
+
+  List<Grantee> administrators() {
+    List<Grantee> administrators = new ArrayList<>();
+    entriesOf(Rows.ADMINISTRATOR.values(engine))
+        .forEach(entry -> administrators.add(entry.as(Role.ADMIN)));
+    return administrators;
+  }
+
+  /** Records an entry that this device made, with the rest of the batch. */
+  Batch put(DirectoryEntry entry, Batch batch) {
+    byte[] merged = merge(entry, batch).encode(new Encoder()).toBytes();
+    return batch.put(PRIVATE, Rows.UNSHARED.key(entry.keys().id()), merged);
+  }
+
+  /** Publishes the entries made here since the last call. */
+  void share() {
+    List<DirectoryEntry> unshared = decode(Rows.UNSHARED.values(engine));
+    if (unshared.isEmpty() || !isAdministrator()) {
+      return;
+    }
+    Hash epoch = workspace.keyring.writeContext(space).epoch();
+    ContentKey key = requireNonNull(workspace.keys.key(space, epoch));
+    for (List<DirectoryEntry> entries : Chunks.of(unshared, MAX_NOTE_ENTRIES)) {
+      Batch batch = new Batch();
+      entries.forEach(entry -> batch.delete(PRIVATE, Rows.UNSHARED.key(entry.keys().id())));
+      byte[] sealed =
+          Sealed.DIRECTORY_ENTRIES.sealList(
+              key, entries, (out, entry) -> entry.encode(out), workspace.random);
+      workspace.recorder.record(
+          space, new Action.Note(List.of(epoch), sealed), Wrapping.NONE, batch);
+    }
+  }
+
+  /** Takes in new notes. After a removal, which can undo notes, it starts again from the first. */
+  void absorb(SpaceAccess access) {
+    int removals = access.rights().removals().size();
+    byte[] row = engine.get(PRIVATE, ABSORBED);
+    Decoder in = new Decoder(row == null ? new byte[2] : row);
+    int from = in.varint(Integer.MAX_VALUE);
+    if (in.varint() != removals) {
+      from = 0;
+      Batch batch = new Batch().delete(PRIVATE, ABSORBED);
+      for (Rows rows : List.of(Rows.DEVICE, Rows.DEVICE_NAME, Rows.ADMINISTRATOR)) {
+        rows.deleteAll(engine, batch);
+      }
+      engine.write(batch);
+      decode(Rows.UNSHARED.values(engine)).forEach(this::absorb);
+    }
+    List<AccessRecord> records = access.records();
+    int done = records.size();
+    for (int i = from; i < records.size(); i++) {
+      AccessRecord record = records.get(i);
+      if (record.action() instanceof Action.Note note && access.rights().stands(record.id())) {
+        ContentKey key = workspace.keys.key(space, note.epochs().get(0));
+        if (key == null) {
+          done = Math.min(done, i);
+        } else {
+          Sealed.DIRECTORY_ENTRIES
+              .openList(key, note.sealedEntries(), DirectoryEntry::decode)
+              .forEach(this::absorb);
+        }
+      }
+    }
+    byte[] absorbed = new Encoder().varint(done).varint(removals).toBytes();
+    engine.write(new Batch().put(PRIVATE, ABSORBED, absorbed));
+  }
+
+  private void absorb(DirectoryEntry entry) {
+    Batch batch = new Batch();
+    Credential appointment = entry.appointment();
+    if (appointment != null && entry.keys().id().equals(workspace.identity.id())) {
+      adopt(appointment, batch);
+    }
+    merge(entry, batch);
+    engine.write(batch);
+  }
+
+  private void adopt(Credential appointment, Batch batch) {
+    Organization organization = workspace.organization;
+    try {
+      PublicKey holder =
+          organization.authenticate(appointment.encode(), workspace.holdings.verifier());
+      if (holder.equals(workspace.identity.id()) && appointment.isAdministrator()) {
+        Identity.putMembership(batch, organization, appointment);
+      }
+    } catch (FormatException e) {
+      // A forged appointment would lock this device out, so it keeps the credential that it has.
+    }
+  }
+
+  private DirectoryEntry merge(DirectoryEntry entry, Batch batch) {
+    PublicKey id = entry.keys().id();
+    DirectoryEntry known = get(id);
+    DirectoryEntry merged = known == null ? entry : known.mergedWith(entry);
+    batch.put(PRIVATE, Rows.DEVICE.key(id), merged.encode(new Encoder()).toBytes());
+    batch.put(PRIVATE, Rows.DEVICE_NAME.key(blind(merged.name()), id), id.toBytes());
+    if (merged.administers()) {
+      batch.put(PRIVATE, Rows.ADMINISTRATOR.key(id), id.toBytes());
+    } else if (merged.appointment() != null) {
+      batch.delete(PRIVATE, Rows.ADMINISTRATOR.key(id));
+    }
+    return merged;
+  }
+
+  private List<DirectoryEntry> entriesOf(List<byte[]> ids) {
+    return ids.stream().map(id -> requireNonNull(get(PublicKey.fromBytes(id)))).collect(toList());
+  }
+
+  private static List<DirectoryEntry> decode(List<byte[]> rows) {
+    return rows.stream().map(row -> DirectoryEntry.decode(new Decoder(row))).collect(toList());
+  }
+
+  private Topic blind(String name) {
+    return workspace.identity.secrets().seed().blind("device " + name);
+  }
+}

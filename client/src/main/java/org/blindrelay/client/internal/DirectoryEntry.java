@@ -1,0 +1,48 @@
+package org.blindrelay.client.internal;
+
+import org.blindrelay.access.Credential;
+import org.blindrelay.access.DeviceKeys;
+import org.blindrelay.access.Role;
+import org.blindrelay.format.Decoder;
+import org.blindrelay.format.Encoder;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One enrolled device. Entries for one device merge: appointment and revocation both stick.
+ *
+ * @param appointment its credential as an administrator of the organization, if it is one
+ */
+record DirectoryEntry(
+    String name, DeviceKeys keys, @Nullable Credential appointment, boolean revoked) {
+
+  static DirectoryEntry decode(Decoder in) {
+    String name = in.string();
+    DeviceKeys keys = DeviceKeys.decode(in);
+    Credential appointment = in.u8() == 1 ? Credential.decode(in.bytes()) : null;
+    return new DirectoryEntry(Names.orBrief(name, keys.id()), keys, appointment, in.u8() == 1);
+  }
+
+  Encoder encode(Encoder out) {
+    keys.encode(out.string(name)).u8(appointment == null ? 0 : 1);
+    if (appointment != null) {
+      out.bytes(appointment.encode());
+    }
+    return out.u8(revoked ? 1 : 0);
+  }
+
+  DirectoryEntry mergedWith(DirectoryEntry later) {
+    return new DirectoryEntry(
+        name,
+        keys,
+        appointment != null ? appointment : later.appointment,
+        revoked || later.revoked);
+  }
+
+  boolean administers() {
+    return appointment != null && !revoked;
+  }
+
+  Grantee as(Role role) {
+    return new Grantee(name, keys, role);
+  }
+}

@@ -1,0 +1,106 @@
+package org.blindrelay.client.internal;
+
+import static org.blindrelay.store.Engine.Table.PRIVATE;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.blindrelay.access.AccessRecord;
+import org.blindrelay.access.Action;
+import org.blindrelay.access.Rights;
+import org.blindrelay.format.BlindrelayException;
+import org.blindrelay.format.Decoder;
+import org.blindrelay.format.Encoder;
+import org.blindrelay.format.Hash;
+import org.blindrelay.format.PublicKey;
+import org.blindrelay.store.Batch;
+import org.blindrelay.store.Engine;
+
+/**
+ * Deletes a space from a device that was removed from it. The ids of its removals stay, so that the
+ * space stays hidden when the cluster sends the evidence again, and returns with a new grant.
+ */
+public final class Erasure {
+  private final Workspace workspace;
+  private final Engine engine;
+
+  Erasure(Workspace workspace) {
+    this.workspace = workspace;
+    this.engine = workspace.engine;
+  }
+
+  /** Erases a space. Unless forced, refuses if that would lose work that is saved nowhere else. */
+  public void erase(Hash space, boolean force) {
+    SpaceState state = workspace.spaces.current(space);
+    if (state == null) {
+      return;
+    } else if (!wasRemoved(state)) {
+      throw new BlindrelayException(
+          "This device has not been removed from "
+              + state.label()
+              + ", so its next sync would fetch it again. Have it removed first, and sync.");
+    } else if (!force && unsaved(space) > 0) {
+      throw new BlindrelayException(
+          state.label()
+              + " has changes ("
+              + unsaved(space)
+              + ") that may exist only on this device. Look at them with 'space held --show';"
+              + " 'space erase --force' destroys them.");
+    }
+    List<Hash> removals = new ArrayList<>();
+    workspace.holdings.access(space).rights().removals().forEach(each -> removals.add(each.id()));
+    Batch batch = new Batch();
+    batch.put(PRIVATE, Rows.ERASED.key(space), new Encoder().ids(removals).toBytes());
+    for (Rows rows : List.of(Rows.KEY, Rows.KEPT, Rows.HELD)) {
+      rows.deleteAll(engine, batch, space);
+    }
+    workspace.spaces.forget(state, batch);
+    workspace.documents.erase(space);
+    workspace.outbox.erase(space);
+    workspace.holdings.store().erase(space, batch);
+    workspace.reload();
+  }
+
+  /** Erases the spaces whose removals ask for it and that hold no unsaved work. Names them. */
+  public List<String> obeyRemovals() {
+    List<String> erased = new ArrayList<>();
+    for (SpaceState state : workspace.spaces.list()) {
+      if (wasRemoved(state) && isOrdered(state.id()) && unsaved(state.id()) == 0) {
+        erase(state.id(), false);
+        erased.add(state.label());
+      }
+    }
+    return erased;
+  }
+
+  /** Whether the space was erased here, and this device has not become a member again. */
+  boolean hides(Hash space) {
+    byte[] row = engine.get(PRIVATE, Rows.ERASED.key(space));
+    return row != null
+        && !(new Decoder(row)
+                .hashes().stream().allMatch(workspace.holdings.store().space(space)::holds)
+            && workspace.holdings.access(space).isMember(workspace.identity.id()));
+  }
+
+  private boolean wasRemoved(SpaceState state) {
+    return state.role() == null
+        && state.hasRemovals()
+        && !workspace
+            .holdings
+            .access(state.id())
+            .rights()
+            .allGrants(workspace.identity.id())
+            .isEmpty();
+  }
+
+  private boolean isOrdered(Hash space) {
+    Rights rights = workspace.holdings.access(space).rights();
+    PublicKey self = workspace.identity.id();
+    List<AccessRecord> grants = rights.allGrants(self);
+    return rights.endings(self, grants.get(grants.size() - 1).id()).stream()
+        .anyMatch(each -> ((Action.Remove) each.action()).erase() && !rights.isInCycle(each.id()));
+  }
+
+  private long unsaved(Hash space) {
+    return workspace.outbox.unackedChanges(space) + workspace.documents.unsealedChanges(space);
+  }
+}

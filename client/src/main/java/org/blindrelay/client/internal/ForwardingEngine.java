@@ -1,0 +1,44 @@
+package org.blindrelay.client.internal;
+
+import org.blindrelay.store.Batch;
+import org.blindrelay.store.Engine;
+import org.jspecify.annotations.Nullable;
+
+/** An engine that passes every call on, for decorators to extend. */
+abstract class ForwardingEngine implements Engine {
+  private final Engine engine;
+
+  ForwardingEngine(Engine engine) {
+    this.engine = engine;
+  }
+
+  @Override
+  public byte @Nullable [] get(Table table, byte[] key) {
+    return engine.get(table, key);
+  }
+
+  @Override
+  public void scan(Table table, byte[] from, byte[] to, Visitor visitor) {
+    engine.scan(table, from, to, visitor);
+  }
+
+  @Override
+  public void write(Batch batch) {
+    engine.write(batch);
+  }
+
+  @Override
+  public void sync() {
+    engine.sync();
+  }
+
+  @Override
+  public boolean hasRoom() {
+    return engine.hasRoom();
+  }
+
+  @Override
+  public void close() {
+    engine.close();
+  }
+}

@@ -1,0 +1,170 @@
+package org.blindrelay.client.internal;
+
+import static org.blindrelay.store.Engine.Table.PRIVATE;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import org.blindrelay.access.AccessRecord;
+import org.blindrelay.access.Action;
+import org.blindrelay.access.Rights;
+import org.blindrelay.access.SpaceAccess;
+import org.blindrelay.format.Bundle;
+import org.blindrelay.format.BundleHeader;
+import org.blindrelay.format.ChangeContext;
+import org.blindrelay.format.Decoder;
+import org.blindrelay.format.Domain;
+import org.blindrelay.format.Encoder;
+import org.blindrelay.format.Hash;
+import org.blindrelay.format.LruMap;
+import org.blindrelay.reconcile.Holdings;
+import org.blindrelay.store.Batch;
+import org.blindrelay.store.Engine;
+import org.blindrelay.store.SpaceStore;
+
+/**
+ * Which bundles are held: a function of the items in the store.
+ *
+ * <p>A bundle has effect if an administrator admitted it, or if its grant stands and every removal
+ * that ends the grant keeps it. A removal keeps its named heads and their earlier bundles, which
+ * are traced once and then remembered.
+ */
+final class Holds {
+  private static final int MAX_CACHED_SPACES = 256;
+  private static final byte[] EMPTY = {};
+
+  /**
+   * What follows from a space's first so many records.
+   *
+   * @param awaitedAt the log's length when a kept head was found missing, or -1 if none is
+   */
+  @SuppressWarnings("ArrayRecordComponent") // Never compared.
+  private record View(int records, long awaitedAt, byte[] version, Set<Hash> admitted) {}
+
+  private final Holdings holdings;
+  private final Engine engine;
+  private final Map<Hash, View> views = new LruMap<>(MAX_CACHED_SPACES);
+
+  Holds(Holdings holdings) {
+    this.holdings = holdings;
+    this.engine = holdings.store().engine();
+  }
+
+  boolean isHeld(Hash bundle, BundleHeader header) {
+    ChangeContext context = header.context();
+    SpaceAccess access = holdings.access(context.space());
+    Rights rights = access.rights();
+    if (rights.isLive(context.author(), context.grant())
+        || view(access).admitted.contains(bundle)) {
+      return false;
+    }
+    return !rights.stands(context.grant())
+        || rights.endings(context.author(), context.grant()).stream()
+            .anyMatch(removal -> !keeps(context.space(), removal.id(), bundle));
+  }
+
+  byte[] version(Hash space) {
+    SpaceAccess access = holdings.access(space);
+    return access.rights().removals().isEmpty() ? EMPTY : view(access).version.clone();
+  }
+
+  /**
+   * The held bundles, in order of arrival. Searches what has not been searched under this version.
+   */
+  List<Hash> held(Hash space) {
+    byte[] version = version(space);
+    if (version.length == 0) {
+      return List.of();
+    }
+    List<Hash> held = new ArrayList<>();
+    long searched = 0;
+    byte[] row = engine.get(PRIVATE, Rows.HELD.key(space));
+    if (row != null) {
+      Decoder in = new Decoder(row);
+      if (Arrays.equals(in.bytes(), version)) {
+        searched = in.varint();
+        held.addAll(in.hashes());
+      }
+    }
+    SpaceStore store = holdings.store().space(space);
+    if (searched < store.end().position()) {
+      StoredBundles.forEach(
+          store,
+          searched,
+          (id, header) -> {
+            if (isHeld(id, header)) {
+              held.add(id);
+            }
+          });
+      if (holdings.store().damage(1).isEmpty()) {
+        row = new Encoder().bytes(version).varint(store.end().position()).ids(held).toBytes();
+        engine.write(Batch.recomputable().put(PRIVATE, Rows.HELD.key(space), row));
+      }
+    }
+    return held;
+  }
+
+  void reload() {
+    views.clear();
+  }
+
+  private View view(SpaceAccess access) {
+    SpaceStore store = holdings.store().space(access.space());
+    View view = views.get(access.space());
+    if (view == null
+        || view.records != access.records().size()
+        || (view.awaitedAt >= 0 && view.awaitedAt != store.end().position())) {
+      view = compute(access, store);
+      views.put(access.space(), view);
+    }
+    return view;
+  }
+
+  private View compute(SpaceAccess access, SpaceStore store) {
+    Rights rights = access.rights();
+    Set<Hash> inEffect = new TreeSet<>();
+    Set<Hash> awaited = new TreeSet<>();
+    Set<Hash> admitted = new HashSet<>();
+    for (AccessRecord record : access.records()) {
+      if (record.action() instanceof Action.Remove remove && rights.takesEffect(record.id())) {
+        inEffect.add(record.id());
+        for (Hash head : remove.kept()) {
+          if (!trace(store, record.id(), head)) {
+            awaited.add(head);
+          }
+        }
+      } else if (record.action() instanceof Action.Admit admit && rights.stands(record.id())) {
+        inEffect.add(record.id());
+        admitted.addAll(admit.bundles());
+      }
+    }
+    Hash version = Domain.ACCESS_VERSION.begin().ids(inEffect).ids(awaited).hash();
+    long awaitedAt = awaited.isEmpty() ? -1 : store.end().position();
+    return new View(access.records().size(), awaitedAt, version.toBytes(), admitted);
+  }
+
+  /** Marks a head and the bundles before it as kept. Returns false if one is not here to read. */
+  private boolean trace(SpaceStore store, Hash removal, Hash head) {
+    Batch marks = Batch.recomputable();
+    for (Hash id = head; id != null && !keeps(store.id(), removal, id); ) {
+      byte[] body = store.body(id);
+      if (body == null) {
+        return false;
+      }
+      marks.put(PRIVATE, Rows.KEPT.key(store.id(), removal, id), EMPTY);
+      id = Bundle.isBundle(body) ? BundleHeader.ofStored(store.id(), body).previous() : null;
+    }
+    if (!marks.writes().isEmpty()) {
+      engine.write(marks);
+    }
+    return true;
+  }
+
+  private boolean keeps(Hash space, Hash removal, Hash bundle) {
+    return engine.get(PRIVATE, Rows.KEPT.key(space, removal, bundle)) != null;
+  }
+}

@@ -1,0 +1,114 @@
+package org.blindrelay.client.internal;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+import static org.blindrelay.store.Engine.Table.PRIVATE;
+
+import org.blindrelay.access.Credential;
+import org.blindrelay.access.DeviceKeys;
+import org.blindrelay.access.Organization;
+import org.blindrelay.format.Decoder;
+import org.blindrelay.format.Encoder;
+import org.blindrelay.format.PublicKey;
+import org.blindrelay.format.Signer;
+import org.blindrelay.secrets.ContentKey;
+import org.blindrelay.secrets.DeviceSecrets;
+import org.blindrelay.store.Batch;
+import org.blindrelay.store.Engine;
+import org.jspecify.annotations.Nullable;
+
+/** Who this device is and whom it trusts. Reads come from the engine, so nothing goes stale. */
+public final class Identity {
+  private static final byte[] SELF = Rows.config("self");
+  private static final byte[] ORGANIZATION = Rows.config("organization");
+  private static final byte[] CREDENTIAL = Rows.config("credential");
+  private static final byte[] CLUSTER = Rows.config("cluster");
+  private static final byte[] RECOVERY = Rows.config("recovery");
+
+  private final Engine engine;
+  private final DeviceSecrets secrets;
+  private final String name;
+
+  Identity(Engine engine, DeviceSecrets secrets, String name) {
+    this.engine = engine;
+    this.secrets = secrets;
+    this.name = name;
+  }
+
+  static @Nullable Identity load(Engine engine) {
+    byte[] row = engine.get(PRIVATE, SELF);
+    if (row == null) {
+      return null;
+    }
+    Decoder in = new Decoder(row);
+    return new Identity(engine, new DeviceSecrets(ContentKey.fromSecret(in.bytes())), in.string());
+  }
+
+  Batch putSelf(Batch batch) {
+    byte[] row = new Encoder().bytes(secrets.seed().exportSecret()).string(name).toBytes();
+    return batch.put(PRIVATE, SELF, row);
+  }
+
+  public DeviceSecrets secrets() {
+    return secrets;
+  }
+
+  public Signer signer() {
+    return secrets.signer();
+  }
+
+  public PublicKey id() {
+    return secrets.signer().publicKey();
+  }
+
+  public DeviceKeys keys() {
+    return keysOf(secrets);
+  }
+
+  static DeviceKeys keysOf(DeviceSecrets secrets) {
+    return new DeviceKeys(secrets.signer().publicKey(), secrets.encryptionKey());
+  }
+
+  public String name() {
+    return name;
+  }
+
+  /** Null until the device has joined. */
+  @Nullable Organization organization() {
+    byte[] row = engine.get(PRIVATE, ORGANIZATION);
+    return row == null ? null : Organization.decode(new Decoder(row));
+  }
+
+  static Batch putMembership(Batch batch, Organization organization, Credential credential) {
+    return batch
+        .put(PRIVATE, ORGANIZATION, organization.encode(new Encoder()).toBytes())
+        .put(PRIVATE, CREDENTIAL, credential.encode());
+  }
+
+  /** Only for a device that has joined. */
+  Credential credential() {
+    return Credential.decode(requireNonNull(engine.get(PRIVATE, CREDENTIAL)));
+  }
+
+  /** The pinned cluster's description, or empty if there is none. */
+  String clusterJson() {
+    byte[] row = engine.get(PRIVATE, CLUSTER);
+    return row == null ? "" : new String(row, UTF_8);
+  }
+
+  static Batch putCluster(Batch batch, String json) {
+    return json.isEmpty() ? batch : batch.put(PRIVATE, CLUSTER, json.getBytes(UTF_8));
+  }
+
+  /** The organization's recovery key, which its founder holds until it is taken offline. */
+  @Nullable ContentKey recoveryKey() {
+    byte[] row = engine.get(PRIVATE, RECOVERY);
+    return row == null ? null : ContentKey.fromSecret(row);
+  }
+
+  static Batch putRecoveryKey(Batch batch, @Nullable ContentKey key) {
+    return key == null
+        ? batch.delete(PRIVATE, RECOVERY)
+        : batch.put(PRIVATE, RECOVERY, key.exportSecret());
+  }
+}

@@ -1,0 +1,126 @@
+package org.blindrelay.client.internal;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.blindrelay.access.AccessRecord;
+import org.blindrelay.access.Action;
+import org.blindrelay.access.Chunks;
+import org.blindrelay.access.DeviceKeys;
+import org.blindrelay.access.SpaceAccess;
+import org.blindrelay.access.Wraps;
+import org.blindrelay.format.Hash;
+import org.blindrelay.format.PublicKey;
+import org.blindrelay.store.Batch;
+import org.blindrelay.store.SpaceStore;
+
+/**
+ * Gets keys to members that lack them. A grant that raced a new epoch shows in the records, and any
+ * holder mends it unasked. A bad wrap shows only to its victim, who asks.
+ */
+final class KeyRepairs {
+  /** An epoch that a record's devices have been sent. */
+  private record Sent(Hash repaired, Hash epoch) {}
+
+  private final Workspace workspace;
+  private final SpaceAccess access;
+  private final Hash space;
+  private final Set<Sent> sent = new HashSet<>();
+
+  KeyRepairs(Workspace workspace, SpaceAccess access) {
+    this.workspace = workspace;
+    this.access = access;
+    this.space = access.space();
+    for (AccessRecord record : access.records()) {
+      if (record.action() instanceof Action.Repair repair) {
+        repair.epochs().forEach(epoch -> sent.add(new Sent(repair.repaired(), epoch)));
+      }
+    }
+  }
+
+  /** The epochs without a key here, newest first. */
+  static List<AccessRecord> lacking(Workspace workspace, SpaceAccess access) {
+    List<AccessRecord> lacking = new ArrayList<>(access.epochs());
+    lacking.removeIf(epoch -> workspace.keys.key(access.space(), epoch.id()) != null);
+    Collections.reverse(lacking);
+    return lacking;
+  }
+
+  /** Those that matter. A removed device's epoch does only if a bundle in effect uses it. */
+  static List<AccessRecord> needed(Workspace workspace, SpaceAccess access) {
+    List<AccessRecord> lacking = lacking(workspace, access);
+    SpaceStore store = workspace.holdings.store().space(access.space());
+    Set<Hash> unused = new HashSet<>();
+    long earliest = store.end().position();
+    for (AccessRecord epoch : lacking) {
+      if (!epoch.founds() && !access.rights().isLive(epoch.author(), epoch.authority())) {
+        unused.add(epoch.id());
+        earliest = Math.min(earliest, store.position(epoch.id()));
+      }
+    }
+    StoredBundles.forEach(
+        store,
+        earliest,
+        (id, header) -> {
+          if (unused.contains(header.context().epoch()) && !workspace.keyring.isHeld(id, header)) {
+            unused.remove(header.context().epoch());
+          }
+        });
+    lacking.removeIf(epoch -> unused.contains(epoch.id()));
+    return lacking;
+  }
+
+  /** Publishes what this device, a member, can mend, and asks for what it lacks. */
+  void run() {
+    List<Hash> newest = workspace.keys.newest(access);
+    Set<Hash> asked = new HashSet<>();
+    for (AccessRecord record : new ArrayList<>(access.records())) {
+      if (record.action() instanceof Action.Add) {
+        mendGrant(record, newest);
+      } else if (record.action() instanceof Action.Request request) {
+        List<Hash> open = unsent(record, request.epochs());
+        if (record.author().equals(workspace.identity.id())) {
+          asked.addAll(open);
+        } else if (!open.isEmpty() && access.isMember(record.author())) {
+          open.removeIf(epoch -> workspace.keys.key(space, epoch) == null);
+          send(record, open, List.of(new DeviceKeys(record.author(), request.encryptionKey())));
+        }
+      }
+    }
+    List<Hash> wanted = new ArrayList<>();
+    needed(workspace, access).forEach(epoch -> wanted.add(epoch.id()));
+    wanted.removeAll(asked);
+    for (List<Hash> epochs : Chunks.of(wanted, Action.MAX_EPOCHS)) {
+      Action request = new Action.Request(epochs, workspace.identity.keys().encryptionKey());
+      workspace.recorder.record(space, request, Wrapping.NONE, new Batch());
+    }
+  }
+
+  private void mendGrant(AccessRecord grant, List<Hash> newest) {
+    List<Hash> missed = unsent(grant, newest);
+    missed.removeIf(
+        epoch -> access.follows(epoch, grant.id()) || grant.action().epochs().contains(epoch));
+    if (!missed.isEmpty()) {
+      List<PublicKey> devices = new ArrayList<>();
+      grant.grants().forEach(each -> devices.add(each.device().id()));
+      devices.remove(workspace.identity.id());
+      send(grant, missed, Recorder.currentKeys(access, devices));
+    }
+  }
+
+  private List<Hash> unsent(AccessRecord record, List<Hash> epochs) {
+    List<Hash> unsent = new ArrayList<>(epochs);
+    unsent.removeIf(epoch -> sent.contains(new Sent(record.id(), epoch)));
+    return unsent;
+  }
+
+  private void send(AccessRecord repaired, List<Hash> epochs, List<DeviceKeys> to) {
+    if (!epochs.isEmpty() && !to.isEmpty()) {
+      Wraps wraps = workspace.recorder.wrap(space, workspace.keys.keys(space, epochs), to);
+      workspace.recorder.record(
+          space, new Action.Repair(epochs, repaired.id()), wraps, new Batch());
+    }
+  }
+}

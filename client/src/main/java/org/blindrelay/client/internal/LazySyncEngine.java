@@ -1,0 +1,27 @@
+package org.blindrelay.client.internal;
+
+import org.blindrelay.store.Batch;
+import org.blindrelay.store.Engine;
+
+/** Skips a sync when nothing that must be durable was written since the last. */
+final class LazySyncEngine extends ForwardingEngine {
+  private boolean dirty;
+
+  LazySyncEngine(Engine engine) {
+    super(engine);
+  }
+
+  @Override
+  public void write(Batch batch) {
+    dirty |= !batch.isRecomputable() && !batch.writes().isEmpty();
+    super.write(batch);
+  }
+
+  @Override
+  public void sync() {
+    if (dirty) {
+      super.sync();
+      dirty = false;
+    }
+  }
+}

@@ -1,0 +1,242 @@
+package org.blindrelay.client.internal;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import org.blindrelay.access.AccessRecord;
+import org.blindrelay.access.Action;
+import org.blindrelay.access.Chunks;
+import org.blindrelay.access.DeviceKeys;
+import org.blindrelay.access.Role;
+import org.blindrelay.access.SpaceAccess;
+import org.blindrelay.access.Wraps;
+import org.blindrelay.client.HeldEdits;
+import org.blindrelay.client.Member;
+import org.blindrelay.format.BlindrelayException;
+import org.blindrelay.format.BundleHeader;
+import org.blindrelay.format.Hash;
+import org.blindrelay.format.PublicKey;
+import org.blindrelay.secrets.ContentKey;
+import org.blindrelay.store.Batch;
+
+/**
+ * Grants, removals and admissions in one space. Each is checked in full before anything is written.
+ */
+public final class Membership {
+  private static final int MAX_KEPT_HEADS = 128;
+  private static final int MAX_LISTED_IDS = 4096;
+
+  private final Workspace workspace;
+  private final Hash space;
+
+  Membership(Workspace workspace, Hash space) {
+    this.workspace = workspace;
+    this.space = space;
+  }
+
+  /** The current members in order of name, without the recovery key. */
+  public List<Member> members() {
+    SpaceAccess access = access();
+    List<Member> members = new ArrayList<>();
+    for (PublicKey device : access.rights().everGranted()) {
+      Role role = access.rights().role(device);
+      if (role != null && !isRecoveryKey(device)) {
+        Hash grant = requireNonNull(Recorder.grantOf(access, device, role));
+        members.add(
+            new Member(nameOf(device), device, role, nameOf(access.record(grant).author())));
+      }
+    }
+    members.sort(Comparator.comparing(Member::name).thenComparing(Member::id));
+    return members;
+  }
+
+  /** Gives each named device exactly that role. */
+  public void add(Map<String, Role> roles) {
+    workspace.recorder.authority(access(), Role.ADMIN);
+    List<Grantee> grantees = new ArrayList<>();
+    new TreeMap<>(roles).forEach((name, role) -> grantees.add(resolve(name, role)));
+    grant(grantees);
+  }
+
+  /** A lower role is a removal and a new grant, since a demoted device could backdate too. */
+  void grant(List<Grantee> wanted) {
+    SpaceAccess access = access();
+    List<Grantee> grantees = Grantee.sorted(wanted);
+    grantees.removeIf(each -> access.rights().role(each.keys().id()) == each.role());
+    if (grantees.isEmpty()) {
+      return;
+    }
+    List<Hash> epochs = workspace.recorder.epochsToHandOn(access);
+    List<PublicKey> demoted = new ArrayList<>();
+    for (Grantee grantee : grantees) {
+      Role now = access.rights().role(grantee.keys().id());
+      if (now != null && now.includes(grantee.role())) {
+        demoted.add(grantee.keys().id());
+      }
+    }
+    recordRemovals(demoted, false);
+    List<ContentKey> keys = workspace.keys.keys(space, epochs);
+    for (List<Grantee> some : Chunks.of(grantees, Action.MAX_GRANTS)) {
+      byte[] names = Grantee.sealNames(some, keys.get(0), workspace.random);
+      Wraps wraps = workspace.recorder.wrap(space, keys, Grantee.devices(some));
+      Action add = new Action.Add(epochs, Grantee.grants(some), names);
+      workspace.recorder.record(space, add, wraps, new Batch());
+    }
+    if (!demoted.isEmpty()) {
+      workspace.recorder.rotate(space);
+    }
+  }
+
+  /** Removes the named devices and starts one new epoch. */
+  public void remove(Collection<String> names, boolean erase) {
+    workspace.recorder.authority(access(), Role.ADMIN);
+    Set<PublicKey> devices = new TreeSet<>();
+    for (String name : names) {
+      PublicKey device = workspace.keyring.findDevice(space, name);
+      if (device == null || !(erase || isWorthRemoving(device))) {
+        throw new BlindrelayException(
+            name + " is not a member of that space. 'space members' lists those that are.");
+      }
+      devices.add(device);
+    }
+    removeDevices(devices, erase);
+  }
+
+  /** A former administrator can be removed again, which overrules what it did in a dispute. */
+  boolean isWorthRemoving(PublicKey device) {
+    return access().isMember(device)
+        || access().rights().allGrants(device).stream().anyMatch(g -> g.gives(device, Role.ADMIN));
+  }
+
+  void removeDevices(Collection<PublicKey> devices, boolean erase) {
+    if (!devices.isEmpty()) {
+      workspace.recorder.epochsToHandOn(access());
+      recordRemovals(devices, erase);
+      workspace.recorder.rotate(space);
+    }
+  }
+
+  /** The bundles that are stored but without effect, in order of arrival. */
+  public List<HeldEdits> held() {
+    List<HeldEdits> held = new ArrayList<>();
+    for (Hash id : workspace.keyring.heldBundles(space)) {
+      byte[] body = workspace.holdings.store().space(space).body(id);
+      if (body != null) {
+        BundleHeader header = BundleHeader.ofStored(space, body);
+        PublicKey author = header.context().author();
+        held.add(new HeldEdits(id, nameOf(author), author, header.changeCount()));
+      }
+    }
+    return held;
+  }
+
+  public void admit(Collection<Hash> bundles) {
+    workspace.recorder.authority(access(), Role.ADMIN);
+    Set<Hash> held = new HashSet<>(workspace.keyring.heldBundles(space));
+    for (Hash bundle : bundles) {
+      if (!held.contains(bundle)) {
+        throw new BlindrelayException(
+            "Bundle " + bundle.brief() + " is not held. 'space held' lists those that are.");
+      }
+    }
+    for (List<Hash> some : Chunks.of(new ArrayList<>(new TreeSet<>(bundles)), MAX_LISTED_IDS)) {
+      workspace.recorder.record(space, new Action.Admit(some), Wrapping.NONE, new Batch());
+    }
+  }
+
+  private void recordRemovals(Collection<PublicKey> devices, boolean erase) {
+    for (PublicKey device : devices) {
+      if (isRecoveryKey(device) || device.equals(workspace.identity.id())) {
+        throw new BlindrelayException(
+            isRecoveryKey(device)
+                ? "The recovery key administers every space, and cannot be removed."
+                : "A device cannot remove or demote itself. Ask another administrator.");
+      }
+    }
+    keptHeads(devices)
+        .forEach(
+            (device, heads) -> {
+              List<Hash> kept = lastOf(new ArrayList<>(heads), MAX_KEPT_HEADS);
+              Action remove = new Action.Remove(device, kept, disputedRecords(device), erase);
+              workspace.recorder.record(space, remove, Wrapping.NONE, new Batch());
+            });
+  }
+
+  /** For each device, the heads of its bundles that are in effect here and can be read. */
+  private Map<PublicKey, Set<Hash>> keptHeads(Collection<PublicKey> devices) {
+    Map<PublicKey, Set<Hash>> heads = new TreeMap<>();
+    devices.forEach(device -> heads.put(device, new LinkedHashSet<>()));
+    Set<Hash> unreadable = new HashSet<>();
+    if (!devices.isEmpty()) {
+      StoredBundles.forEach(
+          workspace.holdings.store().space(space),
+          0,
+          (id, header) -> {
+            Set<Hash> own = heads.get(header.context().author());
+            if (own == null || workspace.keyring.isHeld(id, header)) {
+              return;
+            }
+            if (unreadable.contains(header.previous())
+                || workspace.keys.key(space, header.context().epoch()) == null) {
+              unreadable.add(id);
+            } else {
+              own.remove(header.previous());
+              own.add(id);
+            }
+          });
+    }
+    return heads;
+  }
+
+  /** The device's records that an earlier removal undercuts. Seeing them is not accepting them. */
+  private List<Hash> disputedRecords(PublicKey device) {
+    List<Hash> disputed = new ArrayList<>();
+    for (AccessRecord record : access().records()) {
+      if (record.author().equals(device) && !access().rights().stands(record.id())) {
+        disputed.add(record.id());
+      }
+    }
+    return lastOf(disputed, MAX_LISTED_IDS);
+  }
+
+  private static List<Hash> lastOf(List<Hash> ids, int limit) {
+    return ids.subList(Math.max(0, ids.size() - limit), ids.size());
+  }
+
+  private Grantee resolve(String name, Role role) {
+    if (workspace.directory.isAdministrator()) {
+      return workspace.administration.active(name).as(role);
+    }
+    PublicKey device = workspace.keyring.findDevice(space, name);
+    List<DeviceKeys> keys =
+        Recorder.currentKeys(access(), device == null ? Set.of() : Set.of(device));
+    if (keys.isEmpty()) {
+      throw new BlindrelayException(
+          name
+              + " is not a member, and only an administrator of the organization knows other"
+              + " devices. Add it from such a device, or have one run 'org promote' for this one.");
+    }
+    return new Grantee(Names.base(name), keys.get(0), role);
+  }
+
+  private boolean isRecoveryKey(PublicKey device) {
+    return device.equals(workspace.organization.recovery().id());
+  }
+
+  private String nameOf(PublicKey device) {
+    return workspace.keyring.deviceName(space, device);
+  }
+
+  private SpaceAccess access() {
+    return workspace.holdings.access(space);
+  }
+}

@@ -1,0 +1,90 @@
+package org.blindrelay.client.internal;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.text.Normalizer;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+import org.blindrelay.format.BlindrelayException;
+import org.blindrelay.format.FixedBytes;
+import org.blindrelay.format.PublicKey;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The names of devices and spaces. Where two share a name, {@code name~id} picks one by the start
+ * of its id.
+ */
+public final class Names {
+  public static final int MAX_BYTES = 100;
+  private static final char QUALIFIER = '~';
+
+  private Names() {}
+
+  /** Returns the name in the form in which it is stored, or throws if it cannot be one. */
+  public static String checked(String what, String name) {
+    String problem = problem(name);
+    if (problem != null) {
+      throw new BlindrelayException("That " + what + " name " + problem + ". Choose another.");
+    }
+    return normalized(name);
+  }
+
+  /** A name that another device chose, or the start of the id if it is unfit to show. */
+  static String orBrief(@Nullable String name, FixedBytes<?> id) {
+    return name == null || problem(name) != null ? id.brief() : normalized(name);
+  }
+
+  static String normalized(String name) {
+    return Normalizer.normalize(name, Normalizer.Form.NFC);
+  }
+
+  static String qualified(String name, FixedBytes<?> id) {
+    return name + QUALIFIER + id.brief();
+  }
+
+  /** The name in a reference that may be qualified. */
+  static String base(String reference) {
+    int at = reference.indexOf(QUALIFIER);
+    return normalized(at < 0 ? reference : reference.substring(0, at));
+  }
+
+  /** Which of the devices with the reference's name it means, or null if none. */
+  static @Nullable PublicKey pick(String reference, Collection<PublicKey> namesakes) {
+    int at = reference.indexOf(QUALIFIER);
+    String start = at < 0 ? "" : reference.substring(at + 1);
+    List<PublicKey> matches = new ArrayList<>(new TreeSet<>(namesakes));
+    matches.removeIf(id -> !id.toString().startsWith(start));
+    if (matches.size() > 1) {
+      String choices =
+          matches.stream()
+              .map(id -> base(reference) + QUALIFIER + id)
+              .collect(Collectors.joining(", "));
+      throw new BlindrelayException(
+          "Several devices are called " + base(reference) + ". Name one of: " + choices);
+    }
+    return matches.isEmpty() ? null : matches.get(0);
+  }
+
+  private static @Nullable String problem(String name) {
+    if (name.isEmpty()) {
+      return "is empty";
+    } else if (name.length() > 4 * MAX_BYTES
+        || normalized(name).getBytes(UTF_8).length > MAX_BYTES) {
+      return "is longer than " + MAX_BYTES + " bytes";
+    } else if (!name.equals(name.trim())) {
+      return "starts or ends with white space";
+    } else if (name.indexOf(QUALIFIER) >= 0) {
+      return "contains '" + QUALIFIER + "'";
+    } else if (name.codePoints().anyMatch(Names::isUnprintable)) {
+      return "contains a control character or broken text";
+    }
+    return null;
+  }
+
+  private static boolean isUnprintable(int codePoint) {
+    return Character.isISOControl(codePoint) || Character.getType(codePoint) == Character.SURROGATE;
+  }
+}

@@ -1,0 +1,66 @@
+package org.blindrelay.client.internal;
+
+import static org.blindrelay.store.Engine.Table.PRIVATE;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.blindrelay.format.Encoder;
+import org.blindrelay.format.FixedBytes;
+import org.blindrelay.store.Batch;
+import org.blindrelay.store.Engine;
+
+/** One kind of row that only this device knows, by the letter that starts its keys. */
+enum Rows {
+  /** A name, to the device's identity, the cluster's description or a cursor. */
+  CONFIG('c'),
+  /** A space and an epoch, to the epoch's key. */
+  KEY('k'),
+  /** A space, to its {@link SpaceState}. */
+  SPACE('m'),
+  /** A blinded name, to the space that has it here. */
+  SPACE_NAME('n'),
+  /** A space, a removal and a bundle that the removal keeps. */
+  KEPT('w'),
+  /** A space, to its held bundles as of the last search. */
+  HELD('h'),
+  /** An erased space, to the removals that it had. */
+  ERASED('x'),
+  /** A device, to its directory entry. */
+  DEVICE('i'),
+  /** A blinded name and a device that has it. */
+  DEVICE_NAME('e'),
+  /** A device that administers the organization. */
+  ADMINISTRATOR('a'),
+  /** A device, to a directory entry that has not been shared yet. */
+  UNSHARED('p');
+
+  private final char tag;
+
+  Rows(char tag) {
+    this.tag = tag;
+  }
+
+  static byte[] config(String name) {
+    return new Encoder().u8(CONFIG.tag).string(name).toBytes();
+  }
+
+  byte[] key(FixedBytes<?>... ids) {
+    Encoder out = new Encoder().u8(tag);
+    for (FixedBytes<?> id : ids) {
+      out.id(id);
+    }
+    return out.toBytes();
+  }
+
+  /** The values of the rows whose keys start with these ids. */
+  List<byte[]> values(Engine engine, FixedBytes<?>... prefix) {
+    List<byte[]> values = new ArrayList<>();
+    engine.scan(PRIVATE, key(prefix), (key, value) -> values.add(value));
+    return values;
+  }
+
+  /** Adds to the batch the deletion of the rows whose keys start with these ids. */
+  void deleteAll(Engine engine, Batch batch, FixedBytes<?>... prefix) {
+    batch.deleteAll(engine, PRIVATE, key(prefix));
+  }
+}

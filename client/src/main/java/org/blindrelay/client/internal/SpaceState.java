@@ -1,0 +1,50 @@
+package org.blindrelay.client.internal;
+
+import org.blindrelay.access.Role;
+import org.blindrelay.format.Decoder;
+import org.blindrelay.format.Encoder;
+import org.blindrelay.format.Hash;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What this device last found in a space's access records, so that most questions need not load
+ * them.
+ *
+ * @param examined the length of the space's log at that time
+ * @param name unique on this device; empty until the space's first key arrives
+ * @param role null if this device is no member
+ */
+public record SpaceState(
+    Hash id,
+    long examined,
+    String name,
+    @Nullable Role role,
+    boolean lacksKeys,
+    boolean hasRemovals) {
+
+  static SpaceState decode(byte[] row) {
+    Decoder in = new Decoder(row);
+    Hash id = in.hash();
+    long examined = in.varint();
+    String name = in.string();
+    String role = in.string();
+    return new SpaceState(
+        id, examined, name, role.isEmpty() ? null : Role.parse(role), in.u8() == 1, in.u8() == 1);
+  }
+
+  byte[] encode() {
+    return new Encoder()
+        .id(id)
+        .varint(examined)
+        .string(name)
+        .string(role == null ? "" : role.toString())
+        .u8(lacksKeys ? 1 : 0)
+        .u8(hasRemovals ? 1 : 0)
+        .toBytes();
+  }
+
+  /** The name, or the start of the id while that is unknown. */
+  public String label() {
+    return name.isEmpty() ? id.brief() : name;
+  }
+}

@@ -1,0 +1,101 @@
+package org.blindrelay.client.internal;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import org.blindrelay.access.AccessRecord;
+import org.blindrelay.access.Rights;
+import org.blindrelay.access.Role;
+import org.blindrelay.client.DeviceStatus;
+import org.blindrelay.client.HeldEdits;
+import org.blindrelay.format.Hash;
+import org.blindrelay.format.PublicKey;
+
+/** Tells the user of removals, held edits, disputes and missing keys. */
+public final class Standing {
+  private final Workspace workspace;
+
+  Standing(Workspace workspace) {
+    this.workspace = workspace;
+  }
+
+  public DeviceStatus status() {
+    List<String> notices = new ArrayList<>();
+    List<SpaceState> spaces = workspace.spaces.list();
+    long held = 0;
+    for (SpaceState space : spaces) {
+      notices.addAll(missingKeys(space.id()));
+      if (space.hasRemovals()) {
+        held += reportRemovals(space, notices);
+      }
+    }
+    return new DeviceStatus(
+        workspace.outbox.unackedChanges() + workspace.documents.unsealedChanges(),
+        workspace.outbox.unackedItems(),
+        spaces.size(),
+        held,
+        notices);
+  }
+
+  /** One message for each key that this device needs and lacks. */
+  List<String> missingKeys(Hash space) {
+    SpaceState state = workspace.spaces.current(space);
+    List<String> messages = new ArrayList<>();
+    if (state != null && state.lacksKeys()) {
+      for (AccessRecord epoch : KeyRepairs.needed(workspace, workspace.holdings.access(space))) {
+        messages.add(
+            "This device lacks a key of "
+                + state.label()
+                + " that "
+                + workspace.keyring.deviceName(space, epoch.author())
+                + " made. Any member that holds it sends it at its next sync.");
+      }
+    }
+    return messages;
+  }
+
+  /** Returns the number of held changes that concern this device. */
+  private long reportRemovals(SpaceState space, List<String> notices) {
+    PublicKey self = workspace.identity.id();
+    Rights rights = workspace.holdings.access(space.id()).rights();
+    boolean administers = space.role() == Role.ADMIN;
+    boolean lostAGrant = rights.liveGrants(self).size() < rights.allGrants(self).size();
+    if (space.role() == null && lostAGrant) {
+      notices.add(
+          "This device was removed from "
+              + space.label()
+              + ". It keeps what it has, unsent work included, until 'space erase'.");
+    }
+    if (!administers && !lostAGrant) {
+      return 0;
+    }
+    Set<String> disputants = new TreeSet<>();
+    for (AccessRecord removal : rights.removals()) {
+      if (rights.isInCycle(removal.id())) {
+        disputants.add(workspace.keyring.deviceName(space.id(), removal.author()));
+      }
+    }
+    if (!disputants.isEmpty()) {
+      notices.add(
+          "In "
+              + space.label()
+              + ", "
+              + String.join(" and ", disputants)
+              + " removed each other, and all are out. Another administrator or the recovery key"
+              + " settles it by removing the one at fault again.");
+    }
+    long held = 0;
+    for (HeldEdits edits : workspace.membership(space.id()).held()) {
+      held += administers || edits.authorId().equals(self) ? edits.changes() : 0;
+    }
+    if (held > 0) {
+      notices.add(
+          space.label()
+              + " has held changes ("
+              + held
+              + "), which have no effect until an administrator admits them. See 'space held'.");
+    }
+    return held;
+  }
+}

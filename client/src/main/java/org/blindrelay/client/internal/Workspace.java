@@ -1,0 +1,94 @@
+package org.blindrelay.client.internal;
+
+import java.util.List;
+import java.util.Random;
+import java.util.function.Consumer;
+import org.blindrelay.access.Organization;
+import org.blindrelay.client.documents.Documents;
+import org.blindrelay.client.sync.Outbox;
+import org.blindrelay.format.BlindrelayException;
+import org.blindrelay.format.Bundle;
+import org.blindrelay.format.Hash;
+import org.blindrelay.format.Item;
+import org.blindrelay.reconcile.Holdings;
+import org.blindrelay.store.Engine;
+import org.blindrelay.store.Store;
+
+/** The parts of a device that has joined an organization. Use them only inside a transaction. */
+public final class Workspace {
+  final Engine engine;
+  final Identity identity;
+  final Organization organization;
+  final Random random;
+  final Holdings holdings;
+  final Outbox outbox;
+  final EpochKeys keys;
+  final Recorder recorder;
+  final DeviceKeyring keyring;
+  final Documents documents;
+  final Spaces spaces;
+  final Directory directory;
+  final Administration administration;
+
+  Workspace(
+      Engine engine, Identity identity, Organization organization, Random random, int bundleLimit) {
+    this.engine = engine;
+    this.identity = identity;
+    this.organization = organization;
+    this.random = random;
+    holdings = new Holdings(new Store(engine, 0), organization);
+    outbox = new Outbox(holdings);
+    keys = new EpochKeys(holdings, identity.secrets());
+    recorder = new Recorder(holdings, outbox, keys, identity.signer(), random);
+    keyring = new DeviceKeyring(holdings, identity.id(), keys, recorder);
+    documents = new Documents(holdings, outbox, keyring, identity.signer(), random, bundleLimit);
+    spaces = new Spaces(this);
+    directory = new Directory(this);
+    administration = new Administration(this);
+  }
+
+  public Spaces spaces() {
+    return spaces;
+  }
+
+  public Membership membership(Hash space) {
+    return new Membership(this, space);
+  }
+
+  public Administration administration() {
+    return administration;
+  }
+
+  public Erasure erasure() {
+    return new Erasure(this);
+  }
+
+  /** One line for each change of a stored bundle: its document, and what it does. */
+  public List<String> describe(Hash space, Hash bundle) {
+    byte[] body = holdings.store().space(space).body(bundle);
+    if (body == null || !(Item.parseStored(space, body) instanceof Bundle found)) {
+      throw new BlindrelayException("This device holds no bundle " + bundle.brief() + " there.");
+    }
+    return documents.describe(found);
+  }
+
+  public Standing standing() {
+    return new Standing(this);
+  }
+
+  /** Visits the readable items of a space, in order of arrival. */
+  public void inventory(Hash space, Consumer<Item> visitor) {
+    StoredBundles.forEachItem(
+        holdings.store().space(space),
+        0,
+        (id, body) -> visitor.accept(Item.parseStored(space, body)));
+  }
+
+  /** Forgets everything that is cached in memory. */
+  void reload() {
+    holdings.reload();
+
+    keyring.reload();
+    documents.reload();
+  }
+}
