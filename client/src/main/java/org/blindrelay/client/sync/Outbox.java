@@ -83,18 +83,24 @@ public final class Outbox {
       if (item != null && !item.isCache()) {
         engine().write(put(new Batch(), Entry.of(item, true)));
         addNotices(item);
+        notices(item).forEach(notice -> doubt(notice.space(), notice.id()));
       }
     }
   }
 
-  /** Makes sure that the notices for a grant are queued, since they must be acked before it. */
-  void addNotices(Item item) {
+  private void addNotices(Item item) {
+    notices(item).forEach(notice -> holdings.admit(notice, queue(notice, new Batch())));
+  }
+
+  /** The notices that must be acked before an item's grants. */
+  private static List<Notice> notices(Item item) {
+    List<Notice> notices = new ArrayList<>();
     if (item instanceof Statement record && record.isAccessRecord()) {
       for (PublicKey grantee : SpaceAccess.grantees(record)) {
-        Notice notice = new Notice(grantee, record.space(), record.id());
-        holdings.admit(notice, queue(notice, new Batch()));
+        notices.add(new Notice(grantee, record.space(), record.id()));
       }
     }
+    return notices;
   }
 
   private Batch queue(Item item, Batch batch) {
