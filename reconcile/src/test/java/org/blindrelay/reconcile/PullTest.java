@@ -1,0 +1,192 @@
+package org.blindrelay.reconcile;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.function.UnaryOperator;
+import org.blindrelay.access.DeviceKeys;
+import org.blindrelay.access.Organization;
+import org.blindrelay.format.Decoder;
+import org.blindrelay.format.Domain;
+import org.blindrelay.format.Hash;
+import org.blindrelay.format.Item;
+import org.blindrelay.format.Notice;
+import org.blindrelay.format.PublicKey;
+import org.blindrelay.store.Batch;
+import org.blindrelay.store.MemoryEngine;
+import org.blindrelay.store.Store;
+import org.blindrelay.wire.Frame;
+import org.blindrelay.wire.Objects;
+import org.junit.jupiter.api.Test;
+
+/** Pulls an inbox, whose items need no signatures or grants. */
+class PullTest {
+  private static final PublicKey OWNER = PublicKey.fromBytes(new byte[32]);
+  private static final Hash SPACE = Notice.inboxOf(OWNER);
+
+  private final Holdings reader = holdings();
+  private final List<Hash> givenUp = new ArrayList<>();
+  private final List<Hash> sourceLacks = new ArrayList<>();
+  private Holdings source = holdings();
+  private UnaryOperator<Frame> tamper = frame -> frame;
+  private int framesLeft = Integer.MAX_VALUE;
+  private long bytes;
+  private int requests;
+
+  private static Holdings holdings() {
+    DeviceKeys root = DeviceKeys.decode(new Decoder(new byte[64]));
+    return new Holdings(new Store(new MemoryEngine(), 0), new Organization("", root, Hash.ZERO));
+  }
+
+  private static Item item(int number) {
+    return new Notice(OWNER, Domain.PART.begin().varint(number).hash(), Hash.ZERO);
+  }
+
+  private static void add(Holdings holdings, int from, int to) {
+    for (int number = from; number < to; number++) {
+      holdings.add(item(number), new Batch());
+    }
+  }
+
+  private long size() {
+    return reader.store().space(SPACE).end().position();
+  }
+
+  private Pull.Outcome pull() {
+    bytes = 0;
+    requests = 0;
+    Deque<Runnable> replies = new ArrayDeque<>();
+    Source wire =
+        (request, listener) -> {
+          requests++;
+          bytes += request.build().getSerializedSize();
+          new Responder(source, null)
+              .serve(
+                  request.build(),
+                  reply -> {
+                    bytes += reply.build().getSerializedSize();
+                    replies.add(() -> listener.accept(tamper.apply(reply.build())));
+                  });
+        };
+    Pull pull = new Pull(new Everything(), new Pull.Target(SPACE, OWNER, null), wire, done -> {});
+    pull.start();
+    while (!replies.isEmpty() && framesLeft-- > 0) {
+      replies.remove().run();
+    }
+    return pull.outcome();
+  }
+
+  private final class Everything implements Intake {
+    @Override
+    public Holdings holdings() {
+      return reader;
+    }
+
+    @Override
+    public void store(Item item) {
+      reader.admit(item, new Batch());
+    }
+
+    @Override
+    public int windowBytes() {
+      return 1 << 20;
+    }
+
+    @Override
+    public boolean giveUpOnItem(Hash space, Hash item, String cause) {
+      givenUp.add(item);
+      return false;
+    }
+
+    @Override
+    public boolean giveUpOnPart(Item item, Hash part) {
+      return false;
+    }
+
+    @Override
+    public void sourceLacks(Hash space, Hash item) {
+      sourceLacks.add(item);
+    }
+  }
+
+  @Test
+  void aReturningReaderGetsOnlyWhatCameAfterItsCursor() {
+    add(source, 0, 5000);
+    assertThat(pull()).isEqualTo(Pull.Outcome.COMPLETE);
+    add(source, 5000, 5002);
+    assertThat(pull()).isEqualTo(Pull.Outcome.COMPLETE);
+    assertThat(size()).isEqualTo(5002);
+    assertThat(bytes).isLessThan(600);
+    pull();
+    assertThat(requests).isEqualTo(1);
+  }
+
+  @Test
+  void aReplacedLogCostsTheDifferenceAndShowsWhatTheSourceLost() {
+    add(source, 0, 20_000);
+    pull();
+    source = holdings();
+    add(source, 20_000, 20_002);
+    add(source, 1, 20_000);
+    assertThat(pull()).isEqualTo(Pull.Outcome.COMPLETE);
+    assertThat(size()).isEqualTo(20_002);
+    assertThat(sourceLacks).containsExactly(item(0).id());
+    assertThat(bytes).isLessThan(6000);
+    pull();
+    assertThat(requests).as("the cursor is good again").isEqualTo(1);
+  }
+
+  @Test
+  void anInterruptedPullResumesWithoutFetchingAnythingTwice() {
+    add(source, 0, 2000);
+    framesLeft = 3;
+    assertThat(pull()).isNull();
+    long before = size();
+    assertThat(before).isBetween(1L, 1999L);
+    framesLeft = Integer.MAX_VALUE;
+    List<Objects.Body> bodies = new ArrayList<>();
+    tamper =
+        frame -> {
+          bodies.addAll(frame.getObjects().getBodiesList());
+          return frame;
+        };
+    assertThat(pull()).isEqualTo(Pull.Outcome.COMPLETE);
+    assertThat(size()).isEqualTo(2000);
+    assertThat(bodies).hasSize((int) (2000 - before));
+  }
+
+  @Test
+  void aSwappedBodyIsNamedAndTheCursorStaysBeforeIt() {
+    add(source, 0, 3);
+    tamper =
+        frame -> {
+          Objects.Builder objects = frame.getObjects().toBuilder();
+          if (!frame.hasObjects()) {
+            return frame;
+          }
+          objects.setBodies(0, Objects.Body.newBuilder().setEncoded(Wire.bytes(item(9).encoded())));
+          return frame.toBuilder().setObjects(objects).build();
+        };
+    assertThat(pull()).isEqualTo(Pull.Outcome.INCOMPLETE);
+    assertThat(givenUp).containsExactly(item(0).id());
+    assertThat(size()).isEqualTo(2);
+    tamper = frame -> frame;
+    assertThat(pull()).isEqualTo(Pull.Outcome.COMPLETE);
+    assertThat(size()).isEqualTo(3);
+  }
+
+  @Test
+  void aSourceWipedAfterListingFailsThePullAndBrandsNothingDamaged() {
+    add(source, 0, 3);
+    tamper =
+        frame -> {
+          source = holdings();
+          return frame;
+        };
+    assertThat(pull()).isEqualTo(Pull.Outcome.FAILED);
+    assertThat(givenUp).isEmpty();
+  }
+}

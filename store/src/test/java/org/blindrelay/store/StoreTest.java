@@ -1,0 +1,135 @@
+package org.blindrelay.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Random;
+import org.blindrelay.format.Domain;
+import org.blindrelay.format.Hash;
+import org.blindrelay.format.Item;
+import org.blindrelay.format.Notice;
+import org.blindrelay.format.Part;
+import org.blindrelay.format.PublicKey;
+import org.blindrelay.format.Topic;
+import org.junit.jupiter.api.Test;
+
+class StoreTest {
+  private static final PublicKey OWNER = PublicKey.fromBytes(new byte[32]);
+  private static final Hash SPACE = Notice.inboxOf(OWNER);
+
+  private final MemoryEngine engine = new MemoryEngine();
+  private final Store store = new Store(engine, 7);
+
+  private static Hash hash(int number) {
+    return Domain.PART.begin().varint(number).hash();
+  }
+
+  private static List<Item> items(int count) {
+    List<Item> items = new ArrayList<>();
+    for (int i = 0; i < count; i++) {
+      items.add(new Notice(OWNER, hash(i), hash(i)));
+    }
+    return items;
+  }
+
+  private void add(Hash space, Item item) {
+    store.space(space).add(item, new Batch());
+  }
+
+  @Test
+  void itemsAreFoundByArrivalIdAndTopicAfterReopening() {
+    List<Item> items = items(5);
+    items.forEach(item -> add(SPACE, item));
+    SpaceStore space = new Store(engine, 7).space(SPACE);
+    assertThat(space.log(2, 2))
+        .extracting(LogEntry::id)
+        .containsExactly(items.get(2).id(), items.get(3).id());
+    assertThat(space.body(items.get(4).id())).isEqualTo(items.get(4).encoded());
+    assertThat(space.positions(Topic.ACCESS, 3, 10)).containsExactly(4L, 5L);
+    assertThat(space.topics()).containsExactly(Topic.ACCESS);
+    assertThat(new Store(engine, 8).space(SPACE).holds(items.get(0).id())).isFalse();
+  }
+
+  @Test
+  void aCursorFromALostHistoryDoesNotPass() {
+    List<Item> items = items(3);
+    add(SPACE, items.get(0));
+    engine.sync();
+    Cursor kept = store.space(SPACE).end();
+    add(SPACE, items.get(1));
+    Cursor lost = store.space(SPACE).end();
+    engine.crash(0);
+    store.reload();
+    assertThat(store.space(SPACE).passes(lost)).isFalse();
+    add(SPACE, items.get(2));
+    add(SPACE, items.get(1));
+    assertThat(store.space(SPACE).passes(lost)).isFalse();
+    assertThat(store.space(SPACE).passes(kept)).isTrue();
+  }
+
+  @Test
+  void theTreeDependsOnTheSetAloneNotOnOrderOrWhenItWasFolded() {
+    Random random = new Random(4);
+    for (int size : new int[] {0, 1, 32, 33, 700, 9000}) {
+      List<Item> items = items(size);
+      SpaceStore atOnce = new Store(new MemoryEngine(), 0).space(SPACE);
+      items.forEach(item -> atOnce.add(item, new Batch()));
+      Collections.shuffle(items, random);
+      SpaceStore inSteps = new Store(new MemoryEngine(), 0).space(SPACE);
+      for (Item item : items) {
+        if (random.nextInt(20) == 0) {
+          assertThat(inSteps.tree().root()).isNotEqualTo(atOnce.tree().root());
+        }
+        inSteps.add(item, new Batch());
+      }
+      assertThat(inSteps.tree().root()).isEqualTo(atOnce.tree().root());
+      assertThat(inSteps.tree().members(TreePath.ROOT)).hasSize(size);
+    }
+  }
+
+  @Test
+  void theFeedNamesEachGrownSpaceOnceAndMissesNoGrowthAfterARead() {
+    List<Item> items = items(4);
+    add(hash(1), items.get(0));
+    add(hash(2), items.get(1));
+    add(hash(1), items.get(2));
+    assertThat(store.feed(0, 10))
+        .extracting(Store.FeedEntry::space)
+        .containsExactly(hash(2), hash(1));
+    long seen = store.feedEnd();
+    assertThat(store.feed(seen, 10)).isEmpty();
+    add(hash(1), items.get(3));
+    assertThat(store.feed(seen, 10)).extracting(Store.FeedEntry::space).containsExactly(hash(1));
+  }
+
+  @Test
+  void aLostBodyIsListedAsDamagedUntilItIsAddedAgain() {
+    Item item = items(1).get(0);
+    Part part = Part.of(List.of(), new byte[] {1});
+    add(SPACE, item);
+    SpaceStore space = store.space(SPACE);
+    space.addPart(part);
+    Batch loss = new Batch();
+    engine.scan(
+        Engine.Table.BODIES,
+        new byte[] {0},
+        (key, value) -> loss.delete(Engine.Table.BODIES, key) != null);
+    engine.write(loss);
+
+    assertThat(space.body(item.id())).isNull();
+    assertThat(space.part(part.id())).isNull();
+    assertThat(space.holds(item.id())).isFalse();
+    assertThat(space.knows(item.id())).isTrue();
+    assertThat(store.damage(10))
+        .containsExactlyInAnyOrder(
+            new Store.Damage(SPACE, item.id(), false), new Store.Damage(SPACE, part.id(), true));
+
+    add(SPACE, item);
+    space.addPart(part);
+    assertThat(store.damage(10)).isEmpty();
+    assertThat(space.end().position()).isEqualTo(1);
+    assertThat(space.body(item.id())).isEqualTo(item.encoded());
+  }
+}
