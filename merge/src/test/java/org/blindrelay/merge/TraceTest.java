@@ -16,6 +16,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.zip.GZIPInputStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -27,7 +28,7 @@ class TraceTest {
   void sequentialTraceEndsInItsRecordedText(String name) throws IOException {
     JsonObject trace = read(name);
     Device writer = Device.sharing(1, "{'t':''}").get(0);
-    trace.getAsJsonArray("txns").forEach(transaction -> type(writer, transaction));
+    trace.getAsJsonArray("txns").forEach(transaction -> writer.edit(typing(transaction)));
     assertEndsRight(trace, writer);
   }
 
@@ -48,7 +49,7 @@ class TraceTest {
           needed.addAll(parents(transactions.get(index)));
         }
       }
-      changes.add(type(agent, transaction));
+      changes.add(agent.edit(typing(transaction)));
     }
     assertEndsRight(trace, agent);
   }
@@ -65,18 +66,17 @@ class TraceTest {
     return transaction.getAsJsonObject().getAsJsonArray("parents").asList();
   }
 
-  private static Change type(Device device, JsonElement transaction) {
-    return device.edit(
-        edit -> {
-          for (JsonElement element : transaction.getAsJsonObject().getAsJsonArray("patches")) {
-            JsonArray patch = element.getAsJsonArray();
-            edit.splice(
-                "/t", patch.get(0).getAsInt(), patch.get(1).getAsInt(), patch.get(2).getAsString());
-          }
-        });
+  static Consumer<Transaction> typing(JsonElement transaction) {
+    return edit -> {
+      for (JsonElement element : transaction.getAsJsonObject().getAsJsonArray("patches")) {
+        JsonArray patch = element.getAsJsonArray();
+        edit.splice(
+            "/t", patch.get(0).getAsInt(), patch.get(1).getAsInt(), patch.get(2).getAsString());
+      }
+    };
   }
 
-  private static JsonObject read(String name) throws IOException {
+  static JsonObject read(String name) throws IOException {
     var file = Paths.get(System.getProperty("blindrelay.root"), "traces", name + ".json.gz");
     try (Reader in =
         new InputStreamReader(new GZIPInputStream(Files.newInputStream(file)), UTF_8)) {
