@@ -10,22 +10,37 @@ import java.util.List;
  * records how far its past reaches along each other chain. Chains have nothing to do with authors,
  * so a cloned device is no special case. The index is built on first use: a history without
  * concurrency never pays for it.
+ *
+ * <p>A hostile member can shape a graph whose index is quadratic in its size. So the index has a
+ * budget, and past that it gives way to a {@link PastWalk}, which gives the same answers slowly.
  */
 final class Ancestry {
+  /** The budget, in trie nodes of about 110 bytes: this many, and some more for each line. */
+  static final int BASE_BUDGET = 1 << 18;
+
+  private static final int BUDGET_PER_LINE = 8;
+
   private final Graph graph;
   private final IntList chainOfLine = new IntList();
   private final IntList lastLineOfChain = new IntList();
   private final List<Reach> reachOfLine = new ArrayList<>();
+  private final PastWalk walk = new PastWalk();
+  private long budget;
 
-  Ancestry(Graph graph) {
+  Ancestry(Graph graph, int baseBudget) {
     this.graph = graph;
+    this.budget = baseBudget;
   }
 
   /** Whether the newest node depends on this older one, directly or not. */
   boolean newestFollows(int node) {
     Lines lines = graph.allLines();
-    while (chainOfLine.size() < lines.count()) {
+    while (budget >= 0 && chainOfLine.size() < lines.count()) {
       index(lines, chainOfLine.size());
+    }
+    if (budget < 0) {
+      reachOfLine.clear();
+      return walk.newestFollows(lines, node);
     }
     int chain = chainOfLine.get(lines.lineOf(node));
     return chain == chainOfLine.last() || node < reachOfLine.get(lines.count() - 1).bound(chain);
@@ -54,5 +69,6 @@ final class Ancestry {
     lastLineOfChain.set(chain, line);
     chainOfLine.add(chain);
     reachOfLine.add(reach);
+    budget += BUDGET_PER_LINE - reach.countNew();
   }
 }

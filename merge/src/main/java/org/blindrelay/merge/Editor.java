@@ -76,7 +76,7 @@ final class Editor {
   }
 
   void emit(Kind kind, Path path, Value value) {
-    emit(kind, path, Ids.START, Ids.START, value);
+    emit(kind, path, Place.START, Ids.START, value);
   }
 
   void set(Path path, JsonElement json) {
@@ -89,13 +89,13 @@ final class Editor {
   }
 
   void insert(Location list, int index, JsonElement json) {
-    insertAfter(list.path, list.slot().list().sequence().idBefore(index), json);
+    insertAt(list.path, list.slot().list().sequence().placeAt(index), json);
   }
 
   void move(Location list, int from, int to) {
     if (from != to) {
       SharedList items = list.slot().list();
-      long place = items.sequence().idBefore(to < from ? to : to + 1);
+      Place place = items.sequence().placeAt(to < from ? to : to + 1);
       emit(Kind.MOVE, list.path, place, items.itemAt(from).id, Value.NULL);
     }
   }
@@ -109,9 +109,9 @@ final class Editor {
       // The text may hold a conflicting value, which the author was not shown.
       erase(string.path, slot.text(), 0, slot.text().length());
       long seed = Ids.seed(slot.winner().node());
-      emit(Kind.ADOPT, string.path, seed, Ids.START, Value.NULL);
+      emit(Kind.ADOPT, string.path, Place.after(seed), Ids.START, Value.NULL);
     }
-    long place = slot.text().sequence().idBefore(at);
+    Place place = slot.text().sequence().placeAt(at);
     erase(string.path, slot.text(), at, delete);
     if (!insert.isEmpty()) {
       emit(Kind.TYPE, string.path, place, Ids.START, Value.string(Json.checkText(insert)));
@@ -129,11 +129,11 @@ final class Editor {
     }
     for (long[] range : ranges.values()) {
       Kind kind = range[0] == range[1] ? Kind.ERASE_ONE : Kind.ERASE;
-      emit(kind, path, range[0], range[1], Value.NULL);
+      emit(kind, path, Place.after(range[0]), range[1], Value.NULL);
     }
   }
 
-  private long insertAfter(Path list, long place, JsonElement json) {
+  private long insertAt(Path list, Place place, JsonElement json) {
     long id = emit(Kind.INSERT, list, place, Ids.START, Value.of(json));
     fill(list.item(id), json);
     return id;
@@ -143,14 +143,14 @@ final class Editor {
     if (json instanceof JsonObject object) {
       object.asMap().forEach((key, child) -> set(path.key(Json.checkText(key)), child));
     } else if (json instanceof JsonArray array) {
-      long place = Ids.START;
+      Place place = Place.START;
       for (JsonElement item : array) {
-        place = insertAfter(path, place, item);
+        place = Place.after(insertAt(path, place, item));
       }
     }
   }
 
-  private long emit(Kind kind, Path path, long place, long subject, Value value) {
+  private long emit(Kind kind, Path path, Place place, long subject, Value value) {
     leastBytes += 1 + value.text().length();
     checkSize(leastBytes);
     Operation operation = Operation.of(kind, path, place, subject, value, ids);

@@ -11,6 +11,8 @@ final class Graph {
   final int covered;
   private Lines lines;
   private @Nullable Supplier<Lines> unread;
+  private int newestLineStart;
+  private int newestLineFollows;
 
   Graph(int covered, @Nullable Supplier<Lines> coveredLines) {
     this.covered = covered;
@@ -23,12 +25,25 @@ final class Graph {
   }
 
   void add(int[] dependencies, int depth) {
+    int count = lines.count();
     lines.add(dependencies, depth, 1);
+    if (lines.count() > count || size() == covered + 1) {
+      newestLineStart = size() - 1;
+      newestLineFollows = -1;
+      for (int dependency : dependencies) {
+        newestLineFollows = Math.max(newestLineFollows, dependency);
+      }
+    }
   }
 
-  /** The first node of the line that ends in the newest node. */
+  /** The first uncovered node of the line that ends in the newest node. */
   int newestLineStart() {
-    return lines.firstNode(lines.count() - 1);
+    return newestLineStart;
+  }
+
+  /** The highest node on which that one depends directly, or -1. */
+  int newestLineFollows() {
+    return newestLineFollows;
   }
 
   int depth(int node) {

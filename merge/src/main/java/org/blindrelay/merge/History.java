@@ -51,7 +51,7 @@ final class History {
     this.graph = graph;
     this.heads = heads;
     this.ids = new ChangeIds(graph, sections, pages);
-    this.ancestry = new Ancestry(graph);
+    this.ancestry = new Ancestry(graph, Ancestry.BASE_BUDGET);
     this.levels = new Levels(graph, this::compare);
   }
 
@@ -143,7 +143,9 @@ final class History {
 
   /** Whether this node is the newest one or lies in its past. */
   boolean newestSaw(int node) {
-    return heads.size() == 1 || node >= graph.newestLineStart() || ancestry.newestFollows(node);
+    return heads.size() == 1
+        || node >= graph.newestLineStart()
+        || (node <= graph.newestLineFollows() && ancestry.newestFollows(node));
   }
 
   /** The total order. The node {@link #size} stands for an edit in the making, and is last. */

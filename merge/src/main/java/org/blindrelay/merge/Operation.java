@@ -3,11 +3,11 @@ package org.blindrelay.merge;
 /**
  * One step of a change.
  *
- * @param place the element after which to insert, or the first to erase, or a seed to adopt
+ * @param place where to insert, or the first element to erase, or a seed to adopt
  * @param subject the last element to erase, or the item to move
  * @param id the first id that the operation creates
  */
-record Operation(Kind kind, Path path, long place, long subject, Value value, long id) {
+record Operation(Kind kind, Path path, Place place, long subject, Value value, long id) {
   /** The order is part of the format. */
   enum Kind {
     SET("set"),
@@ -60,7 +60,7 @@ record Operation(Kind kind, Path path, long place, long subject, Value value, lo
   }
 
   /** Makes an operation, taking the ids that it needs. Writer and reader both come through here. */
-  static Operation of(Kind kind, Path path, long place, long subject, Value value, Ids ids) {
+  static Operation of(Kind kind, Path path, Place place, long subject, Value value, Ids ids) {
     Json.checkDepth(path.length + (kind.editsList() ? 1 : 0) + (value.nests() ? 1 : 0));
     long id = Ids.START;
     if (kind == Kind.TYPE) {
@@ -68,6 +68,7 @@ record Operation(Kind kind, Path path, long place, long subject, Value value, lo
     } else if (kind.editsList()) {
       id = ids.next(1);
     }
-    return new Operation(kind, path, place, kind == Kind.ERASE_ONE ? place : subject, value, id);
+    return new Operation(
+        kind, path, place, kind == Kind.ERASE_ONE ? place.element() : subject, value, id);
   }
 }

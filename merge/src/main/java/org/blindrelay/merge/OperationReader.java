@@ -69,8 +69,8 @@ final class OperationReader {
     check((opcode & HINT) < KINDS.length, "an operation is unknown");
     Kind kind = KINDS[opcode & HINT];
     Path path = kind.hasPath() ? path(opcode) : Path.ROOT;
-    long place = kind.hasPlace() ? reference() : Ids.START;
-    long subject = kind.hasSubject() ? reference() : Ids.START;
+    Place place = kind.hasPlace() ? reference() : Place.START;
+    long subject = kind.hasSubject() ? reference().element() : Ids.START;
     Value value = Value.NULL;
     if (kind.hasValue()) {
       value = (opcode & STRING_VALUE) != 0 ? Value.string(in.string()) : Value.read(in);
@@ -93,7 +93,7 @@ final class OperationReader {
     Path path = previous.prefix((opcode & SHARES_PATH) != 0 ? in.varint(previous.length) : 0);
     int form = opcode >> 4 & LONG_PATH;
     for (int steps = form == LONG_PATH ? in.varint(Json.MAX_DEPTH) : form; steps > 0; steps--) {
-      long item = form == LONG_PATH ? reference() : Ids.START;
+      long item = form == LONG_PATH ? reference().element() : Ids.START;
       path = item == Ids.START ? path.key(in.string()) : path.item(item);
     }
     check(path.prefix(1).key != null, "a path does not start with a key");
@@ -101,12 +101,14 @@ final class OperationReader {
     return path;
   }
 
-  private long reference() {
+  private Place reference() {
     int head = in.varint(Integer.MAX_VALUE) - 1;
     if (head < 0) {
-      return Ids.START;
+      return Place.START;
     }
     int rank = (head & 1) == 0 ? 0 : in.varint(Integer.MAX_VALUE);
-    return Ids.of(resolver.applyAsInt(head >> 1, rank), in.varint());
+    int node = resolver.applyAsInt(head >> 1, rank);
+    long tail = in.varint();
+    return new Place(Ids.of(node, tail >>> 1), (tail & 1) != 0);
   }
 }

@@ -45,7 +45,7 @@ final class OperationWriter {
       reference(operation.place());
     }
     if (kind.hasSubject()) {
-      reference(operation.subject());
+      reference(Place.after(operation.subject()));
     }
     if (isString) {
       out.string(operation.value().text());
@@ -70,7 +70,7 @@ final class OperationWriter {
     for (int i = shared + 1; i <= path.length; i++) {
       Path step = path.prefix(i);
       if (form == LONG_PATH) {
-        reference(step.item);
+        reference(Place.after(step.item));
       }
       if (step.key != null) {
         out.string(step.key);
@@ -79,7 +79,8 @@ final class OperationWriter {
     previous = path;
   }
 
-  private void reference(long id) {
+  private void reference(Place place) {
+    long id = place.element();
     if (id == Ids.START) {
       out.varint(0);
       return;
@@ -92,6 +93,6 @@ final class OperationWriter {
     if (rank > 0) {
       out.varint(rank);
     }
-    out.varint(Ids.code(id));
+    out.varint(2L * Ids.code(id) + (place.before() ? 1 : 0));
   }
 }

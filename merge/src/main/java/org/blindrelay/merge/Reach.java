@@ -19,6 +19,7 @@ final class Reach {
 
   private final int[] bounds;
   private final Reach[] branches;
+  private boolean counted;
 
   private Reach(int shift, int[] bounds, Reach[] branches) {
     this.shift = shift;
@@ -32,6 +33,19 @@ final class Reach {
       return 0;
     }
     return shift == 0 ? bounds[chain] : branches[chain >>> shift].bound(chain & ((1 << shift) - 1));
+  }
+
+  /** The number of trie nodes here that have not been counted before, which are now counted. */
+  int countNew() {
+    if (counted || this == NONE) {
+      return 0;
+    }
+    counted = true;
+    int count = 1;
+    for (Reach branch : branches) {
+      count += branch.countNew();
+    }
+    return count;
   }
 
   Reach with(int chain, int bound) {

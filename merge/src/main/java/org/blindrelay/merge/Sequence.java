@@ -13,9 +13,6 @@ import org.jspecify.annotations.Nullable;
 /**
  * The order of a text's characters or a list's positions, by the Fugue algorithm. Elements are
  * hidden but never removed, since an edit from any time in the past may yet name one.
- *
- * <p>An insertion names only the element before it. Its right neighbour is the next element in its
- * own past, which every replica works out alike, so an author cannot state a false one.
  */
 final class Sequence {
   /** The hidden element {@link Ids#START}. */
@@ -66,9 +63,15 @@ final class Sequence {
     return span.id + index - tree.indexOf(span);
   }
 
-  /** The element after which to insert, for the new one to get this index. */
-  long idBefore(int index) {
-    return index == 0 ? Ids.START : idAt(index - 1);
+  /** Where to insert for the new element to get this index. This choice prevents interleaving. */
+  Place placeAt(int index) {
+    long left = index == 0 ? Ids.START : idAt(index - 1);
+    Span span = requireNonNull(find(left));
+    if (left < span.lastId()) {
+      return new Place(left + 1, true);
+    }
+    boolean hasRightChild = span.next != null && span.next.level >= span.level + span.length;
+    return hasRightChild ? new Place(requireNonNull(span.next).id, true) : Place.after(left);
   }
 
   /** The span that holds the visible element with this index. */
@@ -76,49 +79,32 @@ final class Sequence {
     return tree.at(index);
   }
 
+  /** Whether the element exists and can have a child on that side. */
+  boolean accepts(Place place) {
+    Span span = find(place.element());
+    return span != null && !(place.before() && span.id == place.element() && span.level == 0);
+  }
+
   /**
-   * Inserts elements with consecutive ids after an element that exists.
+   * Inserts elements with consecutive ids at a place that it {@link #accepts}.
    *
    * @param content where their content starts, or -1 to insert them hidden
    */
-  void insert(long after, long id, int length, int content, Context context) {
-    Span left = endingAt(after);
-    int level = left.level + left.length;
-    // Pass over what was inserted here concurrently.
-    Span before = left;
-    Span right = left.next;
-    while (right != null && right.level >= level && !context.saw(Ids.node(right.id))) {
-      before = right;
-      right = right.next;
-    }
-    int nest = right != null && right.level == level ? right.nest + 1 : 0;
-    // Step back over the siblings that come later in the total order, with their descendants.
-    for (Span other = before; other != left; other = other.previous) {
-      if (other.level == level) {
-        if (other.nest < nest || (other.nest == nest && context.isAfter(Ids.node(other.id)))) {
-          break;
-        }
-        before = other.previous;
-      }
-    }
-    Span span = new Span(id, length, level, nest);
+  void insert(Place place, long id, int length, int content, Context context) {
+    Span parent = place.before() ? startingAt(place.element()) : endingAt(place.element());
+    Span span =
+        place.before()
+            ? new Span(id, length, parent.level, parent.nest + 1)
+            : new Span(id, length, parent.level + parent.length, 0);
     span.visible = content >= 0;
     span.start = content;
-    add(before, span, context);
+    add(Fugue.predecessor(tree, parent, span, context), span, context);
   }
 
-  /** Adds a hidden seed. Seeds follow all else, in the total order of their changes. */
+  /** Adds a hidden seed: a tree of its own after the main one, in the total order of writes. */
   void insertSeed(int node, Context context) {
-    Span before = tree.last();
-    for (Span other = before; other != start; other = other.previous) {
-      if (other.level == 0) {
-        if (context.history.compare(Ids.node(other.id), node) < 0) {
-          break;
-        }
-        before = other.previous;
-      }
-    }
-    add(before, new Span(Ids.seed(node), Ids.SEED_LENGTH, 0, 0), context);
+    Span seed = new Span(Ids.seed(node), Ids.SEED_LENGTH, 0, 0);
+    add(Fugue.predecessorBetween(tree, start, null, seed, context), seed, context);
   }
 
   /** Shows elements with consecutive ids, whose content starts at {@code content}. */

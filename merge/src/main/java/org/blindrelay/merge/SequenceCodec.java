@@ -17,6 +17,9 @@ final class SequenceCodec {
   private static final int HAS_NEST = 4;
   private static final int FLAG_BITS = 3;
 
+  /** Leaves room to add to a level or nest without overflow. */
+  private static final int MAX_LEVEL = 1 << 30;
+
   private SequenceCodec() {}
 
   static void write(Sequence sequence, Encoder out, Numbering numbering) {
@@ -48,7 +51,7 @@ final class SequenceCodec {
         out.varint(code);
       }
       if (span.nest != 0) {
-        writeSigned(out, span.nest);
+        out.varint(span.nest);
       }
       previous = span;
     }
@@ -67,10 +70,12 @@ final class SequenceCodec {
       int level = previous.level + previous.length + readSigned(in);
       long code = (header & HAS_CODE) != 0 ? in.varint() : 0;
       check(node >= 0 && node < nodes, "an element belongs to no change");
+      check(level >= 0 && level <= MAX_LEVEL - length, "an element lies too deep");
       long id = Ids.of(node, code);
       long room = code == 0 ? nodes - node : Ids.SEED_LENGTH - (code - 1) / 2;
       check(length > 0 && length <= room, "a run of elements is too long");
-      Span span = new Span(id, (int) length, level, (header & HAS_NEST) != 0 ? readSigned(in) : 0);
+      Span span =
+          new Span(id, (int) length, level, (header & HAS_NEST) != 0 ? in.varint(MAX_LEVEL) : 0);
       span.visible = (header & VISIBLE) != 0;
       span.start = (int) content;
       content += span.visibleLength();

@@ -135,7 +135,7 @@ final class SharedList implements Container {
 
   /** Applies an insertion or a move. Even a held one makes its position. */
   void place(Operation operation, Context context) {
-    if (!sequence().contains(operation.place())) {
+    if (!sequence().accepts(operation.place())) {
       return;
     }
     long position = operation.id();

@@ -76,7 +76,8 @@ final class SharedText implements Container {
         adopt(parts.heldSeeds().get(i).seed(), slot, context);
       }
     }
-    if (!prepare(operation.place(), slot, context)) {
+    if (!prepare(operation.place().element(), slot, context)
+        || !parts.sequence().accepts(operation.place())) {
       return;
     }
     if (operation.kind() == Kind.TYPE) {
@@ -87,7 +88,7 @@ final class SharedText implements Container {
     } else if (operation.kind() != Kind.ADOPT
         && prepare(operation.subject(), slot, context)
         && !context.held) {
-      parts.sequence().erase(operation.place(), operation.subject(), context);
+      parts.sequence().erase(operation.place().element(), operation.subject(), context);
     }
   }
 

@@ -3,11 +3,11 @@ package org.blindrelay.merge;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A run of a sequence's elements with consecutive ids, each inserted directly after the one before.
+ * A run of a sequence's elements with consecutive ids, each a right child of the one before.
  *
- * <p>Two numbers stand for an element's place in the Fugue tree. Its {@link #level} is one more
- * than that of the element it was inserted after. Its {@link #nest} is zero for a right child, and
- * for a left child one more than its parent's.
+ * <p>Two numbers stand for an element's place in the Fugue tree. A right child is one {@link
+ * #level} deeper than its parent and has a {@link #nest} of zero. A left child has its parent's
+ * level, and a nest one higher.
  */
 final class Span {
   final long id;
@@ -29,12 +29,23 @@ final class Span {
   @Nullable Span left;
   @Nullable Span right;
   int weight;
+  int spans;
+  long lowestKey;
 
   Span(long id, int length, int level, int nest) {
     this.id = id;
     this.length = length;
     this.level = level;
     this.nest = nest;
+  }
+
+  static long key(int level, int nest) {
+    return ((long) level << 32) + nest;
+  }
+
+  /** Orders by level, then by nest. */
+  long key() {
+    return key(level, nest);
   }
 
   int visibleLength() {

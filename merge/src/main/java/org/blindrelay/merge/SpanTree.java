@@ -6,8 +6,9 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Spans in document order, as a linked list and as a splay tree weighted by visible length. Edits
- * cluster, so the span that is wanted is usually at or near the root.
+ * Spans in document order, as a linked list and as a splay tree that can be searched by visible
+ * index, by ordinal and by key. Edits cluster, so the span that is wanted is usually at or near the
+ * root.
  */
 final class SpanTree {
   private Span root;
@@ -49,13 +50,57 @@ final class SpanTree {
     }
   }
 
-  Span last() {
+  int spanCount() {
+    return root.spans;
+  }
+
+  /** The number of spans before this one. */
+  int ordinal(Span span) {
+    splay(span);
+    return spans(span.left);
+  }
+
+  Span withOrdinal(int ordinal) {
     Span span = root;
-    while (span.right != null) {
-      span = span.right;
+    for (int rest = ordinal; rest != spans(span.left); ) {
+      boolean goesLeft = rest < spans(span.left);
+      rest -= goesLeft ? 0 : spans(span.left) + 1;
+      span = requireNonNull(goesLeft ? span.left : span.right);
     }
     splay(span);
     return span;
+  }
+
+  Span last() {
+    return withOrdinal(spanCount() - 1);
+  }
+
+  /** The nearest later span whose key is below this one. */
+  @Nullable Span firstAfter(Span span, long key) {
+    splay(span);
+    return outermostBelow(span.right, key, true);
+  }
+
+  /** The nearest earlier span whose key is below this one, or else the first span. */
+  Span lastBefore(Span span, long key) {
+    splay(span);
+    Span found = outermostBelow(span.left, key, false);
+    return found != null ? found : withOrdinal(0);
+  }
+
+  private @Nullable Span outermostBelow(@Nullable Span subtree, long key, boolean leftmost) {
+    for (Span span = subtree; span != null && span.lowestKey < key; ) {
+      Span outer = leftmost ? span.left : span.right;
+      if (outer != null && outer.lowestKey < key) {
+        span = outer;
+      } else if (span.key() < key) {
+        splay(span);
+        return span;
+      } else {
+        span = leftmost ? span.right : span.left;
+      }
+    }
+    return null;
   }
 
   /** Call after changing a span's length or visibility, before anything else. */
@@ -152,7 +197,23 @@ final class SpanTree {
   }
 
   private static void weigh(Span span) {
-    span.weight = weight(span.left) + span.visibleLength() + weight(span.right);
+    span.weight = span.visibleLength();
+    span.spans = 1;
+    span.lowestKey = span.key();
+    include(span, span.left);
+    include(span, span.right);
+  }
+
+  private static void include(Span span, @Nullable Span child) {
+    if (child != null) {
+      span.weight += child.weight;
+      span.spans += child.spans;
+      span.lowestKey = Math.min(span.lowestKey, child.lowestKey);
+    }
+  }
+
+  private static int spans(@Nullable Span span) {
+    return span == null ? 0 : span.spans;
   }
 
   private static int weight(@Nullable Span span) {

@@ -72,7 +72,8 @@ final class Model {
     } else if (edit instanceof RandomEdits.Increment increment) {
       add(Kind.INCREMENT, path(increment.pointer()), new JsonPrimitive(increment.by()));
     } else if (edit instanceof RandomEdits.Insert insert) {
-      insert(path(insert.pointer()), insert.index(), insert.value());
+      List<Object> path = path(insert.pointer());
+      insert(place(Kind.POSITION, path, positions(path), insert.index()), insert.value());
     } else if (edit instanceof RandomEdits.Move move && move.from() != move.to()) {
       List<Object> path = path(move.pointer());
       List<Fact> shown = positions(path);
@@ -89,8 +90,12 @@ final class Model {
     if (value instanceof JsonObject object) {
       object.asMap().forEach((key, child) -> write(child(path, key), child));
     } else if (value instanceof JsonArray array) {
-      for (int i = 0; i < array.size(); i++) {
-        insert(path, i, array.get(i));
+      // A list that is written whole is one chain of right children from the root.
+      Fact previous = null;
+      for (JsonElement item : array) {
+        Fact position = add(Kind.POSITION, path, null);
+        position.parent = previous;
+        previous = insert(position, item);
       }
     } else if (value.getAsJsonPrimitive().isString()) {
       // A seed ends in a character that never shows.
@@ -103,10 +108,10 @@ final class Model {
     }
   }
 
-  private void insert(List<Object> path, int index, JsonElement value) {
-    Fact item = place(Kind.POSITION, path, positions(path), index);
-    item.subject = item;
-    write(child(path, item), value);
+  private Fact insert(Fact position, JsonElement value) {
+    position.subject = position;
+    write(child(position.path, position), value);
+    return position;
   }
 
   private void splice(List<Object> path, RandomEdits.Splice splice) {
