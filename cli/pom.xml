@@ -40,6 +40,16 @@
   </dependencies>
   <build>
     <plugins>
+      <!-- The tests run the packaged command, so they come after packaging. -->
+      <plugin>
+        <artifactId>maven-surefire-plugin</artifactId>
+        <executions>
+          <execution>
+            <id>default-test</id>
+            <phase>integration-test</phase>
+          </execution>
+        </executions>
+      </plugin>
       <!-- One unsigned jar: the JVM checks a signed jar at every start and cannot archive its classes. -->
       <plugin>
         <artifactId>maven-shade-plugin</artifactId>

@@ -88,7 +88,7 @@ final class Exit {
     return e instanceof UsageException ? USAGE : FAILED;
   }
 
-  private static void complain(@Nullable String message) {
+  static void complain(@Nullable String message) {
     Output.note("blindrelay: " + message);
   }
 }

@@ -1,6 +1,11 @@
 package org.blindrelay.cli;
 
 import java.nio.file.Path;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.blindrelay.client.Device;
+import org.blindrelay.client.DeviceOptions;
+import org.blindrelay.client.Unlock;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.ScopeType;
@@ -21,5 +26,33 @@ final class Home {
           "which device? Name its folder with --home DIR, or set BLINDRELAY_HOME.");
     }
     return Path.of(dir);
+  }
+
+  /** Opens the device, which no other process can then open until it is closed. */
+  Device open() {
+    return Device.open(dir(), Unlock.passphrase(Passphrase.existing(dir())), options());
+  }
+
+  /** How to lock a device that is about to be made here. */
+  Unlock newLock() {
+    return Unlock.passphrase(Passphrase.fresh(Passphrase.VARIABLE, dir()));
+  }
+
+  DeviceOptions options() {
+    return DeviceOptions.defaults();
+  }
+
+  /** Opens the device for one question. */
+  <T> T get(Function<Device, T> question) {
+    try (Device device = open()) {
+      return question.apply(device);
+    }
+  }
+
+  /** Opens the device for one action. */
+  void run(Consumer<Device> action) {
+    try (Device device = open()) {
+      action.accept(device);
+    }
   }
 }

@@ -10,7 +10,9 @@ import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.function.Function;
 import org.blindrelay.format.BlindrelayException;
+import org.blindrelay.format.FormatException;
 import org.jspecify.annotations.Nullable;
 
 /** A file argument, or standard input if it is absent or "-". Text must be UTF-8. */
@@ -28,18 +30,28 @@ final class Input implements AutoCloseable {
 
   static Input open(@Nullable Path file) throws IOException {
     if (file == null || file.toString().equals("-")) {
-      return new Input("standard input", System.in);
+      return new Input(nameOf(file), System.in);
     }
     if (Files.isDirectory(file)) {
       throw new BlindrelayException(file + " is a folder. Name a file.");
     }
-    return new Input(file.toString(), Files.newInputStream(file));
+    return new Input(nameOf(file), Files.newInputStream(file));
   }
 
   /** Reads a whole text. */
   static String text(@Nullable Path file) throws IOException {
     try (Input input = open(file)) {
       return input.decode(input.stream.readNBytes(MAX_TEXT_BYTES + 1));
+    }
+  }
+
+  /** Reads and parses a whole text, naming it in any complaint about its form. */
+  static <T> T parse(@Nullable Path file, Function<String, T> parser) throws IOException {
+    String text = text(file);
+    try {
+      return parser.apply(text);
+    } catch (FormatException e) {
+      throw new FormatException(nameOf(file) + ": " + e.getMessage(), e);
     }
   }
 
@@ -59,6 +71,13 @@ final class Input implements AutoCloseable {
     return stream;
   }
 
+  /** Waits for the first byte or the end, by when an earlier command in a pipe has let go. */
+  void await() throws IOException {
+    stream.mark(1);
+    stream.read();
+    stream.reset();
+  }
+
   /** Reads the next line, or returns null at the end. */
   @Nullable String line() throws IOException {
     ByteArrayOutputStream line = new ByteArrayOutputStream();
@@ -75,6 +94,10 @@ final class Input implements AutoCloseable {
   @Override
   public void close() throws IOException {
     stream.close();
+  }
+
+  private static String nameOf(@Nullable Path file) {
+    return file == null || file.toString().equals("-") ? "standard input" : file.toString();
   }
 
   private String decode(byte[] bytes) {

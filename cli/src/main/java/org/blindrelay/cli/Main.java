@@ -38,18 +38,30 @@ public final class Main {
 
   /** Runs one command, and returns its exit status. */
   static int run(String... args) {
+    return Exit.execute(parser(), args);
+  }
+
+  static CommandLine parser() {
     CommandLine root = new CommandLine(new Main());
     Home home = new Home();
     root.addMixin("home", home);
     commands(home).forEach(root::addSubcommand);
     root.setExpandAtFiles(false).setCaseInsensitiveEnumValuesAllowed(true);
-    root.setOut(Output.writer()).setErr(Output.ERRORS);
-    return Exit.execute(root, args);
+    return root.setOut(Output.writer()).setErr(Output.ERRORS);
   }
 
   /** In the order of the help. */
   private static List<Object> commands(Home home) {
-    return List.of();
+    return List.of(
+        new OrgCommand(home),
+        new DeviceCommand(home),
+        new SpaceCommand(home),
+        new DocCommand(home),
+        new SyncCommand(home),
+        new PeerCommand(home),
+        new StatusCommand(home),
+        new ClusterCommand(),
+        new CompletionCommand());
   }
 
   static final class Version implements IVersionProvider {

@@ -40,7 +40,11 @@ final class Output {
     }
   }
 
-  /** Prints progress, a confirmation or a warning. */
+  static void warn(String warning) {
+    note("warning: " + warning);
+  }
+
+  /** Prints progress or a confirmation. */
   static void note(String text) {
     ERRORS.println(text);
   }

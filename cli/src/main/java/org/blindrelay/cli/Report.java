@@ -1,12 +1,24 @@
 package org.blindrelay.cli;
 
 import com.google.gson.FieldNamingPolicy;
+import com.google.gson.Gson;
 import com.google.gson.GsonBuilder;
+import com.google.gson.JsonObject;
+import com.google.gson.JsonPrimitive;
+import com.google.gson.JsonSerializer;
+import java.time.Instant;
 import java.util.List;
+import java.util.Locale;
+import org.blindrelay.format.FixedBytes;
 import picocli.CommandLine.Option;
 
 /** The {@code --json} option, as a mixin for commands that report something. */
 final class Report {
+  private static final JsonSerializer<Object> AS_TEXT =
+      (value, type, context) -> new JsonPrimitive(value.toString());
+  private static final JsonSerializer<Enum<?>> IN_LOWER_CASE =
+      (value, type, context) -> new JsonPrimitive(value.name().toLowerCase(Locale.ROOT));
+
   @Option(names = "--json", description = "Report as JSON.")
   boolean json;
 
@@ -24,12 +36,22 @@ final class Report {
   }
 
   static String toJson(Object value) {
+    return gson().toJson(value);
+  }
+
+  static JsonObject toTree(Record value) {
+    return gson().toJsonTree(value).getAsJsonObject();
+  }
+
+  private static Gson gson() {
     return new GsonBuilder()
         .setFieldNamingPolicy(FieldNamingPolicy.LOWER_CASE_WITH_UNDERSCORES)
+        .registerTypeHierarchyAdapter(FixedBytes.class, AS_TEXT)
+        .registerTypeAdapter(Instant.class, AS_TEXT)
+        .registerTypeHierarchyAdapter(Enum.class, IN_LOWER_CASE)
         .setPrettyPrinting()
         .disableHtmlEscaping()
         .serializeNulls()
-        .create()
-        .toJson(value);
+        .create();
   }
 }

@@ -1,13 +1,52 @@
 package org.blindrelay.cli;
 
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import org.blindrelay.access.Role;
+import org.blindrelay.client.Device;
+import org.blindrelay.client.DeviceOptions;
+import org.blindrelay.client.PeerServer;
+import org.blindrelay.client.SyncOptions;
+import org.blindrelay.client.Unlock;
+import org.blindrelay.server.Disk;
+
 /**
- * Loads the classes that everyday commands use. The launcher runs this once after each build, and
- * the JVM archives those classes so that later commands start sooner.
+ * Does what everyday commands do, on two throw-away devices. The launcher runs this once after each
+ * build, and the JVM archives the classes that it loads, so that later commands start sooner.
  */
 final class StartupTraining {
   private StartupTraining() {}
 
-  public static void main(String[] args) {
-    System.exit(Main.run("--help"));
+  public static void main(String[] args) throws IOException {
+    Main.run("--help");
+    Path dir = Files.createTempDirectory("blindrelay-training-");
+    try {
+      train(dir);
+    } finally {
+      Disk.deleteTree(dir);
+    }
+    System.exit(Exit.OK);
+  }
+
+  private static void train(Path dir) {
+    DeviceOptions options = DeviceOptions.defaults().withoutFsync();
+    Unlock unlock = Unlock.passphrase("training".toCharArray());
+    Device.createOrganization(dir.resolve("a"), unlock, "o", options).close();
+    try (Device admin = Device.open(dir.resolve("a"), unlock, options);
+        Device tablet = Device.request(dir.resolve("t"), unlock, "t", options);
+        PeerServer server =
+            admin.servePeers(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0))) {
+      tablet.join(admin.enroll(tablet.enrolmentRequest()));
+      admin.createSpace("s").add("t", Role.WRITER);
+      admin.space("s").document("d").put("{\"a\": [1, {\"b\": \"c\"}]}");
+      admin.space("s").document("d").patch("[{\"op\": \"remove\", \"path\": \"/a/0\"}]");
+      Output.print(Report.toJson(admin.status()) + admin.space("s").document("d").json());
+      tablet.syncWithPeer(
+          "127.0.0.1:" + server.port(), SyncOptions.defaults().withTimeout(Duration.ofSeconds(10)));
+    }
   }
 }

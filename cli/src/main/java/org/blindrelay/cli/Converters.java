@@ -1,0 +1,49 @@
+package org.blindrelay.cli;
+
+import java.time.Duration;
+import picocli.CommandLine.ITypeConverter;
+import picocli.CommandLine.TypeConversionException;
+
+/** Option values with a range. One outside it is wrong usage. */
+final class Converters {
+  private static final int MAX_SECONDS = 1_000_000;
+  private static final int MAX_PORT = 65_535;
+
+  private Converters() {}
+
+  /** A positive number of seconds, fractions allowed. */
+  static final class Seconds implements ITypeConverter<Duration> {
+    @Override
+    public Duration convert(String text) {
+      double seconds = text.matches("\\d*\\.?\\d+") ? Double.parseDouble(text) : 0;
+      if (seconds <= 0 || seconds > MAX_SECONDS) {
+        throw new TypeConversionException(
+            "'" + text + "' is not a number of seconds above 0 and up to " + MAX_SECONDS);
+      }
+      return Duration.ofNanos((long) Math.ceil(seconds * 1e9));
+    }
+  }
+
+  static final class Port implements ITypeConverter<Integer> {
+    @Override
+    public Integer convert(String text) {
+      return between(text, 0, MAX_PORT);
+    }
+  }
+
+  static final class Positive implements ITypeConverter<Integer> {
+    @Override
+    public Integer convert(String text) {
+      return between(text, 1, Integer.MAX_VALUE);
+    }
+  }
+
+  private static int between(String text, int least, int most) {
+    long value = text.matches("\\d{1,18}") ? Long.parseLong(text) : -1;
+    if (value < least || value > most) {
+      throw new TypeConversionException(
+          "'" + text + "' is not a whole number from " + least + " to " + most);
+    }
+    return (int) value;
+  }
+}

@@ -1,0 +1,190 @@
+package org.blindrelay.cli;
+
+import com.google.gson.JsonObject;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Function;
+import org.blindrelay.client.Conflict;
+import org.blindrelay.client.Device;
+import org.blindrelay.client.Document;
+import org.blindrelay.client.Revision;
+import org.blindrelay.format.BlindrelayException;
+import org.blindrelay.merge.Json;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/**
+ * Reads and edits documents. Input is awaited before the device is opened, and JSON is printed
+ * after it is closed, so that {@code doc get | jq | doc put} works on one device.
+ */
+@Command(name = "doc", description = "Read and edit documents, online or not.")
+final class DocCommand {
+  private static final String FILE_HELP = "Default: standard input.";
+
+  /** The two arguments that name a document. */
+  static final class Target {
+    @Parameters(index = "0", paramLabel = "SPACE", description = "The space's name.")
+    String space;
+
+    @Parameters(index = "1", paramLabel = "DOC", description = "The document's name.")
+    String name;
+
+    Document in(Device device) {
+      return device.space(space).document(name);
+    }
+  }
+
+  private final Home home;
+
+  DocCommand(Home home) {
+    this.home = home;
+  }
+
+  @Command(description = "Create or save a JSON object, as one change of only what differs.")
+  void put(
+      @Mixin Target target,
+      @Parameters(index = "2", arity = "0..1", paramLabel = "FILE", description = FILE_HELP)
+          @Nullable Path file)
+      throws IOException {
+    JsonObject value = Input.parse(file, Json::parseObject);
+    home.run(device -> target.in(device).put(value));
+  }
+
+  @Command(
+      description = {
+        "Apply JSON Patches (RFC 6902), one a line, each as one change.",
+        "Each applies whole or not at all, and the first that fails stops the rest. Two more"
+            + " operations edit a string as shared text and a number as a counter:",
+        "  {\"op\":\"splice\",\"path\":P,\"at\":N,\"delete\":N,\"insert\":S}",
+        "  {\"op\":\"increment\",\"path\":P,\"by\":N}"
+      })
+  void edit(
+      @Mixin Target target,
+      @Parameters(index = "2", arity = "0..1", paramLabel = "FILE", description = FILE_HELP)
+          @Nullable Path file)
+      throws IOException {
+    try (Input input = Input.open(file)) {
+      input.await();
+      try (Device device = home.open()) {
+        patchByLine(target.in(device), input);
+      }
+    }
+  }
+
+  @Command(description = "Print a document. Equal states print equal bytes.")
+  void get(
+      @Mixin Target target,
+      @Option(names = "--pretty", description = "Indent the JSON.") boolean pretty,
+      @Option(names = "--json", description = "Changes nothing: it is always JSON.") boolean json) {
+    JsonObject value = read(target, Document::read);
+    Output.print(pretty ? Json.pretty(value) : Json.print(value));
+  }
+
+  @Command(description = "List a space's documents.")
+  void list(
+      @Parameters(paramLabel = "SPACE", description = "The space's name.") String space,
+      @Mixin Report report) {
+    List<String> names = home.get(device -> device.space(space).documents());
+    report.print(names, names);
+  }
+
+  @Command(description = "Delete a document. 'doc restore' undoes this.")
+  void delete(@Mixin Target target) {
+    home.run(device -> target.in(device).delete());
+  }
+
+  @Command(description = "Bring back a deleted document, with any edits made meanwhile.")
+  void restore(@Mixin Target target) {
+    home.run(device -> target.in(device).restore());
+  }
+
+  @Command(description = "Show values that were written to one place at once, the winner first.")
+  void conflicts(@Mixin Target target, @Mixin Report report) {
+    List<Conflict> conflicts = read(target, Document::conflicts);
+    report.print(conflicts, describe(conflicts));
+  }
+
+  @Command(description = "Show who changed what, oldest first.")
+  void history(@Mixin Target target, @Mixin Report report) {
+    List<Revision> history = read(target, Document::history);
+    report.print(history, history.stream().map(DocCommand::describe).toList());
+  }
+
+  @Command(description = "Attach a file to a document, or replace the attachment of that name.")
+  void attach(
+      @Mixin Target target,
+      @Parameters(index = "2", paramLabel = "NAME", description = "The attachment's name.")
+          String name,
+      @Parameters(index = "3", paramLabel = "FILE", description = "Or - for standard input.")
+          Path file)
+      throws IOException {
+    try (Input input = Input.open(file)) {
+      input.await();
+      home.run(device -> target.in(device).attach(name, input.stream()));
+    }
+  }
+
+  @Command(description = "Print an attachment's bytes.")
+  void attachment(
+      @Mixin Target target,
+      @Parameters(index = "2", paramLabel = "NAME", description = "The attachment's name.")
+          String name) {
+    home.run(device -> target.in(device).attachment(name, Output.RESULTS));
+  }
+
+  @Command(description = "List a document's attachments.")
+  void attachments(@Mixin Target target, @Mixin Report report) {
+    List<String> names = read(target, Document::attachments);
+    report.print(names, names);
+  }
+
+  static List<String> describe(List<Conflict> conflicts) {
+    List<String> lines = new ArrayList<>();
+    for (Conflict conflict : conflicts) {
+      lines.add(conflict.pointer());
+      String fate = "shown";
+      for (Conflict.Value value : conflict.values()) {
+        lines.add("  " + fate + "  " + Json.print(value.value()) + "  by " + value.author());
+        fate = "other";
+      }
+    }
+    return lines;
+  }
+
+  private static String describe(Revision revision) {
+    String held = revision.held() ? "  (held)" : "";
+    return revision.id().brief() + "  " + revision.author() + "  " + revision.summary() + held;
+  }
+
+  private <T> T read(Target target, Function<Document, T> reader) {
+    return home.get(
+        device -> {
+          Document document = target.in(device);
+          T result = reader.apply(document);
+          document.warnings().forEach(Output::warn);
+          return result;
+        });
+  }
+
+  private static void patchByLine(Document document, Input input) throws IOException {
+    long number = 1;
+    long applied = 0;
+    try {
+      for (String line = input.line(); line != null; number++, line = input.line()) {
+        if (!line.isBlank()) {
+          document.patch(line);
+          applied++;
+        }
+      }
+    } catch (BlindrelayException e) {
+      String kept = applied == 0 ? "Nothing was changed" : "The lines before it were applied";
+      throw new BlindrelayException(
+          "line " + number + " of " + input.name() + ": " + e.getMessage() + "\n" + kept + ".", e);
+    }
+  }
+}

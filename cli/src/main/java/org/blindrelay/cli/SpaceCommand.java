@@ -1,0 +1,85 @@
+package org.blindrelay.cli;
+
+import java.util.List;
+import org.blindrelay.access.Role;
+import org.blindrelay.client.Member;
+import org.blindrelay.format.Hash;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** Spaces and their members. Each of these works offline, and reaches others with a sync. */
+@Command(name = "space", description = "Make spaces, and decide who is in them.")
+final class SpaceCommand {
+  private static final String SYNC_NEXT = " Others learn of it after 'sync'.";
+
+  /** The argument that names a space. */
+  static final class Name {
+    @Parameters(index = "0", paramLabel = "SPACE", description = "The space's name.")
+    String space;
+  }
+
+  /** A role of null means that this device was removed. */
+  record Summary(String name, Hash id, @Nullable Role role) {}
+
+  private final Home home;
+
+  SpaceCommand(Home home) {
+    this.home = home;
+  }
+
+  @Command(description = "Make a space. Only the organization's administrators can.")
+  void create(@Mixin Name name) {
+    home.run(device -> device.createSpace(name.space));
+    Output.note("Created " + name.space + ".");
+  }
+
+  @Command(description = "Give an enrolled device a role in a space, or change its role.")
+  void add(
+      @Mixin Name name,
+      @Parameters(index = "1", paramLabel = "DEVICE", description = "Its name.") String member,
+      @Option(
+              names = "--role",
+              required = true,
+              paramLabel = "ROLE",
+              description = "reader, writer or admin.")
+          Role role) {
+    home.run(device -> device.space(name.space).add(member, role));
+    Output.note(member + " has the role " + role + " in " + name.space + "." + SYNC_NEXT);
+  }
+
+  @Command(
+      description = {
+        "Remove a device, and start a key that it does not have.",
+        "Sync first: its edits that this device has not seen are held, without effect."
+      })
+  void remove(
+      @Mixin Name name,
+      @Parameters(index = "1", paramLabel = "DEVICE", description = "Its name.") String member) {
+    home.run(device -> device.space(name.space).remove(member));
+    Output.note("Removed " + member + " from " + name.space + "." + SYNC_NEXT);
+  }
+
+  @Command(description = "List this device's spaces.")
+  void list(@Mixin Report report) {
+    List<Summary> spaces =
+        home.get(
+            device ->
+                device.spaces().stream()
+                    .map(space -> new Summary(space.name(), space.id(), space.role()))
+                    .toList());
+    Table table = new Table("SPACE", "ROLE");
+    spaces.forEach(space -> table.row(space.name, space.role == null ? "removed" : space.role));
+    report.print(spaces, table.lines());
+  }
+
+  @Command(description = "List a space's members.")
+  void members(@Mixin Name name, @Mixin Report report) {
+    List<Member> members = home.get(device -> device.space(name.space).members());
+    Table table = new Table("DEVICE", "ROLE", "GRANTED BY");
+    members.forEach(member -> table.row(member.name(), member.role(), member.grantedBy()));
+    report.print(members, table.lines());
+  }
+}

@@ -1,0 +1,48 @@
+package org.blindrelay.cli;
+
+import com.google.gson.JsonObject;
+import java.util.ArrayList;
+import java.util.List;
+import org.blindrelay.client.Device;
+import org.blindrelay.client.DeviceStatus;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+
+/** Where a device stands, from its own store alone. */
+@Command(name = "status", description = "Show what this device has not yet saved.")
+final class StatusCommand implements Runnable {
+  @Mixin Report report;
+
+  private final Home home;
+
+  StatusCommand(Home home) {
+    this.home = home;
+  }
+
+  @Override
+  public void run() {
+    home.run(this::print);
+  }
+
+  private void print(Device device) {
+    DeviceStatus status = device.status();
+    JsonObject json = Report.toTree(status);
+    json.addProperty("device", device.name());
+    json.addProperty("device_id", device.id().toString());
+    json.addProperty("joined", device.hasJoined());
+    List<String> lines = new ArrayList<>();
+    lines.add(device.name() + ", with " + Output.count(status.spaces(), "space") + ".");
+    lines.add(device.hasJoined() ? unsaved(status) : "It has not joined yet; see 'device --help'.");
+    lines.addAll(status.notices());
+    report.print(json, lines);
+  }
+
+  private static String unsaved(DeviceStatus status) {
+    if (status.unackedChanges() > 0) {
+      return "Not yet saved: " + Output.count(status.unackedChanges(), "change") + ". Run 'sync'.";
+    }
+    return status.unackedItems() > 0
+        ? "Every change is saved, but grants, keys or snapshots are not. Run 'sync'."
+        : "Everything on it is saved.";
+  }
+}

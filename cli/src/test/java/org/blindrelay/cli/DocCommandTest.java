@@ -1,0 +1,108 @@
+package org.blindrelay.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Path;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** One device with no cluster: editing, and bad input. */
+class DocCommandTest {
+  private static final String HOME = "export BLINDRELAY_HOME=admin\n";
+
+  @TempDir static Path dir;
+  private static Shell shell;
+
+  @BeforeAll
+  static void makeADevice() {
+    shell = new Shell(dir);
+    shell.ok(HOME + "blindrelay org create Tidewater > org.json; blindrelay space create s");
+  }
+
+  @Test
+  void namesValuesAndAttachmentsSurviveTheCLocale() {
+    String out =
+        shell.ok(
+            HOME
+                + """
+                echo '{"é": "船🚢", "n": 12345678901234567890.10}' | blindrelay doc put s Ærø
+                blindrelay doc get s Ærø | sed 's/船/ship/' | blindrelay doc put s Ærø
+                head -c 700000 /dev/urandom > fotó.jpg
+                blindrelay doc attach s Ærø @photo fotó.jpg
+                blindrelay doc attachment s Ærø @photo | cmp - fotó.jpg
+                blindrelay doc get s Ærø
+                blindrelay doc list s
+                """);
+    assertThat(out.lines()).contains("{\"n\":12345678901234567890.10,\"é\":\"ship🚢\"}", "Ærø");
+  }
+
+  @Test
+  void anEditStopsAtItsFirstBadLineAndAppliesNoPartOfIt() {
+    shell.fails(
+        Exit.FAILED,
+        HOME
+            + """
+            blindrelay doc edit s log <<'END'
+            [{"op":"add","path":"/n","value":1},{"op":"add","path":"/t","value":"ab"}]
+
+            [{"op":"increment","path":"/n","by":2},{"op":"splice","path":"/t","at":1,"delete":0,"insert":"-"}]
+            [{"op":"increment","path":"/n","by":100},{"op":"remove","path":"/absent"}]
+            [{"op":"increment","path":"/n","by":1000}]
+            END
+            """,
+        "line 4 of standard input",
+        "/absent");
+    assertThat(shell.ok(HOME + "blindrelay doc get s log")).isEqualTo("{\"n\":3,\"t\":\"a-b\"}\n");
+    assertThat(shell.ok(HOME + "blindrelay doc history s log").lines()).hasSize(2);
+  }
+
+  @Test
+  void aDeletedDocumentCanBeRestored() {
+    shell.ok(HOME + "echo '{\"a\":1}' | blindrelay doc put s old; blindrelay doc delete s old");
+    shell.fails(Exit.FAILED, HOME + "blindrelay doc get s old", "deleted");
+    assertThat(shell.ok(HOME + "blindrelay doc restore s old; blindrelay doc get s old"))
+        .isEqualTo("{\"a\":1}\n");
+  }
+
+  @Test
+  void badInputGetsAPlainMessage() {
+    fails("BLINDRELAY_PASSPHRASE=wrong blindrelay status", "passphrase");
+    fails("blindrelay org create Again", "already");
+    fails("blindrelay status --home nowhere", "nowhere");
+    fails("echo '{\"a\": ' | blindrelay doc put s d", "standard input", "malformed");
+    fails("printf '{\"a\": \"\\xff\"}' | blindrelay doc put s d", "not UTF-8");
+    fails("blindrelay doc put s d absent.json", "absent.json", "no such file");
+    fails("blindrelay doc get s unwritten", "unwritten");
+    fails("blindrelay doc list borealis", "borealis");
+    fails("blindrelay space add s stranger --role reader", "stranger");
+    fails("blindrelay org show > /dev/full", "cannot write to standard output");
+    fails("blindrelay cluster status --dir nowhere", "holds no cluster");
+  }
+
+  @Test
+  void aBusyPortLeavesNoClusterBehind() throws IOException {
+    try (ServerSocket busy = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      String port = String.valueOf(busy.getLocalPort());
+      fails("blindrelay cluster up --dir c --org org.json --base-port " + port, port, "in use");
+    }
+    assertThat(dir.resolve("c")).doesNotExist();
+  }
+
+  @Test
+  void wrongUsageHasItsOwnStatus() {
+    shell.fails(Exit.USAGE, "blindrelay", "--help");
+    shell.fails(Exit.USAGE, "blindrelay synk", "sync");
+    shell.fails(Exit.USAGE, "blindrelay doc get s", "DOC");
+    shell.fails(Exit.USAGE, "blindrelay status", "--home");
+    shell.fails(Exit.USAGE, "blindrelay sync --timeout soon", "seconds");
+    shell.fails(Exit.USAGE, HOME + "blindrelay doc get s $'\\xff'", "not UTF-8");
+  }
+
+  private static void fails(String script, String... words) {
+    shell.fails(Exit.FAILED, HOME + script, words);
+  }
+}
