@@ -12,14 +12,20 @@ import org.jspecify.annotations.Nullable;
 final class CountedSockets extends SocketFactory {
   private final @Nullable SocketFactory custom;
   private final Traffic traffic;
+  private volatile @Nullable Thread asker;
 
   CountedSockets(@Nullable SocketFactory custom, Traffic traffic) {
     this.custom = custom;
     this.traffic = traffic;
   }
 
+  boolean wasAskedByThisThread() {
+    return Thread.currentThread().equals(asker);
+  }
+
   @Override
   public Socket createSocket(InetAddress host, int port) throws IOException {
+    asker = Thread.currentThread();
     Socket socket = custom == null ? new Socket(Proxy.NO_PROXY) : custom.createSocket(host, port);
     traffic.countAt(socket);
     if (custom == null) {

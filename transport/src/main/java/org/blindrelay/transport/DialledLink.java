@@ -14,6 +14,7 @@ import io.grpc.internal.ManagedClientTransport;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.security.GeneralSecurityException;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import org.blindrelay.format.Hash;
 import org.jspecify.annotations.Nullable;
@@ -37,6 +38,7 @@ final class DialledLink extends StreamLink<ClientStream> implements ClientStream
   private final PinnedTrust trust;
   private final Traffic traffic = new Traffic();
   private volatile @Nullable ManagedClientTransport transport;
+  private volatile boolean hasStream;
 
   DialledLink(PinnedTrust trust, Listener listener, Executor callbacks) {
     super(listener, callbacks);
@@ -44,16 +46,25 @@ final class DialledLink extends StreamLink<ClientStream> implements ClientStream
   }
 
   /** May block, to look up the host. */
+  @SuppressWarnings("FutureReturnValueIgnored") // Its failure closes the link.
   void connect(String address, Dialling dialer) {
     try {
       InetSocketAddress target = Addresses.resolve(address);
-      start(dialer.transport(target, trust, traffic), target);
+      CompletableFuture<Void> usable = new CompletableFuture<>();
+      ManagedClientTransport connection =
+          start(dialer.transport(target, trust, traffic, usable), target);
+      usable.thenRun(() -> openStream(connection)).exceptionally(this::fail);
     } catch (IOException | GeneralSecurityException | RuntimeException e) {
-      close(Status.UNAVAILABLE.withCause(e));
+      fail(e);
     }
   }
 
-  private void start(ClientTransportFactory factory, InetSocketAddress target) {
+  private @Nullable Void fail(Throwable cause) {
+    close(Status.UNAVAILABLE.withCause(cause));
+    return null;
+  }
+
+  private ManagedClientTransport start(ClientTransportFactory factory, InetSocketAddress target) {
     ManagedClientTransport connection =
         factory.newClientTransport(
             target,
@@ -63,6 +74,15 @@ final class DialledLink extends StreamLink<ClientStream> implements ClientStream
     if (begin != null) {
       begin.run();
     }
+    transport = connection;
+    if (isClosed()) {
+      release(Status.CANCELLED);
+    }
+    return connection;
+  }
+
+  private void openStream(ManagedClientTransport connection) {
+    hasStream = true;
     ClientStream stream =
         connection.newStream(
             Wire.CONNECT, new Metadata(), OPTIONS, new ClientStreamTracer[] {traffic});
@@ -71,10 +91,6 @@ final class DialledLink extends StreamLink<ClientStream> implements ClientStream
     stream.setMaxInboundMessageSize(MAX_FRAME_BYTES);
     stream.start(this);
     attach(stream);
-    transport = connection;
-    if (isClosed()) {
-      release(Status.CANCELLED);
-    }
   }
 
   @Override
@@ -115,16 +131,25 @@ final class DialledLink extends StreamLink<ClientStream> implements ClientStream
     return traffic.received.get();
   }
 
-  /** Frees a connection's maker once the connection has gone. The stream reports all else. */
-  private record Cleaner(ClientTransportFactory factory)
-      implements ManagedClientTransport.Listener {
+  /** Frees a connection's maker once the connection has gone. A stream reports its own end. */
+  private final class Cleaner implements ManagedClientTransport.Listener {
+    private final ClientTransportFactory factory;
+
+    Cleaner(ClientTransportFactory factory) {
+      this.factory = factory;
+    }
+
     @Override
     public void transportTerminated() {
       factory.close();
     }
 
     @Override
-    public void transportShutdown(Status status, DisconnectError error) {}
+    public void transportShutdown(Status status, DisconnectError error) {
+      if (!hasStream) {
+        close(status);
+      }
+    }
 
     @Override
     public void transportReady() {}

@@ -4,6 +4,7 @@ import io.grpc.internal.ClientTransportFactory;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.security.GeneralSecurityException;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import javax.net.ssl.TrustManager;
 import org.blindrelay.format.Hash;
@@ -20,9 +21,16 @@ public abstract class Dialling implements Dialer {
     this.callbacks = callbacks;
   }
 
-  /** Returns the maker of one connection. It may block. */
+  /**
+   * Returns the maker of one connection. It may block.
+   *
+   * @param usable to be completed as soon as the connection can be given a stream
+   */
   protected abstract ClientTransportFactory transport(
-      InetSocketAddress address, TrustManager trust, Traffic traffic)
+      InetSocketAddress address,
+      TrustManager trust,
+      Traffic traffic,
+      CompletableFuture<Void> usable)
       throws IOException, GeneralSecurityException;
 
   @Override

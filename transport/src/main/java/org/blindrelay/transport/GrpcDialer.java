@@ -5,6 +5,8 @@ import io.grpc.okhttp.OkHttpBridge;
 import io.grpc.okhttp.OkHttpChannelBuilder;
 import java.net.InetSocketAddress;
 import java.security.GeneralSecurityException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import javax.net.SocketFactory;
 import javax.net.ssl.KeyManager;
 import javax.net.ssl.SSLContext;
@@ -29,18 +31,33 @@ public final class GrpcDialer extends Dialling {
 
   @Override
   protected ClientTransportFactory transport(
-      InetSocketAddress address, TrustManager trust, Traffic traffic)
+      InetSocketAddress address,
+      TrustManager trust,
+      Traffic traffic,
+      CompletableFuture<Void> usable)
       throws GeneralSecurityException {
     SSLContext tls = SSLContext.getInstance(Wire.TLS_VERSION);
     tls.init(new KeyManager[0], new TrustManager[] {trust}, null);
+    CountedSockets counted = new CountedSockets(sockets, traffic);
+    // The transport takes streams from the end of the task in which it opens the socket and
+    // shakes hands, but announces that only a round trip later.
+    Executor threads =
+        task ->
+            Wire.THREADS.execute(
+                () -> {
+                  task.run();
+                  if (counted.wasAskedByThisThread()) {
+                    usable.complete(null);
+                  }
+                });
     return OkHttpBridge.transports(
         OkHttpChannelBuilder.forTarget("blindrelay")
-            .socketFactory(new CountedSockets(sockets, traffic))
+            .socketFactory(counted)
             .sslSocketFactory(tls.getSocketFactory())
             .tlsConnectionSpec(new String[] {Wire.TLS_VERSION}, new String[] {Wire.TLS_CIPHER})
             // The pin names the other side; its certificate holds no host name.
             .hostnameVerifier((host, session) -> true)
-            .transportExecutor(Wire.THREADS)
+            .transportExecutor(threads)
             .scheduledExecutorService(Wire.TIMERS)
             .flowControlWindow(Wire.WINDOW_BYTES));
   }

@@ -9,6 +9,8 @@ import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.logging.Level;
+import java.util.logging.Logger;
 import org.blindrelay.wire.Frame;
 
 /** What all links have in common: the gRPC method, the TLS version, and daemon threads. */
@@ -33,6 +35,13 @@ public final class Wire {
   static final Executor THREADS = Executors.newCachedThreadPool(Wire::daemon);
   static final ScheduledExecutorService TIMERS = timers();
 
+  /** It logs a stack trace for each failed connection. Held so that its level is kept. */
+  private static final Logger OKHTTP_LOG = Logger.getLogger("io.grpc.okhttp");
+
+  static {
+    OKHTTP_LOG.setLevel(Level.SEVERE);
+  }
+
   private Wire() {}
 
   /** Runs a task later, on a thread that it may block. */
@@ -48,11 +57,10 @@ public final class Wire {
 
   /** Why a stream ended, in words. */
   static String describe(Status status) {
-    Throwable cause = status.getCause();
-    if (cause != null && cause.getMessage() != null) {
-      return cause.getMessage();
-    }
     String description = status.getDescription();
+    for (Throwable cause = status.getCause(); cause != null; cause = cause.getCause()) {
+      description = cause.getMessage() == null ? description : cause.getMessage();
+    }
     return description == null ? "the other side closed the link" : description;
   }
 

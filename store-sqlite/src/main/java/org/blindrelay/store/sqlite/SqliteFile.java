@@ -48,6 +48,8 @@ final class SqliteFile {
       sql.executeUpdate("PRAGMA synchronous = " + (fsync ? "FULL" : "OFF"));
       sql.executeUpdate(
           "PRAGMA fullfsync = ON; PRAGMA journal_mode = WAL; PRAGMA temp_store = MEMORY"
+              // Erased spaces and keys must not linger in free pages.
+              + "; PRAGMA secure_delete = ON"
               + ("; PRAGMA cache_size = -" + CACHE_KIB)
               + ("; PRAGMA wal_autocheckpoint = " + LOG_BYTES / PAGE_BYTES)
               + ("; PRAGMA journal_size_limit = " + 2 * LOG_BYTES));
