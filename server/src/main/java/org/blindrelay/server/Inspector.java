@@ -12,6 +12,7 @@ import org.blindrelay.format.ClusterMap;
 import org.blindrelay.format.Encoder;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.Signer;
+import org.blindrelay.reconcile.Hellos;
 import org.blindrelay.reconcile.Link;
 import org.blindrelay.transport.GrpcDialer;
 import org.blindrelay.wire.Frame;
@@ -100,13 +101,7 @@ public final class Inspector implements AutoCloseable {
 
     Connection() {
       link = new GrpcDialer(null).dial(node.address(), node.tlsPin(), this);
-      link.send(
-          Frame.newBuilder()
-              .setHello(
-                  org.blindrelay.wire.Hello.newBuilder()
-                      .setNode(number)
-                      .setSignature(ByteString.copyFrom(signer.sign(node.tlsPin()))))
-              .build());
+      link.send(Hellos.ofNode(number, signer, node.tlsPin()));
     }
 
     @Override

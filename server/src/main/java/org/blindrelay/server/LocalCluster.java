@@ -324,7 +324,7 @@ public final class LocalCluster {
       properties.add("-D" + NodeCommand.ROUTES_PROPERTY + "=" + relays.routes(node));
     }
     if (options.owned() || options.isolatable()) {
-      properties.add("-D" + NodeCommand.OWNER_PROPERTY + "=" + ProcessHandle.current().pid());
+      properties.add("-D" + NodeCommand.OWNED_PROPERTY + "=true");
     }
     process(node).spawn(() -> NodeCommand.of(directory(node), node, options, properties));
   }

@@ -11,6 +11,7 @@ import io.grpc.netty.shaded.io.netty.handler.ssl.SslContext;
 import io.grpc.netty.shaded.io.netty.handler.ssl.SslContextBuilder;
 import io.grpc.netty.shaded.io.netty.handler.ssl.SslProvider;
 import java.net.InetSocketAddress;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import javax.net.ssl.SSLException;
 import javax.net.ssl.TrustManager;
@@ -49,7 +50,11 @@ final class NettyNetwork extends Dialling {
 
   @Override
   protected ClientTransportFactory transport(
-      InetSocketAddress address, TrustManager trust, Traffic traffic) {
+      InetSocketAddress address,
+      TrustManager trust,
+      Traffic traffic,
+      CompletableFuture<Void> usable) {
+    usable.complete(null); // Netty holds writes back until the handshake is over.
     return InternalNettyChannelBuilder.buildTransportFactory(
         NettyChannelBuilder.forAddress(address)
             .sslContext(build(SslContextBuilder.forClient().trustManager(trust)))

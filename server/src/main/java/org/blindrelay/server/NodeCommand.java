@@ -14,8 +14,8 @@ final class NodeCommand {
   /** The addresses at which to dial each node, in place of the map's, separated by commas. */
   static final String ROUTES_PROPERTY = "blindrelay.routes";
 
-  /** The id of a process with which the node is to end. */
-  static final String OWNER_PROPERTY = "blindrelay.owner";
+  /** If true, the node stops at the end of its input: when whoever started it has gone. */
+  static final String OWNED_PROPERTY = "blindrelay.owned";
 
   private static final String MAIN = "org.blindrelay.server.ServerMain";
   private static final List<String> JVM_FLAGS =

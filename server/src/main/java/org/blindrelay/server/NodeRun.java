@@ -1,0 +1,60 @@
+package org.blindrelay.server;
+
+import java.security.SecureRandom;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.blindrelay.reconcile.Dialer;
+import org.blindrelay.reconcile.Link;
+import org.blindrelay.reconcile.Loop;
+import org.blindrelay.replica.Node;
+import org.blindrelay.store.Engine;
+
+/** One {@link Node}, with its threads and links, from its start until it is stopped or fails. */
+final class NodeRun {
+  /** More would only contend for the engine's log. */
+  private static final int MAX_SHARDS = 8;
+
+  private final OpenLinks links = new OpenLinks();
+  private final Loops loops;
+  private final Loop gateway;
+  private final Node node;
+
+  NodeRun(
+      Node.Config config,
+      Engine engine,
+      Dialer dialer,
+      Node.Events events,
+      Consumer<Throwable> onFailure) {
+    loops = new Loops(onFailure);
+    gateway = loops.add("gateway");
+    List<Loop> shards =
+        IntStream.range(0, Math.min(MAX_SHARDS, Runtime.getRuntime().availableProcessors()))
+            .mapToObj(i -> loops.add("shard-" + i))
+            .toList();
+    Dialer tracked = (address, pin, listener) -> dialer.dial(address, pin, links.track(listener));
+    node =
+        new Node(
+            config,
+            engine,
+            new Node.Environment(gateway, shards, tracked, new SecureRandom(), events));
+  }
+
+  void start() {
+    node.start();
+  }
+
+  Link.Listener accept() {
+    return links.track(node.accept());
+  }
+
+  Loop gateway() {
+    return gateway;
+  }
+
+  /** Returns once nothing uses the engine. */
+  void stop() {
+    links.abort();
+    loops.stop();
+  }
+}

@@ -1,0 +1,143 @@
+package org.blindrelay.server;
+
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.net.InetSocketAddress;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.logging.Level;
+import java.util.logging.Logger;
+import org.blindrelay.access.Organization;
+import org.blindrelay.format.BlindrelayException;
+import org.blindrelay.format.ClusterMap;
+import org.blindrelay.format.Signer;
+import org.blindrelay.reconcile.Dialer;
+import org.blindrelay.replica.Node;
+import org.blindrelay.transport.Acceptor;
+import org.blindrelay.transport.Addresses;
+import org.blindrelay.transport.ClusterMapJson;
+import org.blindrelay.transport.TlsIdentity;
+
+/** Runs one node from its directory, until the process is told to end. */
+public final class ServerMain {
+  /** gRPC logs a stack trace for each client that misbehaves. Held so that its level is kept. */
+  private static final Logger GRPC_LOG = Logger.getLogger("io.grpc");
+
+  private ServerMain() {}
+
+  /** Takes the node's directory. */
+  public static void main(String[] args) {
+    if (args.length != 1) {
+      System.err.println("usage: ServerMain NODE_DIRECTORY");
+      System.exit(2);
+    }
+    try {
+      run(Path.of(args[0]));
+    } catch (BlindrelayException e) {
+      Log.line(String.valueOf(e.getMessage()));
+      System.exit(1);
+    } catch (RuntimeException | Error e) {
+      Log.bug("the node cannot go on", e);
+      System.exit(1);
+    }
+  }
+
+  /** Blocks until SIGTERM or SIGINT. Throws if the node cannot start, or has been superseded. */
+  public static void run(Path path) {
+    GRPC_LOG.setLevel(Level.SEVERE);
+    NodeDirectory directory = new NodeDirectory(path);
+    Node.Config config = config(directory);
+    CompletableFuture<Void> stopped = new CompletableFuture<>();
+    try (FileChannel unusedLock = directory.tryLock().orElseThrow(() -> inUse(path))) {
+      Supervisor supervisor = new Supervisor(config, directory.data(), dialer(config.map()));
+      stopWithThisProcess(supervisor, stopped);
+      serve(directory, config, supervisor);
+      Log.line("stopped");
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    } finally {
+      stopped.complete(null);
+    }
+  }
+
+  /** Opens the store and prepares the network side by side, since each takes a while. */
+  private static void serve(NodeDirectory directory, Node.Config config, Supervisor supervisor)
+      throws IOException {
+    TlsIdentity tls = directory.tls();
+    if (!tls.pin().equals(config.map().nodes().get(config.self()).tlsPin())) {
+      throw notInMap(directory);
+    }
+    InetSocketAddress address = Addresses.resolve(directory.listenAddress());
+    CompletableFuture<Void> running =
+        CompletableFuture.runAsync(supervisor, task -> new Thread(task, "supervisor").start());
+    try (Acceptor acceptor = NettyNetwork.acceptor(address, tls, supervisor.handlers())) {
+      Polling.result(CompletableFuture.anyOf(supervisor.firstAttempt(), running));
+      acceptor.start(address);
+      Disk.write(directory.pid(), ProcessHandle.current().pid() + "\n");
+      Log.line("node " + config.self() + " listens on " + directory.listenAddress());
+      Polling.result(running);
+    } finally {
+      supervisor.stop();
+      running.exceptionally(unused -> null).join();
+      Files.deleteIfExists(directory.pid());
+    }
+  }
+
+  private static Node.Config config(NodeDirectory directory) {
+    Signer signer = directory.signer();
+    Path path = directory.path();
+    ClusterMap map = ClusterMapJson.parse(Disk.read(path.resolve(NodeDirectory.MAP_FILE)));
+    int self = map.nodes().stream().map(ClusterMap.Node::key).toList().indexOf(signer.publicKey());
+    if (self < 0) {
+      throw notInMap(directory);
+    }
+    String organization = Disk.read(path.resolve(NodeDirectory.ORGANIZATION_FILE));
+    return new Node.Config(map, self, signer, Organization.fromJson(organization));
+  }
+
+  private static Dialer dialer(ClusterMap map) {
+    String routes = System.getProperty(NodeCommand.ROUTES_PROPERTY);
+    List<String> addresses = map.nodes().stream().map(ClusterMap.Node::address).toList();
+    List<String> detours = routes == null ? addresses : List.of(routes.split(",", -1));
+    Dialer network = new NettyNetwork();
+    return (address, pin, listener) ->
+        network.dial(detours.get(addresses.indexOf(address)), pin, listener);
+  }
+
+  private static void stopWithThisProcess(Supervisor supervisor, CompletableFuture<Void> stopped) {
+    Runnable stop =
+        () -> {
+          supervisor.stop();
+          stopped.join();
+        };
+    Runtime.getRuntime().addShutdownHook(new Thread(stop, "stop"));
+    if (Boolean.getBoolean(NodeCommand.OWNED_PROPERTY)) {
+      Thread watcher = new Thread(() -> stopAtEndOfInput(supervisor), "owner");
+      watcher.setDaemon(true);
+      watcher.start();
+    }
+  }
+
+  private static void stopAtEndOfInput(Supervisor supervisor) {
+    try {
+      System.in.transferTo(OutputStream.nullOutputStream());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    } finally {
+      supervisor.stop();
+    }
+  }
+
+  private static BlindrelayException inUse(Path path) {
+    return new BlindrelayException("a node already runs in " + path + "; stop it first");
+  }
+
+  private static BlindrelayException notInMap(NodeDirectory directory) {
+    return new BlindrelayException(
+        "the keys in " + directory.path() + " are not in its cluster.json; copy the right files");
+  }
+}

@@ -1,0 +1,125 @@
+package org.blindrelay.server;
+
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.blindrelay.format.BlindrelayException;
+import org.blindrelay.reconcile.Dialer;
+import org.blindrelay.reconcile.Link;
+import org.blindrelay.replica.Node;
+import org.blindrelay.store.Engine;
+import org.blindrelay.store.StoreException;
+import org.blindrelay.store.rocksdb.RocksEngine;
+import org.blindrelay.transport.Acceptor;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps a node running. When its disk fails or a task throws, everything in memory is dropped, the
+ * store is reopened and a fresh node starts, which catches up as after any restart.
+ */
+final class Supervisor implements Runnable, Node.Events {
+  private static final long FIRST_PAUSE_MILLIS = 100;
+  private static final long MAX_PAUSE_MILLIS = 5000;
+
+  /** A node that ran for this long is restarted with the shortest pause. */
+  private static final long HEALTHY_NANOS = TimeUnit.SECONDS.toNanos(30);
+
+  private final Node.Config config;
+  private final Path data;
+  private final Dialer dialer;
+  private final CompletableFuture<Void> firstAttempt = new CompletableFuture<>();
+  private volatile CompletableFuture<@Nullable Throwable> interruption = new CompletableFuture<>();
+  private volatile @Nullable NodeRun current;
+  private volatile boolean stopping;
+  private volatile boolean superseded;
+
+  Supervisor(Node.Config config, Path data, Dialer dialer) {
+    this.config = config;
+    this.data = data;
+    this.dialer = dialer;
+  }
+
+  /** Hands links to the node, or drops them while there is none. */
+  Acceptor.Handlers handlers() {
+    return new Acceptor.Handlers(this::accept, Runnable::run, this::behindGateway);
+  }
+
+  /** Completes once the node has first started, or has failed to. */
+  CompletableFuture<Void> firstAttempt() {
+    return firstAttempt;
+  }
+
+  /** Returns after {@link #stop}, with the store closed. */
+  @Override
+  public void run() {
+    long pause = FIRST_PAUSE_MILLIS;
+    while (!stopping) {
+      long start = System.nanoTime();
+      Throwable failure = runOnce();
+      firstAttempt.complete(null);
+      if (failure instanceof StoreException) {
+        Log.line("the store failed, and will be reopened: " + failure.getMessage());
+      } else if (failure instanceof VirtualMachineError error) {
+        throw error;
+      } else if (failure != null) {
+        Log.bug("the node hit a bug, and will start afresh; please report this", failure);
+      }
+      pause = System.nanoTime() - start > HEALTHY_NANOS ? FIRST_PAUSE_MILLIS : pause;
+      Polling.until(Duration.ofMillis(pause), () -> stopping);
+      pause = Math.min(MAX_PAUSE_MILLIS, 2 * pause);
+    }
+    if (superseded) {
+      throw new BlindrelayException(
+          "another process has taken over node " + config.self() + "; run only one of them");
+    }
+  }
+
+  void stop() {
+    stopping = true;
+    interruption.complete(null);
+  }
+
+  @Override
+  public void log(String line) {
+    Log.line(line);
+  }
+
+  @Override
+  public void superseded() {
+    superseded = true;
+    stop();
+  }
+
+  /** Returns what ended the node, or null if it was told to stop. */
+  private @Nullable Throwable runOnce() {
+    CompletableFuture<@Nullable Throwable> ended = new CompletableFuture<>();
+    interruption = ended;
+    try (Engine engine = RocksEngine.open(data)) {
+      NodeRun run = new NodeRun(config, engine, dialer, this, ended::complete);
+      try {
+        run.start();
+        current = run;
+        firstAttempt.complete(null);
+        return stopping ? null : ended.join();
+      } finally {
+        current = null;
+        run.stop();
+      }
+    } catch (RuntimeException e) {
+      return e;
+    }
+  }
+
+  private Link.Listener accept() {
+    NodeRun run = current;
+    return run == null ? OpenLinks.REFUSER : run.accept();
+  }
+
+  private void behindGateway(Runnable task) {
+    NodeRun run = current;
+    if (run != null) {
+      run.gateway().execute(task);
+    }
+  }
+}

@@ -1,0 +1,324 @@
+package org.blindrelay.server;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.blindrelay.server.Heard.await;
+import static org.blindrelay.server.Heard.next;
+
+import com.google.protobuf.ByteString;
+import io.grpc.CallOptions;
+import io.grpc.ClientCall;
+import io.grpc.ManagedChannel;
+import io.grpc.Metadata;
+import io.grpc.MethodDescriptor;
+import io.grpc.Status;
+import io.grpc.netty.shaded.io.grpc.netty.GrpcSslContexts;
+import io.grpc.netty.shaded.io.grpc.netty.NettyChannelBuilder;
+import io.grpc.netty.shaded.io.netty.handler.ssl.util.InsecureTrustManagerFactory;
+import java.io.ByteArrayInputStream;
+import java.io.InputStream;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.LinkedBlockingQueue;
+import org.blindrelay.format.Hash;
+import org.blindrelay.reconcile.Dialer;
+import org.blindrelay.reconcile.Link;
+import org.blindrelay.transport.Acceptor;
+import org.blindrelay.transport.GrpcDialer;
+import org.blindrelay.transport.PeerListener;
+import org.blindrelay.transport.TlsIdentity;
+import org.blindrelay.wire.Frame;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** Links over real sockets, between each pair of transports that the product uses. */
+class LinkTest {
+  enum Pair {
+    DEVICE_TO_NODE,
+    NODE_TO_NODE,
+    DEVICE_TO_DEVICE
+  }
+
+  private static final TlsIdentity NODE = TlsIdentity.generate();
+  private static final InetSocketAddress ANY_PORT =
+      new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
+
+  private final BlockingQueue<Heard> accepted = new LinkedBlockingQueue<>();
+  private final List<AutoCloseable> resources = new ArrayList<>();
+  private final Heard dialling = new Heard();
+  private Executor pace = Runnable::run;
+  private int port;
+
+  @AfterEach
+  void close() throws Exception {
+    for (AutoCloseable resource : resources) {
+      resource.close();
+    }
+  }
+
+  private Link.Listener accept() {
+    Heard heard = new Heard();
+    accepted.add(heard);
+    return heard;
+  }
+
+  private void listen(Pair pair) {
+    if (pair == Pair.DEVICE_TO_DEVICE) {
+      PeerListener listener = PeerListener.start(ANY_PORT, this::accept);
+      resources.add(listener);
+      port = listener.port();
+    } else {
+      Acceptor.Handlers handlers = new Acceptor.Handlers(this::accept, Runnable::run, pace);
+      Acceptor acceptor = NettyNetwork.acceptor(ANY_PORT, NODE, handlers);
+      acceptor.start(ANY_PORT);
+      resources.add(acceptor);
+      port = acceptor.port();
+    }
+  }
+
+  private static Dialer dialer(Pair pair) {
+    return pair == Pair.NODE_TO_NODE ? new NettyNetwork() : new GrpcDialer(null);
+  }
+
+  /** Dials, and sends a small first frame. */
+  private Link dial(Pair pair) {
+    Hash pin = pair == Pair.DEVICE_TO_DEVICE ? null : NODE.pin();
+    Link link = dialer(pair).dial("127.0.0.1:" + port, pin, dialling);
+    resources.add(link::abort);
+    link.send(frame(0, 10));
+    return link;
+  }
+
+  private static Frame frame(int number, int bytes) {
+    return Frame.newBuilder()
+        .setRequest(number)
+        .setDevice(ByteString.copyFrom(new byte[bytes]))
+        .build();
+  }
+
+  private static void sendManyAndFinish(Link link) {
+    for (int i = 1; i <= 200; i++) {
+      link.send(frame(i, i % 10 == 0 ? 1_000_000 : 100));
+    }
+    link.finish();
+  }
+
+  private static void assertAllCameBeforeTheEnd(Heard heard) throws Exception {
+    await(heard.reason);
+    assertThat(heard.frames).hasSize(200).map(Frame::getRequest).isSorted();
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void bothEndsLearnTheListenersPinAndCountBytes(Pair pair) throws Exception {
+    listen(pair);
+    Link link = dial(pair);
+    Heard listening = next(accepted);
+    assertThat(next(listening.frames)).isEqualTo(frame(0, 10));
+    await(listening.link).send(frame(1, 500_000));
+    assertThat(next(dialling.frames)).isEqualTo(frame(1, 500_000));
+    assertThat(await(dialling.pin)).isEqualTo(await(listening.pin));
+    link.finish();
+    await(dialling.reason);
+    assertThat(link.bytesReceived()).isBetween(500_000L, 510_000L);
+    assertThat(await(listening.link).bytesSent()).isBetween(500_000L, 510_000L);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aDiallerThatFinishesBeforeOpeningDeliversEverything(Pair pair) throws Exception {
+    listen(pair);
+    sendManyAndFinish(dial(pair));
+    Heard listening = next(accepted);
+    next(listening.frames);
+    assertAllCameBeforeTheEnd(listening);
+    await(dialling.reason);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aListenerThatFinishesDeliversEverything(Pair pair) throws Exception {
+    listen(pair);
+    dial(pair);
+    Heard listening = next(accepted);
+    sendManyAndFinish(await(listening.link));
+    assertAllCameBeforeTheEnd(dialling);
+    await(listening.reason);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void anAbortByTheListenerReachesBothEnds(Pair pair) throws Exception {
+    listen(pair);
+    dial(pair);
+    Heard listening = next(accepted);
+    await(listening.link).abort();
+    assertThat(await(listening.reason)).contains("this side");
+    await(dialling.reason);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void anAbortByTheDiallerReachesBothEnds(Pair pair) throws Exception {
+    listen(pair);
+    Link link = dial(pair);
+    Heard listening = next(accepted);
+    link.abort();
+    assertThat(await(dialling.reason)).contains("this side");
+    await(listening.reason);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void anotherCertificateGetsNoFrame(Pair pair) throws Exception {
+    listen(pair);
+    dialer(pair).dial("127.0.0.1:" + port, Hash.ZERO, dialling).send(frame(0, 10));
+    assertThat(await(dialling.reason)).contains("not the one in the cluster map");
+    assertThat(dialling.link).isNotDone();
+    assertThat(accepted).isEmpty();
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aClosedPortALoginPageAndABadAddressEachEndTheLink(Pair pair) throws Exception {
+    port = LocalCluster.freeBasePort(1);
+    dial(pair);
+    assertThat(await(dialling.reason)).containsIgnoringCase("refused");
+    Heard misspelt = new Heard();
+    dialer(pair).dial("no port", null, misspelt);
+    assertThat(await(misspelt.reason)).contains("HOST:PORT");
+    Heard captive = new Heard();
+    try (ServerSocket portal = new ServerSocket(0, 0, ANY_PORT.getAddress())) {
+      dialer(pair).dial("127.0.0.1:" + portal.getLocalPort(), null, captive);
+      try (Socket socket = portal.accept()) {
+        socket.getOutputStream().write("HTTP/1.1 200 OK\r\n\r\nPlease log in".getBytes(US_ASCII));
+        await(captive.reason);
+      }
+    }
+    assertThat(captive.link).isNotDone();
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void abortingAFrozenHandshakeClosesTheSocket(Pair pair) throws Exception {
+    try (ServerSocket frozen = new ServerSocket(0, 0, ANY_PORT.getAddress())) {
+      port = frozen.getLocalPort();
+      Link link = dial(pair);
+      try (Socket socket = frozen.accept()) {
+        socket.setSoTimeout(1000 * Heard.PATIENCE_SECONDS);
+        assertThat(socket.getInputStream().read()).isNotNegative();
+        link.abort();
+        assertThat(socket.getInputStream().readAllBytes()).isNotEmpty();
+      }
+    }
+  }
+
+  @Test
+  void aSenderWhoseReaderFallsFarBehindClosesAndTheReaderHoldsLittle() throws Exception {
+    pace = task -> {};
+    listen(Pair.DEVICE_TO_NODE);
+    Link link = dial(Pair.DEVICE_TO_NODE);
+    Heard listening = next(accepted);
+    Frame large = frame(1, 1_000_000);
+    link.send(large);
+    next(listening.frames);
+    next(listening.frames);
+    for (int i = 0; i < 100; i++) {
+      link.send(large);
+    }
+    assertThat(await(dialling.reason)).contains("64 MiB behind");
+    await(listening.reason);
+    assertThat(listening.frames).isEmpty();
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"DEVICE_TO_NODE", "DEVICE_TO_DEVICE"})
+  void garbageAndOversizedFramesAreRefusedInWordsAndTheListenerCarriesOn(Pair pair)
+      throws Exception {
+    listen(pair);
+    try (Socket plain = new Socket(ANY_PORT.getAddress(), port)) {
+      plain.getOutputStream().write("GET / HTTP/1.1\r\n\r\n".getBytes(US_ASCII));
+    }
+    byte[] large = frame(1, Link.MAX_FRAME_BYTES).toByteArray();
+    assertThat(call("Connect", new byte[] {-1, -1, -1})).contains("malformed");
+    assertThat(call("Connect", frame(1, 70_000).toByteArray())).contains("64 KiB");
+    assertThat(call("Connect", new byte[0], large)).contains("1 MiB");
+    assertThat(call("Other")).contains("Relay/Connect");
+    accepted.clear();
+    dial(pair);
+    assertThat(next(next(accepted).frames)).isEqualTo(frame(0, 10));
+  }
+
+  @Test
+  void silentConnectionsGiveWayToOneThatSpeaks() throws Exception {
+    listen(Pair.DEVICE_TO_DEVICE);
+    for (int i = 0; i < 150; i++) {
+      resources.add(new Socket(ANY_PORT.getAddress(), port));
+    }
+    dial(Pair.DEVICE_TO_DEVICE);
+    assertThat(next(next(accepted).frames)).isEqualTo(frame(0, 10));
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"DEVICE_TO_NODE", "DEVICE_TO_DEVICE"})
+  void aPortInUseIsNamed(Pair pair) {
+    listen(pair);
+    InetSocketAddress taken = new InetSocketAddress(ANY_PORT.getAddress(), port);
+    assertThatThrownBy(() -> PeerListener.start(taken, this::accept))
+        .hasMessageContaining(":" + port);
+  }
+
+  /** Sends any bytes as frames through a stock gRPC client, and returns the listener's verdict. */
+  private String call(String method, byte[]... messages) throws Exception {
+    MethodDescriptor.Marshaller<InputStream> raw =
+        new MethodDescriptor.Marshaller<>() {
+          @Override
+          public InputStream stream(InputStream value) {
+            return value;
+          }
+
+          @Override
+          public InputStream parse(InputStream stream) {
+            return stream;
+          }
+        };
+    ManagedChannel channel =
+        NettyChannelBuilder.forAddress(new InetSocketAddress(ANY_PORT.getAddress(), port))
+            .sslContext(
+                GrpcSslContexts.forClient()
+                    .trustManager(InsecureTrustManagerFactory.INSTANCE)
+                    .build())
+            .build();
+    resources.add(channel::shutdownNow);
+    ClientCall<InputStream, InputStream> call =
+        channel.newCall(
+            MethodDescriptor.newBuilder(raw, raw)
+                .setType(MethodDescriptor.MethodType.BIDI_STREAMING)
+                .setFullMethodName("blindrelay.Relay/" + method)
+                .build(),
+            CallOptions.DEFAULT);
+    CompletableFuture<String> verdict = new CompletableFuture<>();
+    call.start(
+        new ClientCall.Listener<>() {
+          @Override
+          public void onClose(Status status, Metadata trailers) {
+            verdict.complete(status.toString());
+          }
+        },
+        new Metadata());
+    for (byte[] message : messages) {
+      call.sendMessage(new ByteArrayInputStream(message));
+    }
+    return await(verdict);
+  }
+}

@@ -1,0 +1,67 @@
+package org.blindrelay.server;
+
+import static java.util.Collections.nCopies;
+import static java.util.stream.Collectors.counting;
+import static java.util.stream.Collectors.groupingBy;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.Collection;
+import java.util.Collections;
+import java.util.List;
+import java.util.Random;
+import java.util.Set;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.blindrelay.format.ClusterMap.Partition;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class PlacementTest {
+  private static Collection<Long> shares(List<Partition> partitions) {
+    return partitions.stream()
+        .flatMap(partition -> partition.replicas().stream())
+        .collect(groupingBy(node -> node, counting()))
+        .values();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {3, 4, 5, 7, 12, 13, 100, 1200})
+  void nodesGetEqualSharesOnNoMoreTriplesThanThereAreNodes(int nodes) {
+    List<Partition> partitions = Placement.place(nCopies(nodes, ""));
+    assertThat(partitions).hasSizeGreaterThanOrEqualTo(Math.max(64, 8 * nodes));
+    assertThat(shares(partitions)).hasSize(nodes).containsOnly(3L * partitions.size() / nodes);
+    assertThat(partitions.stream().map(partition -> Set.copyOf(partition.replicas())).distinct())
+        .hasSizeLessThanOrEqualTo(nodes)
+        .allMatch(triple -> triple.size() == 3);
+  }
+
+  @Test
+  void replicasLieInThreeZonesHoweverUnevenTheZones() {
+    Random random = new Random(1);
+    for (int round = 0; round < 200; round++) {
+      Stream<String> others =
+          random.ints(random.nextInt(30), 0, 40).mapToObj(n -> "z" + 40 / (n + 1));
+      List<String> zones = Stream.concat(others, Stream.of("z1", "z2", "z3")).toList();
+      List<Partition> partitions = Placement.place(zones);
+      assertThat(shares(partitions)).hasSize(zones.size());
+      assertThat(partitions)
+          .allMatch(
+              partition -> partition.replicas().stream().map(zones::get).distinct().count() == 3);
+    }
+  }
+
+  @Test
+  void smallZonesOfUnequalSizeStillShareEvenly() {
+    List<String> zones = IntStream.range(0, 50).mapToObj(node -> "z" + node % 7).toList();
+    Collection<Long> shares = shares(Placement.place(zones));
+    assertThat(Collections.max(shares) - Collections.min(shares)).isLessThanOrEqualTo(1);
+  }
+
+  @Test
+  void tooFewNodesOrZonesAreRefused() {
+    assertThatThrownBy(() -> Placement.place(nCopies(2, ""))).hasMessageContaining("from 3");
+    assertThatThrownBy(() -> Placement.place(List.of("a", "a", "b"))).hasMessageContaining("zones");
+  }
+}
