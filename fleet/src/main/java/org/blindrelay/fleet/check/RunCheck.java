@@ -1,0 +1,66 @@
+package org.blindrelay.fleet.check;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.blindrelay.fleet.history.HistoryPlan;
+import org.blindrelay.fleet.record.DeviceRecord;
+import org.blindrelay.fleet.record.DeviceRecord.Purpose;
+import org.blindrelay.fleet.record.WorkerRecord;
+import org.blindrelay.fleet.workload.Fleet;
+import org.blindrelay.fleet.workload.Fleet.Role;
+import org.blindrelay.fleet.workload.Workload;
+
+/** Runs every check on all the records of a run. */
+public final class RunCheck {
+  private RunCheck() {}
+
+  /** The allowance is for the difference between machines' clocks, and 0 on one machine. */
+  public static Violations check(Fleet fleet, List<WorkerRecord> records, long allowanceNanos) {
+    Violations violations = new Violations();
+    SyncCheck syncs = new SyncCheck(violations, allowanceNanos);
+    Map<Integer, DeviceRecord> devices = new HashMap<>();
+    for (WorkerRecord worker : records) {
+      worker.violations().forEach(violations::add);
+      for (DeviceRecord device : worker.devices()) {
+        if (devices.put(device.device(), device) != null) {
+          violations.add("two records describe device " + device.device());
+        }
+        syncs.checkTimes(device, Workload.nanos(fleet.workload().deadlineSeconds()));
+      }
+    }
+    checkComplete(fleet, devices, violations);
+    int faults = records.stream().mapToInt(worker -> worker.faults().size()).sum();
+    if (faults != fleet.workload().faults().size()) {
+      violations.add(faults + " faults happened, of " + fleet.workload().faults().size());
+    }
+    HistoryPlan plan = new HistoryPlan(fleet, fleet::isRead);
+    SpaceLedger.forEach(
+        records,
+        ledger -> {
+          syncs.check(ledger);
+          new ReadCheck(fleet, ledger, Preloaded.of(plan, ledger.space()), violations).check();
+        });
+    return violations;
+  }
+
+  /** A device that is missing from the records must not pass for one that did nothing wrong. */
+  private static void checkComplete(
+      Fleet fleet, Map<Integer, DeviceRecord> devices, Violations violations) {
+    for (int number = 0; number < fleet.devices(); number++) {
+      DeviceRecord device = devices.get(number);
+      if (device == null) {
+        if (fleet.role(number) != Role.IDLE) {
+          violations.add("no record describes device " + number);
+        }
+        continue;
+      }
+      List<Purpose> done = device.syncs().stream().map(DeviceRecord.Sync::purpose).toList();
+      boolean arrived = done.contains(Purpose.SECOND) && device.readsDone() != 0;
+      if ((fleet.arrives(number) && !arrived)
+          || (fleet.isSampled(number) && !done.contains(Purpose.FINAL))) {
+        violations.add("device " + number + " did not finish its syncs and reads");
+      }
+    }
+  }
+}

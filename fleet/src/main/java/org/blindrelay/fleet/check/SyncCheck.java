@@ -1,0 +1,129 @@
+package org.blindrelay.fleet.check;
+
+import static org.blindrelay.fleet.check.Violations.millis;
+
+import java.util.List;
+import java.util.Locale;
+import org.blindrelay.fleet.check.SpaceLedger.Member;
+import org.blindrelay.fleet.record.DeviceRecord;
+import org.blindrelay.fleet.record.DeviceRecord.Meeting;
+import org.blindrelay.fleet.record.DeviceRecord.Sync;
+import org.blindrelay.fleet.record.DeviceRecord.Times;
+import org.blindrelay.fleet.record.Holding;
+
+/** Compares every "up to date" with the acks that anyone had seen, and with the device's store. */
+final class SyncCheck {
+  private final Violations violations;
+  private final long allowanceNanos;
+
+  /** The allowance is for the difference between machines' clocks. */
+  SyncCheck(Violations violations, long allowanceNanos) {
+    this.violations = violations;
+    this.allowanceNanos = allowanceNanos;
+  }
+
+  /** Checks what one device's own clock shows. */
+  void checkTimes(DeviceRecord device, long deadlineNanos) {
+    for (Sync sync : device.syncs()) {
+      Times times = sync.times();
+      String name = name(device, sync);
+      long lastEvent = Math.max(times.started(), Math.max(times.lastAck(), times.lastStore()));
+      if (sync.failure() != null) {
+        violations.add(name + " did not reach \"up to date\": " + sync.failure());
+      } else if (times.returned() - times.due() > deadlineNanos) {
+        violations.add(name + " missed its deadline: " + millis(times.returned() - times.due()));
+      } else if (times.completed() < lastEvent) {
+        String early = millis(lastEvent - times.completed());
+        violations.add(name + " claims to have completed " + early + " before its last step");
+      } else if (times.completed() > times.returned()) {
+        violations.add(name + " claims to have completed after it returned");
+      }
+    }
+  }
+
+  void check(SpaceLedger ledger) {
+    List<Member> members = ledger.members();
+    for (Member member : members) {
+      List<Sync> syncs = member.device().syncs();
+      for (Sync sync : syncs) {
+        if (sync.failure() == null) {
+          String claim =
+              name(member.device(), sync) + " said \"up to date\" in space " + ledger.space();
+          checkDownloaded(ledger, member, sync, claim);
+          checkUploaded(ledger, member, sync, claim);
+        }
+      }
+      for (Meeting meeting : member.device().meetings()) {
+        members.stream()
+            .filter(other -> other.device().device() == meeting.partner())
+            .forEach(partner -> checkMeeting(member, partner, meeting));
+      }
+    }
+  }
+
+  private void checkDownloaded(SpaceLedger ledger, Member member, Sync sync, String claim) {
+    int device = member.device().device();
+    int mark = sync.mark() + 1;
+    for (int author : ledger.preloaded().bundles().keySet()) {
+      if (ledger.held(device, mark, author) < 0) {
+        violations.add(claim + " without all the history by device " + author);
+        return;
+      }
+    }
+    long digest = ledger.preloaded().digest();
+    for (Member author : ledger.members()) {
+      int held = ledger.held(device, mark, author.device().device());
+      long missedAck = author.chain().firstAckAfter(held);
+      if (missedAck < sync.times().completed() - allowanceNanos) {
+        String age = millis(sync.times().completed() - missedAck);
+        violations.add(
+            claim
+                + " without a bundle by device "
+                + author.device().device()
+                + ", acked "
+                + age
+                + " earlier");
+      }
+      digest += author.chain().digest(Math.min(held, author.chain().bundles().size()));
+    }
+    if (digest != member.log().holdings().get(mark).digest()) {
+      violations.add(claim + ", but its store holds other bundles than their authors sealed");
+    }
+  }
+
+  /**
+   * A device owes acks for its own edits, and for what it took from shipmates at sea. What it got
+   * from the cluster is on two replicas already, even if its author has yet to hear so.
+   */
+  private void checkUploaded(SpaceLedger ledger, Member member, Sync sync, String claim) {
+    int device = member.device().device();
+    int ashore = member.device().syncs().get(0).mark();
+    for (Member author : ledger.members()) {
+      int number = author.device().device();
+      int owed =
+          number == device
+              ? author.chain().bundlesFor(member.log().holdings().get(sync.mark()).edits())
+              : ledger.held(device, ashore, number);
+      if (author.chain().allAcked(owed) > sync.times().completed() + allowanceNanos) {
+        violations.add(claim + " before all that it held by device " + number + " was acked");
+      }
+    }
+  }
+
+  private void checkMeeting(Member member, Member partner, Meeting meeting) {
+    Holding ours = member.log().holdings().get(meeting.mark());
+    Holding theirs = partner.log().holdings().get(meeting.partnersMark());
+    if (ours.digest() != theirs.digest()) {
+      violations.add(
+          "devices %d and %d differ in space %d after syncing at sea"
+              .formatted(member.device().device(), meeting.partner(), member.log().space()));
+    }
+  }
+
+  private static String name(DeviceRecord device, Sync sync) {
+    return "the "
+        + sync.purpose().name().toLowerCase(Locale.ROOT)
+        + " sync of device "
+        + device.device();
+  }
+}

@@ -1,0 +1,36 @@
+package org.blindrelay.fleet.host;
+
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.locks.LockSupport;
+
+/** Nanoseconds since 1970: the wall clock, read once, carried on by the monotonic one. */
+public final class Clock {
+  @SuppressWarnings("TimeInStaticInitializer") // Reading it once is the point.
+  private static final long OFFSET = nanos(Instant.now()) - System.nanoTime();
+
+  private Clock() {}
+
+  public static long now() {
+    return fromNanoTime(System.nanoTime());
+  }
+
+  public static long fromNanoTime(long nanoTime) {
+    return nanoTime + OFFSET;
+  }
+
+  public static long nanos(Instant instant) {
+    return ChronoUnit.NANOS.between(Instant.EPOCH, instant);
+  }
+
+  /** Throws {@link CancellationException} if the thread is interrupted. */
+  public static void sleepUntil(long time) {
+    for (long left; (left = time - now()) > 0; ) {
+      LockSupport.parkNanos(left);
+      if (Thread.currentThread().isInterrupted()) {
+        throw new CancellationException("interrupted");
+      }
+    }
+  }
+}

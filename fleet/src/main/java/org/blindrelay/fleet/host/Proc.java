@@ -1,0 +1,93 @@
+package org.blindrelay.fleet.host;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+
+/** What Linux says of processes and cores. What it does not say counts as 0, or as nothing. */
+public final class Proc {
+  private static final Pattern SPACES = Pattern.compile("\\s+");
+  private static final int MILLIS_PER_TICK = 10;
+
+  /** The columns of /proc/stat for user, nice, system, interrupt and soft interrupt time. */
+  private static final int[] BUSY_COLUMNS = {1, 2, 3, 6, 7};
+
+  private Proc() {}
+
+  /** A living process's user and system time. */
+  public static long cpuMillis(long pid) {
+    return ProcessHandle.of(pid)
+        .flatMap(process -> process.info().totalCpuDuration())
+        .map(Duration::toMillis)
+        .orElse(0L);
+  }
+
+  /** The most that a living process has had resident. */
+  public static long peakMemoryBytes(long pid) {
+    return kibibytes("/proc/" + pid + "/status", "VmHWM") * 1024;
+  }
+
+  /** The cores that this process may use. */
+  static List<Integer> allowedCores() {
+    List<Integer> cores = new ArrayList<>();
+    for (String range :
+        value("/proc/self/status", "Cpus_allowed_list")
+            .map(list -> list.split(",", -1))
+            .orElse(new String[0])) {
+      String[] ends = range.split("-", -1);
+      IntStream.rangeClosed(Integer.parseInt(ends[0]), Integer.parseInt(ends[ends.length - 1]))
+          .forEach(cores::add);
+    }
+    return cores;
+  }
+
+  /** How long some cores have worked since the machine started, for any program. */
+  static long busyMillis(Collection<Integer> cores) {
+    List<String> names = cores.stream().map(core -> "cpu" + core).toList();
+    return lines("/proc/stat").stream()
+            .map(SPACES::split)
+            .filter(columns -> names.contains(columns[0]))
+            .flatMapToLong(
+                columns -> IntStream.of(BUSY_COLUMNS).mapToLong(i -> Long.parseLong(columns[i])))
+            .sum()
+        * MILLIS_PER_TICK;
+  }
+
+  static String hardware() {
+    return String.format(
+        Locale.ROOT,
+        "%s, %d cores, %.0f GiB, %s, Java %s",
+        value("/proc/cpuinfo", "model name").orElse(System.getProperty("os.arch")),
+        Runtime.getRuntime().availableProcessors(),
+        kibibytes("/proc/meminfo", "MemTotal") / (1024.0 * 1024),
+        System.getProperty("os.name"),
+        System.getProperty("java.version"));
+  }
+
+  private static long kibibytes(String file, String key) {
+    return value(file, key).map(text -> Long.parseLong(SPACES.split(text, 2)[0])).orElse(0L);
+  }
+
+  private static Optional<String> value(String file, String key) {
+    return lines(file).stream()
+        .filter(line -> line.startsWith(key))
+        .map(line -> line.substring(line.indexOf(':') + 1).strip())
+        .findFirst();
+  }
+
+  private static List<String> lines(String file) {
+    try {
+      return Files.readAllLines(Path.of(file));
+    } catch (IOException absent) {
+      return List.of();
+    }
+  }
+}

@@ -1,0 +1,5 @@
+/** The fleet simulator's entry points. */
+@NullMarked
+package org.blindrelay.fleet;
+
+import org.jspecify.annotations.NullMarked;

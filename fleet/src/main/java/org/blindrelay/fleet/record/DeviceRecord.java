@@ -1,0 +1,77 @@
+package org.blindrelay.fleet.record;
+
+import java.util.List;
+import java.util.Map;
+import org.blindrelay.fleet.net.DeviceNetwork;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Everything that one device did. A <em>mark</em> is a numbered moment at which the contents of its
+ * store were noted, in all its spaces.
+ *
+ * @param readsDone when it finished the reads that follow its first sync, or 0
+ * @param cpuNanos spent in the timed phase, on the thread that called the client
+ */
+public record DeviceRecord(
+    int device,
+    List<SpaceRecord> spaces,
+    List<Sync> syncs,
+    List<Meeting> meetings,
+    List<Read> reads,
+    long readsDone,
+    DeviceNetwork.Usage usage,
+    long cpuNanos) {
+
+  /** Why a device synced. */
+  public enum Purpose {
+    /** Before time 0, when a live device comes online. */
+    ONLINE,
+    FIRST,
+    SECOND,
+    LIVE,
+    FINAL
+  }
+
+  /**
+   * One sync with the cluster.
+   *
+   * @param failure why it did not reach "up to date", or null if it did
+   * @param mark taken just before it; the next mark was taken just after it
+   */
+  public record Sync(
+      Purpose purpose,
+      Times times,
+      @Nullable String failure,
+      int mark,
+      long changesSent,
+      long changesReceived) {}
+
+  /**
+   * A sync's moments.
+   *
+   * @param lastAck when it last reported an ack, or 0
+   * @param lastStore when it last reported an item fsynced, or 0
+   * @param completed the moment of completion that the client claims
+   */
+  public record Times(
+      long due, long started, long lastAck, long lastStore, long completed, long returned) {}
+
+  /** A sync with a shipmate, and the mark that each took after it. */
+  public record Meeting(int partner, int mark, int partnersMark) {}
+
+  /**
+   * A whole document, as read.
+   *
+   * @param fields each field's fingerprint
+   * @param photos the sum of the photos' fingerprints
+   * @param state a fingerprint of the document's JSON
+   */
+  public record Read(
+      int space,
+      long document,
+      int mark,
+      long counter,
+      Map<Integer, Integer> fields,
+      long photos,
+      int state) {}
+}

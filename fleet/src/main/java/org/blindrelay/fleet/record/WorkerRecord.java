@@ -1,0 +1,93 @@
+package org.blindrelay.fleet.record;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.gson.Gson;
+import com.google.gson.JsonParseException;
+import java.io.BufferedWriter;
+import java.io.IOException;
+import java.io.InputStreamReader;
+import java.io.OutputStreamWriter;
+import java.io.Reader;
+import java.io.Writer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.zip.GZIPInputStream;
+import java.util.zip.GZIPOutputStream;
+import org.blindrelay.fleet.workload.Workload;
+import org.blindrelay.format.BlindrelayException;
+
+/**
+ * What one process saw of a run. A run on one machine has one of these.
+ *
+ * @param zero time 0
+ * @param preloaded the history and shore edits of each space that this worker loaded
+ * @param violations those that needed no other worker's record to be seen
+ */
+public record WorkerRecord(
+    Machine machine,
+    long zero,
+    Map<Integer, Holding> preloaded,
+    List<DeviceRecord> devices,
+    List<Server> servers,
+    List<Fault> faults,
+    List<String> violations) {
+
+  /**
+   * A machine, and its use in the timed phase.
+   *
+   * @param confinement how its cores were divided, in words
+   * @param deviceCoresBusy the busy share of the cores that its devices could use, whoever used
+   *     them
+   * @param processCpuMillis this process's, with all its devices and the simulator's own work
+   * @param otherCoresBusy the mean number of cores kept busy by programs outside the run
+   */
+  public record Machine(
+      String hardware,
+      String confinement,
+      boolean confinedAsWritten,
+      double deviceCoresBusy,
+      long processCpuMillis,
+      double otherCoresBusy) {}
+
+  /**
+   * One server's use.
+   *
+   * @param cpuMillis from time 0 until every change was on three servers
+   */
+  public record Server(
+      int server, long cpuMillis, long peakMemoryBytes, long peakDiskBytes, List<Start> starts) {}
+
+  /**
+   * One start of a server.
+   *
+   * @param serving when it served requests, or 0 if it was stopped first
+   */
+  public record Start(String reason, long began, long listening, long serving) {}
+
+  /** A fault as it happened. */
+  public record Fault(Workload.Fault.Kind kind, int server, long began, long ended) {}
+
+  /** Writes the record as gzipped JSON. */
+  public void write(Path file) {
+    try (Writer out =
+        new BufferedWriter(
+            new OutputStreamWriter(new GZIPOutputStream(Files.newOutputStream(file)), UTF_8))) {
+      new Gson().toJson(this, out);
+    } catch (IOException | JsonParseException e) {
+      throw new BlindrelayException("cannot write the record " + file + ": " + e, e);
+    }
+  }
+
+  public static WorkerRecord read(Path file) {
+    try (Reader in =
+        new InputStreamReader(new GZIPInputStream(Files.newInputStream(file)), UTF_8)) {
+      return new Gson().fromJson(in, WorkerRecord.class);
+    } catch (IOException | JsonParseException e) {
+      throw new BlindrelayException(
+          "cannot read the record " + file + " (" + e + "); copy it from its worker again", e);
+    }
+  }
+}

@@ -1,0 +1,160 @@
+package org.blindrelay.fleet.report;
+
+import com.google.gson.Gson;
+import com.google.gson.GsonBuilder;
+import com.google.gson.JsonArray;
+import com.google.gson.JsonElement;
+import com.google.gson.JsonObject;
+import java.util.Comparator;
+import java.util.List;
+import org.blindrelay.fleet.check.RunCheck;
+import org.blindrelay.fleet.check.Violations;
+import org.blindrelay.fleet.record.DeviceRecord;
+import org.blindrelay.fleet.record.WorkerRecord;
+import org.blindrelay.fleet.record.WorkerRecord.Machine;
+import org.blindrelay.fleet.workload.Fleet;
+import org.blindrelay.fleet.workload.Fleet.Role;
+
+/** The verdict and the results of one run. {@code docs/fleet.md} describes the JSON. */
+public final class FleetReport {
+  private static final Gson GSON =
+      new GsonBuilder().setPrettyPrinting().serializeNulls().disableHtmlEscaping().create();
+
+  /**
+   * What was run.
+   *
+   * @param overrides how the run differed from the file
+   * @param allowanceNanos what the checks allow for the difference between machines' clocks
+   */
+  public record Subject(String name, List<String> overrides, Fleet fleet, long allowanceNanos) {}
+
+  private final Violations violations;
+  private final JsonObject json = new JsonObject();
+
+  /** Checks all of a run's records, and computes its results. */
+  public FleetReport(Subject subject, List<WorkerRecord> records) {
+    Fleet fleet = subject.fleet();
+    violations = RunCheck.check(fleet, records, subject.allowanceNanos());
+    json.addProperty("workload", subject.name());
+    json.addProperty("seed", fleet.workload().seed());
+    json.add("overrides", GSON.toJsonTree(subject.overrides()));
+    json.addProperty("violations", violations.count());
+    json.add("first_violations", GSON.toJsonTree(violations.examples()));
+    json.addProperty("clock_allowance_ms", Samples.millis(subject.allowanceNanos()));
+
+    ArrivalResults returning = new ArrivalResults(devices(fleet, records, Role.RETURNING));
+    ArrivalResults fresh = new ArrivalResults(devices(fleet, records, Role.NEW));
+    int arrivals = returning.count() + fresh.count();
+    ServerResults servers = new ServerResults(records);
+    long zero = records.get(0).zero();
+    json.add("returning", returning.upToDate());
+    json.addProperty("server_cpu_ms_per_device", perDevice(servers.cpuMillis(), arrivals));
+    json.add("faults", faults(records, returning, zero));
+    addSteps("returning", returning);
+    json.add("new", fresh.upToDate());
+    addSteps("new", fresh);
+    json.add("live", LiveResults.of(fleet, records));
+    json.add("server_starts", servers.starts());
+    json.add("servers", servers.each());
+    addMachines(records, arrivals);
+    json.add("timeline", returning.timeline(zero, fleet.workload().storm().windowSeconds()));
+  }
+
+  public int violations() {
+    return violations.count();
+  }
+
+  public JsonObject json() {
+    return json.deepCopy();
+  }
+
+  /** The JSON, laid out for a file. */
+  public String toJson() {
+    return GSON.toJson(json) + "\n";
+  }
+
+  /** A few lines for a person. */
+  public String summary() {
+    StringBuilder text = new StringBuilder();
+    violations.examples().forEach(example -> text.append("VIOLATION: " + example + "\n"));
+    text.append("violations: " + violations() + "\n");
+    text.append(line("returning devices, to up to date", json.get("returning")));
+    for (JsonElement element : json.getAsJsonArray("faults")) {
+      JsonObject fault = element.getAsJsonObject();
+      String name = fault.get("kind").getAsString() + " of server " + fault.get("server");
+      text.append(line("  caught by the " + name, fault.get("returning")));
+    }
+    return text
+        + "server CPU for each arriving device: "
+        + json.get("server_cpu_ms_per_device")
+        + " ms\n";
+  }
+
+  private static String line(String label, JsonElement summary) {
+    JsonObject times = summary.getAsJsonObject();
+    if (times.get("count").getAsInt() == 0) {
+      return label + ": none\n";
+    }
+    return "%s: %s devices, p50 %s ms, p99 %s ms, max %s ms\n"
+        .formatted(
+            label,
+            times.get("count"),
+            times.get("p50_ms"),
+            times.get("p99_ms"),
+            times.get("max_ms"));
+  }
+
+  private void addSteps(String group, ArrivalResults results) {
+    json.add(group + "_opened", results.opened());
+    json.add(group + "_acked", results.acked());
+    json.add(group + "_read", results.read());
+    json.add(group + "_second_sync", results.secondSync());
+    json.add(group + "_costs", results.costs());
+  }
+
+  private void addMachines(List<WorkerRecord> records, int arrivals) {
+    List<Machine> all = records.stream().map(WorkerRecord::machine).toList();
+    List<Machine> ofDevices =
+        records.stream().filter(r -> !r.devices().isEmpty()).map(WorkerRecord::machine).toList();
+    long cpuMillis = ofDevices.stream().mapToLong(Machine::processCpuMillis).sum();
+    double busiest = ofDevices.stream().mapToDouble(Machine::deviceCoresBusy).max().orElse(0);
+    double others = all.stream().mapToDouble(Machine::otherCoresBusy).max().orElse(0);
+    json.addProperty("device_process_cpu_ms_per_device", perDevice(cpuMillis, arrivals));
+    json.addProperty("busiest_device_machine_cpu_percent", Samples.rounded(100 * busiest));
+    json.addProperty("cores_used_by_other_programs", Samples.rounded(others));
+    json.addProperty("confined_as_written", all.stream().allMatch(Machine::confinedAsWritten));
+    json.add(
+        "confinement", GSON.toJsonTree(all.stream().map(Machine::confinement).distinct().toList()));
+    json.addProperty("workers", all.size());
+    json.add("hardware", GSON.toJsonTree(all.stream().map(Machine::hardware).distinct().toList()));
+  }
+
+  private static JsonArray faults(List<WorkerRecord> records, ArrivalResults returning, long zero) {
+    JsonArray faults = new JsonArray();
+    records.stream()
+        .flatMap(worker -> worker.faults().stream())
+        .sorted(Comparator.comparingLong(WorkerRecord.Fault::began))
+        .forEach(
+            fault -> {
+              JsonObject json = new JsonObject();
+              json.addProperty("kind", fault.kind().key());
+              json.addProperty("server", fault.server());
+              json.addProperty("began_s", Samples.rounded((fault.began() - zero) / 1e9));
+              json.addProperty("ended_s", Samples.rounded((fault.ended() - zero) / 1e9));
+              json.add("returning", returning.caughtBy(fault));
+              faults.add(json);
+            });
+    return faults;
+  }
+
+  private static List<DeviceRecord> devices(Fleet fleet, List<WorkerRecord> records, Role role) {
+    return records.stream()
+        .flatMap(worker -> worker.devices().stream())
+        .filter(device -> fleet.role(device.device()) == role)
+        .toList();
+  }
+
+  private static double perDevice(long total, int devices) {
+    return Samples.rounded((double) total / Math.max(1, devices));
+  }
+}
