@@ -121,7 +121,12 @@ public final class Space {
 
   /** Visits those items in order of arrival, for audits. The visitor must not edit. */
   public void inventory(Consumer<Item> visitor) {
-    core.run(() -> core.workspace().inventory(id, visitor));
+    inventory(0, visitor);
+  }
+
+  /** The same, leaving out the first {@code skipped}, as counted by {@link #itemCount}. */
+  public void inventory(long skipped, Consumer<Item> visitor) {
+    core.run(() -> core.workspace().inventory(id, skipped, visitor));
   }
 
   private Membership membership() {

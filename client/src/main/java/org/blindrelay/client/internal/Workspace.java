@@ -78,9 +78,13 @@ public final class Workspace {
 
   /** Visits the readable items of a space, in order of arrival. */
   public void inventory(Hash space, Consumer<Item> visitor) {
+    inventory(space, 0, visitor);
+  }
+
+  public void inventory(Hash space, long skipped, Consumer<Item> visitor) {
     StoredBundles.forEachItem(
         holdings.store().space(space),
-        0,
+        skipped,
         (id, body) -> visitor.accept(Item.parseStored(space, body)));
   }
 
