@@ -1,0 +1,146 @@
+package org.blindrelay.chaos;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Random;
+import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
+import org.blindrelay.chaos.check.Verdict;
+import org.blindrelay.chaos.load.Homes;
+import org.blindrelay.chaos.load.Load;
+import org.blindrelay.chaos.load.Waiting;
+import org.blindrelay.chaos.record.RecordFile;
+import org.blindrelay.format.BlindrelayException;
+import org.blindrelay.format.ClusterMap;
+import org.blindrelay.server.ClusterLayout;
+import org.blindrelay.server.LocalCluster;
+import org.blindrelay.transport.ClusterMapJson;
+
+/**
+ * One fault test, all in one directory: {@code cluster/}, {@code devices/} and the {@code record}.
+ * Either {@link #run} does everything on this machine, or {@link #layOut}, {@link #load} and {@link
+ * #check} go around faults that someone else inflicts on other machines.
+ */
+public final class Chaos {
+  private static final int NODE_MEMORY_MIB = 1024;
+
+  private final Path dir;
+  private final Consumer<String> progress;
+
+  public Chaos(Path dir, Consumer<String> progress) {
+    this.dir = dir;
+    this.progress = progress;
+  }
+
+  /** Starts a local cluster, inflicts faults on it under load, and checks the record. */
+  public Verdict run(int nodes, int faultCount, long seed) throws IOException {
+    LocalCluster.Options options =
+        LocalCluster.Options.defaults().withIsolatable(true).withMemoryMib(NODE_MEMORY_MIB);
+    create(
+        organization ->
+            LocalCluster.create(
+                    clusterDir(), nodes, LocalCluster.freeBasePort(nodes), organization, options)
+                .clusterJson());
+    LocalCluster cluster = LocalCluster.open(clusterDir(), options);
+    try (RecordFile record = new RecordFile(recordFile());
+        Load load = new Load(homes(), record);
+        Audit audit = new Audit(clusterDir(), map(), record)) {
+      cluster.up();
+      Random random = new Random(seed);
+      Faults faults = new Faults(cluster, audit, record, new Random(random.nextLong()));
+      faults.backUpAll();
+      load.during(random.nextLong(), () -> new Schedule(faults, random, progress).run(faultCount));
+      finish(load, audit);
+    } finally {
+      cluster.down();
+    }
+    return judge();
+  }
+
+  /** Makes the organization, its devices and spaces, and a directory for each node to run from. */
+  public void layOut(List<String> addresses) throws IOException {
+    List<ClusterLayout.Host> hosts =
+        addresses.stream().map(address -> ClusterLayout.Host.of(address, "")).toList();
+    create(org -> ClusterMapJson.print(ClusterLayout.create(clusterDir(), hosts, org)));
+  }
+
+  /** Runs the devices for a while, adding to the record. */
+  public void load(Duration time, long seed) throws IOException {
+    try (RecordFile record = new RecordFile(existingRecord());
+        Load load = new Load(homes(), record)) {
+      load.during(seed, () -> Waiting.sleep(time));
+    }
+  }
+
+  /**
+   * With all faults lifted, audits the replicas, lets the devices settle, and checks the record.
+   */
+  public Verdict check() throws IOException {
+    try (RecordFile record = new RecordFile(existingRecord());
+        Load load = new Load(homes(), record);
+        Audit audit = new Audit(clusterDir(), map(), record)) {
+      finish(load, audit);
+    }
+    return judge();
+  }
+
+  /** Checks the record as it stands, with no server or device. */
+  public Verdict judge() throws IOException {
+    progress.accept("checking the record");
+    return Verdict.of(RecordFile.read(existingRecord()));
+  }
+
+  public Path clusterDir() {
+    return dir.resolve("cluster");
+  }
+
+  /** The first audit comes before the devices can upload again anything that was lost. */
+  private void finish(Load load, Audit audit) {
+    progress.accept("auditing the replicas");
+    if (audit.everyReplica()) {
+      progress.accept("letting the devices settle");
+      load.settle();
+      audit.everyReplica();
+    }
+  }
+
+  private void create(UnaryOperator<String> host) throws IOException {
+    try (Stream<Path> files = Files.list(Files.createDirectories(dir))) {
+      if (files.findAny().isPresent()) {
+        throw new BlindrelayException(dir + " is not empty; choose a new directory");
+      }
+    }
+    Homes homes = Homes.create(devicesDir(), host);
+    try (RecordFile record = new RecordFile(recordFile());
+        Load load = new Load(homes, record)) {
+      load.found(map());
+    }
+  }
+
+  private ClusterMap map() throws IOException {
+    return ClusterMapJson.parse(Files.readString(clusterDir().resolve("cluster.json")));
+  }
+
+  private Homes homes() throws IOException {
+    return new Homes(devicesDir());
+  }
+
+  private Path devicesDir() {
+    return dir.resolve("devices");
+  }
+
+  private Path recordFile() {
+    return dir.resolve("record");
+  }
+
+  private Path existingRecord() {
+    if (!Files.exists(recordFile())) {
+      throw new BlindrelayException(dir + " holds no record; start with 'blindrelay chaos init'");
+    }
+    return recordFile();
+  }
+}

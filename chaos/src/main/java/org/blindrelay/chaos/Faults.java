@@ -1,0 +1,149 @@
+package org.blindrelay.chaos;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.blindrelay.chaos.load.Waiting;
+import org.blindrelay.chaos.record.Event.Failed;
+import org.blindrelay.chaos.record.Event.Fault;
+import org.blindrelay.chaos.record.RecordFile;
+import org.blindrelay.server.LocalCluster;
+
+/**
+ * Inflicts and lifts faults on a local cluster, from one thread.
+ *
+ * <p>Any number of nodes may be dead, frozen or cut off at once. Only one at a time loses data,
+ * until it votes again: an item acked by two replicas is not promised to outlive both their disks.
+ */
+final class Faults {
+  enum Kind {
+    KILL,
+    PAUSE,
+    ISOLATE,
+    WIPE,
+    ROLL_BACK,
+    RESTART_ALL
+  }
+
+  record Active(Kind kind, List<Integer> nodes, long since) {}
+
+  private final LocalCluster cluster;
+  private final Audit audit;
+  private final RecordFile record;
+  private final Random random;
+  private final List<Integer> all;
+  private final List<Active> active = new ArrayList<>();
+  private final Map<Integer, Long> catchingUpSince = new HashMap<>();
+  private final Set<Integer> down = new HashSet<>();
+  private int lostData = -1;
+
+  Faults(LocalCluster cluster, Audit audit, RecordFile record, Random random) {
+    this.cluster = cluster;
+    this.audit = audit;
+    this.record = record;
+    this.random = random;
+    this.all = IntStream.range(0, cluster.map().nodes().size()).boxed().toList();
+  }
+
+  List<Active> active() {
+    return List.copyOf(active);
+  }
+
+  Active inflict(Kind kind) {
+    noticeExits();
+    int node = victim(kind);
+    List<Integer> nodes = kind == Kind.RESTART_ALL ? all : List.of(node);
+    switch (kind) {
+      case PAUSE -> cluster.pause(node);
+      case ISOLATE -> cluster.isolate(node);
+      case KILL, WIPE, ROLL_BACK, RESTART_ALL -> {
+        nodes.stream()
+            .map(one -> Waiting.inBackground(() -> cluster.kill(one)))
+            .toList()
+            .forEach(CompletableFuture::join);
+        down.addAll(nodes);
+        treatDisk(kind, node);
+      }
+    }
+    Active fault = new Active(kind, nodes, record.now());
+    active.add(fault);
+    return fault;
+  }
+
+  /** A node that is under several faults comes back only with the last of them. */
+  void lift(Active fault) {
+    active.remove(fault);
+    String name = fault.kind.name().toLowerCase(Locale.ROOT);
+    record.add(new Fault(record.now(), fault.since, name, fault.nodes, fault.kind != Kind.ISOLATE));
+    List<CompletableFuture<Void>> starts = new ArrayList<>();
+    for (int node : fault.nodes) {
+      List<Kind> left =
+          active.stream().filter(other -> other.nodes.contains(node)).map(Active::kind).toList();
+      if (!left.contains(Kind.ISOLATE)) {
+        cluster.rejoin(node);
+      }
+      if (left.stream().allMatch(Kind.ISOLATE::equals)) {
+        cluster.resume(node);
+        if (down.remove(node)) {
+          catchingUpSince.put(node, record.now());
+          starts.add(Waiting.inBackground(() -> cluster.start(node)));
+        }
+      }
+    }
+    starts.forEach(CompletableFuture::join);
+  }
+
+  /** Audits each restarted node as soon as it votes. Call it only with no fault active. */
+  boolean allCaughtUp() {
+    noticeExits();
+    for (Map.Entry<Integer, Long> entry : Map.copyOf(catchingUpSince).entrySet()) {
+      int node = entry.getKey();
+      if (audit.votes(node)) {
+        audit.restarted(node, entry.getValue());
+        catchingUpSince.remove(node);
+        lostData = lostData == node ? -1 : lostData;
+      }
+    }
+    return catchingUpSince.isEmpty();
+  }
+
+  private int victim(Kind kind) {
+    if (kind != Kind.WIPE && kind != Kind.ROLL_BACK) {
+      return random.nextInt(all.size());
+    }
+    lostData = lostData < 0 ? random.nextInt(all.size()) : lostData;
+    return lostData;
+  }
+
+  /** Backs up an idle cluster, so that there is always an old disk to go back to. */
+  void backUpAll() {
+    all.forEach(cluster::backup);
+    cluster.up();
+  }
+
+  private void treatDisk(Kind kind, int node) {
+    if (kind == Kind.WIPE) {
+      cluster.wipe(node);
+    } else if (kind == Kind.ROLL_BACK) {
+      cluster.restore(node);
+    } else if (node != lostData && random.nextBoolean()) {
+      cluster.backup(node);
+    }
+  }
+
+  private void noticeExits() {
+    for (int node : all) {
+      if (!down.contains(node) && !cluster.isRunning(node)) {
+        record.add(new Failed(record.now(), "node " + node, "it exited by itself; see its log"));
+        cluster.start(node);
+      }
+    }
+  }
+}

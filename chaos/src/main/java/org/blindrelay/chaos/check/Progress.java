@@ -1,0 +1,37 @@
+package org.blindrelay.chaos.check;
+
+import static org.blindrelay.chaos.check.Findings.seconds;
+
+import java.util.List;
+import org.blindrelay.chaos.record.Event.Failed;
+import org.blindrelay.chaos.record.Event.Held;
+import org.blindrelay.chaos.record.Event.Settled;
+
+/** Nothing fails for good: once the faults are lifted, every device saves all its work. */
+final class Progress {
+  private Progress() {}
+
+  static void check(History history, Findings findings) {
+    for (Failed failure : history.all(Failed.class)) {
+      findings.require(
+          Promise.PROGRESS,
+          false,
+          "at %.3f s, %s failed: %s",
+          seconds(failure.at()),
+          failure.who(),
+          failure.what());
+    }
+    List<Settled> ends = history.all(Settled.class);
+    for (String device : history.all(Held.class).stream().map(Held::device).distinct().toList()) {
+      List<Settled> own = ends.stream().filter(end -> end.device().equals(device)).toList();
+      findings.require(
+          Promise.PROGRESS,
+          !own.isEmpty()
+              && own.stream().allMatch(end -> end.upToDate() && end.unackedChanges() == 0),
+          "%s did not settle on a healthy cluster: %s",
+          device,
+          own);
+    }
+    findings.require(Promise.PROGRESS, history.ackedItems() > 0, "nothing was ever acked");
+  }
+}

@@ -1,0 +1,21 @@
+package org.blindrelay.chaos.check;
+
+/** What a record is judged against. docs/promises.md has the full wording. */
+public enum Promise {
+  /** What was acked is never lost, and ends on three replicas. */
+  P1,
+  /** Nothing is applied before what it depends on, or that nobody wrote. */
+  P2,
+  /** The state shown is that of the changes held, each counted once. */
+  P3,
+  /** A completed sync has everything that was acked before its completion. */
+  P4,
+  /** One replica alone gives neither an ack nor "up to date". */
+  QUORUM,
+  /** A node that comes back holds everything acked before it votes. */
+  CATCH_UP,
+  /** A removed device cannot read what is written by those who know of the removal. */
+  REMOVAL,
+  /** Faults cost only time: nothing throws or exits, and all is well once they are lifted. */
+  PROGRESS
+}

@@ -1,0 +1,111 @@
+package org.blindrelay.chaos.load;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Stream;
+import org.blindrelay.chaos.load.Reports.Copy;
+import org.blindrelay.chaos.record.Event.Failed;
+import org.blindrelay.chaos.record.Event.Settled;
+import org.blindrelay.chaos.record.RecordFile;
+import org.blindrelay.format.ClusterMap;
+
+/** All the devices of a run. It carries on from whatever the record already holds. */
+public final class Load implements AutoCloseable {
+  private static final Duration SETTLE_LIMIT = Duration.ofSeconds(60);
+  private static final int TRACE_FRAMES = 6;
+
+  private final RecordFile record;
+  private final Observer observer;
+  private final Reports reports;
+  private final Office office;
+  private final List<Tablet> working;
+  private final Tablet auditor;
+
+  public Load(Homes homes, RecordFile record) {
+    this.record = record;
+    this.observer = new Observer(record);
+    this.reports = new Reports(record);
+    this.working =
+        Stream.of(List.of(Homes.ADMIN), Homes.CREW, Homes.GUESTS)
+            .flatMap(List::stream)
+            .map(name -> new Tablet(name, observer, () -> homes.open(name)))
+            .toList();
+    this.auditor = new Tablet(Homes.AUDITOR, observer, () -> homes.open(Homes.AUDITOR));
+    this.office = new Office(working.get(0), reports);
+  }
+
+  /** Founds the spaces. That needs no server. */
+  public void found(ClusterMap map) {
+    office.found(observer, map);
+  }
+
+  /** Keeps every device working for as long as {@code meanwhile} runs. */
+  public void during(long seed, Runnable meanwhile) {
+    Random seeds = new Random(seed);
+    AtomicBoolean over = new AtomicBoolean();
+    List<CompletableFuture<Void>> threads = new ArrayList<>();
+    for (Tablet tablet : working) {
+      Worker worker = new Worker(tablet, working, office, reports, new Random(seeds.nextLong()));
+      threads.add(
+          Waiting.inBackground(
+              () -> {
+                while (!over.get()) {
+                  worker.step();
+                }
+              }));
+    }
+    try {
+      meanwhile.run();
+    } finally {
+      over.set(true);
+      threads.forEach(CompletableFuture::join);
+    }
+  }
+
+  /**
+   * On a healthy cluster, has everyone save their work, admits all held edits, and has every device
+   * read every report. So each of them must then show every change that was ever made.
+   */
+  public void settle() {
+    office.grantEveryone();
+    working.forEach(tablet -> tablet.sync(SETTLE_LIMIT));
+    office.admin.sync(SETTLE_LIMIT);
+    office.admitHeldEdits();
+    office.admin.sync(SETTLE_LIMIT);
+    Stream.concat(working.stream(), Stream.of(auditor))
+        .map(tablet -> Waiting.inBackground(() -> settle(tablet)))
+        .toList()
+        .forEach(CompletableFuture::join);
+  }
+
+  private void settle(Tablet tablet) {
+    try {
+      boolean upToDate = tablet.sync(SETTLE_LIMIT);
+      long unacked = tablet.device().status().unackedChanges();
+      record.add(new Settled(record.now(), tablet.name, upToDate, unacked));
+      for (String space : observer.spaces().values()) {
+        for (int number = 0; number < office.reportCount(); number++) {
+          reports.read(Copy.of(tablet, space, tablet.device().space(space), number), true);
+        }
+      }
+    } catch (RuntimeException e) {
+      record.add(failure(record, tablet.name, e));
+    }
+  }
+
+  static Failed failure(RecordFile record, String who, RuntimeException e) {
+    List<?> frames = Arrays.stream(e.getStackTrace()).limit(TRACE_FRAMES).toList();
+    return new Failed(record.now(), who, e + " " + frames);
+  }
+
+  @Override
+  public void close() {
+    working.forEach(Tablet::close);
+    auditor.close();
+  }
+}

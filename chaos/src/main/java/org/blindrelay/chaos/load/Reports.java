@@ -1,0 +1,129 @@
+package org.blindrelay.chaos.load;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.gson.JsonObject;
+import com.google.gson.JsonPrimitive;
+import java.io.ByteArrayOutputStream;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.blindrelay.chaos.record.Event.Read;
+import org.blindrelay.chaos.record.Event.Wrote;
+import org.blindrelay.chaos.record.RecordFile;
+import org.blindrelay.client.Document;
+import org.blindrelay.client.Space;
+import org.blindrelay.format.Hash;
+import org.blindrelay.merge.Transaction;
+import org.bouncycastle.crypto.digests.SHA256Digest;
+
+/**
+ * Writes and reads the load's documents. Every change leaves a unique token that nothing removes: a
+ * key under {@code /log}, or an attachment's name and digest. The rest of an edit is there to
+ * conflict. Thread-safe.
+ */
+final class Reports {
+  private static final int MAX_ATTACHMENT_BYTES = 200_000;
+  private static final int DIGEST_BYTES = 12;
+
+  /** One device's copy of a report. */
+  record Copy(String device, String space, Document document) {
+    static Copy of(Tablet tablet, String spaceName, Space space, int number) {
+      return new Copy(tablet.name, spaceName, space.document("report-" + number));
+    }
+  }
+
+  private final RecordFile record;
+  private final AtomicLong tokens;
+
+  Reports(RecordFile record) {
+    this.record = record;
+    this.tokens = new AtomicLong(record.events(Wrote.class).size());
+  }
+
+  void create(Copy copy) {
+    edit(
+        copy,
+        tx -> {
+          tx.set("/tally", new JsonPrimitive(1));
+          tx.set("/notes", "start");
+        });
+  }
+
+  void edit(Copy copy, Random random) {
+    int choice = random.nextInt(Integer.MAX_VALUE);
+    edit(
+        copy,
+        tx -> {
+          tx.increment("/tally", 1);
+          tx.set("/frames/" + choice % 3 + "/by", copy.device);
+          int length = tx.length("/notes");
+          int at = choice % (length + 1);
+          tx.splice("/notes", at, Math.min(choice % 4, length - at), choice % 100 + " ");
+        });
+  }
+
+  void attach(Copy copy, Random random) {
+    byte[] content = new byte[random.nextInt(MAX_ATTACHMENT_BYTES)];
+    random.nextBytes(content);
+    String name = nextToken();
+    write(copy, attachmentToken(name, content), 0, () -> copy.document.attach(name, content));
+  }
+
+  void read(Copy copy, boolean last) {
+    Document document = copy.document;
+    JsonObject value = document.exists() ? document.read() : new JsonObject();
+    List<String> shown = new ArrayList<>();
+    if (value.has("log")) {
+      shown.addAll(value.getAsJsonObject("log").keySet());
+      for (String name : document.attachments()) {
+        ByteArrayOutputStream content = new ByteArrayOutputStream();
+        document.attachment(name, content);
+        shown.add(attachmentToken(name, content.toByteArray()));
+      }
+    }
+    record.add(
+        new Read(
+            record.now(),
+            copy.device,
+            copy.space,
+            document.name(),
+            shown,
+            value.has("tally") ? value.get("tally").getAsLong() : 0,
+            digest((document.exists() ? document.json() : "").getBytes(UTF_8)),
+            !document.warnings().isEmpty(),
+            last));
+  }
+
+  private void edit(Copy copy, Consumer<Transaction> rest) {
+    String token = nextToken();
+    Consumer<Transaction> whole = rest.andThen(tx -> tx.set("/log/" + token, copy.device));
+    write(copy, token, 1, () -> copy.document.edit(whole));
+  }
+
+  private void write(Copy copy, String token, int tally, Supplier<Hash> call) {
+    long at = record.now();
+    String change = call.get().toString();
+    record.add(new Wrote(at, copy.device, copy.space, copy.document.name(), change, token, tally));
+  }
+
+  private String nextToken() {
+    return "t" + tokens.incrementAndGet();
+  }
+
+  private static String attachmentToken(String name, byte[] content) {
+    return name + ":" + digest(content);
+  }
+
+  private static String digest(byte[] bytes) {
+    SHA256Digest sha = new SHA256Digest();
+    sha.update(bytes, 0, bytes.length);
+    byte[] digest = new byte[sha.getDigestSize()];
+    sha.doFinal(digest, 0);
+    return HexFormat.of().formatHex(digest, 0, DIGEST_BYTES);
+  }
+}

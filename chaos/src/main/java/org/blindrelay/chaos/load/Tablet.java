@@ -1,0 +1,146 @@
+package org.blindrelay.chaos.load;
+
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Supplier;
+import org.blindrelay.chaos.record.Event.Acked;
+import org.blindrelay.chaos.record.Event.Held;
+import org.blindrelay.chaos.record.Event.Synced;
+import org.blindrelay.chaos.record.RecordFile;
+import org.blindrelay.client.Device;
+import org.blindrelay.client.PeerServer;
+import org.blindrelay.client.Space;
+import org.blindrelay.client.SyncListener;
+import org.blindrelay.client.SyncOptions;
+import org.blindrelay.client.SyncResult;
+import org.blindrelay.format.Hash;
+import org.blindrelay.format.Item;
+
+/**
+ * One device, whose syncs and holdings go into the record. Use it only while holding {@link #turn},
+ * so that nothing but a sync itself can bring in what that sync is judged by.
+ *
+ * <p>An item counts as held once it is found in the device's store. The sync's listener only tells
+ * from when: a sync that reports an item which is not there gains nothing.
+ */
+final class Tablet implements AutoCloseable {
+  private static final Duration PEER_LIMIT = Duration.ofSeconds(60);
+
+  final String name;
+  final ReentrantLock turn = new ReentrantLock();
+  final RecordFile record;
+  private final Observer observer;
+  private final Supplier<Device> opener;
+  private final Map<String, Long> recordedItems = new HashMap<>();
+  private final Map<Hash, Long> reportedAt = new ConcurrentHashMap<>();
+  private Device device;
+
+  Tablet(String name, Observer observer, Supplier<Device> opener) {
+    this.name = name;
+    this.observer = observer;
+    this.record = observer.record;
+    this.opener = opener;
+    this.device = opener.get();
+    record.events(Held.class).stream()
+        .filter(held -> held.device().equals(name))
+        .forEach(held -> recordedItems.merge(held.space(), 1L, Long::sum));
+  }
+
+  Device device() {
+    return device;
+  }
+
+  /** The spaces that this device has, by their names in the record. */
+  Map<String, Space> spaces() {
+    Map<Hash, String> names = observer.spaces();
+    Map<String, Space> spaces = new HashMap<>();
+    for (Space space : device.spaces()) {
+      Optional.ofNullable(names.get(space.id())).ifPresent(known -> spaces.put(known, space));
+    }
+    return spaces;
+  }
+
+  void restart() {
+    device.close();
+    device = opener.get();
+  }
+
+  boolean sync(Duration limit) {
+    long since = record.now();
+    SyncResult result = device.sync(options(limit, since));
+    long at = result.upToDate() ? record.timeOf(result.completedNanos()) : record.now();
+    record.add(
+        new Synced(at, since, name, result.upToDate(), result.problems(), result.warnings()));
+    takeStock();
+    return result.upToDate();
+  }
+
+  void syncWith(Tablet peer) {
+    InetAddress loopback = InetAddress.getLoopbackAddress();
+    try (PeerServer server = peer.device.servePeers(new InetSocketAddress(loopback, 0))) {
+      String address = loopback.getHostAddress() + ":" + server.port();
+      device.syncWithPeer(address, options(PEER_LIMIT, record.now()));
+    } finally {
+      takeStock();
+      peer.takeStock();
+    }
+  }
+
+  /** Records what has entered the store since the last call, and returns it. */
+  List<Item> takeStock() {
+    List<Item> all = new ArrayList<>();
+    spaces()
+        .forEach(
+            (spaceName, space) -> {
+              List<Item> items = new ArrayList<>();
+              space.inventory(recordedItems.getOrDefault(spaceName, 0L), items::add);
+              recordedItems.merge(spaceName, (long) items.size(), Long::sum);
+              items.forEach(item -> recordHeld(spaceName, item));
+              all.addAll(items);
+            });
+    return all;
+  }
+
+  private void recordHeld(String space, Item item) {
+    observer.describe(space, item);
+    Long reported = reportedAt.remove(item.id());
+    long at = reported == null ? record.now() : reported;
+    record.add(new Held(at, name, space, item.id().toString()));
+  }
+
+  private SyncOptions options(Duration limit, long since) {
+    Map<Hash, String> names = observer.spaces();
+    SyncListener listener =
+        new SyncListener() {
+          @Override
+          public void acked(Item item) {
+            long at = record.now();
+            // A bundle that this very sync sealed is reported in no other way.
+            reportedAt.putIfAbsent(item.id(), at);
+            String space = names.get(item.space());
+            if (space != null) {
+              record.add(new Acked(at, since, name, space, item.id().toString()));
+            }
+          }
+
+          @Override
+          public void stored(Item item) {
+            reportedAt.putIfAbsent(item.id(), record.now());
+          }
+        };
+    return SyncOptions.defaults().withTimeout(limit).withListener(listener);
+  }
+
+  @Override
+  public void close() {
+    device.close();
+  }
+}

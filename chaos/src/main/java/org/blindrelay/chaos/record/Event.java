@@ -1,0 +1,118 @@
+package org.blindrelay.chaos.record;
+
+import java.util.List;
+
+/**
+ * One observation. All devices run in one process, so all times are nanoseconds on one clock.
+ * Devices and spaces go by name; items and changes by id.
+ */
+public sealed interface Event {
+  long at();
+
+  /** A space was founded, and is placed on these nodes. */
+  record Founded(long at, String space, String id, List<Integer> replicas) implements Event {}
+
+  /**
+   * The administrator granted or removed a device.
+   *
+   * @param at just before the call
+   * @param records the access records that the call made
+   */
+  record Access(long at, String space, String device, boolean member, List<String> records)
+      implements Event {}
+
+  /**
+   * A device made a change, and the call returned.
+   *
+   * @param at just before the call
+   * @param token the unique mark that the change leaves in its document
+   * @param tally what it adds to the document's counter
+   */
+  record Wrote(
+      long at, String device, String space, String document, String change, String token, int tally)
+      implements Event {}
+
+  /** A change inside a bundle. */
+  record Change(String id, List<String> dependencies) {}
+
+  /** What an item is, written once, when it is first seen anywhere. */
+  record Described(
+      long at, String space, String item, Kind kind, List<String> needs, List<Change> changes)
+      implements Event {
+    /** The kinds of item. */
+    public enum Kind {
+      BUNDLE,
+      ACCESS,
+      SNAPSHOT
+    }
+  }
+
+  /** An item is in a device's store. A device's events come in the order of its store's log. */
+  record Held(long at, String device, String space, String item) implements Event {}
+
+  /**
+   * A device was told that an item is saved.
+   *
+   * @param since when that sync began
+   */
+  record Acked(long at, long since, String device, String space, String item) implements Event {}
+
+  /**
+   * A sync with the cluster ended.
+   *
+   * @param at the moment of completion that it reported, or else when it returned
+   * @param warnings what it said that the host had lost
+   */
+  record Synced(
+      long at,
+      long since,
+      String device,
+      boolean upToDate,
+      List<String> problems,
+      List<String> warnings)
+      implements Event {}
+
+  /**
+   * What a device showed of a document.
+   *
+   * @param digest of the whole printed state
+   * @param warned whether the device said that it may not be the whole story
+   * @param last whether this is the final reading, after all held edits were admitted
+   */
+  record Read(
+      long at,
+      String device,
+      String space,
+      String document,
+      List<String> tokens,
+      long tally,
+      String digest,
+      boolean warned,
+      boolean last)
+      implements Event {}
+
+  /**
+   * A fault, written when it is lifted.
+   *
+   * @param since by when it had taken effect
+   * @param at just before it was lifted
+   * @param silent whether its nodes could do nothing at all meanwhile
+   */
+  record Fault(long at, long since, String kind, List<Integer> nodes, boolean silent)
+      implements Event {}
+
+  /**
+   * A voting node was asked for every item of a space that was acked before {@code since}.
+   *
+   * @param restarted whether that was when its process started; if not, this is a final audit
+   */
+  record Audited(
+      long at, long since, int node, String space, List<String> missing, boolean restarted)
+      implements Event {}
+
+  /** With every fault lifted, a device synced for the last time. */
+  record Settled(long at, String device, boolean upToDate, long unackedChanges) implements Event {}
+
+  /** Something went wrong that no fault excuses, such as an exception or a node that exited. */
+  record Failed(long at, String who, String what) implements Event {}
+}

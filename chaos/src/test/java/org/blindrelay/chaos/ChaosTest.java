@@ -1,0 +1,24 @@
+package org.blindrelay.chaos;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import org.blindrelay.chaos.check.Promise;
+import org.blindrelay.chaos.check.Verdict;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+
+class ChaosTest {
+  @Test
+  void promisesHoldUnderEachKindOfFault(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path dir)
+      throws IOException {
+    Verdict verdict = new Chaos(dir, System.out::println).run(3, Faults.Kind.values().length, 1);
+
+    assertThat(verdict.examples()).as("the record is in %s", dir).isEmpty();
+    assertThat(verdict.faults()).hasSize(Faults.Kind.values().length);
+    assertThat(verdict.checked())
+        .containsKeys(Promise.P1, Promise.P2, Promise.P3, Promise.P4, Promise.CATCH_UP);
+  }
+}

@@ -1,0 +1,180 @@
+package org.blindrelay.chaos.check;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.blindrelay.chaos.check.Promise.CATCH_UP;
+import static org.blindrelay.chaos.check.Promise.P1;
+import static org.blindrelay.chaos.check.Promise.P2;
+import static org.blindrelay.chaos.check.Promise.P3;
+import static org.blindrelay.chaos.check.Promise.P4;
+import static org.blindrelay.chaos.check.Promise.PROGRESS;
+import static org.blindrelay.chaos.check.Promise.QUORUM;
+import static org.blindrelay.chaos.check.Promise.REMOVAL;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+import org.blindrelay.chaos.record.Event.Described;
+import org.blindrelay.chaos.record.Event.Failed;
+import org.blindrelay.chaos.record.Event.Fault;
+import org.blindrelay.chaos.record.Event.Settled;
+import org.blindrelay.chaos.record.Event.Synced;
+import org.junit.jupiter.api.Test;
+
+/** For each promise, histories that break it, and near misses that do not. */
+class VerdictTest {
+  private final Story story = new Story().write("ann", "a");
+
+  @Test
+  void acceptsAnHonestHistory() {
+    story.ack("a").hold("bob", "a").upToDate("bob").write("bob", "b", "a").ack("b");
+    story.hold("ann", "b").upToDate("ann").read("ann", "a", "b").read("bob", "a", "b");
+    assertThat(story.broken()).isEmpty();
+  }
+
+  @Test
+  void catchesAnAckedItemThatOneReplicaLacks() {
+    assertThat(story.ack("a").audit(2, false, "a").broken()).containsExactly(P1);
+  }
+
+  @Test
+  void demandsAnAuditOfThreeReplicasAfterTheLastAck() {
+    story.audit(0, false).ack("a").audit(1, false).audit(2, false).settle();
+    assertThat(story.brokenAsItStands()).containsExactly(P1);
+  }
+
+  @Test
+  void catchesALossThatADeviceHealed() {
+    story.add(at -> new Synced(at, at, "ann", true, List.of(), List.of("the host lacks data")));
+    assertThat(story.broken()).containsExactly(P1);
+  }
+
+  @Test
+  void catchesAnEditThatIsGoneInTheEnd() {
+    assertThat(story.read("bob", 0, "", true).broken()).containsExactly(P1);
+  }
+
+  @Test
+  void catchesAChangeStoredBeforeItsDependency() {
+    story.write("ann", "b", "a").hold("bob", "b").hold("bob", "a");
+    assertThat(story.broken()).containsExactly(P2);
+  }
+
+  @Test
+  void catchesAnItemStoredBeforeItsNeeds() {
+    story.add(
+        at -> new Described(at, Story.SPACE, "x", Described.Kind.ACCESS, List.of("a"), List.of()));
+    assertThat(story.hold("bob", "x").broken()).containsExactly(P2);
+  }
+
+  @Test
+  void catchesAChangeThatNobodyWrote() {
+    assertThat(story.bundle("forged").hold("bob", "forged").broken()).containsExactly(P2);
+  }
+
+  @Test
+  void catchesAValueFromNoChangeHeld() {
+    assertThat(story.read("bob", 0, "a", false, "a").broken()).containsExactly(P2);
+  }
+
+  @Test
+  void catchesDifferentStatesFromTheSameChanges() {
+    story.hold("bob", "a").read("ann", 1, "one", false, "a").read("bob", 1, "other", false, "a");
+    assertThat(story.broken()).containsExactly(P3);
+  }
+
+  @Test
+  void catchesAChangeThatCountsTwice() {
+    assertThat(story.read("ann", 2, "a", false, "a").broken()).containsExactly(P3);
+  }
+
+  @Test
+  void catchesAChangeThatIsHeldButNotShown() {
+    assertThat(story.hold("bob", "a").read("bob").broken()).containsExactly(P3);
+  }
+
+  @Test
+  void letsARemovedAuthorsChangeBeWithoutEffect() {
+    story.access("removal", "ann", false).hold("bob", "removal").hold("bob", "a").read("bob");
+    assertThat(story.broken()).isEmpty();
+  }
+
+  @Test
+  void catchesAnAckGivenOneNanosecondBeforeASyncCompleted() {
+    long since = story.now();
+    assertThat(story.ack("a").sync("bob", true, since).broken()).containsExactly(P4);
+  }
+
+  @Test
+  void catchesAnItemThatArrivedOnlyAfterCompletion() {
+    assertThat(story.ack("a").upToDate("bob").hold("bob", "a").broken()).containsExactly(P4);
+  }
+
+  @Test
+  void letsASyncMissALaterAckOrFail() {
+    assertThat(story.upToDate("bob").ack("a").sync("bob", false, 0).broken()).isEmpty();
+  }
+
+  @Test
+  void holdsANewMemberToP4OnceItsGrantIsAcked() {
+    story.ack("a").access("grant-cat", "cat", true).upToDate("cat");
+    assertThat(story.broken()).isEmpty();
+    assertThat(story.ack("grant-cat").upToDate("cat").broken()).containsExactly(P4);
+  }
+
+  @Test
+  void catchesAnAckFromOneReplica() {
+    assertThat(silence(List.of(0, 1), () -> story.ack("a"))).containsExactly(QUORUM);
+  }
+
+  @Test
+  void catchesAReadFromOneReplica() {
+    assertThat(silence(List.of(1, 2), () -> story.upToDate("bob"))).containsExactly(QUORUM);
+  }
+
+  @Test
+  void letsTwoReplicasAck() {
+    assertThat(silence(List.of(0, 3), () -> story.ack("a"))).isEmpty();
+  }
+
+  @Test
+  void catchesAVoteBeforeCatchingUp() {
+    assertThat(story.ack("a").audit(1, true, "a").broken()).containsExactly(CATCH_UP);
+  }
+
+  @Test
+  void catchesARemovedDeviceThatReadsLaterWork() {
+    story.access("removal", "bob", false).hold("ann", "removal").hold("bob", "a").read("bob", "a");
+    assertThat(story.broken()).isEmpty();
+    story.write("ann", "b").hold("bob", "b").read("bob", "a", "b");
+    assertThat(story.broken()).containsExactly(REMOVAL);
+  }
+
+  @Test
+  void catchesWorkThatStaysUnacked() {
+    assertThat(story.add(at -> new Settled(at, "ann", true, 1)).broken()).containsExactly(PROGRESS);
+  }
+
+  @Test
+  void catchesACrash() {
+    story.add(at -> new Failed(at, "node 1", "it exited"));
+    assertThat(story.broken()).containsExactly(PROGRESS);
+  }
+
+  @Test
+  void sharesNoCodeWithTheProduct() throws IOException {
+    try (Stream<Path> files = Files.list(Path.of("src/main/java/org/blindrelay/chaos/check"))) {
+      for (Path file : files.toList()) {
+        assertThat(Files.readString(file))
+            .doesNotContainPattern("org\\.blindrelay\\.(?!chaos\\.(check|record\\.Event))");
+      }
+    }
+  }
+
+  private List<Promise> silence(List<Integer> nodes, Runnable meanwhile) {
+    long since = story.now() - 2;
+    meanwhile.run();
+    return story.add(at -> new Fault(at, since, "kill", nodes, true)).broken();
+  }
+}

@@ -1,0 +1,141 @@
+package org.blindrelay.cli;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.Callable;
+import org.blindrelay.chaos.Chaos;
+import org.blindrelay.chaos.check.Verdict;
+import org.blindrelay.server.Disk;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** {@code chaos}: faults against real processes, and the check of the promises. */
+@Command(
+    name = "chaos",
+    description = "Inflict faults on a throw-away cluster under load, and check the promises.",
+    footer = {"", "For servers on other machines, use init, load and check in turn."})
+final class ChaosCommand implements Callable<Integer> {
+  private static final String DIR = "The directory that init made.";
+
+  @Option(names = "--faults", paramLabel = "N", description = "How many faults (default 24).")
+  int faults = 24;
+
+  @Option(names = "--nodes", paramLabel = "N", description = "How many servers (default 3).")
+  int nodes = 3;
+
+  @Option(
+      names = "--dir",
+      paramLabel = "DIR",
+      description =
+          "A new directory in which to keep everything. By default only a failure is kept.")
+  @Nullable Path dir;
+
+  @Mixin Seed seed = new Seed();
+  @Mixin Report report = new Report();
+
+  static final class Seed {
+    @Option(
+        names = "--seed",
+        paramLabel = "N",
+        description = "Chooses the faults and the work, though not their timing (default random).")
+    long value = new Random().nextInt(Integer.MAX_VALUE);
+
+    long announce() {
+      Output.note("seed " + value);
+      return value;
+    }
+  }
+
+  @Override
+  public Integer call() throws IOException {
+    requirePositive("--faults", faults);
+    Path place = dir == null ? Files.createTempDirectory("blindrelay-chaos") : dir;
+    Verdict verdict = chaos(place).run(nodes, faults, seed.announce());
+    if (dir == null && verdict.violations() == 0) {
+      Disk.deleteTree(place);
+    } else {
+      Output.note("The record and the nodes' logs are in " + place);
+    }
+    return print(report, verdict);
+  }
+
+  @Command(description = "Lay out an organization, its devices and a directory for each server.")
+  void init(
+      @Option(
+              names = "--dir",
+              required = true,
+              paramLabel = "DIR",
+              description = "A new directory.")
+          Path place,
+      @Option(
+              names = "--hosts",
+              required = true,
+              split = ",",
+              paramLabel = "HOST:PORT",
+              description = "Where each server will listen; at least three.")
+          List<String> hosts)
+      throws IOException {
+    Chaos chaos = chaos(place);
+    chaos.layOut(hosts);
+    Output.note(
+        "Copy each " + chaos.clusterDir().resolve("node-I") + " to its host, and serve it there.");
+  }
+
+  @Command(description = "Run the devices against those servers, adding to the record.")
+  void load(
+      @Option(names = "--dir", required = true, paramLabel = "DIR", description = DIR) Path place,
+      @Option(names = "--seconds", required = true, paramLabel = "N", description = "How long.")
+          int seconds,
+      @Mixin Seed loadSeed)
+      throws IOException {
+    requirePositive("--seconds", seconds);
+    chaos(place).load(Duration.ofSeconds(seconds), loadSeed.announce());
+  }
+
+  @Command(description = "Once the faults are over, audit all replicas and check the record.")
+  int check(
+      @Option(names = "--dir", required = true, paramLabel = "DIR", description = DIR) Path place,
+      @Option(names = "--offline", description = "Only judge a finished record again.")
+          boolean offline,
+      @Mixin Report checkReport)
+      throws IOException {
+    return print(checkReport, offline ? chaos(place).judge() : chaos(place).check());
+  }
+
+  private static Chaos chaos(Path place) {
+    return new Chaos(place, Output::note);
+  }
+
+  private static void requirePositive(String option, int value) {
+    if (value < 1) {
+      throw new Exit.UsageException(option + " must be at least 1");
+    }
+  }
+
+  private static int print(Report report, Verdict verdict) {
+    List<String> lines = new ArrayList<>();
+    verdict.examples().forEach(one -> lines.add(one.promise() + " broken: " + one.detail()));
+    lines.add("faults inflicted: " + verdict.faults());
+    lines.add(
+        String.join(
+            ", ",
+            Output.count(verdict.changes(), "change"),
+            Output.count(verdict.ackedItems(), "acked item"),
+            Output.count(verdict.removals(), "removal"),
+            Output.count(verdict.syncs(), "sync")
+                + " ("
+                + verdict.syncsUpToDate()
+                + " completed)"));
+    lines.add("checks made: " + verdict.checked());
+    lines.add(Output.count(verdict.violations(), "violation"));
+    report.print(verdict, lines);
+    return verdict.violations() == 0 ? Exit.OK : Exit.FAILED;
+  }
+}
