@@ -61,6 +61,7 @@ public final class Main {
         new PeerCommand(home),
         new StatusCommand(home),
         new ClusterCommand(),
+        new ChaosCommand(),
         new CompletionCommand());
   }
 
