@@ -88,9 +88,12 @@ final class Writes {
     }
   }
 
-  /** A stranger is told that everything is missing, and so learns nothing. */
+  /**
+   * A stranger is told that everything is missing, and so learns nothing. A removed member is told
+   * the truth, or it would take the answer to mean that the host has lost its acked work.
+   */
   private void answerOffers() {
-    boolean member = isMember();
+    boolean member = isMember() || !holdings.access(space.id()).removalEvidence(uploader).isEmpty();
     for (Hash id : Wire.hashes(put.getOfferedItems())) {
       if (!member || !space.holds(id) || !noteHeld(id)) {
         missingItems.add(id);
