@@ -7,15 +7,18 @@ import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiFunction;
 import org.blindrelay.client.internal.Core;
 import org.blindrelay.client.internal.DeviceHome;
 import org.blindrelay.client.internal.Names;
+import org.blindrelay.client.sync.Online;
 import org.blindrelay.client.sync.Syncer;
 import org.blindrelay.format.PublicKey;
 import org.blindrelay.store.Engine;
 import org.blindrelay.transport.GrpcDialer;
 import org.blindrelay.transport.PeerListener;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One device: its keys, its encrypted store and its spaces. Thread-safe. While it is open, no other
@@ -33,6 +36,7 @@ import org.blindrelay.transport.PeerListener;
 public final class Device implements AutoCloseable {
   private final DeviceHome home;
   private final Core core;
+  private final AtomicReference<@Nullable Online> online = new AtomicReference<>();
   private final DeviceOptions options;
 
   private Device(DeviceHome home, Core core, DeviceOptions options) {
@@ -175,12 +179,33 @@ public final class Device implements AutoCloseable {
 
   /** Syncs with the cluster until this device is up to date or the time is up. */
   public SyncResult sync(SyncOptions syncOptions) {
-    SyncResult result = syncer().sync(syncOptions);
+    Online connection = online.get();
+    SyncResult result =
+        connection != null && connection.isOpen()
+            ? connection.sync(syncOptions)
+            : syncer().sync(syncOptions);
     for (String name : core.with(parts -> parts.erasure().obeyRemovals())) {
       syncOptions.listener().warning(name + " was erased from this device, as its removal asked.");
     }
     afterSync();
     return result;
+  }
+
+  /**
+   * Stays connected until the result or the device is closed. Others' changes are stored as they
+   * reach the cluster, and {@link #sync} uses the open connection. It reconnects by itself.
+   */
+  public Subscription subscribe(SyncListener listener) {
+    Online connection = syncer().stayOnline(listener);
+    replaceSubscription(connection);
+    return connection;
+  }
+
+  private void replaceSubscription(@Nullable Online next) {
+    Online earlier = online.getAndSet(next);
+    if (earlier != null) {
+      earlier.close();
+    }
   }
 
   /** Exchanges changes with a device that {@linkplain #servePeers serves}. That saves nothing. */
@@ -219,6 +244,7 @@ public final class Device implements AutoCloseable {
   /** Waits for a running edit, then frees the directory. Closing again does nothing. */
   @Override
   public void close() {
+    replaceSubscription(null);
     if (core.close()) {
       home.close();
     }

@@ -190,7 +190,7 @@ public final class Responder {
     }
   }
 
-  private boolean mayRead(Hash space) {
+  public boolean mayRead(Hash space) {
     return reader == null
         || space.equals(Notice.inboxOf(reader))
         || holdings.access(space).isMember(reader);

@@ -60,6 +60,11 @@ public final class Wire {
     return Frame.newBuilder().setRefusal(Refusal.newBuilder().setReason(reason).setDetail(detail));
   }
 
+  public static Frame.Builder busy(String detail, long retryAfterMillis) {
+    Refusal.Builder busy = Refusal.newBuilder().setReason(Refusal.Reason.BUSY).setDetail(detail);
+    return Frame.newBuilder().setRefusal(busy.setRetryAfterMs((int) retryAfterMillis));
+  }
+
   /** Another party's words, made safe to show. */
   public static String detail(Refusal refusal) {
     String text = refusal.getDetail().replaceAll("[^\\x20-\\x7e]", "?");

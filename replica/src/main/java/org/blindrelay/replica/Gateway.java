@@ -1,43 +1,34 @@
 package org.blindrelay.replica;
 
-import static org.blindrelay.format.FormatException.check;
-
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import java.util.TreeMap;
-import java.util.TreeSet;
 import org.blindrelay.format.ClusterMap;
-import org.blindrelay.format.FormatException;
-import org.blindrelay.format.Hash;
+import org.blindrelay.format.LruMap;
 import org.blindrelay.format.PublicKey;
 import org.blindrelay.reconcile.Link;
 import org.blindrelay.reconcile.Loop;
-import org.blindrelay.reconcile.Responder;
-import org.blindrelay.reconcile.Wire;
-import org.blindrelay.wire.Ask;
 import org.blindrelay.wire.Frame;
-import org.blindrelay.wire.Pulse;
-import org.blindrelay.wire.Read;
-import org.blindrelay.wire.Refusal;
 
 /**
- * Forwards devices' requests to replicas, and the replies back. It decides nothing: devices count
- * quorums themselves, from signatures. During a sync it sends pulses, so that a device can tell a
- * frozen or cut-off gateway from a busy one.
+ * Forwards devices' requests to replicas, and the replies back. It decides nothing about the data:
+ * devices count quorums themselves, from signatures.
  */
 final class Gateway {
-  private static final int PULSE_MILLIS = 100;
+  private static final int MAX_CONNECTIONS_PER_DEVICE = 8;
+  private static final int MAX_REMEMBERED_DEVICES = 1 << 16;
 
-  /** Pulses stop this long after a device's last request, in case it never says it is done. */
-  private static final int MAX_PULSING_MILLIS = 120_000;
-
-  private final ClusterMap map;
-  private final int self;
-  private final Loop loop;
+  final ClusterMap map;
+  final int self;
+  final Loop loop;
+  final Admission admission = new Admission();
   private final Shards shards;
   private final Peers peers;
-  private final Map<Long, Session> sessions = new LinkedHashMap<>();
+  private final Map<Long, DeviceSession> sessions = new LinkedHashMap<>();
+  private final Map<PublicKey, List<DeviceSession>> byDevice = new HashMap<>();
+  private final Map<PublicKey, Allowance> allowances = new LruMap<>(MAX_REMEMBERED_DEVICES);
   private long lastSession;
 
   Gateway(Node.Config config, Node.Environment environment, Shards shards) {
@@ -45,7 +36,7 @@ final class Gateway {
     this.self = config.self();
     this.loop = environment.gateway();
     this.shards = shards;
-    this.peers = new Peers(config, environment, this::fromPeer, this::lost);
+    this.peers = new Peers(config, environment, this::fromReplica, this::lost);
   }
 
   /** Sends one of this node's replicas' own requests. May be called from any loop. */
@@ -55,140 +46,61 @@ final class Gateway {
 
   /** Returns the listener for an authenticated device, to be called on the gateway's loop. */
   Link.Listener session(PublicKey device, Link link) {
-    return new Session(device, link);
+    return new DeviceSession(this, device, link);
   }
 
-  private void fromPeer(int node, Frame frame) {
+  /** Returns the new session's number. */
+  long register(DeviceSession session) {
+    sessions.put(++lastSession, session);
+    List<DeviceSession> same = byDevice.computeIfAbsent(session.device, key -> new ArrayList<>());
+    same.add(session);
+    if (same.size() > MAX_CONNECTIONS_PER_DEVICE) {
+      same.remove(0).link.abort();
+    }
+    return lastSession;
+  }
+
+  void unregister(long number, DeviceSession session) {
+    sessions.remove(number);
+    List<DeviceSession> same = byDevice.get(session.device);
+    if (same != null && same.remove(session) && same.isEmpty()) {
+      byDevice.remove(session.device);
+    }
+  }
+
+  /** What a device may still ask of this gateway, over all its connections. */
+  Allowance allowance(PublicKey device) {
+    return allowances.computeIfAbsent(device, key -> RequestCost.allowance(loop.nowMillis()));
+  }
+
+  /** Sends a device's request on, and returns whether the replica seems to be there. */
+  boolean forward(int node, Frame request) {
+    if (node != self) {
+      return peers.send(node, request);
+    }
+    shards.dispatch(request, reply -> loop.execute(() -> fromReplica(self, reply)));
+    return true;
+  }
+
+  /** Finds out if a node has gone silent. */
+  void watch(int node) {
+    if (node != self) {
+      peers.watch(node);
+    }
+  }
+
+  private void fromReplica(int node, Frame frame) {
     if (frame.hasReplica()) {
       shards.dispatch(frame, reply -> {});
       return;
     }
-    Session session = sessions.get(frame.getSession());
+    DeviceSession session = sessions.get(frame.getSession());
     if (session != null) {
-      session.send(frame.toBuilder().clearSession().setNode(node));
+      session.replied(node, frame);
     }
   }
 
   private void lost(int node) {
-    for (Session session : sessions.values()) {
-      if (session.asked.contains(node)) {
-        session.reportUnreachable(node);
-      }
-    }
-  }
-
-  private final class Session implements Link.Listener {
-    private final PublicKey device;
-    private final Set<Integer> asked = new TreeSet<>();
-    private final Set<Integer> leasing = new TreeSet<>();
-    private final Link link;
-    private long id;
-    private long lastRequestAt;
-    private boolean pulsing;
-    private boolean sentSincePulse;
-
-    Session(PublicKey device, Link link) {
-      this.link = link;
-      this.device = device;
-    }
-
-    @Override
-    public void opened(Link opened, Hash tlsPin) {
-      id = ++lastSession;
-      sessions.put(id, this);
-    }
-
-    @Override
-    public void closed(Link closed, String reason) {
-      // Its leases stay until they expire: the device may still be about to complete.
-      sessions.remove(id);
-    }
-
-    @Override
-    public void received(Link from, Frame frame) {
-      lastRequestAt = loop.nowMillis();
-      if (!pulsing) {
-        pulsing = true;
-        loop.after(PULSE_MILLIS, this::pulse);
-      }
-      Frame.Builder request = frame.toBuilder().clearReplica().setNode(self);
-      request.setSession(id).setDevice(Wire.bytes(device));
-      try {
-        route(request, frame.getNode());
-      } catch (FormatException e) {
-        Frame.Builder refusal =
-            Wire.refusal(Refusal.Reason.MALFORMED, String.valueOf(e.getMessage()));
-        send(refusal.setRequest(frame.getRequest()).setNode(self));
-      }
-    }
-
-    private void route(Frame.Builder builder, int node) {
-      Frame request = builder.build();
-      if (request.hasRead()) {
-        splitRead(request.getRead())
-            .forEach((replica, read) -> forward(replica, builder.setRead(read).build()));
-      } else if (request.hasPut()) {
-        for (int replica : map.partitionOf(Wire.hash(request.getPut().getSpace())).replicas()) {
-          forward(replica, request);
-        }
-      } else if (request.hasRelease()) {
-        leasing.forEach(replica -> forward(replica, request));
-        leasing.clear();
-      } else {
-        check(Responder.serves(request), "a node does not take this kind of frame from a device");
-        check(
-            map.partitionOf(Responder.spaceOf(request)).replicas().contains(node),
-            "the node that was asked is no replica of the space");
-        forward(node, request);
-      }
-    }
-
-    private Map<Integer, Read.Builder> splitRead(Read read) {
-      check(read.getAsksCount() <= Reads.MAX_ASKS, "a read names more than 256 spaces");
-      Map<Integer, Read.Builder> reads = new TreeMap<>();
-      for (int index = 0; index < read.getAsksCount(); index++) {
-        Ask ask = read.getAsks(index).toBuilder().setIndex(index).build();
-        for (int replica : map.partitionOf(Wire.hash(ask.getSpace())).replicas()) {
-          reads.computeIfAbsent(replica, unused -> read.toBuilder().clearAsks()).addAsks(ask);
-        }
-      }
-      if (read.getLeaseMs() > 0) {
-        leasing.addAll(reads.keySet());
-      }
-      return reads;
-    }
-
-    private void forward(int node, Frame request) {
-      if (node == self) {
-        shards.dispatch(request, reply -> loop.execute(() -> fromPeer(self, reply)));
-      } else {
-        asked.add(node);
-        if (!peers.send(node, request) && !request.hasRelease()) {
-          reportUnreachable(node);
-        }
-      }
-    }
-
-    private void reportUnreachable(int node) {
-      asked.remove(node);
-      send(Frame.newBuilder().setPulse(Pulse.newBuilder().addUnreachable(node)));
-    }
-
-    private void pulse() {
-      pulsing = sessions.containsKey(id) && loop.nowMillis() - lastRequestAt < MAX_PULSING_MILLIS;
-      if (pulsing) {
-        if (!sentSincePulse) {
-          send(Frame.newBuilder().setPulse(Pulse.getDefaultInstance()));
-        }
-        sentSincePulse = false;
-        asked.forEach(peers::watch);
-        loop.after(PULSE_MILLIS, this::pulse);
-      }
-    }
-
-    private void send(Frame.Builder frame) {
-      sentSincePulse = true;
-      link.send(frame.build());
-    }
+    new ArrayList<>(sessions.values()).forEach(session -> session.lost(node));
   }
 }

@@ -8,26 +8,44 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.blindrelay.format.Hash;
+import org.blindrelay.format.LruMap;
+import org.blindrelay.format.PublicKey;
 import org.blindrelay.reconcile.Loop;
+import org.blindrelay.reconcile.Vouching;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Read leases. While a reader may still complete its sync on an answer, receipts for what that
- * answer missed are withheld. A receipt waits only for leases older than its items, so readers
- * cannot starve a writer.
+ * answer missed are withheld.
+ *
+ * <p>Readers cannot starve a writer. A receipt waits only for leases older than its items, and a
+ * device is charged for the time that its leases hold receipts up, against a small allowance.
  */
 final class Leases {
+  private static final double STALLING_SHARE = 0.1;
+  private static final double STALLING_BURST_MILLIS = 3.0 * Vouching.LEASE_CAP_MILLIS;
+  private static final int MAX_REMEMBERED_DEVICES = 1 << 14;
+
   private final Loop loop;
   private final Map<Hash, Set<Lease>> bySpace = new HashMap<>();
-  private final Map<ByteString, List<Lease>> byNonce = new HashMap<>();
+  private final Map<ByteString, Set<Lease>> byNonce = new HashMap<>();
+  private final Map<PublicKey, Allowance> allowances = new LruMap<>(MAX_REMEMBERED_DEVICES);
 
   private static final class Lease {
-    final Hash space;
-    final long shownPosition;
-    final List<Runnable> onEnd = new ArrayList<>();
+    final PublicKey reader;
+    final ByteString nonce;
 
-    Lease(Hash space, long shownPosition) {
-      this.space = space;
-      this.shownPosition = shownPosition;
+    /** For each space, how far the answer showed its log. */
+    final Map<Hash, Long> shown;
+
+    final List<Runnable> onEnd = new ArrayList<>();
+    Loop.@Nullable Timer expiry;
+    long stallingSince;
+
+    Lease(PublicKey reader, ByteString nonce, Map<Hash, Long> shown) {
+      this.reader = reader;
+      this.nonce = nonce;
+      this.shown = shown;
     }
   }
 
@@ -35,36 +53,31 @@ final class Leases {
     this.loop = loop;
   }
 
-  /** Takes leases on spaces whose logs an answer showed up to the given positions. */
-  void take(ByteString nonce, Map<Hash, Long> shown, long millis) {
-    List<Lease> taken = new ArrayList<>();
-    shown.forEach((space, position) -> taken.add(new Lease(space, position)));
-    for (Lease lease : taken) {
-      bySpace.computeIfAbsent(lease.space, unused -> new LinkedHashSet<>()).add(lease);
-    }
-    byNonce.computeIfAbsent(nonce, unused -> new ArrayList<>()).addAll(taken);
-    loop.after(
-        millis,
-        () -> {
-          List<Lease> left = byNonce.get(nonce);
-          if (left != null && left.removeAll(new LinkedHashSet<>(taken)) && left.isEmpty()) {
-            byNonce.remove(nonce);
-          }
-          taken.forEach(this::end);
-        });
+  /** How long a device must wait before it may have another lease. */
+  long waitMillis(PublicKey reader) {
+    Allowance allowance = allowances.get(reader);
+    return allowance == null ? 0 : allowance.waitMillis(loop.nowMillis());
+  }
+
+  /** Takes a lease on spaces whose logs an answer showed up to the given positions. */
+  void take(PublicKey reader, ByteString nonce, Map<Hash, Long> shown, long millis) {
+    Lease lease = new Lease(reader, nonce, shown);
+    shown.keySet().forEach(space -> index(bySpace, space, lease));
+    index(byNonce, nonce, lease);
+    lease.expiry = loop.after(millis, () -> end(lease));
   }
 
   void release(ByteString nonce) {
-    List<Lease> leases = byNonce.remove(nonce);
-    if (leases != null) {
-      leases.forEach(this::end);
-    }
+    new ArrayList<>(byNonce.getOrDefault(nonce, Set.of())).forEach(this::end);
   }
 
   /** Runs a task once no lease stands whose answer missed this position of the space's log. */
   void whenClear(Hash space, long position, Runnable task) {
     for (Lease lease : bySpace.getOrDefault(space, Set.of())) {
-      if (lease.shownPosition < position) {
+      if (lease.shown.getOrDefault(space, 0L) < position) {
+        if (lease.onEnd.isEmpty()) {
+          lease.stallingSince = loop.nowMillis();
+        }
         lease.onEnd.add(() -> whenClear(space, position, task));
         return;
       }
@@ -73,13 +86,29 @@ final class Leases {
   }
 
   private void end(Lease lease) {
-    Set<Lease> leases = bySpace.get(lease.space);
-    if (leases != null && leases.remove(lease)) {
-      if (leases.isEmpty()) {
-        bySpace.remove(lease.space);
-      }
+    if (lease.expiry != null) {
+      lease.expiry.cancel();
+    }
+    lease.shown.keySet().forEach(space -> unindex(bySpace, space, lease));
+    unindex(byNonce, lease.nonce, lease);
+    if (!lease.onEnd.isEmpty()) {
+      long now = loop.nowMillis();
+      allowances
+          .computeIfAbsent(
+              lease.reader, unused -> new Allowance(STALLING_SHARE, STALLING_BURST_MILLIS, now))
+          .spend((double) (now - lease.stallingSince), now);
       lease.onEnd.forEach(Runnable::run);
-      lease.onEnd.clear();
+    }
+  }
+
+  private static <K> void index(Map<K, Set<Lease>> map, K key, Lease lease) {
+    map.computeIfAbsent(key, unused -> new LinkedHashSet<>()).add(lease);
+  }
+
+  private static <K> void unindex(Map<K, Set<Lease>> map, K key, Lease lease) {
+    Set<Lease> leases = map.get(key);
+    if (leases != null && leases.remove(lease) && leases.isEmpty()) {
+      map.remove(key);
     }
   }
 }

@@ -17,8 +17,19 @@ import org.blindrelay.store.Engine;
  * every loop, reopen the engine and make a new node, which catches up like any other.
  */
 public final class Node {
-  /** Who this node is. */
-  public record Config(ClusterMap map, int self, Signer signer, Organization organization) {}
+  public static final long DEFAULT_DEVICE_QUOTA_BYTES = 16L << 30;
+
+  /**
+   * Who this node is.
+   *
+   * @param deviceQuotaBytes how much one device may upload to one partition
+   */
+  public record Config(
+      ClusterMap map, int self, Signer signer, Organization organization, long deviceQuotaBytes) {
+    public Config(ClusterMap map, int self, Signer signer, Organization organization) {
+      this(map, self, signer, organization, DEFAULT_DEVICE_QUOTA_BYTES);
+    }
+  }
 
   /** What the node runs on. Partitions are dealt to the shards' loops. */
   public record Environment(

@@ -35,6 +35,7 @@ final class Reads {
   private final Shard shard;
   private final Node.Config config;
   private final PublicKey device;
+  private final Frame request;
   private final Read read;
   private final Consumer<Frame.Builder> reply;
   private final List<Entry> entries = new ArrayList<>();
@@ -46,6 +47,7 @@ final class Reads {
     this.shard = shard;
     this.config = shard.host.config();
     this.device = device;
+    this.request = request;
     this.read = request.getRead();
     this.reply = reply;
     boolean isGateway = request.getNode() == config.self();
@@ -56,19 +58,27 @@ final class Reads {
     int lease = read.getLeaseMs();
     check(lease >= 0 && lease <= Vouching.LEASE_CAP_MILLIS, "the lease is longer than the cap");
     check(read.getNonce().size() <= MAX_NONCE_BYTES, "the nonce is too long");
+    long leaseWait = lease > 0 ? shard.leases.waitMillis(device) : 0;
     for (Ask ask : read.getAsksList()) {
-      shard.refusing(
-          () -> list(ask),
-          refused ->
-              reply.accept(
-                  refused.setRefusal(refused.getRefusal().toBuilder().addAsks(ask.getIndex()))));
+      if (leaseWait > 0) {
+        refuse(ask, Wire.busy("this device's reads have held up too many writes", leaseWait));
+      } else {
+        shard.refusing(() -> list(ask), refusal -> refuse(ask, refusal));
+      }
+    }
+    if (read.getWatch()) {
+      shard.watchers.watch(request, device, shown.keySet(), reply);
     }
     if (!entries.isEmpty()) {
       if (lease > 0) {
-        shard.leases.take(read.getNonce(), shown, lease);
+        shard.leases.take(device, read.getNonce(), shown, lease);
       }
       shard.disk.whenDurable(this::sign);
     }
+  }
+
+  private void refuse(Ask ask, Frame.Builder refusal) {
+    reply.accept(refusal.setRefusal(refusal.getRefusal().toBuilder().addAsks(ask.getIndex())));
   }
 
   private void list(Ask ask) {

@@ -7,6 +7,7 @@ import java.util.Set;
 import java.util.function.Consumer;
 import org.blindrelay.format.ClusterMap;
 import org.blindrelay.format.Hash;
+import org.blindrelay.format.Item;
 import org.blindrelay.reconcile.Holdings;
 import org.blindrelay.reconcile.Refused;
 import org.blindrelay.reconcile.Responder;
@@ -59,7 +60,7 @@ final class Replica {
         followers.add(new Follower(this, peer, placement.replicas().get(peer)));
       }
     }
-    holdings.observe(item -> grew());
+    holdings.observe(this::added);
   }
 
   void start() {
@@ -179,7 +180,8 @@ final class Replica {
     }
   }
 
-  private void grew() {
+  private void added(Item item) {
+    shard.watchers.added(holdings, item);
     feed.grew();
     if (!tidyDue) {
       tidyDue = true;

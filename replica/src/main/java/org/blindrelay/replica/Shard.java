@@ -45,6 +45,7 @@ final class Shard {
   final Loop loop;
   final GroupCommit disk;
   final Leases leases;
+  final Watchers watchers;
   final Calls calls = new Calls();
   final PullQueue pulls;
   private final Mailbox mailbox;
@@ -55,6 +56,7 @@ final class Shard {
     this.loop = loop;
     this.disk = new GroupCommit(engine, loop);
     this.leases = new Leases(loop);
+    this.watchers = new Watchers(loop);
     this.pulls = new PullQueue(loop);
     this.mailbox = new Mailbox(loop, MAX_QUEUED_BYTES);
   }
@@ -70,9 +72,7 @@ final class Shard {
   /** Queues a frame for one of this shard's partitions. May be called from any thread. */
   void offer(Frame frame, Consumer<Frame.Builder> reply) {
     if (!mailbox.offer(frame, () -> handle(frame, reply)) && !frame.hasReplica()) {
-      Refusal.Builder busy = Refusal.newBuilder().setReason(Refusal.Reason.BUSY);
-      busy.setDetail("the server is overloaded").setRetryAfterMs(BUSY_RETRY_MILLIS);
-      reply.accept(Frame.newBuilder().setRefusal(busy));
+      reply.accept(Wire.busy("the server is overloaded", BUSY_RETRY_MILLIS));
     }
   }
 
@@ -87,7 +87,9 @@ final class Shard {
   }
 
   private void serve(Frame frame, Consumer<Frame.Builder> reply) {
-    if (frame.hasRelease()) {
+    if (frame.getRelease().getUnwatch()) {
+      watchers.unwatch(frame);
+    } else if (frame.hasRelease()) {
       leases.release(frame.getRelease().getNonce());
     } else if (frame.hasInspect()) {
       Hash space = spaceOf(frame);

@@ -38,6 +38,7 @@ final class Writes {
   private final SpaceStore space;
   private final PublicKey uploader;
   private final Put put;
+  private final Quota quota;
   private final Consumer<Frame.Builder> reply;
   private final Set<Hash> held = new LinkedHashSet<>();
   private final Set<Hash> missingItems = new LinkedHashSet<>();
@@ -51,6 +52,8 @@ final class Writes {
     this.space = holdings.store().space(Wire.hash(put.getSpace()));
     this.uploader = uploader;
     this.put = put;
+    this.quota =
+        new Quota(holdings.store(), uploader, replica.shard.host.config().deviceQuotaBytes());
     this.reply = reply;
   }
 
@@ -63,6 +66,7 @@ final class Writes {
     for (ByteString item : put.getItemsList()) {
       attempt(() -> takeItem(Item.parseStored(space.id(), item.toByteArray())));
     }
+    quota.save();
     Stored.Builder stored = Stored.newBuilder();
     stored.setMissingItems(reported(missingItems)).setMissingParts(reported(missingParts));
     reply.accept(refused != null ? refused.frame() : Frame.newBuilder().setStored(stored));
@@ -129,7 +133,7 @@ final class Writes {
   private void takePart(Part part) {
     requireMember();
     if (!space.holdsPart(part.id())) {
-      requireRoom();
+      makeRoom(part.encoded());
       space.addPart(part);
     }
   }
@@ -154,7 +158,7 @@ final class Writes {
       replica.pullNow(space.id());
       return;
     }
-    requireRoom();
+    makeRoom(item.encoded());
     holdings.admit(item, new Batch());
     held.add(item.id());
     lastPosition = Math.max(lastPosition, space.position(item.id()));
@@ -171,10 +175,11 @@ final class Writes {
     }
   }
 
-  private void requireRoom() {
+  private void makeRoom(byte[] body) {
     if (!replica.shard.disk.hasRoom()) {
       throw new Refused(Refusal.Reason.DISK_FULL, "the server's disk is full; tell its operator");
     }
+    quota.charge(body.length);
   }
 
   private void sendReceipt() {

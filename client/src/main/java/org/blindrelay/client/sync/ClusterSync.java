@@ -14,7 +14,6 @@ import org.blindrelay.format.FormatException;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.Notice;
 import org.blindrelay.format.Topic;
-import org.blindrelay.reconcile.Calls;
 import org.blindrelay.reconcile.Dialer;
 import org.blindrelay.reconcile.Loop;
 import org.blindrelay.reconcile.Vouching;
@@ -43,7 +42,6 @@ public final class ClusterSync {
   private static final int LEASE_MARGIN_MILLIS = 10;
   private static final int MIN_BACKOFF_MILLIS = 20;
   private static final int MAX_BACKOFF_MILLIS = 500;
-  private static final int MAX_RETRY_AFTER_MILLIS = 30_000;
   private static final int MIN_RECEIPT_WAIT_MILLIS = 600;
   private static final int MIN_STALL_MILLIS = 3000;
   private static final int SLOWEST_LINK_BYTES_PER_MILLI = 8;
@@ -67,7 +65,10 @@ public final class ClusterSync {
   private final Consumer<SyncResult> done;
   private final Tally tally;
   private final Acks acks;
-  private final Calls calls = new Calls();
+  private final Connector.Events events = new LinkEvents();
+  private final boolean staysOnline;
+  private final long bytesSentBefore;
+  private final long bytesReceivedBefore;
   private final Connector connector;
   private final Deadline deadline;
   private final Set<String> troubles = new LinkedHashSet<>();
@@ -85,13 +86,31 @@ public final class ClusterSync {
   /** Seals the device's changes, and connects. {@code done} is called once. */
   public static ClusterSync start(
       SyncHost host, Environment environment, SyncOptions options, Consumer<SyncResult> done) {
-    ClusterSync sync = new ClusterSync(host, environment, options, done);
-    sync.connector.connect();
+    ClusterSync sync = new ClusterSync(null, host, environment, options, done);
+    sync.connector.start(sync.events);
+    return sync;
+  }
+
+  /** Starts on a connection that outlives the sync, whose owner passes on its events. */
+  static ClusterSync over(
+      Connector connector,
+      SyncHost host,
+      Environment environment,
+      SyncOptions options,
+      Consumer<SyncResult> done) {
+    ClusterSync sync = new ClusterSync(connector, host, environment, options, done);
+    if (connector.isConnected()) {
+      sync.events.connected();
+    }
     return sync;
   }
 
   private ClusterSync(
-      SyncHost host, Environment environment, SyncOptions options, Consumer<SyncResult> done) {
+      @Nullable Connector lasting,
+      SyncHost host,
+      Environment environment,
+      SyncOptions options,
+      Consumer<SyncResult> done) {
     this.host = host;
     this.environment = environment;
     this.loop = environment.loop;
@@ -100,10 +119,15 @@ public final class ClusterSync {
     this.tally = new Tally(host.holdings().store().engine(), options.listener());
     this.acks = new Acks(host, tally, options.listener());
     acks.seal();
-    this.connector =
-        new Connector(
-            host, loop, environment.dialer, tally, Gateways.inOrder(host), new LinkEvents());
+    this.staysOnline = lasting != null;
+    this.connector = lasting != null ? lasting : new Connector(host, loop, environment.dialer);
+    this.bytesSentBefore = connector.bytesSent();
+    this.bytesReceivedBefore = connector.bytesReceived();
     this.deadline = new Deadline(loop, options.timeout(), tally, this::timedOut);
+  }
+
+  Connector.Events events() {
+    return events;
   }
 
   /** Ends the sync with no result, and without touching the store. */
@@ -111,7 +135,15 @@ public final class ClusterSync {
     finished = true;
     endRound();
     deadline.cancel();
-    connector.stop();
+    if (!staysOnline) {
+      connector.stop();
+    }
+  }
+
+  /** Ends the sync with no result, but tells the listener of what has been stored. */
+  void interrupt() {
+    abandon();
+    tally.makeDurable();
   }
 
   private final class LinkEvents implements Connector.Events {
@@ -130,8 +162,9 @@ public final class ClusterSync {
       }
       try {
         if (frame.hasPulse()) {
+          usefulFrames += frame.getPulse().getHolding() ? 1 : 0;
           frame.getPulse().getUnreachableList().forEach(current::unreachable);
-        } else if (calls.deliver(frame)) {
+        } else if (connector.calls.deliver(frame)) {
           usefulFrames++;
           // Parts count too, or a long attachment would look like no progress.
           tally.progress += frame.hasObjects() && frame.getSerializedSize() > 4096 ? 1 : 0;
@@ -162,7 +195,7 @@ public final class ClusterSync {
 
   private Round newRound() {
     endRound();
-    Round next = new Round(host, loop, tally, calls, connector);
+    Round next = new Round(host, loop, tally, connector);
     round = next;
     return next;
   }
@@ -186,14 +219,14 @@ public final class ClusterSync {
   /** Drops a gateway that keeps pulsing while a request goes unanswered. */
   private void watchForStall(Round current, Upload upload) {
     long frames = usefulFrames;
-    long bytes = tally.bytesReceived();
+    long bytes = connector.bytesReceived();
     long wait = MIN_STALL_MILLIS + upload.bytesInFlight() / SLOWEST_LINK_BYTES_PER_MILLI;
     long millis = wait << Math.min(stalls, MAX_DOUBLINGS);
     current.after(
         millis,
         () -> {
           // Pulses alone stay under a byte a millisecond.
-          if (usefulFrames != frames || tally.bytesReceived() - bytes > millis) {
+          if (usefulFrames != frames || connector.bytesReceived() - bytes > millis) {
             watchForStall(current, upload);
           } else {
             stalls++;
@@ -230,7 +263,8 @@ public final class ClusterSync {
     void start() {
       leased = leaseMillis > 0;
       sentAt = loop.nowMillis();
-      download.start(leaseMillis);
+      current.onEnd(this::release);
+      download.start(leaseMillis, staysOnline);
       upload.start();
       new Repairs(current, intake, this::done).start(damage);
       watchForStall(current, upload);
@@ -338,10 +372,8 @@ public final class ClusterSync {
         connector.drop("it cannot reach the other replicas");
       } else {
         long backoff = (long) MIN_BACKOFF_MILLIS << Math.min(failedRounds++, MAX_DOUBLINGS + 1);
-        long asked = Math.min(current.retryAfterMillis, MAX_RETRY_AFTER_MILLIS);
-        long delay = Math.max(Math.min(backoff, MAX_BACKOFF_MILLIS), asked);
-        newRound()
-            .after(delay / 2 + host.random().nextInt((int) delay), ClusterSync.this::startRound);
+        long delay = Math.max(Math.min(backoff, MAX_BACKOFF_MILLIS), current.retryAfterMillis);
+        newRound().after(Round.retryDelay(delay, host.random()), ClusterSync.this::startRound);
       }
     }
   }
@@ -394,8 +426,8 @@ public final class ClusterSync {
             completed == null ? 0 : completed.nanos,
             tally.changesSent,
             tally.changesReceived,
-            tally.bytesSent(),
-            tally.bytesReceived(),
+            connector.bytesSent() - bytesSentBefore,
+            connector.bytesReceived() - bytesReceivedBefore,
             List.copyOf(problems),
             List.copyOf(acks.warnings),
             List.copyOf(acks.losses)));

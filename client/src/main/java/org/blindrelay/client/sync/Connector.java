@@ -1,11 +1,14 @@
 package org.blindrelay.client.sync;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.blindrelay.format.ClusterMap;
 import org.blindrelay.format.Hash;
+import org.blindrelay.reconcile.Calls;
 import org.blindrelay.reconcile.Dialer;
 import org.blindrelay.reconcile.Hellos;
 import org.blindrelay.reconcile.Link;
@@ -26,6 +29,7 @@ final class Connector implements Link.Listener {
   private static final int MIN_RETRY_MILLIS = 25;
   private static final int MAX_RETRY_MILLIS = 500;
   private static final int MIN_CHECK_MILLIS = 100;
+  private static final int IDLE_CHECK_MILLIS = 1000;
   private static final int MAX_PATIENCE = 5;
 
   /** Counted in checks rather than time, so that a pause of this device blames no gateway. */
@@ -45,13 +49,13 @@ final class Connector implements Link.Listener {
 
   private record Attempt(int node, long startedAt) {}
 
+  final Calls calls = new Calls();
   private final SyncHost host;
   private final Loop loop;
   private final Dialer dialer;
-  private final Tally tally;
-  private final Events events;
-  private final List<Integer> candidates;
   private final Map<Link, Attempt> attempts = new LinkedHashMap<>();
+  private @Nullable Events events;
+  private List<Integer> candidates = List.of();
   private @Nullable Link link;
   private Loop.@Nullable Timer timer;
   private int gateway = -1;
@@ -62,22 +66,48 @@ final class Connector implements Link.Listener {
   private int silentChecks;
   private long bytesAtCheck;
   private long roundTripMillis;
+  private long earlierBytesSent;
+  private long earlierBytesReceived;
+  private boolean idle;
   private boolean stopped;
 
-  /** {@code candidates} are nodes, best first. */
-  Connector(
-      SyncHost host,
-      Loop loop,
-      Dialer dialer,
-      Tally tally,
-      List<Integer> candidates,
-      Events events) {
+  Connector(SyncHost host, Loop loop, Dialer dialer) {
     this.host = host;
     this.loop = loop;
     this.dialer = dialer;
-    this.tally = tally;
-    this.candidates = candidates;
-    this.events = events;
+  }
+
+  /** Starts to connect, and keeps reconnecting until stopped. */
+  void start(Events listener) {
+    events = listener;
+    candidates = Gateways.inOrder(host);
+    connect();
+  }
+
+  boolean isConnected() {
+    return link != null;
+  }
+
+  /** An idle connection gets fewer pulses, and is checked less often. */
+  void setIdle(boolean now) {
+    idle = now;
+    if (link != null) {
+      silentChecks = 0;
+      checkLater();
+    }
+  }
+
+  long bytesSent() {
+    return earlierBytesSent + (link == null ? 0 : link.bytesSent());
+  }
+
+  long bytesReceived() {
+    return earlierBytesReceived + (link == null ? 0 : link.bytesReceived());
+  }
+
+  private void retire(Link ended) {
+    earlierBytesSent += ended.bytesSent();
+    earlierBytesReceived += ended.bytesReceived();
   }
 
   int gateway() {
@@ -94,17 +124,17 @@ final class Connector implements Link.Listener {
     }
   }
 
-  void connect() {
+  private void connect() {
     if (attempts.size() == MAX_ATTEMPTS_AT_ONCE) {
       Link oldest = attempts.keySet().iterator().next();
       attempts.remove(oldest);
       oldest.abort();
+      retire(oldest);
     }
     int node = candidates.get(dialled++ % candidates.size());
     ClusterMap.Node target = host.map().nodes().get(node);
     Link attempt = dialer.dial(target.address(), target.tlsPin(), new LoopListener(loop, this));
     attempts.put(attempt, new Attempt(node, loop.nowMillis()));
-    tally.count(attempt);
     attempt.send(Hellos.ofDevice(host.credential(), host.signer(), target.tlsPin()));
     after(
         (long) HEDGE_MILLIS << Math.min(hedges, MAX_PATIENCE),
@@ -122,6 +152,7 @@ final class Connector implements Link.Listener {
   private void drop(String reason, boolean notEnrolled) {
     if (link != null) {
       link.abort();
+      retire(link);
       link = null;
       failed("node " + gateway + ": " + reason, notEnrolled);
     }
@@ -132,7 +163,7 @@ final class Connector implements Link.Listener {
     int waits = ++failuresInARow - ClusterMap.REPLICAS;
     long delay = waits < 0 ? 0 : (long) MIN_RETRY_MILLIS << Math.min(waits, MAX_PATIENCE);
     after(Math.min(delay, MAX_RETRY_MILLIS), this::connect);
-    events.lost(reason, notEnrolled);
+    requireNonNull(events).lost(reason, notEnrolled);
   }
 
   /** The sync got somewhere, so the next failure is retried at once. */
@@ -146,6 +177,7 @@ final class Connector implements Link.Listener {
     abortAttempts();
     if (link != null) {
       link.finish();
+      retire(link);
       link = null;
     }
   }
@@ -162,7 +194,7 @@ final class Connector implements Link.Listener {
       roundTripMillis = (loop.nowMillis() - attempt.startedAt) / ROUND_TRIPS_TO_OPEN;
       silentChecks = 0;
       checkLater();
-      events.connected();
+      requireNonNull(events).connected();
     }
   }
 
@@ -173,8 +205,11 @@ final class Connector implements Link.Listener {
     }
     if (frame.hasRefusal() && frame.getRefusal().getReason() == Refusal.Reason.UNAUTHENTICATED) {
       drop(Wire.detail(frame.getRefusal()), true);
+    } else if (frame.hasRefusal() && frame.getRequest() == 0) {
+      drop(Wire.detail(frame.getRefusal()));
+      after(Round.retryDelay(frame.getRefusal().getRetryAfterMs(), host.random()), this::connect);
     } else {
-      events.received(frame);
+      requireNonNull(events).received(frame);
     }
   }
 
@@ -182,6 +217,7 @@ final class Connector implements Link.Listener {
   public void closed(Link closed, String reason) {
     Attempt attempt = attempts.remove(closed);
     if (attempt != null) {
+      retire(closed);
       failed("node " + attempt.node + ": " + reason, false);
     } else if (closed.equals(link)) {
       drop(reason);
@@ -189,7 +225,8 @@ final class Connector implements Link.Listener {
   }
 
   private void checkLater() {
-    after(Math.max(MIN_CHECK_MILLIS, roundTripMillis) << patience, this::check);
+    long least = idle ? IDLE_CHECK_MILLIS : MIN_CHECK_MILLIS;
+    after(Math.max(least, roundTripMillis) << patience, this::check);
   }
 
   private void check() {
@@ -208,6 +245,7 @@ final class Connector implements Link.Listener {
 
   private void abortAttempts() {
     new ArrayList<>(attempts.keySet()).forEach(Link::abort);
+    attempts.keySet().forEach(this::retire);
     attempts.clear();
   }
 

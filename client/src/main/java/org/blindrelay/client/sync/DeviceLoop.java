@@ -7,6 +7,7 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import org.blindrelay.format.BlindrelayException;
+import org.blindrelay.reconcile.Dialer;
 import org.blindrelay.reconcile.Loop;
 import org.jspecify.annotations.Nullable;
 
@@ -36,7 +37,7 @@ final class DeviceLoop implements Loop {
     }
   }
 
-  final LeaseClock clock = new LeaseClock();
+  private final LeaseClock clock = new LeaseClock();
   private final SyncHost host;
   private final BlockingQueue<Runnable> tasks = new LinkedBlockingQueue<>();
   private final PriorityQueue<Scheduled> timers =
@@ -47,6 +48,10 @@ final class DeviceLoop implements Loop {
 
   DeviceLoop(SyncHost host) {
     this.host = host;
+  }
+
+  ClusterSync.Environment environment(Dialer dialer) {
+    return new ClusterSync.Environment(this, dialer, clock::lastReading);
   }
 
   @Override
@@ -110,8 +115,12 @@ final class DeviceLoop implements Loop {
     try {
       return tasks.poll(millis, TimeUnit.MILLISECONDS);
     } catch (InterruptedException e) {
-      Thread.currentThread().interrupt();
-      throw new BlindrelayException("the sync was interrupted; the next one resumes it", e);
+      throw interrupted(e);
     }
+  }
+
+  static BlindrelayException interrupted(InterruptedException e) {
+    Thread.currentThread().interrupt();
+    return new BlindrelayException("the sync was interrupted; the next one resumes it", e);
   }
 }

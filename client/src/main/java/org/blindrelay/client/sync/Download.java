@@ -78,12 +78,13 @@ final class Download {
     return !fetched;
   }
 
-  void start(int leaseMillis) {
+  void start(int leaseMillis, boolean watch) {
     round.onUnreachable(node -> spaces.forEach(space -> space.unreachable(node)));
     for (int from = 0; from < spaces.size(); from += MAX_ASKS_PER_READ) {
       List<SpaceDownload> batch =
           spaces.subList(from, Math.min(spaces.size(), from + MAX_ASKS_PER_READ));
-      Read.Builder builder = Read.newBuilder().setNonce(nonce).setLeaseMs(leaseMillis);
+      Read.Builder builder =
+          Read.newBuilder().setNonce(nonce).setLeaseMs(leaseMillis).setWatch(watch);
       batch.forEach(space -> builder.addAsks(space.ask()));
       Read read = builder.build();
       round.calls.ask(Frame.newBuilder().setRead(read), reply -> replied(read, batch, reply));

@@ -1,5 +1,6 @@
 package org.blindrelay.client.sync;
 
+import static java.util.Objects.requireNonNull;
 import static org.blindrelay.format.FormatException.check;
 
 import java.util.ArrayDeque;
@@ -83,7 +84,7 @@ public final class PeerSync implements Link.Listener {
     loop.after(
         MAX_SILENT_MILLIS,
         () -> {
-          long bytes = tally.bytesReceived() + tally.bytesSent();
+          long bytes = link == null ? 0 : link.bytesReceived() + link.bytesSent();
           if (bytes == bytesBefore) {
             fail("the other device does not answer");
           } else if (!finished) {
@@ -96,7 +97,6 @@ public final class PeerSync implements Link.Listener {
   public void opened(Link opened, Hash pin) {
     link = opened;
     tlsPin = pin;
-    tally.count(opened);
     opened.send(Hellos.ofDevice(host.credential(), host.signer(), pin));
   }
 
@@ -244,9 +244,10 @@ public final class PeerSync implements Link.Listener {
       return;
     }
     end();
+    Link used = requireNonNull(link);
     events.done(
         new PeerSyncResult(
-            tally.changesSent, tally.changesReceived, tally.bytesSent(), tally.bytesReceived()));
+            tally.changesSent, tally.changesReceived, used.bytesSent(), used.bytesReceived()));
   }
 
   private void fail(String cause) {

@@ -3,6 +3,7 @@ package org.blindrelay.client.sync;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Random;
 import java.util.Set;
 import java.util.function.IntConsumer;
 import org.blindrelay.format.ClusterMap;
@@ -17,6 +18,8 @@ import org.blindrelay.wire.Refusal;
  * Ending a round silences all of it, and the next starts again from what is on disk.
  */
 final class Round {
+  private static final int MAX_RETRY_MILLIS = 30_000;
+
   final SyncHost host;
   final Tally tally;
   final Calls.Group calls;
@@ -34,20 +37,32 @@ final class Round {
   private final Loop loop;
   private final Set<Integer> unreachable = new LinkedHashSet<>();
   private final List<IntConsumer> unreachableListeners = new ArrayList<>();
+  private Runnable onEnd = () -> {};
   private boolean ended;
 
-  Round(SyncHost host, Loop loop, Tally tally, Calls calls, Connector connector) {
+  Round(SyncHost host, Loop loop, Tally tally, Connector connector) {
     this.host = host;
     this.loop = loop;
     this.tally = tally;
-    this.calls = calls.group(connector::send);
+    this.calls = connector.calls.group(connector::send);
     this.gateway = connector.gateway();
     this.roundTripMillis = connector.roundTripMillis();
+  }
+
+  /** About that long, within reason, and spread so that devices do not return together. */
+  static long retryDelay(long millis, Random random) {
+    int delay = (int) Math.max(1, Math.min(millis, MAX_RETRY_MILLIS));
+    return delay / 2L + random.nextInt(delay);
   }
 
   void end() {
     ended = true;
     calls.forget();
+    onEnd.run();
+  }
+
+  void onEnd(Runnable task) {
+    onEnd = task;
   }
 
   /** Runs a task later, unless the round has ended by then. */

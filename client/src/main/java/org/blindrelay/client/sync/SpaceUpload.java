@@ -248,6 +248,7 @@ final class SpaceUpload {
   private void refused(int node, Refusal refusal) {
     refusals.add(round.refused(node, refusal));
     if (refusal.getReason() == Refusal.Reason.NOT_A_MEMBER
+        || refusal.getReason() == Refusal.Reason.OVER_QUOTA
         || refusal.getReason() == Refusal.Reason.INVALID_ITEM) {
       rejectingNodes.add(node);
     }

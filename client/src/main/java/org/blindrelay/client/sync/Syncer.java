@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import org.blindrelay.client.PeerSyncResult;
+import org.blindrelay.client.SyncListener;
 import org.blindrelay.client.SyncOptions;
 import org.blindrelay.client.SyncResult;
 import org.blindrelay.format.BlindrelayException;
@@ -31,8 +32,7 @@ public final class Syncer {
   /** Syncs with the cluster, retrying until it is up to date or has to give up. */
   public SyncResult sync(SyncOptions options) {
     DeviceLoop loop = new DeviceLoop(host);
-    ClusterSync.Environment environment =
-        new ClusterSync.Environment(loop, dialer, loop.clock::lastReading);
+    ClusterSync.Environment environment = loop.environment(dialer);
     AtomicReference<@Nullable SyncResult> result = new AtomicReference<>();
     ClusterSync sync =
         host.transact(() -> ClusterSync.start(host, environment, options, result::set));
@@ -42,6 +42,11 @@ public final class Syncer {
       sync.abandon();
     }
     return requireNonNull(result.get());
+  }
+
+  /** Stays online, on a thread of its own, until the result is closed. */
+  public Online stayOnline(SyncListener listener) {
+    return new Online(host, dialer, listener);
   }
 
   /** Syncs both ways with the device that listens at {@code host:port}, or throws. */

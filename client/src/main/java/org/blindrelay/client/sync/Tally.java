@@ -4,7 +4,6 @@ import java.util.ArrayList;
 import java.util.List;
 import org.blindrelay.client.SyncListener;
 import org.blindrelay.format.Item;
-import org.blindrelay.reconcile.Link;
 import org.blindrelay.store.Engine;
 
 /** Counts what a sync has moved, and tells the listener of items once they are durable. */
@@ -14,7 +13,6 @@ final class Tally {
   private final Engine engine;
   private final SyncListener listener;
   private final List<Item> unreported = new ArrayList<>();
-  private final List<Link> links = new ArrayList<>();
   private long unreportedBytes;
   long changesSent;
   long changesReceived;
@@ -25,18 +23,6 @@ final class Tally {
   Tally(Engine engine, SyncListener listener) {
     this.engine = engine;
     this.listener = listener;
-  }
-
-  void count(Link link) {
-    links.add(link);
-  }
-
-  long bytesSent() {
-    return links.stream().mapToLong(Link::bytesSent).sum();
-  }
-
-  long bytesReceived() {
-    return links.stream().mapToLong(Link::bytesReceived).sum();
   }
 
   void stored(Item item) {

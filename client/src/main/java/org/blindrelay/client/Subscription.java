@@ -1,0 +1,11 @@
+package org.blindrelay.client;
+
+/** A device's lasting connection to the cluster. See {@link Device#subscribe}. */
+public interface Subscription extends AutoCloseable {
+  /** False once it is closed, or has stopped because the device's disk failed. */
+  boolean isOpen();
+
+  /** Disconnects. A sync that is under way fails, and the next one resumes it. */
+  @Override
+  void close();
+}

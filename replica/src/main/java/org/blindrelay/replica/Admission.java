@@ -1,0 +1,50 @@
+package org.blindrelay.replica;
+
+import java.util.LinkedHashSet;
+import java.util.Set;
+
+/**
+ * Lets new syncs in, first come first served, while few of the admitted ones are waiting for
+ * replicas. So the replicas' queues stay short under any load, and a sync that has begun finishes
+ * within its leases. A device that is busy with its own slow link takes no place.
+ */
+final class Admission {
+  static final int MAX_WAITING = 4096;
+  private static final int MAX_BUSY = 32;
+
+  private final Set<Runnable> waiting = new LinkedHashSet<>();
+  private int busy;
+  private boolean admitting;
+
+  /** Runs {@code admit} when its turn comes. Returns false if the line is too long to join. */
+  boolean join(Runnable admit) {
+    if (waiting.size() == MAX_WAITING) {
+      return false;
+    }
+    waiting.add(admit);
+    admitNext();
+    return true;
+  }
+
+  void leave(Runnable admit) {
+    waiting.remove(admit);
+  }
+
+  /** A sync has begun, or ceased, to wait for replicas. */
+  void setBusy(boolean now) {
+    busy += now ? 1 : -1;
+    admitNext();
+  }
+
+  private void admitNext() {
+    if (!admitting) {
+      admitting = true;
+      while (busy < MAX_BUSY && !waiting.isEmpty()) {
+        Runnable first = waiting.iterator().next();
+        waiting.remove(first);
+        first.run();
+      }
+      admitting = false;
+    }
+  }
+}

@@ -1,0 +1,218 @@
+package org.blindrelay.replica;
+
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import org.blindrelay.format.FormatException;
+import org.blindrelay.format.Hash;
+import org.blindrelay.format.PublicKey;
+import org.blindrelay.reconcile.Link;
+import org.blindrelay.reconcile.Loop;
+import org.blindrelay.reconcile.Wire;
+import org.blindrelay.wire.Frame;
+import org.blindrelay.wire.Pulse;
+import org.blindrelay.wire.Refusal;
+import org.blindrelay.wire.Release;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One device's connection to its gateway. Its requests go on in order, once it is admitted and
+ * while it is within its allowance. Meanwhile it gets pulses, so that it can tell a frozen or
+ * cut-off gateway from a busy one.
+ */
+final class DeviceSession implements Link.Listener {
+  private static final int PULSE_MILLIS = 100;
+  private static final int IDLE_PULSE_MILLIS = 1000;
+
+  /** Far above the windows that a client keeps to. */
+  private static final int MAX_HELD_BYTES = 8 * 1024 * 1024;
+
+  private static final int MAX_HELD_FRAMES = 8192;
+  private static final int LINE_FULL_RETRY_MILLIS = 5000;
+
+  final PublicKey device;
+  final Link link;
+  private final Gateway gateway;
+  private final Loop loop;
+  private final Runnable admit = this::admit;
+  private final Deque<Frame> held = new ArrayDeque<>();
+  private final Set<Integer> asked = new TreeSet<>();
+  private final Set<Integer> awaited = new TreeSet<>();
+  private final Set<Integer> leasing = new TreeSet<>();
+  private final Set<Integer> pushing = new TreeSet<>();
+  private Loop.@Nullable Timer pulseTimer;
+  private long number;
+  private long heldBytes;
+  private boolean inLine;
+  private boolean admitted;
+  private boolean throttled;
+  private boolean busy;
+  private boolean idle = true;
+  private boolean sentSincePulse;
+  private boolean closed;
+
+  DeviceSession(Gateway gateway, PublicKey device, Link link) {
+    this.gateway = gateway;
+    this.loop = gateway.loop;
+    this.device = device;
+    this.link = link;
+  }
+
+  @Override
+  public void opened(Link opened, Hash tlsPin) {
+    number = gateway.register(this);
+  }
+
+  @Override
+  public void closed(Link ended, String reason) {
+    // Its leases stay until they expire: the device may still be about to complete.
+    closed = true;
+    held.clear();
+    gateway.unregister(number, this);
+    gateway.admission.leave(admit);
+    awaited.clear();
+    updateBusy();
+    Frame.Builder unwatch = Frame.newBuilder().setRelease(Release.newBuilder().setUnwatch(true));
+    pushing.forEach(node -> gateway.forward(node, onBehalf(unwatch)));
+  }
+
+  @Override
+  public void received(Link from, Frame frame) {
+    setIdle(frame.getRelease().getIdle());
+    if (!admitted && !inLine) {
+      inLine = gateway.admission.join(admit);
+      if (!inLine) {
+        send(Wire.busy("too many devices are waiting", LINE_FULL_RETRY_MILLIS));
+        link.finish();
+        return;
+      }
+    }
+    heldBytes += frame.getSerializedSize();
+    if (heldBytes > MAX_HELD_BYTES || held.size() == MAX_HELD_FRAMES) {
+      link.abort();
+    } else {
+      held.add(frame);
+      drain();
+    }
+  }
+
+  private void admit() {
+    admitted = true;
+    drain();
+  }
+
+  private void drain() {
+    while (admitted && !throttled && !held.isEmpty()) {
+      Allowance allowance = gateway.allowance(device);
+      long wait = allowance.waitMillis(loop.nowMillis());
+      if (wait > 0) {
+        throttled = true;
+        loop.after(wait, this::unthrottle);
+      } else {
+        Frame frame = held.remove();
+        heldBytes -= frame.getSerializedSize();
+        allowance.spend(RequestCost.ofRequest(frame), loop.nowMillis());
+        route(frame);
+      }
+    }
+  }
+
+  private void unthrottle() {
+    throttled = false;
+    drain();
+  }
+
+  private Frame onBehalf(Frame.Builder request) {
+    request.clearReplica().setNode(gateway.self).setSession(number);
+    return request.setDevice(Wire.bytes(device)).build();
+  }
+
+  private void route(Frame frame) {
+    Frame request = onBehalf(frame.toBuilder());
+    if (request.hasRelease()) {
+      leasing.forEach(node -> gateway.forward(node, request));
+      leasing.clear();
+      return;
+    }
+    Map<Integer, Frame> routes;
+    try {
+      routes = Routes.of(gateway.map, request, frame.getNode());
+    } catch (FormatException e) {
+      Frame.Builder refusal =
+          Wire.refusal(Refusal.Reason.MALFORMED, String.valueOf(e.getMessage()));
+      send(refusal.setRequest(frame.getRequest()).setNode(gateway.self));
+      return;
+    }
+    if (request.getRead().getLeaseMs() > 0) {
+      leasing.addAll(routes.keySet());
+    }
+    if (request.getRead().getWatch()) {
+      pushing.addAll(routes.keySet());
+    }
+    asked.addAll(routes.keySet());
+    awaited.addAll(routes.keySet());
+    routes.forEach(
+        (node, share) -> {
+          if (!gateway.forward(node, share)) {
+            lost(node);
+          }
+        });
+    updateBusy();
+  }
+
+  void replied(int node, Frame frame) {
+    gateway.allowance(device).spend(RequestCost.ofBytes(frame), loop.nowMillis());
+    send(frame.toBuilder().clearSession().setNode(node));
+    awaited.remove(node);
+    updateBusy();
+  }
+
+  /** Requests to the node may have been lost. */
+  void lost(int node) {
+    if (asked.remove(node)) {
+      send(Frame.newBuilder().setPulse(Pulse.newBuilder().addUnreachable(node)));
+      awaited.remove(node);
+      updateBusy();
+    }
+  }
+
+  private void updateBusy() {
+    if (busy == awaited.isEmpty()) {
+      busy = !busy;
+      gateway.admission.setBusy(busy);
+    }
+  }
+
+  private void setIdle(boolean now) {
+    boolean wakes = idle && !now;
+    idle = now;
+    if (wakes) {
+      pulseLater();
+    }
+  }
+
+  private void pulseLater() {
+    if (pulseTimer != null) {
+      pulseTimer.cancel();
+    }
+    sentSincePulse = false;
+    pulseTimer = loop.after(idle ? IDLE_PULSE_MILLIS : PULSE_MILLIS, this::pulse);
+  }
+
+  private void pulse() {
+    if (!closed) {
+      if (!sentSincePulse) {
+        send(Frame.newBuilder().setPulse(Pulse.newBuilder().setHolding(!held.isEmpty())));
+      }
+      asked.forEach(gateway::watch);
+      pulseLater();
+    }
+  }
+
+  private void send(Frame.Builder frame) {
+    sentSincePulse = true;
+    link.send(frame.build());
+  }
+}

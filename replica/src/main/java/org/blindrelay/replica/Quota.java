@@ -1,0 +1,51 @@
+package org.blindrelay.replica;
+
+import org.blindrelay.format.Decoder;
+import org.blindrelay.format.Encoder;
+import org.blindrelay.format.PublicKey;
+import org.blindrelay.reconcile.Refused;
+import org.blindrelay.store.Batch;
+import org.blindrelay.store.Store;
+import org.blindrelay.wire.Refusal;
+
+/**
+ * How many new bytes one device has uploaded to this replica. Past the operator's quota its uploads
+ * are refused, and stay on the device until the quota is raised.
+ */
+final class Quota {
+  /** About what an object's index rows take, so that tiny ones are not free. */
+  private static final int BYTES_PER_OBJECT = 256;
+
+  private final Store store;
+  private final String name;
+  private final long maxBytes;
+  private long used = -1;
+
+  Quota(Store store, PublicKey device, long maxBytes) {
+    this.store = store;
+    this.name = "uploaded/" + device;
+    this.maxBytes = maxBytes;
+  }
+
+  /** Counts an object that is about to be stored, or throws {@link Refused}. */
+  void charge(int bytes) {
+    if (used < 0) {
+      byte[] saved = store.meta(name);
+      used = saved == null ? 0 : new Decoder(saved).varint();
+    }
+    if (used + bytes + BYTES_PER_OBJECT > maxBytes) {
+      throw new Refused(
+          Refusal.Reason.OVER_QUOTA,
+          "this device is over its quota of " + maxBytes + " bytes; ask the operator to raise it");
+    }
+    used += bytes + BYTES_PER_OBJECT;
+  }
+
+  void save() {
+    if (used >= 0) {
+      store
+          .engine()
+          .write(store.putMeta(Batch.recomputable(), name, new Encoder().varint(used).toBytes()));
+    }
+  }
+}
