@@ -18,6 +18,7 @@ import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.ClusterMap;
 import org.blindrelay.format.FixedBytes;
 import org.blindrelay.format.Signer;
+import org.blindrelay.replica.Node;
 import org.blindrelay.transport.Addresses;
 import org.blindrelay.transport.TlsIdentity;
 import org.jspecify.annotations.Nullable;
@@ -37,8 +38,9 @@ public record NodeDirectory(Path path) {
    * The text of node.json.
    *
    * @param listen where to listen, which may differ from the address in the map
+   * @param deviceQuotaBytes how much one device may upload to one partition
    */
-  private record Settings(String listen) {}
+  private record Settings(String listen, @Nullable Long deviceQuotaBytes) {}
 
   /** The text of identity.json, in hex. The map's entry with this key is this node's. */
   private record Identity(String signingKey, String tlsKey, String tlsCertificate) {}
@@ -59,6 +61,10 @@ public record NodeDirectory(Path path) {
     return field(read("node.json", Settings.class).listen, "listen");
   }
 
+  long deviceQuotaBytes() {
+    return field(read("node.json", Settings.class).deviceQuotaBytes, "device_quota_bytes");
+  }
+
   Signer signer() {
     return new Signer(FixedBytes.unhex(field(identity().signingKey, "signing_key")));
   }
@@ -76,7 +82,7 @@ public record NodeDirectory(Path path) {
     Signer signer = Signer.generate(new SecureRandom());
     TlsIdentity tls = TlsIdentity.generate();
     HexFormat hex = HexFormat.of();
-    write("node.json", new Settings(host.listen()));
+    write("node.json", new Settings(host.listen(), Node.DEFAULT_DEVICE_QUOTA_BYTES));
     write(
         "identity.json",
         new Identity(

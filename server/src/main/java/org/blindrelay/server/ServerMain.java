@@ -96,7 +96,8 @@ public final class ServerMain {
       throw notInMap(directory);
     }
     String organization = Disk.read(path.resolve(NodeDirectory.ORGANIZATION_FILE));
-    return new Node.Config(map, self, signer, Organization.fromJson(organization));
+    return new Node.Config(
+        map, self, signer, Organization.fromJson(organization), directory.deviceQuotaBytes());
   }
 
   private static Dialer dialer(ClusterMap map) {
