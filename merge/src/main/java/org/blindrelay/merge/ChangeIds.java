@@ -12,9 +12,6 @@ import org.jspecify.annotations.Nullable;
 final class ChangeIds {
   static final int ABSENT = -1;
 
-  /** A change's hint is its deepest dependency's page number, modulo this. */
-  static final int HINTS = 16;
-
   private final Graph graph;
   private final Sections sections;
   private final List<Hash> pageDigests;
@@ -34,6 +31,11 @@ final class ChangeIds {
     this.pageDigests = pageDigests;
     this.pages = new Page[pageDigests.size()];
     this.applied = Page.empty(graph.covered);
+  }
+
+  /** Four bits that tell where to look first. A change carries those of its deepest dependency. */
+  static int hint(int page) {
+    return page == 0 ? 0 : 1 + (page - 1) % 15;
   }
 
   void add(Hash id, PublicKey author) {
@@ -59,7 +61,7 @@ final class ChangeIds {
     int node = findInMemory(id);
     for (int pass = 0; pass < 2 && pagesRead < pages.length; pass++) {
       for (int number = pages.length - 1; number >= 0 && node == ABSENT; number--) {
-        if (pages[number] == null && (pass == 1 || number % HINTS == hint)) {
+        if (pages[number] == null && (pass == 1 || hint(number) == hint)) {
           page(number);
           node = findInMemory(id);
         }

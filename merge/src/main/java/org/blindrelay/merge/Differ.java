@@ -36,7 +36,7 @@ final class Differ {
   private void updateMap(Location map, JsonObject wanted) {
     for (Map.Entry<String, Slot> entry : map.map().entries()) {
       if (!wanted.has(entry.getKey())) {
-        editor.remove(map.path.key(entry.getKey()));
+        editor.remove(map, map.path.key(entry.getKey()));
       }
     }
     for (Map.Entry<String, JsonElement> entry : wanted.entrySet()) {
@@ -55,7 +55,7 @@ final class Differ {
     for (Alignment.Gap gap : Alignment.gapsFromEnd(had, printed(wanted))) {
       int paired = Math.min(gap.oldLength(), gap.newLength());
       for (int i = gap.oldLength() - 1; i >= paired; i--) {
-        editor.remove(list.item(gap.oldStart() + i).path);
+        editor.remove(list, list.item(gap.oldStart() + i).path);
       }
       for (int i = paired; i < gap.newLength(); i++) {
         editor.insert(list, gap.oldStart() + i, wanted.get(gap.newStart() + i));

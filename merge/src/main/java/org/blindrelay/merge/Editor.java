@@ -1,5 +1,7 @@
 package org.blindrelay.merge;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.gson.JsonArray;
 import com.google.gson.JsonElement;
 import com.google.gson.JsonObject;
@@ -84,8 +86,16 @@ final class Editor {
     fill(path, json);
   }
 
-  void remove(Path path) {
-    emit(Kind.REMOVE, path, Value.NULL);
+  void remove(Location parent, Path child) {
+    keep(parent);
+    emit(Kind.REMOVE, child, Value.NULL);
+  }
+
+  /** A value that outlived its removal shows only while it has content, so mark it as wanted. */
+  private void keep(Location container) {
+    if (container.path.length > 0 && container.slot().writes().isEmpty()) {
+      emit(Kind.KEEP, container.path, Value.mark(requireNonNull(container.slot().type())));
+    }
   }
 
   void insert(Location list, int index, JsonElement json) {
@@ -104,10 +114,12 @@ final class Editor {
     if (delete == 0 && insert.isEmpty()) {
       return;
     }
+    if (delete > 0) {
+      keep(string);
+    }
     Slot slot = string.slot();
+    dropUnshown(string);
     if (string.is(ValueType.STRING)) {
-      // The text may hold a conflicting value, which the author was not shown.
-      erase(string.path, slot.text(), 0, slot.text().length());
       long seed = Ids.seed(slot.winner().node());
       emit(Kind.ADOPT, string.path, Place.after(seed), Ids.START, Value.NULL);
     }
@@ -115,6 +127,22 @@ final class Editor {
     erase(string.path, slot.text(), at, delete);
     if (!insert.isEmpty()) {
       emit(Kind.TYPE, string.path, place, Ids.START, Value.string(Json.checkText(insert)));
+    }
+  }
+
+  /** Erases the conflicting values that a splice would otherwise bring into the shown text. */
+  private void dropUnshown(Location string) {
+    SharedText text = string.slot().text();
+    List<Slot.Write> writes = string.slot().writes();
+    if (string.is(ValueType.STRING)) {
+      erase(string.path, text, 0, text.length());
+    }
+    for (Slot.Write loser : writes.subList(0, Math.max(writes.size() - 1, 0))) {
+      long seed = Ids.seed(loser.node());
+      // A held change has named this string, so any text operation adopts it.
+      if (loser.value().type() == ValueType.STRING && text.sequence().contains(seed)) {
+        emit(Kind.ERASE, string.path, Place.after(seed), seed + Ids.SEED_LENGTH - 1, Value.NULL);
+      }
     }
   }
 

@@ -23,7 +23,9 @@ record Operation(Kind kind, Path path, Place place, long subject, Value value, l
     DETACH("detach"),
     NAME("create"),
     DELETE("delete the document"),
-    UNDELETE("undelete the document");
+    UNDELETE("undelete the document"),
+    /** Writes a container's mark without clearing it. */
+    KEEP("keep");
 
     final String verb;
 
@@ -45,7 +47,7 @@ record Operation(Kind kind, Path path, Place place, long subject, Value value, l
 
     boolean hasValue() {
       return switch (this) {
-        case SET, INCREMENT, TYPE, INSERT, ATTACH, NAME -> true;
+        case SET, INCREMENT, TYPE, INSERT, ATTACH, NAME, KEEP -> true;
         default -> false;
       };
     }

@@ -84,6 +84,7 @@ final class OperationReader {
       case INCREMENT -> type == ValueType.NUMBER;
       case TYPE, NAME -> type == ValueType.STRING;
       case ATTACH -> type == ValueType.BYTES && path.length == 1;
+      case KEEP -> type == ValueType.MAP || type == ValueType.LIST || type == ValueType.TEXT;
       case DETACH -> path.length == 1;
       default -> type != ValueType.BYTES;
     };

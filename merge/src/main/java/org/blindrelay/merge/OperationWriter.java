@@ -23,7 +23,7 @@ final class OperationWriter {
 
   static byte[] write(List<Operation> operations, History history, int depth) {
     OperationWriter writer = new OperationWriter(history, depth);
-    int hint = Math.max(depth - 1, 0) / Page.DEPTHS % ChangeIds.HINTS;
+    int hint = ChangeIds.hint(Math.max(depth - 1, 0) / Page.DEPTHS);
     if (hint > 0) {
       writer.out.u8(hint << 4 | HINT);
     }

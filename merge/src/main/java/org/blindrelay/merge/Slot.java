@@ -97,20 +97,26 @@ final class Slot {
       switch (operation.kind()) {
         case INCREMENT -> counter().add(new BigDecimal(operation.value().text()), context);
         case SET, ATTACH, DELETE -> set(operation.value(), context);
+        case KEEP -> add(operation.value(), context);
         default -> clear(context);
       }
     }
   }
 
   void set(Value value, Context context) {
-    List<Write> kept = unseenWrites(context);
-    int index = kept.size();
-    while (index > 0 && context.history.compare(kept.get(index - 1).node(), context.node) > 0) {
-      index--;
-    }
-    kept.add(index, new Write(context.node, value));
-    replace(kept, context);
+    add(value, context);
     clearContainers(context);
+  }
+
+  private void add(Value value, Context context) {
+    List<Write> kept = unseenWrites(context);
+    Write write = new Write(context.node, value);
+    int found =
+        Collections.binarySearch(
+            kept, write, (a, b) -> context.history.compare(a.node(), b.node()));
+    // Only a false snapshot can hold this very change already.
+    kept.add(found >= 0 ? found : -found - 1, write);
+    replace(kept, context);
   }
 
   void clear(Context context) {

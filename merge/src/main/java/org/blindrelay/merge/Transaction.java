@@ -82,7 +82,8 @@ public final class Transaction {
     if (pointer.isEmpty()) {
       throw new BlindrelayException("the whole value cannot be removed; delete the document");
     }
-    emit(Kind.REMOVE, editor.root().require(pointer).path, Value.NULL);
+    Path path = editor.root().require(pointer).path;
+    editor.atomically(() -> editor.remove(editor.root().require(Pointer.parent(pointer)), path));
   }
 
   public void insert(String listPointer, int index, JsonElement value) {

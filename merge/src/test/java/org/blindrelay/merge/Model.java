@@ -44,6 +44,7 @@ final class Model {
 
     Fact parent;
     boolean leftChild;
+    boolean keeps;
 
     /** For the characters of a string that was written whole, in order. */
     final List<Fact> seed = new ArrayList<>();
@@ -68,7 +69,9 @@ final class Model {
     if (edit instanceof RandomEdits.Set set) {
       write(path(set.pointer()), set.value());
     } else if (edit instanceof RandomEdits.Remove remove) {
-      add(Kind.REMOVE, path(remove.pointer()), null);
+      List<Object> path = path(remove.pointer());
+      keep(path.subList(0, path.size() - 1));
+      add(Kind.REMOVE, path, null);
     } else if (edit instanceof RandomEdits.Increment increment) {
       add(Kind.INCREMENT, path(increment.pointer()), new JsonPrimitive(increment.by()));
     } else if (edit instanceof RandomEdits.Insert insert) {
@@ -114,7 +117,18 @@ final class Model {
     return position;
   }
 
+  /** Taking from a value that has no write left gives it one, which overwrites nothing. */
+  private void keep(List<Object> path) {
+    if (!path.isEmpty() && winner(path).isEmpty()) {
+      JsonElement value = value(path).orElseThrow();
+      add(Kind.WRITE, path, value.isJsonPrimitive() ? new JsonPrimitive("") : value).keeps = true;
+    }
+  }
+
   private void splice(List<Object> path, RandomEdits.Splice splice) {
+    if (splice.delete() > 0) {
+      keep(path);
+    }
     Optional<Fact> plain = winner(path).filter(write -> !isText(write));
     if (plain.isPresent()) {
       characters(path).forEach(character -> add(Kind.ERASE, path, null).subject = character);
@@ -181,6 +195,7 @@ final class Model {
         .noneMatch(
             other ->
                 (other.kind == Kind.WRITE || other.kind == Kind.REMOVE)
+                    && !other.keeps
                     && startsWith(fact.path, other.path)
                     && other.past.contains(fact));
   }
