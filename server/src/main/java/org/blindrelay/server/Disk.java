@@ -16,13 +16,13 @@ import org.blindrelay.format.BlindrelayException;
 /** File operations whose failures name the file. */
 public final class Disk {
   /** Work on files. */
-  interface Work<T> {
+  public interface Work<T> {
     T run() throws IOException;
   }
 
   private Disk() {}
 
-  static <T> T attempt(String verb, Path path, Work<T> work) {
+  public static <T> T attempt(String verb, Path path, Work<T> work) {
     try {
       return work.run();
     } catch (NoSuchFileException e) {
@@ -33,12 +33,12 @@ public final class Disk {
     }
   }
 
-  static String read(Path file) {
+  public static String read(Path file) {
     return attempt("read", file, () -> Files.readString(file));
   }
 
   /** Replaces a file at once and whole. Only its owner can read it. */
-  static void write(Path file, String text) {
+  public static void write(Path file, String text) {
     attempt(
         "write",
         file,
@@ -61,7 +61,8 @@ public final class Disk {
     }
   }
 
-  private static List<Path> tree(Path root) {
+  /** A folder and all in it, or nothing if it does not exist. */
+  public static List<Path> tree(Path root) {
     return attempt(
         "list",
         root,

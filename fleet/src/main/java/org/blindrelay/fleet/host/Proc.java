@@ -30,13 +30,8 @@ public final class Proc {
         .orElse(0L);
   }
 
-  /** The most that a living process has had resident. */
-  public static long peakMemoryBytes(long pid) {
-    return kibibytes("/proc/" + pid + "/status", "VmHWM") * 1024;
-  }
-
   /** The cores that this process may use. */
-  static List<Integer> allowedCores() {
+  public static List<Integer> allowedCores() {
     List<Integer> cores = new ArrayList<>();
     for (String range :
         value("/proc/self/status", "Cpus_allowed_list")
@@ -61,7 +56,7 @@ public final class Proc {
         * MILLIS_PER_TICK;
   }
 
-  static String hardware() {
+  public static String hardware() {
     return String.format(
         Locale.ROOT,
         "%s, %d cores, %.0f GiB, %s, Java %s",

@@ -23,12 +23,14 @@ import org.blindrelay.format.BlindrelayException;
  * What one process saw of a run. A run on one machine has one of these.
  *
  * @param zero time 0
+ * @param clockDoubt how far this worker's clock may have been from the common one
  * @param preloaded the history and shore edits of each space that this worker loaded
  * @param violations those that needed no other worker's record to be seen
  */
 public record WorkerRecord(
     Machine machine,
     long zero,
+    long clockDoubt,
     Map<Integer, Holding> preloaded,
     List<DeviceRecord> devices,
     List<Server> servers,
@@ -63,9 +65,10 @@ public record WorkerRecord(
   /**
    * One start of a server.
    *
-   * @param serving when it served requests, or 0 if it was stopped first
+   * @param answering when it served requests, or 0 if it was killed first
+   * @param voting when it had caught up and counted toward quorums, or 0 likewise
    */
-  public record Start(String reason, long began, long listening, long serving) {}
+  public record Start(String reason, long began, long answering, long voting) {}
 
   /** A fault as it happened. */
   public record Fault(Workload.Fault.Kind kind, int server, long began, long ended) {}

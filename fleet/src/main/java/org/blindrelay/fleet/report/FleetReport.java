@@ -9,6 +9,7 @@ import java.util.Comparator;
 import java.util.List;
 import org.blindrelay.fleet.check.RunCheck;
 import org.blindrelay.fleet.check.Violations;
+import org.blindrelay.fleet.kit.Kit;
 import org.blindrelay.fleet.record.DeviceRecord;
 import org.blindrelay.fleet.record.WorkerRecord;
 import org.blindrelay.fleet.record.WorkerRecord.Machine;
@@ -20,27 +21,20 @@ public final class FleetReport {
   private static final Gson GSON =
       new GsonBuilder().setPrettyPrinting().serializeNulls().disableHtmlEscaping().create();
 
-  /**
-   * What was run.
-   *
-   * @param overrides how the run differed from the file
-   * @param allowanceNanos what the checks allow for the difference between machines' clocks
-   */
-  public record Subject(String name, List<String> overrides, Fleet fleet, long allowanceNanos) {}
-
   private final Violations violations;
   private final JsonObject json = new JsonObject();
 
   /** Checks all of a run's records, and computes its results. */
-  public FleetReport(Subject subject, List<WorkerRecord> records) {
-    Fleet fleet = subject.fleet();
-    violations = RunCheck.check(fleet, records, subject.allowanceNanos());
-    json.addProperty("workload", subject.name());
+  public FleetReport(Kit.Order order, List<WorkerRecord> records) {
+    Fleet fleet = order.fleet();
+    long allowance = 2 * records.stream().mapToLong(WorkerRecord::clockDoubt).max().orElse(0);
+    violations = RunCheck.check(fleet, records, allowance);
+    json.addProperty("workload", order.name());
     json.addProperty("seed", fleet.workload().seed());
-    json.add("overrides", GSON.toJsonTree(subject.overrides()));
+    json.add("overrides", GSON.toJsonTree(order.overrides()));
     json.addProperty("violations", violations.count());
     json.add("first_violations", GSON.toJsonTree(violations.examples()));
-    json.addProperty("clock_allowance_ms", Samples.millis(subject.allowanceNanos()));
+    json.addProperty("clock_allowance_ms", Samples.millis(allowance));
 
     ArrivalResults returning = new ArrivalResults(devices(fleet, records, Role.RETURNING));
     ArrivalResults fresh = new ArrivalResults(devices(fleet, records, Role.NEW));
@@ -54,7 +48,8 @@ public final class FleetReport {
     json.add("new", fresh.upToDate());
     addSteps("new", fresh);
     json.add("live", LiveResults.of(fleet, records));
-    json.add("server_starts", servers.starts());
+    json.add("server_starts", servers.starts(WorkerRecord.Start::answering));
+    json.add("server_starts_to_voting", servers.starts(WorkerRecord.Start::voting));
     json.add("servers", servers.each());
     addMachines(records, arrivals);
     json.add("timeline", returning.timeline(zero, fleet.workload().storm().windowSeconds()));

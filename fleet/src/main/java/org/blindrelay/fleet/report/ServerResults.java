@@ -4,9 +4,11 @@ import com.google.gson.JsonArray;
 import com.google.gson.JsonObject;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.ToLongFunction;
 import org.blindrelay.fleet.record.WorkerRecord;
 import org.blindrelay.fleet.record.WorkerRecord.Server;
 import org.blindrelay.fleet.record.WorkerRecord.Start;
+import org.jspecify.annotations.Nullable;
 
 /** What the servers used, and how long they took to start. */
 final class ServerResults {
@@ -26,12 +28,12 @@ final class ServerResults {
     return servers.stream().mapToLong(Server::cpuMillis).sum();
   }
 
-  JsonObject starts() {
+  JsonObject starts(ToLongFunction<Start> until) {
     Samples samples = new Samples();
     servers.stream()
         .flatMap(server -> server.starts().stream())
-        .filter(start -> start.serving() != 0)
-        .forEach(start -> samples.add(start.serving() - start.began()));
+        .filter(start -> until.applyAsLong(start) != 0)
+        .forEach(start -> samples.add(until.applyAsLong(start) - start.began()));
     return samples.times();
   }
 
@@ -54,10 +56,12 @@ final class ServerResults {
   private static JsonObject describe(Start start) {
     JsonObject json = new JsonObject();
     json.addProperty("after", start.reason());
-    json.addProperty("listening_ms", Samples.millis(start.listening() - start.began()));
-    json.addProperty(
-        "serving_ms",
-        start.serving() == 0 ? null : Samples.millis(start.serving() - start.began()));
+    json.addProperty("serving_ms", millisUntil(start, start.answering()));
+    json.addProperty("voting_ms", millisUntil(start, start.voting()));
     return json;
+  }
+
+  private static @Nullable Double millisUntil(Start start, long time) {
+    return time == 0 ? null : Samples.millis(time - start.began());
   }
 }

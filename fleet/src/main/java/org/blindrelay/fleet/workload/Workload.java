@@ -96,14 +96,16 @@ public record Workload(
   }
 
   public static Workload read(Path file) {
-    String json;
+    return parse(text(file));
+  }
+
+  public static String text(Path file) {
     try {
-      json = Files.readString(file);
+      return Files.readString(file);
     } catch (IOException e) {
       throw new BlindrelayException(
           "cannot read the workload " + file + " (" + e + "); examples are in workloads/", e);
     }
-    return parse(json);
   }
 
   public static Workload parse(String json) {

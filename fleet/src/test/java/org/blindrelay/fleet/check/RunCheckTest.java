@@ -254,6 +254,7 @@ class RunCheckTest {
     return new WorkerRecord(
         new WorkerRecord.Machine("", "", true, 0, 0, 0),
         0,
+        0,
         Map.of(0, new Holding(history, Tablet.HISTORY.id(), 0)),
         devices,
         List.of(),

@@ -1,0 +1,162 @@
+package org.blindrelay.fleet.kit;
+
+import static java.util.Objects.requireNonNull;
+
+import java.nio.file.FileSystem;
+import java.nio.file.FileSystems;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.IntStream;
+import org.blindrelay.access.Role;
+import org.blindrelay.client.Device;
+import org.blindrelay.client.DeviceOptions;
+import org.blindrelay.client.Unlock;
+import org.blindrelay.client.internal.Core;
+import org.blindrelay.fleet.host.Progress;
+import org.blindrelay.fleet.workload.Fleet;
+import org.blindrelay.fleet.workload.Names;
+import org.blindrelay.format.Hash;
+import org.blindrelay.format.Item;
+import org.blindrelay.format.Part;
+import org.blindrelay.format.PublicKey;
+import org.blindrelay.format.Signer;
+import org.blindrelay.secrets.ContentKey;
+import org.blindrelay.server.ClusterLayout;
+import org.blindrelay.server.Disk;
+import org.blindrelay.store.MemoryEngine;
+import org.blindrelay.store.SpaceStore;
+import org.blindrelay.store.Store;
+import org.blindrelay.transport.ClusterMapJson;
+
+/**
+ * Makes a run's {@link Kit}: founds the organization, enrols every device and grants its spaces,
+ * all in the product's usual way and with fresh random keys. The administrator, and devices that
+ * never sync, live only in memory.
+ */
+public final class Enrolment {
+  private static final int BUNDLE_LIMIT = Integer.MAX_VALUE;
+
+  private final Path dir;
+  private final Fleet fleet;
+  private final SecureRandom random = new SecureRandom();
+  private final byte[] unlockKey = ContentKey.generate(random).exportSecret();
+  private final Core admin =
+      Core.createOrganization(new MemoryEngine(), random, BUNDLE_LIMIT, "Tidewater");
+  private final Map<Integer, Roster.Author> authors = new ConcurrentHashMap<>();
+
+  private Enrolment(Path dir, Fleet fleet) {
+    this.dir = dir;
+    this.fleet = fleet;
+    note(Fleet.ADMINISTRATOR, admin.signer());
+  }
+
+  /** Fills an empty directory. There must be a host for each of the workload's servers. */
+  public static Kit prepare(
+      Path dir, Kit.Order order, List<ClusterLayout.Host> hosts, Progress progress) {
+    Enrolment enrolment = new Enrolment(dir, order.fleet());
+    Core admin = enrolment.admin;
+    String organization = admin.organization().toJson();
+    admin.connect(
+        ClusterMapJson.print(ClusterLayout.create(Kit.cluster(dir), hosts, organization)));
+    enrolment.enrolAll(progress);
+    List<Roster.Space> spaces = new ArrayList<>();
+    int count = enrolment.fleet.spaces();
+    progress.say("granting " + count + " spaces");
+    progress.showing(
+        () -> spaces.size() + " of " + count,
+        () -> IntStream.range(0, count).forEach(space -> spaces.add(enrolment.found(space))));
+    admin.seal();
+    admin.run(enrolment::spoolAccess);
+    String nonceSeed = Roster.hex(ContentKey.generate(enrolment.random).exportSecret());
+    return Kit.seal(
+        dir,
+        order,
+        new Roster(Roster.hex(enrolment.unlockKey), nonceSeed, enrolment.authors, spaces));
+  }
+
+  private void enrolAll(Progress progress) {
+    Path file = Kit.devices(dir);
+    Disk.attempt(
+        "write",
+        file,
+        () -> {
+          try (FileSystem zip = FileSystems.newFileSystem(file, Map.of("create", "true"))) {
+            progress.forEach(
+                "enrolling " + fleet.devices() + " devices",
+                IntStream.range(0, fleet.devices()).boxed().toList(),
+                device -> enrol(device, zip));
+            return true;
+          }
+        });
+  }
+
+  private void enrol(int number, FileSystem zip) {
+    String name = Names.device(number);
+    if (fleet.role(number) == Fleet.Role.IDLE) {
+      Core idle = Core.request(new MemoryEngine(), random, BUNDLE_LIMIT, name);
+      admin.enroll(idle.enrolmentRequest());
+      note(number, idle.signer());
+      return;
+    }
+    Path home = dir.resolve(name);
+    DeviceOptions options = DeviceOptions.defaults().withoutFsync();
+    try (Device device = Device.request(home, Unlock.key(unlockKey), name, options)) {
+      device.join(admin.enroll(device.enrolmentRequest()));
+      note(number, device.core().signer());
+    }
+    Kit.copyFiles(home, zip.getPath(String.valueOf(number)));
+    Disk.deleteTree(home);
+  }
+
+  private void note(int number, Signer signer) {
+    authors.put(
+        number, new Roster.Author(signer.publicKey().toString(), Roster.hex(signer.exportSeed())));
+  }
+
+  private Roster.Space found(int space) {
+    Hash id = admin.createSpace(Names.space(space));
+    List<Integer> writers = new ArrayList<>(fleet.followers(space));
+    Map<String, Role> roles = new HashMap<>();
+    writers.forEach(device -> roles.put(Names.device(device), Role.WRITER));
+    if (!roles.isEmpty()) {
+      admin.grant(id, roles);
+    }
+    writers.add(Fleet.ADMINISTRATOR);
+    return admin.transact(
+        () -> {
+          Map<Integer, String> grants = new HashMap<>();
+          for (int writer : writers) {
+            PublicKey author = PublicKey.fromHex(requireNonNull(authors.get(writer)).id());
+            grants.put(writer, admin.keyring().contextOf(id, author).grant().toString());
+          }
+          byte[] key = requireNonNull(admin.keyring().key(id, id)).exportSecret();
+          return new Roster.Space(id.toString(), Roster.hex(key), grants);
+        });
+  }
+
+  /** Writes out what the administrator's sync would have uploaded. */
+  private void spoolAccess() {
+    Store store = admin.holdings().store();
+    try (Spool spool = new Spool(Kit.access(dir))) {
+      for (Hash id : store.spaces()) {
+        SpaceStore space = store.space(id);
+        for (long position = 1; position <= space.end().position(); position++) {
+          Item item = Item.parseStored(id, requireNonNull(space.body(position)));
+          item.parts().forEach(part -> spoolPart(space, part, spool));
+          spool.add(item);
+        }
+      }
+    }
+  }
+
+  private static void spoolPart(SpaceStore space, Hash id, Spool spool) {
+    Part part = Part.decode(requireNonNull(space.part(id)));
+    part.children().forEach(child -> spoolPart(space, child, spool));
+    spool.add(space.id(), part);
+  }
+}

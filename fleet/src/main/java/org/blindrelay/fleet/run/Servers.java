@@ -1,0 +1,192 @@
+package org.blindrelay.fleet.run;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.joining;
+
+import java.io.File;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import org.blindrelay.fleet.host.Clock;
+import org.blindrelay.fleet.host.Cores;
+import org.blindrelay.fleet.host.Tasks;
+import org.blindrelay.fleet.record.WorkerRecord;
+import org.blindrelay.fleet.record.WorkerRecord.Start;
+import org.blindrelay.fleet.workload.Workload;
+import org.blindrelay.fleet.workload.Workload.Fault;
+import org.blindrelay.format.BlindrelayException;
+import org.blindrelay.server.LocalCluster;
+
+/** This worker's server processes from the restart before time 0 on, and what they use. */
+final class Servers implements AutoCloseable {
+  private static final int MEMORY_MIB_PER_CORE = 4096;
+  static final Duration START_LIMIT = Duration.ofMinutes(30);
+
+  /** One server. Guarded by its own lock. */
+  private static final class State {
+    final List<Start> starts = new ArrayList<>();
+    int kills;
+    int faults;
+    boolean serving;
+    long cpuAtZero;
+    long cpuMillis;
+    long peakDiskBytes;
+  }
+
+  private final LocalCluster cluster;
+  private final Map<Integer, State> states = new TreeMap<>();
+
+  Servers(Path dir, Workload workload, List<Integer> own, Cores cores) {
+    own.forEach(node -> states.put(node, new State()));
+    LocalCluster.Options options =
+        LocalCluster.Options.defaults()
+            .withOwned(true)
+            .withMemoryMib(MEMORY_MIB_PER_CORE * Math.max(1, workload.serverCores()))
+            .withIsolatable(
+                workload.faults().stream().anyMatch(f -> f.kind() == Fault.Kind.ISOLATE));
+    if (!own.isEmpty() && !cores.ofServer(0).isEmpty()) {
+      options =
+          options.withCpuSets(
+              IntStream.range(0, workload.servers())
+                  .mapToObj(
+                      node -> own.contains(node) ? cores.ofServer(own.indexOf(node)) : List.of())
+                  .map(set -> set.stream().map(String::valueOf).collect(joining(",")))
+                  .toList());
+    }
+    cluster = LocalCluster.open(dir, options);
+  }
+
+  LocalCluster cluster() {
+    return cluster;
+  }
+
+  boolean isEmpty() {
+    return states.isEmpty();
+  }
+
+  boolean owns(int node) {
+    return states.containsKey(node);
+  }
+
+  void startAll(String reason) {
+    Tasks.allAtOnce(states.keySet(), node -> start(node, reason));
+  }
+
+  void killAll() {
+    Tasks.allAtOnce(states.keySet(), this::kill);
+  }
+
+  /** Returns once the server counts toward quorums, or has been killed again. */
+  void start(int node, String reason) {
+    State state = state(node);
+    int kills;
+    long began = Clock.now();
+    synchronized (state) {
+      kills = state.kills;
+    }
+    long answering = 0;
+    long voting = 0;
+    try {
+      cluster.start(node);
+      cluster.awaitAnswering(node, START_LIMIT);
+      answering = Clock.now();
+      cluster.awaitServing(node, START_LIMIT);
+      voting = Clock.now();
+    } catch (BlindrelayException e) {
+      synchronized (state) {
+        if (state.kills == kills) {
+          throw e;
+        }
+      }
+    }
+    synchronized (state) {
+      state.serving |= state.kills == kills;
+      state.starts.add(new Start(reason, began, answering, state.kills == kills ? voting : 0));
+    }
+  }
+
+  void kill(int node) {
+    State state = state(node);
+    synchronized (state) {
+      state.kills++;
+      state.serving = false;
+      cluster.kill(node);
+    }
+  }
+
+  /** Counts a fault as begun, or with a negative step as ended. */
+  void countFault(int node, int step) {
+    State state = state(node);
+    synchronized (state) {
+      state.faults += step;
+    }
+  }
+
+  /** The servers that have caught up and are in no fault. */
+  List<Integer> healthy() {
+    return states.keySet().stream()
+        .filter(
+            node -> {
+              State state = state(node);
+              synchronized (state) {
+                return state.serving && state.faults == 0;
+              }
+            })
+        .toList();
+  }
+
+  void startCountingCpu() {
+    states.forEach((node, state) -> state.cpuAtZero = cluster.cpuMillis(node));
+  }
+
+  /** Returns the total since {@link #startCountingCpu}. */
+  long stopCountingCpu() {
+    states.forEach((node, state) -> state.cpuMillis = cluster.cpuMillis(node) - state.cpuAtZero);
+    return states.values().stream().mapToLong(state -> state.cpuMillis).sum();
+  }
+
+  /** Call it from one thread at a time. */
+  void sampleDisks() {
+    states.forEach(
+        (node, state) ->
+            state.peakDiskBytes =
+                Math.max(state.peakDiskBytes, size(cluster.dataDir(node).toFile())));
+  }
+
+  List<WorkerRecord.Server> records() {
+    List<WorkerRecord.Server> records = new ArrayList<>();
+    states.forEach(
+        (node, state) ->
+            records.add(
+                new WorkerRecord.Server(
+                    node,
+                    state.cpuMillis,
+                    cluster.peakMemoryBytes(node),
+                    state.peakDiskBytes,
+                    state.starts)));
+    return records;
+  }
+
+  @Override
+  public void close() {
+    states.keySet().forEach(this::kill);
+    cluster.down();
+  }
+
+  private State state(int node) {
+    return requireNonNull(states.get(node));
+  }
+
+  /** Files come and go meanwhile, which {@code File} counts as empty. */
+  private static long size(File file) {
+    File[] children = file.listFiles();
+    return children == null
+        ? file.length()
+        : Arrays.stream(children).mapToLong(Servers::size).sum();
+  }
+}

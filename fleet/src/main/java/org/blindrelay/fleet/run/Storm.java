@@ -1,0 +1,110 @@
+package org.blindrelay.fleet.run;
+
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+import org.blindrelay.fleet.host.Clock;
+import org.blindrelay.fleet.host.Tasks;
+import org.blindrelay.fleet.record.DeviceRecord.Purpose;
+import org.blindrelay.fleet.workload.Draws;
+import org.blindrelay.fleet.workload.Fleet;
+import org.blindrelay.fleet.workload.Workload;
+
+/**
+ * The timed phase of this worker's devices. Each gets a thread of its own when it is due, so no
+ * device ever waits for another, and a slow system meets the full load.
+ */
+final class Storm {
+  private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
+
+  private record Arrival(Tablet tablet, long afterZero) {}
+
+  private final Fleet fleet;
+  private final Workload.Storm settings;
+  private final List<Tablet> live;
+  private final List<Arrival> arrivals = new ArrayList<>();
+  private final Consumer<String> violations;
+  private final AtomicInteger arrived = new AtomicInteger();
+  private final AtomicInteger upToDate = new AtomicInteger();
+  private final AtomicInteger finished = new AtomicInteger();
+  private final AtomicInteger liveEdits = new AtomicInteger();
+
+  Storm(Fleet fleet, List<Tablet> tablets, Consumer<String> violations) {
+    this.fleet = fleet;
+    this.settings = fleet.workload().storm();
+    this.violations = violations;
+    this.live = tablets.stream().filter(tablet -> tablet.role() == Fleet.Role.LIVE).toList();
+    for (Tablet tablet : tablets) {
+      if (fleet.arrives(tablet.number())) {
+        arrivals.add(new Arrival(tablet, Workload.nanos(fleet.arrivalSeconds(tablet.number()))));
+      }
+    }
+    arrivals.sort(Comparator.comparingLong(Arrival::afterZero));
+  }
+
+  /** Brings the live devices online. They stay open until {@link #run} returns. */
+  void connectLiveDevices() {
+    Tasks.allAtOnce(
+        live,
+        tablet -> {
+          tablet.openOnLink();
+          tablet.sync(Purpose.ONLINE, Clock.now());
+        });
+  }
+
+  void run(long zero) {
+    try (Tasks devices = Tasks.unbounded()) {
+      live.forEach(tablet -> devices.start(() -> play(tablet, () -> stayLive(tablet, zero))));
+      for (Arrival arrival : arrivals) {
+        long due = zero + arrival.afterZero;
+        Clock.sleepUntil(due);
+        devices.start(() -> play(arrival.tablet, () -> arrive(arrival.tablet, due)));
+      }
+      devices.join();
+    }
+  }
+
+  String status() {
+    return "%s of %d arrived, %s up to date, %s finished; %s live edits"
+        .formatted(arrived, arrivals.size(), upToDate, finished, liveEdits);
+  }
+
+  private void play(Tablet tablet, Runnable part) {
+    long cpu = THREADS.getCurrentThreadCpuTime();
+    Workload workload = fleet.workload();
+    tablet.network().begin(workload.drops(), workload.draws("drops", tablet.number()));
+    Tablets.guard(tablet, violations, part);
+    tablet.account(THREADS.getCurrentThreadCpuTime() - cpu);
+  }
+
+  private void arrive(Tablet tablet, long due) {
+    arrived.incrementAndGet();
+    tablet.openOnLink();
+    if (tablet.sync(Purpose.FIRST, due)) {
+      upToDate.incrementAndGet();
+      tablet.readAfterArrival();
+      long again = due + Workload.nanos(settings.resyncSeconds());
+      Clock.sleepUntil(again);
+      tablet.sync(Purpose.SECOND, again);
+    }
+    finished.incrementAndGet();
+  }
+
+  private void stayLive(Tablet tablet, long zero) {
+    Draws draws = fleet.workload().draws("live", tablet.number());
+    Editor editor = new Editor(fleet, tablet, draws, Long.MAX_VALUE);
+    double at = draws.exponential(settings.liveIntervalSeconds());
+    while (at < settings.windowSeconds()) {
+      long due = zero + Workload.nanos(at);
+      Clock.sleepUntil(due);
+      editor.edit().wasDue(due);
+      liveEdits.incrementAndGet();
+      tablet.sync(Purpose.LIVE, due);
+      at += draws.exponential(settings.liveIntervalSeconds());
+    }
+  }
+}

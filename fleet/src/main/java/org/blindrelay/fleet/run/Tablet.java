@@ -1,0 +1,238 @@
+package org.blindrelay.fleet.run;
+
+import static java.util.Objects.requireNonNull;
+
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.blindrelay.client.Device;
+import org.blindrelay.client.DeviceOptions;
+import org.blindrelay.client.Space;
+import org.blindrelay.client.SyncListener;
+import org.blindrelay.client.SyncOptions;
+import org.blindrelay.client.SyncResult;
+import org.blindrelay.fleet.host.Clock;
+import org.blindrelay.fleet.kit.Kit;
+import org.blindrelay.fleet.net.DeviceNetwork;
+import org.blindrelay.fleet.record.DeviceRecord;
+import org.blindrelay.fleet.record.DeviceRecord.Meeting;
+import org.blindrelay.fleet.record.DeviceRecord.Purpose;
+import org.blindrelay.fleet.record.DeviceRecord.Read;
+import org.blindrelay.fleet.record.DeviceRecord.Sync;
+import org.blindrelay.fleet.record.DeviceRecord.Times;
+import org.blindrelay.fleet.record.Fingerprints;
+import org.blindrelay.fleet.record.SpaceLog;
+import org.blindrelay.fleet.record.SpaceRecord;
+import org.blindrelay.fleet.workload.Fleet;
+import org.blindrelay.fleet.workload.Names;
+import org.blindrelay.fleet.workload.Workload;
+import org.blindrelay.format.Bundle;
+import org.blindrelay.format.Hash;
+import org.blindrelay.format.Item;
+import org.blindrelay.format.PublicKey;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One simulated device: the shipped client in a home of its own, and the simulator's notes on it.
+ * One thread at a time uses it.
+ */
+final class Tablet implements AutoCloseable {
+  private final Kit kit;
+  private final int number;
+  private final Path home;
+  private final DeviceNetwork network;
+  private final Map<Hash, SpaceLog> logs = new LinkedHashMap<>();
+  private final Map<Integer, Space> spaces = new HashMap<>();
+  private final Map<Integer, List<String>> acked = new HashMap<>();
+  private final List<Sync> syncs = new ArrayList<>();
+  private final List<Meeting> meetings = new ArrayList<>();
+  private final List<Read> reads = new ArrayList<>();
+  private @Nullable Device device;
+  private int mark = -1;
+  private long readsDone;
+  private long cpuNanos;
+  private DeviceNetwork.Usage usage = new DeviceNetwork.Usage(0, 0, 0);
+
+  Tablet(Kit kit, int number, Path home, DeviceNetwork network) {
+    this.kit = kit;
+    this.number = number;
+    this.home = home;
+    this.network = network;
+    for (int space : kit.fleet().follows(number)) {
+      logs.put(kit.roster().spaceId(space), new SpaceLog(space));
+    }
+  }
+
+  int number() {
+    return number;
+  }
+
+  Fleet.Role role() {
+    return kit.fleet().role(number);
+  }
+
+  Path home() {
+    return home;
+  }
+
+  DeviceNetwork network() {
+    return network;
+  }
+
+  /** Opens the device with the default settings, on its simulated link. */
+  void openOnLink() {
+    open(DeviceOptions.defaults().withSocketFactory(network));
+  }
+
+  /** Opens the device for work that is not timed, on the plain network. */
+  void openUntimed() {
+    open(DeviceOptions.defaults().withoutFsync());
+  }
+
+  private void open(DeviceOptions options) {
+    device = Device.open(home, kit.roster().unlock(), options);
+  }
+
+  Device device() {
+    return requireNonNull(device, "the device is closed");
+  }
+
+  Space space(int space) {
+    return spaces.computeIfAbsent(space, unused -> device().space(Names.space(space)));
+  }
+
+  SpaceLog log(int space) {
+    return requireNonNull(logs.get(kit.roster().spaceId(space)));
+  }
+
+  /** Notes how much the store holds, in spaces that it may not know yet. Returns the mark. */
+  int mark() {
+    Map<Hash, Long> counts = new HashMap<>();
+    device().spaces().forEach(space -> counts.put(space.id(), space.itemCount()));
+    logs.forEach((id, log) -> log.mark(counts.getOrDefault(id, 0L)));
+    return ++mark;
+  }
+
+  void met(Tablet partner) {
+    meetings.add(new Meeting(partner.number, mark(), partner.mark()));
+  }
+
+  /** Syncs until up to date, or until the deadline. Returns which it was. */
+  boolean sync(Purpose purpose, long due) {
+    int before = mark();
+    Watcher watcher = new Watcher();
+    long started = Clock.now();
+    long left = due + Workload.nanos(kit.fleet().workload().deadlineSeconds()) - started;
+    Duration timeout = Duration.ofNanos(Math.max(1_000_000, left));
+    SyncResult result =
+        device().sync(SyncOptions.defaults().withTimeout(timeout).withListener(watcher));
+    long returned = Clock.now();
+    mark();
+    long completed = Clock.fromNanoTime(result.completedNanos());
+    syncs.add(
+        new Sync(
+            purpose,
+            new Times(due, started, watcher.lastAck, watcher.lastStore, completed, returned),
+            result.upToDate() ? null : String.join("; ", result.problems()),
+            before,
+            result.changesSent(),
+            result.changesReceived()));
+    return result.upToDate();
+  }
+
+  /** Reads document 0 of the home space and of the first shared space. */
+  void readAfterArrival() {
+    List<Reading> readings =
+        kit.fleet().follows(number).subList(0, 2).stream()
+            .map(space -> Reading.read(space(space), space, 0))
+            .toList();
+    readsDone = Clock.now();
+    readings.forEach(reading -> reads.add(reading.digest(mark)));
+  }
+
+  void readEverything() {
+    for (int space : kit.fleet().follows(number)) {
+      for (String name : space(space).documents()) {
+        reads.add(Reading.read(space(space), space, Names.documentNumber(name)).digest(mark));
+      }
+    }
+  }
+
+  /** Ends the timed phase. */
+  void account(long cpu) {
+    cpuNanos = cpu;
+    usage = network.usage();
+  }
+
+  /** The ids of the bundles that this device was told are saved, by space. */
+  Map<Integer, List<String>> acked() {
+    return acked;
+  }
+
+  /** Reads the whole of the open store, to see what it held at each mark. */
+  DeviceRecord audit(Map<PublicKey, Integer> authors, Consumer<String> violations) {
+    Map<Hash, Space> known = new HashMap<>();
+    device().spaces().forEach(space -> known.put(space.id(), space));
+    List<SpaceRecord> records = new ArrayList<>();
+    logs.forEach(
+        (id, log) -> {
+          SpaceLog.Audit audit = log.audit(number, violations);
+          Space space = known.get(id);
+          if (space != null) {
+            space.inventory(item -> audit(item, authors, audit));
+          }
+          records.add(audit.finish());
+        });
+    return new DeviceRecord(number, records, syncs, meetings, reads, readsDone, usage, cpuNanos);
+  }
+
+  private static void audit(Item item, Map<PublicKey, Integer> authors, SpaceLog.Audit audit) {
+    if (item instanceof Bundle bundle) {
+      audit.bundle(
+          requireNonNull(authors.get(bundle.context().author()), "a stranger wrote a bundle"),
+          Fingerprints.of(bundle.id()),
+          bundle.changes().stream().map(change -> Fingerprints.of(change.id())).toList());
+    } else {
+      audit.otherItem();
+    }
+  }
+
+  @Override
+  public void close() {
+    if (device != null) {
+      device.close();
+    }
+    device = null;
+    spaces.clear();
+  }
+
+  /** Notes what the client reports during one sync. */
+  private final class Watcher implements SyncListener {
+    long lastAck;
+    long lastStore;
+
+    @Override
+    public void acked(Item item) {
+      SpaceLog log = logs.get(item.space());
+      if (log != null && item instanceof Bundle) {
+        lastAck = Clock.now();
+        log.acked(Fingerprints.of(item.id()), lastAck);
+        acked.computeIfAbsent(log.space(), unused -> new ArrayList<>()).add(item.id().toString());
+      }
+    }
+
+    @Override
+    public void stored(Item item) {
+      lastStore = Clock.now();
+      SpaceLog log = logs.get(item.space());
+      if (log != null && item instanceof Bundle && role() == Fleet.Role.LIVE) {
+        log.stored(Fingerprints.of(item.id()), lastStore);
+      }
+    }
+  }
+}

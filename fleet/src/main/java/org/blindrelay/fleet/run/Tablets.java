@@ -1,0 +1,218 @@
+package org.blindrelay.fleet.run;
+
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.toMap;
+
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CancellationException;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.blindrelay.client.SyncOptions;
+import org.blindrelay.client.SyncResult;
+import org.blindrelay.fleet.host.Clock;
+import org.blindrelay.fleet.host.Progress;
+import org.blindrelay.fleet.host.Tasks;
+import org.blindrelay.fleet.kit.Kit;
+import org.blindrelay.fleet.net.DeviceNetwork;
+import org.blindrelay.fleet.net.Line;
+import org.blindrelay.fleet.net.Traffic;
+import org.blindrelay.fleet.record.DeviceRecord;
+import org.blindrelay.fleet.workload.Fleet;
+import org.blindrelay.fleet.workload.Fleet.Role;
+import org.blindrelay.fleet.workload.Workload;
+import org.blindrelay.format.BlindrelayException;
+import org.blindrelay.format.PublicKey;
+import org.blindrelay.server.Disk;
+
+/** This worker's devices, which are whole ships, and the untimed steps before and after a storm. */
+final class Tablets implements AutoCloseable {
+  private static final SyncOptions PATIENT =
+      SyncOptions.defaults().withTimeout(Duration.ofMinutes(30));
+
+  private final Kit kit;
+  private final Fleet fleet;
+  private final Progress progress;
+  private final List<Tablet> all = new ArrayList<>();
+
+  Tablets(Kit kit, Share share, Path dir, Traffic traffic, Progress progress) {
+    this.kit = kit;
+    this.fleet = kit.fleet();
+    this.progress = progress;
+    Workload.Link link = fleet.workload().link();
+    Map<Integer, Line> lines = new HashMap<>();
+    for (int device = 0; device < fleet.devices(); device++) {
+      int ship = fleet.ship(device);
+      if (share.has(ship) && fleet.role(device) != Role.IDLE) {
+        Line line =
+            link == null
+                ? null
+                : lines.computeIfAbsent(link.perShip() ? ship : device, unused -> new Line(link));
+        Path home = dir.resolve(String.valueOf(device));
+        all.add(new Tablet(kit, device, home, new DeviceNetwork(traffic, line)));
+      }
+    }
+  }
+
+  /** Runs a device's part and closes it. Whatever the client throws is a violation. */
+  static void guard(Tablet tablet, Consumer<String> violations, Runnable part) {
+    try (tablet) {
+      part.run();
+    } catch (CancellationException stopped) {
+      throw stopped;
+    } catch (RuntimeException e) {
+      StackTraceElement[] trace = e.getStackTrace();
+      violations.accept(
+          "device "
+              + tablet.number()
+              + " failed: "
+              + e
+              + (trace.length == 0 ? "" : " at " + trace[0]));
+    }
+  }
+
+  List<Tablet> all() {
+    return all;
+  }
+
+  void unpack() {
+    kit.unpack(all.stream().collect(toMap(Tablet::number, Tablet::home)));
+  }
+
+  /**
+   * Shipmates go one after another, and each uploads the snapshots that it decides to publish, so
+   * that the next sees them as it would in service.
+   */
+  void downloadHistory() {
+    forEachShipAtSea("syncing the history to", crew -> crew.forEach(Tablets::catchUp));
+  }
+
+  /** Fetches what was published after a device's own turn. */
+  void downloadTheRest() {
+    forEachShipAtSea("finishing the syncs of", crew -> crew.forEach(Tablets::catchUp));
+  }
+
+  void sail() {
+    forEachShipAtSea("sailing", crew -> Voyage.sail(fleet, crew));
+  }
+
+  void prepareLiveDevices() {
+    forEachShip(
+        "syncing the live devices of",
+        t -> t.role() == Role.LIVE,
+        crew -> crew.forEach(Tablets::catchUp));
+  }
+
+  /** Set-up skips fsync. What it left unwritten must not fall to a timed one. */
+  void flush() {
+    Tasks.forEach(
+        all,
+        tablet ->
+            Disk.tree(tablet.home()).stream().filter(Files::isRegularFile).forEach(Tablets::force));
+  }
+
+  /** The bundles that any of these devices was told are saved, by space. */
+  Map<Integer, Set<String>> acked() {
+    Map<Integer, Set<String>> acked = new HashMap<>();
+    for (Tablet tablet : all) {
+      tablet
+          .acked()
+          .forEach(
+              (space, ids) -> acked.computeIfAbsent(space, unused -> new HashSet<>()).addAll(ids));
+    }
+    return acked;
+  }
+
+  void compareSamples(Consumer<String> violations) {
+    forEach(
+        "reading every document on the sampled devices",
+        all.stream().filter(tablet -> fleet.isSampled(tablet.number())).toList(),
+        tablet ->
+            guard(
+                tablet,
+                violations,
+                () -> {
+                  tablet.openUntimed();
+                  if (tablet.sync(DeviceRecord.Purpose.FINAL, Clock.now())) {
+                    tablet.readEverything();
+                  }
+                }));
+  }
+
+  List<DeviceRecord> audit(Consumer<String> violations) {
+    Map<PublicKey, Integer> authors = kit.roster().numbers();
+    List<DeviceRecord> records = Collections.synchronizedList(new ArrayList<>());
+    forEach(
+        "auditing the devices' stores",
+        all,
+        tablet ->
+            guard(
+                tablet,
+                violations,
+                () -> {
+                  tablet.openUntimed();
+                  records.add(tablet.audit(authors, violations));
+                }));
+    return records;
+  }
+
+  @Override
+  public void close() {
+    all.forEach(Tablet::close);
+  }
+
+  private void forEachShipAtSea(String step, Consumer<List<Tablet>> action) {
+    forEachShip(
+        step, tablet -> tablet.role() == Role.RETURNING || tablet.role() == Role.LOST, action);
+  }
+
+  private void forEachShip(String step, Predicate<Tablet> who, Consumer<List<Tablet>> action) {
+    Collection<List<Tablet>> crews =
+        all.stream()
+            .filter(who)
+            .collect(groupingBy(tablet -> fleet.ship(tablet.number())))
+            .values();
+    forEach(step + " " + crews.size() + " ships", crews, action);
+  }
+
+  private <T> void forEach(String step, Collection<T> items, Consumer<T> action) {
+    if (!items.isEmpty()) {
+      progress.forEach(step, items, action);
+    }
+  }
+
+  private static void catchUp(Tablet tablet) {
+    try (tablet) {
+      tablet.openUntimed();
+      do {
+        SyncResult result = tablet.device().sync(PATIENT);
+        if (!result.upToDate()) {
+          throw new BlindrelayException(
+              "set-up failed: device " + tablet.number() + " cannot sync: " + result.problems());
+        }
+      } while (tablet.device().core().transact(tablet.device().core().outbox()::unackedItems) > 0);
+    }
+  }
+
+  private static void force(Path file) {
+    Disk.attempt(
+        "fsync",
+        file,
+        () -> {
+          try (FileChannel channel = FileChannel.open(file)) {
+            channel.force(true);
+            return true;
+          }
+        });
+  }
+}

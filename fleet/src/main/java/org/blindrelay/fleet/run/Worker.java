@@ -1,0 +1,235 @@
+package org.blindrelay.fleet.run;
+
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.IntFunction;
+import org.blindrelay.fleet.host.Clock;
+import org.blindrelay.fleet.host.Cores;
+import org.blindrelay.fleet.host.MachineMeter;
+import org.blindrelay.fleet.host.Progress;
+import org.blindrelay.fleet.host.Tasks;
+import org.blindrelay.fleet.kit.Kit;
+import org.blindrelay.fleet.net.Traffic;
+import org.blindrelay.fleet.record.DeviceRecord;
+import org.blindrelay.fleet.record.WorkerRecord;
+import org.blindrelay.fleet.record.WorkerRecord.Machine;
+import org.blindrelay.fleet.team.Team;
+import org.blindrelay.fleet.workload.Workload;
+import org.blindrelay.format.ClusterMap;
+import org.blindrelay.format.Hash;
+import org.blindrelay.server.LocalCluster;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One process's part of a run, from empty stores to its record. All workers follow this one script,
+ * each with its own share of the servers and the ships, and wait for each other between steps. On
+ * one machine there is one worker, with everything.
+ */
+public final class Worker {
+  private static final long DISK_SAMPLE_NANOS = 1_000_000_000;
+
+  /** Lets threads reach their first sleep before time 0. */
+  private static final long LEAD_NANOS = 100_000_000;
+
+  /**
+   * What a worker does.
+   *
+   * @param dir an empty directory for its stores
+   * @param start the earliest time 0, if there is one
+   */
+  public record Job(Share servers, Share ships, Path dir, @Nullable Instant start) {}
+
+  /** When a worker's last sync and fault ended, and what its devices were told is saved. */
+  private record Done(long at, Map<Integer, Set<String>> acked) {}
+
+  private final Kit kit;
+  private final Workload workload;
+  private final Job job;
+  private final Team team;
+  private final Progress progress;
+  private final List<Integer> ownServers;
+  private final Path clusterDir;
+  private final LocalCluster unconfined;
+  private final Traffic traffic;
+  private final BulkLoader loader;
+  private final Tablets tablets;
+  private final List<String> violations = Collections.synchronizedList(new ArrayList<>());
+
+  private Worker(Kit kit, Job job, Team team, Progress progress) {
+    this.kit = kit;
+    this.workload = kit.fleet().workload();
+    this.job = job;
+    this.team = team;
+    this.progress = progress;
+    this.ownServers = job.servers.of(workload.servers());
+    this.clusterDir = job.dir.resolve("cluster");
+    kit.copyCluster(ownServers, clusterDir);
+    this.unconfined =
+        LocalCluster.open(clusterDir, LocalCluster.Options.defaults().withOwned(true));
+    this.traffic =
+        new Traffic(unconfined.map().nodes().stream().map(ClusterMap.Node::address).toList());
+    this.loader = new BulkLoader(kit, unconfined, job.servers, job.dir.resolve("shore"));
+    this.tablets = new Tablets(kit, job.ships, job.dir.resolve("devices"), traffic, progress);
+  }
+
+  /** No server that it starts outlives the call. */
+  public static WorkerRecord run(Kit kit, Job job, Team team, Progress progress) {
+    Worker worker = new Worker(kit, job, team, progress);
+    try (Tablets unused = worker.tablets) {
+      worker.setUp();
+      return worker.measure();
+    }
+  }
+
+  private void setUp() {
+    tablets.unpack();
+    if (!ownServers.isEmpty()) {
+      loader.loadHistory(progress);
+    }
+    whileServing(
+        "history",
+        () -> {
+          tablets.downloadHistory();
+          team.meet("snapshots published");
+          tablets.downloadTheRest();
+        });
+    if (!ownServers.isEmpty()) {
+      loader.loadShoreEdits(progress);
+    }
+    try (Tasks atSea = Tasks.unbounded()) {
+      atSea.start(tablets::sail);
+      whileServing("shore edits", tablets::prepareLiveDevices);
+      atSea.join();
+    }
+    tablets.flush();
+  }
+
+  private void whileServing(String content, Runnable work) {
+    team.meet(content + " loaded");
+    progress.say("starting the servers with the " + content);
+    try {
+      Tasks.allAtOnce(ownServers, unconfined::start);
+      ownServers.forEach(node -> unconfined.awaitServing(node, Servers.START_LIMIT));
+      team.meet(content + " served");
+      work.run();
+      team.meet(content + " synced");
+    } finally {
+      Tasks.allAtOnce(ownServers, unconfined::stop);
+    }
+  }
+
+  private WorkerRecord measure() {
+    Cores cores = Cores.divide(ownServers.size(), workload.serverCores(), !tablets.all().isEmpty());
+    team.meet("set up");
+    progress.say("restarting the servers: " + cores.description());
+    try (Servers servers = new Servers(clusterDir, workload, ownServers, cores)) {
+      Faults faults = new Faults(team, servers, traffic, progress);
+      Storm storm = new Storm(kit.fleet(), tablets.all(), violations::add);
+      long zero;
+      Machine machine;
+      cores.confineDevices();
+      try {
+        servers.startAll("set-up");
+        team.meet("serving");
+        storm.connectLiveDevices();
+        zero = agreeOnZero();
+        machine = timed(servers, storm, faults, cores, zero);
+      } finally {
+        cores.release();
+      }
+      // One question for each bundle of the history would have cost the servers measurable CPU.
+      loader.spaces().forEach(space -> awaitCopies(servers, List.of(space), loader::allBundles, 0));
+      team.meet("checked");
+      progress.say("killing and restarting all servers");
+      servers.killAll();
+      team.meet("killed");
+      servers.startAll("the last kill");
+      team.meet("restarted");
+      tablets.compareSamples(violations::add);
+      team.meet("compared");
+      List<WorkerRecord.Server> used = servers.records();
+      servers.killAll();
+      List<DeviceRecord> devices = tablets.audit(violations::add);
+      return new WorkerRecord(
+          machine,
+          zero,
+          team.clockDoubtNanos(),
+          loader.holdings(),
+          devices,
+          used,
+          faults.happened(),
+          violations);
+    }
+  }
+
+  private long agreeOnZero() {
+    team.meet("live devices connected");
+    long earliest = job.start == null ? 0 : Clock.nanos(job.start);
+    team.post("zero", Math.max(earliest, Clock.now() + LEAD_NANOS + team.lagNanos()));
+    return Collections.max(team.collect("zero", Long.class));
+  }
+
+  /** Runs from time 0 until every acked change is on three servers. */
+  private Machine timed(Servers servers, Storm storm, Faults faults, Cores cores, long zero) {
+    Clock.sleepUntil(zero - LEAD_NANOS / 2);
+    progress.say("time 0");
+    traffic.clear();
+    servers.startCountingCpu();
+    MachineMeter meter = new MachineMeter(cores);
+    try (Tasks sampler = Tasks.unbounded();
+        Tasks restarts = Tasks.unbounded();
+        Tasks phase = Tasks.unbounded()) {
+      sampler.start(
+          () -> {
+            while (true) {
+              servers.sampleDisks();
+              Clock.sleepUntil(Clock.now() + DISK_SAMPLE_NANOS);
+            }
+          });
+      phase.start(() -> storm.run(zero));
+      phase.start(() -> faults.run(workload.faults(), zero, restarts));
+      progress.showing(storm::status, phase::join);
+      settle(servers);
+      Machine machine = meter.read(servers.stopCountingCpu());
+      restarts.join();
+      return machine;
+    }
+  }
+
+  private void settle(Servers servers) {
+    progress.say("waiting until every acked change is on three servers");
+    team.post("done", new Done(Clock.now(), tablets.acked()));
+    if (!ownServers.isEmpty()) {
+      List<Done> all = team.collect("done", Done.class);
+      long last = all.stream().mapToLong(Done::at).max().orElseThrow();
+      IntFunction<List<Hash>> owed =
+          space -> {
+            Set<Hash> ids = new HashSet<>(loader.lastBundles(space));
+            for (Done done : all) {
+              done.acked.getOrDefault(space, Set.of()).forEach(id -> ids.add(Hash.fromHex(id)));
+            }
+            return List.copyOf(ids);
+          };
+      awaitCopies(
+          servers, loader.spaces(), owed, last + Workload.nanos(workload.deadlineSeconds()));
+    }
+    team.meet("settled");
+  }
+
+  private void awaitCopies(
+      Servers servers, List<Integer> spaces, IntFunction<List<Hash>> bundles, long deadline) {
+    List<CopyCheck.Owed> owed = new ArrayList<>();
+    for (int space : spaces) {
+      Hash id = kit.roster().spaceId(space);
+      List<Hash> ids = bundles.apply(space);
+      loader.ownReplicas(id).forEach(node -> owed.add(new CopyCheck.Owed(node, space, id, ids)));
+    }
+    new CopyCheck(servers.cluster()::missing, violations::add).await(owed, deadline);
+  }
+}

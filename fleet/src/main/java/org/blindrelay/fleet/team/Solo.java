@@ -1,0 +1,38 @@
+package org.blindrelay.fleet.team;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+
+/** A team of one, who must post on a topic before collecting it. */
+public final class Solo implements Team {
+  private final Map<String, Object> posts = new ConcurrentHashMap<>();
+
+  @Override
+  public void post(String topic, Object value) {
+    posts.put(topic, value);
+  }
+
+  @Override
+  public <T> List<T> collect(String topic, Class<T> type) {
+    return List.of(type.cast(requireNonNull(posts.get(topic))));
+  }
+
+  @Override
+  public void meet(String topic) {}
+
+  @Override
+  public long lagNanos() {
+    return 0;
+  }
+
+  @Override
+  public long clockDoubtNanos() {
+    return 0;
+  }
+
+  @Override
+  public void close() {}
+}

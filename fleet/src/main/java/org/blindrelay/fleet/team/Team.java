@@ -1,0 +1,26 @@
+package org.blindrelay.fleet.team;
+
+import java.util.List;
+
+/**
+ * The workers of one run, as one of them sees the others. Every worker posts once on each topic.
+ * Thread-safe.
+ */
+public interface Team extends AutoCloseable {
+  void post(String topic, Object value);
+
+  /** Waits until every worker has posted on the topic, and returns what they posted. */
+  <T> List<T> collect(String topic, Class<T> type);
+
+  /** Waits until every worker has come this far. */
+  void meet(String topic);
+
+  /** Time that news needs to reach all workers. */
+  long lagNanos();
+
+  /** How far this worker's clock may be from the team's, at any time since it joined. */
+  long clockDoubtNanos();
+
+  @Override
+  void close();
+}

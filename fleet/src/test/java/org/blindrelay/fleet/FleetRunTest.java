@@ -1,0 +1,49 @@
+package org.blindrelay.fleet;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.gson.JsonObject;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.concurrent.TimeUnit;
+import org.blindrelay.fleet.report.FleetReport;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+class FleetRunTest {
+  @TempDir Path dir;
+
+  @Test
+  @Timeout(value = 8, unit = TimeUnit.MINUTES)
+  void theSmokeWorkloadPassesEveryCheck() {
+    FleetReport report =
+        FleetRun.run(Workloads.SMOKE, new FleetRun.Options(null, false, dir), System.err);
+
+    assertThat(report.violations()).as(report.summary()).isZero();
+    JsonObject json = report.json();
+    assertThat(count(json, "returning")).isEqualTo(12);
+    assertThat(count(json, "new")).isEqualTo(1);
+    assertThat(count(json, "returning_second_sync")).isEqualTo(12);
+    assertThat(count(json.getAsJsonObject("live"), "acked")).isPositive();
+    assertThat(json.getAsJsonArray("faults")).hasSize(4);
+    assertThat(json.get("server_cpu_ms_per_device").getAsDouble()).isPositive();
+    assertThat(json.get("confinement").toString())
+        .contains(json.get("confined_as_written").getAsBoolean() ? "of its own" : "not confined");
+  }
+
+  @Test
+  void aDirectoryWithFilesIsLeftAlone() throws IOException {
+    Path notes = Files.writeString(dir.resolve("notes"), "mine");
+    assertThatThrownBy(
+            () -> FleetRun.run(Workloads.SMOKE, new FleetRun.Options(null, false, dir), System.err))
+        .hasMessageContaining("is not empty");
+    assertThat(notes).hasContent("mine");
+  }
+
+  private static int count(JsonObject json, String key) {
+    return json.getAsJsonObject(key).get("count").getAsInt();
+  }
+}
