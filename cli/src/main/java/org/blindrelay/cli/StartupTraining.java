@@ -12,7 +12,11 @@ import org.blindrelay.client.DeviceOptions;
 import org.blindrelay.client.PeerServer;
 import org.blindrelay.client.SyncOptions;
 import org.blindrelay.client.Unlock;
+import org.blindrelay.format.ClusterMap;
+import org.blindrelay.server.ClusterLayout;
 import org.blindrelay.server.Disk;
+import org.blindrelay.server.LocalCluster;
+import org.blindrelay.server.ServerMain;
 
 /**
  * Does what everyday commands do, on two throw-away devices. The launcher runs this once after each
@@ -47,6 +51,26 @@ final class StartupTraining {
       Output.print(Report.toJson(admin.status()) + admin.space("s").document("d").json());
       tablet.syncWithPeer(
           "127.0.0.1:" + server.port(), SyncOptions.defaults().withTimeout(Duration.ofSeconds(10)));
+      admin.connect(startNodes(dir.resolve("c"), admin.organizationJson()));
+      admin.sync(SyncOptions.defaults().withTimeout(Duration.ofSeconds(10)));
     }
+  }
+
+  /** Nodes inherit the archive, so they run here too, in this process and until it exits. */
+  private static String startNodes(Path dir, String organization) {
+    LocalCluster cluster =
+        LocalCluster.create(
+            dir,
+            ClusterMap.REPLICAS,
+            LocalCluster.freeBasePort(),
+            organization,
+            LocalCluster.Options.defaults());
+    for (int i = 0; i < ClusterMap.REPLICAS; i++) {
+      Path node = ClusterLayout.node(dir, i).path();
+      Thread thread = new Thread(() -> ServerMain.run(node));
+      thread.setDaemon(true);
+      thread.start();
+    }
+    return cluster.clusterJson();
   }
 }

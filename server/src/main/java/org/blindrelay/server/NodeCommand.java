@@ -6,7 +6,6 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.stream.Collectors;
 import org.blindrelay.format.BlindrelayException;
 
 /** The command line that runs one node in a JVM of its own, from this JVM's class path. */
@@ -25,9 +24,7 @@ final class NodeCommand {
           "-XX:ParallelGCThreads=2",
           "-Xms160m",
           "-Xmn96m",
-          "-XX:+ExitOnOutOfMemoryError",
-          // Otherwise each killed node leaves a file in the temporary folder.
-          "-XX:-UsePerfData");
+          "-XX:+ExitOnOutOfMemoryError");
 
   private NodeCommand() {}
 
@@ -38,36 +35,27 @@ final class NodeCommand {
 
   static ProcessBuilder of(
       NodeDirectory node, int number, LocalCluster.Options options, List<String> properties) {
-    List<String> command = new ArrayList<>();
+    List<String> wrappers = new ArrayList<>();
     if (isInstalled("setsid")) {
-      command.add("setsid"); // Out of reach of the terminal's Ctrl-C and hang-up.
+      wrappers.add("setsid"); // Out of reach of the terminal's Ctrl-C and hang-up.
     }
     if (!options.cpuSets().isEmpty()) {
       if (!isInstalled("taskset")) {
         throw new BlindrelayException("confining nodes to cores needs taskset; install util-linux");
       }
-      command.addAll(List.of("taskset", "-c", options.cpuSets().get(number)));
+      wrappers.addAll(List.of("taskset", "-c", options.cpuSets().get(number)));
     }
-    command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
-    command.addAll(JVM_FLAGS);
+    List<String> command = new ArrayList<>(JVM_FLAGS);
     // Half for the heap; the rest is RocksDB's, Netty's and the page cache's.
     command.add("-Xmx" + options.memoryMib() / 2 + "m");
     command.addAll(options.jvmOptions());
     command.addAll(properties);
     command.addAll(List.of(MAIN, node.path().toString()));
-    ProcessBuilder builder = new ProcessBuilder(command).directory(node.path().toFile());
-    // Not an argument, since only a short command line can be read back from a process.
-    builder.environment().put("CLASSPATH", absoluteClassPath());
+    ProcessBuilder builder = ChildJvm.of(wrappers, command).directory(node.path().toFile());
     builder.environment().putIfAbsent("MALLOC_ARENA_MAX", "4");
     return builder
         .redirectErrorStream(true)
         .redirectOutput(ProcessBuilder.Redirect.appendTo(node.log().toFile()));
-  }
-
-  private static String absoluteClassPath() {
-    return Arrays.stream(System.getProperty("java.class.path").split(File.pathSeparator))
-        .map(entry -> Path.of(entry).toAbsolutePath().toString())
-        .collect(Collectors.joining(File.pathSeparator));
   }
 
   private static boolean isInstalled(String program) {

@@ -27,6 +27,8 @@ public final class ServerMain {
   /** gRPC logs a stack trace for each client that misbehaves. Held so that its level is kept. */
   private static final Logger GRPC_LOG = Logger.getLogger("io.grpc");
 
+  private static final String NETTY = "io.grpc.netty.shaded.io.netty.";
+
   private ServerMain() {}
 
   /** Takes the node's directory. */
@@ -49,6 +51,10 @@ public final class ServerMain {
   /** Blocks until SIGTERM or SIGINT. Throws if the node cannot start, or has been superseded. */
   public static void run(Path path) {
     GRPC_LOG.setLevel(Level.SEVERE);
+    // Netty's flight recorder events cost a tenth of a second at start, and its leak hunt costs
+    // CPU.
+    System.setProperty(NETTY + "jfr.enabled", "false");
+    System.setProperty(NETTY + "leakDetection.level", "disabled");
     NodeDirectory directory = new NodeDirectory(path);
     Node.Config config = config(directory);
     CompletableFuture<Void> stopped = new CompletableFuture<>();
