@@ -5,10 +5,10 @@ import org.blindrelay.store.Engine;
 import org.jspecify.annotations.Nullable;
 
 /** An engine that passes every call on, for decorators to extend. */
-abstract class ForwardingEngine implements Engine {
+public abstract class ForwardingEngine implements Engine {
   private final Engine engine;
 
-  ForwardingEngine(Engine engine) {
+  protected ForwardingEngine(Engine engine) {
     this.engine = engine;
   }
 

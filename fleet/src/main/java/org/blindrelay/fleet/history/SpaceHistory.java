@@ -46,11 +46,13 @@ public final class SpaceHistory {
   }
 
   private final SpaceKeys keys;
+  private final int bundleLimit;
   private final Sink sink;
   private final ChangeCipher cipher;
   private final Map<Integer, Hash> lastBundles = new HashMap<>();
 
-  private SpaceHistory(SpaceKeys keys, Sink sink) {
+  private SpaceHistory(SpaceKeys keys, int bundleLimit, Sink sink) {
+    this.bundleLimit = bundleLimit;
     this.keys = keys;
     this.sink = sink;
     this.cipher = new ChangeCipher(keys.nonces());
@@ -58,7 +60,13 @@ public final class SpaceHistory {
 
   /** Runs on the caller's thread. Different spaces may be built at once. */
   public static void build(HistoryPlan plan, int space, SpaceKeys keys, Sink sink) {
-    SpaceHistory history = new SpaceHistory(keys, sink);
+    build(plan, space, keys, Integer.MAX_VALUE, sink);
+  }
+
+  /** The same, for authors who put at most so many changes in a bundle. */
+  public static void build(
+      HistoryPlan plan, int space, SpaceKeys keys, int bundleLimit, Sink sink) {
+    SpaceHistory history = new SpaceHistory(keys, bundleLimit, sink);
     List<Written> documents = history.create(plan.fleet().documents(space));
     plan.replay(
         space,
@@ -112,7 +120,8 @@ public final class SpaceHistory {
               document.topic);
       sealed.applyTo(document.state);
       for (Change change : sealed.changes()) {
-        while (!open.add(change, sourcesOf(document), List.of())) {
+        while (open.changeCount() >= bundleLimit
+            || !open.add(change, sourcesOf(document), List.of())) {
           open = new BundleBuilder(keys.context(author), seal());
         }
         document.source = null;
