@@ -9,12 +9,14 @@ import java.util.List;
 import java.util.Random;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiFunction;
+import java.util.function.Supplier;
 import org.blindrelay.client.internal.Core;
 import org.blindrelay.client.internal.DeviceHome;
 import org.blindrelay.client.internal.Names;
 import org.blindrelay.client.sync.Online;
 import org.blindrelay.client.sync.Syncer;
 import org.blindrelay.format.PublicKey;
+import org.blindrelay.reconcile.Link;
 import org.blindrelay.store.Engine;
 import org.blindrelay.transport.GrpcDialer;
 import org.blindrelay.transport.PeerListener;
@@ -88,12 +90,11 @@ public final class Device implements AutoCloseable {
 
   /** Opens a device. The time this takes does not depend on what it holds. */
   public static Device open(Path home, Unlock unlock, DeviceOptions options) {
-    return start(
-        home,
-        unlock,
-        options,
-        false,
-        (engine, random) -> Core.open(engine, random, options.bundleLimit));
+    return start(home, unlock, options, false, opening(options));
+  }
+
+  private static BiFunction<Engine, Random, Core> opening(DeviceOptions options) {
+    return (engine, random) -> Core.open(engine, random, options.bundleLimit);
   }
 
   private static Device start(
@@ -104,7 +105,14 @@ public final class Device implements AutoCloseable {
       BiFunction<Engine, Random, Core> load) {
     Random random = new SecureRandom();
     DeviceHome.Mode mode = new DeviceHome.Mode(create, options.fsync, options.lockWait);
-    DeviceHome home = DeviceHome.open(directory, unlock.lock, mode, random);
+    return load(DeviceHome.open(directory, unlock.lock, mode, random), options, random, load);
+  }
+
+  private static Device load(
+      DeviceHome home,
+      DeviceOptions options,
+      Random random,
+      BiFunction<Engine, Random, Core> load) {
     try {
       return new Device(home, load.apply(home.engine(), random), options);
     } catch (RuntimeException e) {
@@ -217,8 +225,25 @@ public final class Device implements AutoCloseable {
 
   /** Lets other devices of the organization sync the spaces that they share with this one. */
   public PeerServer servePeers(InetSocketAddress address) {
-    Syncer syncer = syncer();
-    PeerListener listener = PeerListener.start(address, syncer::acceptPeer);
+    return listen(address, syncer()::acceptPeer);
+  }
+
+  /**
+   * Closes this device and goes on serving peers from its directory, which is opened only while one
+   * is connected. Between their visits other programs can use the device.
+   */
+  public PeerServer closeAndServePeers(InetSocketAddress address) {
+    core.organization(); // Refuses now if the device has not joined.
+    Random random = core.random();
+    OnDemandPeers peers =
+        new OnDemandPeers(() -> load(home.reopen(random), options, random, opening(options)));
+    PeerServer server = listen(address, peers::accept);
+    close();
+    return server;
+  }
+
+  private static PeerServer listen(InetSocketAddress address, Supplier<Link.Listener> links) {
+    PeerListener listener = PeerListener.start(address, links);
     return new PeerServer() {
       @Override
       public int port() {
@@ -250,7 +275,7 @@ public final class Device implements AutoCloseable {
     }
   }
 
-  private Syncer syncer() {
+  Syncer syncer() {
     return new Syncer(core, new GrpcDialer(options.sockets));
   }
 

@@ -16,18 +16,6 @@ import org.blindrelay.store.sqlite.SqliteEngine;
 public final class DeviceHome implements AutoCloseable {
   private static final String STORE_FILE = "store.db";
 
-  private final Path directory;
-  private final HomeLock lock;
-  private final ContentKey storeKey;
-  private final Engine engine;
-
-  private DeviceHome(Path directory, HomeLock lock, ContentKey storeKey, Engine engine) {
-    this.directory = directory;
-    this.lock = lock;
-    this.storeKey = storeKey;
-    this.engine = engine;
-  }
-
   /**
    * How to open a directory.
    *
@@ -35,35 +23,65 @@ public final class DeviceHome implements AutoCloseable {
    */
   public record Mode(boolean create, boolean fsync, Duration lockWait) {}
 
+  /** Finds the store key, once the directory is locked. */
+  private interface KeySource {
+    ContentKey get() throws IOException;
+  }
+
+  private final Path directory;
+  private final Mode mode;
+  private final HomeLock lock;
+  private final ContentKey storeKey;
+  private final Engine engine;
+
+  private DeviceHome(Path directory, Mode mode, KeySource key, Random random) throws IOException {
+    this.directory = directory;
+    this.mode = mode;
+    this.lock = HomeLock.acquire(directory, mode.lockWait);
+    try {
+      this.storeKey = key.get();
+      Engine file = SqliteEngine.open(directory.resolve(STORE_FILE), mode.fsync);
+      this.engine = new EncryptedEngine(file, storeKey, random);
+    } catch (IOException | RuntimeException e) {
+      lock.close();
+      throw e;
+    }
+  }
+
   public static DeviceHome open(Path directory, KeyLock keyLock, Mode mode, Random random) {
-    KeyFile keyFile = new KeyFile(directory);
     try {
       if (mode.create) {
         Files.createDirectories(directory);
-      } else if (!keyFile.exists()) {
+      } else if (!new KeyFile(directory).exists()) {
         throw noDevice(directory);
       }
-      HomeLock lock = HomeLock.acquire(directory, mode.lockWait);
-      try {
-        ContentKey storeKey;
-        if (keyFile.exists()) {
-          storeKey = keyFile.unlock(keyLock);
-        } else if (Files.exists(directory.resolve(STORE_FILE))) {
-          throw noDevice(directory);
-        } else {
-          storeKey = ContentKey.generate(random);
-          keyFile.write(keyLock.lock(storeKey, random), mode.fsync);
-        }
-        Engine files = SqliteEngine.open(directory.resolve(STORE_FILE), mode.fsync);
-        return new DeviceHome(
-            directory, lock, storeKey, new EncryptedEngine(files, storeKey, random));
-      } catch (IOException | RuntimeException e) {
-        lock.close();
-        throw e;
-      }
+      return new DeviceHome(
+          directory, mode, () -> storeKey(directory, keyLock, mode, random), random);
     } catch (IOException e) {
       throw unusable(directory, e);
     }
+  }
+
+  /** Opens the directory again after {@link #close}, with the key that is already unlocked. */
+  public DeviceHome reopen(Random random) {
+    try {
+      return new DeviceHome(directory, mode, () -> storeKey, random);
+    } catch (IOException e) {
+      throw unusable(directory, e);
+    }
+  }
+
+  private static ContentKey storeKey(Path directory, KeyLock keyLock, Mode mode, Random random)
+      throws IOException {
+    KeyFile keyFile = new KeyFile(directory);
+    if (keyFile.exists()) {
+      return keyFile.unlock(keyLock);
+    } else if (Files.exists(directory.resolve(STORE_FILE))) {
+      throw noDevice(directory);
+    }
+    ContentKey storeKey = ContentKey.generate(random);
+    keyFile.write(keyLock.lock(storeKey, random), mode.fsync);
+    return storeKey;
   }
 
   private static BlindrelayException noDevice(Path directory) {

@@ -1,0 +1,98 @@
+package org.blindrelay.client.internal;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.blindrelay.access.Action;
+import org.blindrelay.access.DeviceKeys;
+import org.blindrelay.access.Role;
+import org.blindrelay.format.Hash;
+import org.blindrelay.store.Batch;
+import org.junit.jupiter.api.Test;
+
+class KeyDeliveryTest {
+  private final Office office = new Office(2);
+  private final Core admin = office.admin;
+  private final Hash space = office.space;
+
+  @Test
+  void aNewMemberReadsEveryEarlierEpoch() {
+    for (String name : List.of("one", "two", "three")) {
+      office.write(admin, name);
+      office.member(name, Role.READER);
+      admin.remove(space, name);
+    }
+    assertThat(office.fields(office.member("late", Role.READER))).hasSize(3);
+  }
+
+  @Test
+  void aGrantThatRacesARotationIsMendedByAnyHolder() {
+    office.member("leaver", Role.WRITER);
+    Core reader = office.member("reader", Role.READER);
+    Core deputy = office.administrator("deputy");
+    deputy.remove(space, "leaver");
+    office.write(deputy, "under-new-key");
+    office.carry(deputy, reader);
+    Core newcomer = office.member("newcomer", Role.WRITER);
+    office.carry(deputy, newcomer);
+    assertThat(newcomer.missingKeys(space)).singleElement().asString().contains("aurora", "deputy");
+
+    office.carry(admin, reader); // Without the newcomer's request.
+    office.carry(reader, newcomer);
+    assertThat(newcomer.missingKeys(space)).isEmpty();
+    assertThat(office.fields(newcomer)).containsExactly("under-new-key");
+  }
+
+  @Test
+  void aDeviceWithABadWrapAsksAndGetsAGoodOne() {
+    office.write(admin, "report");
+    Core victim = office.enrol("victim");
+    DeviceKeys wrong =
+        new DeviceKeys(victim.identity().id(), admin.identity().keys().encryptionKey());
+    List<Grantee> grantee = List.of(new Grantee("victim", wrong, Role.READER));
+    admin.run(() -> admin.workspace().membership(space).grant(grantee));
+    office.carry(admin, victim);
+    assertThat(victim.missingKeys(space)).isNotEmpty();
+    office.settle(victim, admin);
+    assertThat(victim.missingKeys(space)).isEmpty();
+    assertThat(victim.spaceId("aurora")).isEqualTo(space);
+    assertThat(office.fields(victim)).containsExactly("report");
+  }
+
+  @Test
+  void anEpochThatNobodyCanOpenBlocksNoWriterAndStopsMatteringWithItsAuthor() {
+    Core vandal = office.member("vandal", Role.WRITER);
+    Action junk = new Action.Rotate(Hash.ZERO, List.of(space), new byte[0]);
+    vandal.with(parts -> parts.recorder.record(space, junk, Wrapping.NONE, new Batch()));
+    office.carry(vandal, admin);
+    office.write(admin, "still-writing");
+    assertThat(admin.missingKeys(space)).singleElement().asString().contains("vandal");
+    admin.remove(space, "vandal");
+    assertThat(admin.missingKeys(space)).isEmpty();
+    assertThat(office.fields(office.member("late", Role.READER))).containsExactly("still-writing");
+  }
+
+  @Test
+  void inALargeSpaceAMemberOpensTheNewKeyFromItsOwnSheetOrFromAShipmate() {
+    Map<String, Role> roles = new TreeMap<>();
+    List<Core> crowd = new ArrayList<>();
+    for (int i = 0; i < 150; i++) {
+      crowd.add(office.enrol("tablet-" + i));
+      roles.put("tablet-" + i, Role.WRITER);
+    }
+    admin.grant(space, roles);
+    crowd.forEach(device -> office.carry(admin, device));
+    admin.remove(space, "tablet-149");
+    Hash epoch = office.context(admin).epoch();
+    Core first = crowd.get(0);
+    office.carry(admin, first);
+    List<Core> others = crowd.subList(1, 20);
+    others.forEach(device -> office.carry(first, device));
+    assertThat(others).anyMatch(device -> !office.hasKey(device, epoch));
+    others.forEach(device -> office.settle(device, first));
+    assertThat(others).allMatch(device -> office.hasKey(device, epoch));
+  }
+}

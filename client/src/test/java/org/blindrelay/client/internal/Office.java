@@ -1,0 +1,149 @@
+package org.blindrelay.client.internal;
+
+import com.google.gson.JsonObject;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import org.blindrelay.access.Role;
+import org.blindrelay.access.SpaceAccess;
+import org.blindrelay.client.Document;
+import org.blindrelay.client.HeldEdits;
+import org.blindrelay.client.Member;
+import org.blindrelay.format.ChangeContext;
+import org.blindrelay.format.Hash;
+import org.blindrelay.format.Item;
+import org.blindrelay.format.Part;
+import org.blindrelay.format.PublicKey;
+import org.blindrelay.format.Statement;
+import org.blindrelay.store.Batch;
+import org.blindrelay.store.MemoryEngine;
+
+/** An organization of devices in memory, between which a test carries items by hand. */
+final class Office {
+  static final int BUNDLE_LIMIT = 1000;
+
+  final Random random;
+  final Core admin;
+  final Hash space;
+
+  Office(long seed) {
+    random = new Random(seed);
+    admin = Core.createOrganization(new MemoryEngine(), fork(), BUNDLE_LIMIT, "Tidewater");
+    space = admin.createSpace("aurora");
+  }
+
+  Random fork() {
+    return new Random(random.nextLong());
+  }
+
+  Core enrol(String name) {
+    Core device = Core.request(new MemoryEngine(), fork(), BUNDLE_LIMIT, name);
+    device.join(admin.enroll(device.enrolmentRequest()));
+    return device;
+  }
+
+  /** Enrols a device, grants it the space, and brings it up to date with the administrator. */
+  Core member(String name, Role role) {
+    Core device = enrol(name);
+    admin.grant(space, Map.of(name, role));
+    carry(admin, device);
+    return device;
+  }
+
+  /** The same for a second administrator of the organization. */
+  Core administrator(String name) {
+    Core device = enrol(name);
+    admin.with(parts -> parts.administration.promote(name));
+    carryDirectory(admin, device);
+    carry(admin, device);
+    return device;
+  }
+
+  void carry(Core from, Core to) {
+    deliver(from, items(from, space), to);
+  }
+
+  void carryDirectory(Core from, Core to) {
+    deliver(from, items(from, admin.organization().directory()), to);
+  }
+
+  /** Carries items around the devices until a round brings nothing new. */
+  void settle(Core... devices) {
+    for (int before = -1, now = 0; now != before; ) {
+      before = now;
+      now = 0;
+      for (int i = 0; i < devices.length; i++) {
+        Core next = devices[(i + 1) % devices.length];
+        carry(devices[i], next);
+        now += items(next, space).size();
+      }
+    }
+  }
+
+  static List<Item> items(Core device, Hash space) {
+    List<Item> items = new ArrayList<>();
+    device.seal();
+    device.run(() -> device.workspace().inventory(space, items::add));
+    return items;
+  }
+
+  /** Delivers items in the given order, with those sheets of keys that the receiver would fetch. */
+  static void deliver(Core from, List<Item> items, Core to) {
+    for (Item item : items) {
+      if (item instanceof Statement record && record.isAccessRecord()) {
+        PublicKey receiver = to.identity().id();
+        for (List<Hash> next = SpaceAccess.partsFor(receiver, record); !next.isEmpty(); ) {
+          byte[] sheet = from.holdings().store().space(item.space()).part(next.get(0));
+          if (sheet == null) {
+            break;
+          }
+          to.holdings().store().space(item.space()).addPart(Part.decode(sheet));
+          next = SpaceAccess.childrenFor(receiver, Part.decode(sheet));
+        }
+      }
+      to.run(() -> to.holdings().admit(item, new Batch()));
+    }
+    to.afterDownload();
+  }
+
+  Document report(Core device) {
+    return device.documents().document(device, space, "report");
+  }
+
+  /** Sets one field of the report, in a bundle of its own. */
+  void write(Core device, String field) {
+    JsonObject report = report(device).exists() ? report(device).read() : new JsonObject();
+    report.addProperty(field, true);
+    report(device).put(report);
+    device.seal();
+  }
+
+  Set<String> fields(Core device) {
+    return report(device).exists() ? report(device).read().keySet() : Set.of();
+  }
+
+  List<HeldEdits> held(Core device) {
+    return device.with(parts -> parts.membership(space).held());
+  }
+
+  void admitAll(Core device) {
+    List<Hash> bundles = held(device).stream().map(HeldEdits::bundle).toList();
+    device.run(() -> device.workspace().membership(space).admit(bundles));
+  }
+
+  List<String> memberNames(Core device) {
+    return device.with(parts -> parts.membership(space).members()).stream()
+        .map(Member::name)
+        .toList();
+  }
+
+  ChangeContext context(Core device) {
+    return device.transact(() -> device.keyring().writeContext(space));
+  }
+
+  boolean hasKey(Core device, Hash epoch) {
+    return device.transact(() -> device.keyring().key(space, epoch) != null);
+  }
+}

@@ -1,0 +1,170 @@
+package org.blindrelay.client.internal;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.blindrelay.access.Role;
+import org.blindrelay.client.DeviceStatus;
+import org.blindrelay.client.HeldEdits;
+import org.blindrelay.format.Bundle;
+import org.blindrelay.format.Hash;
+import org.blindrelay.format.Item;
+import org.blindrelay.store.MemoryEngine;
+import org.junit.jupiter.api.Test;
+
+class RemovalTest {
+  private final Office office = new Office(1);
+  private final Core admin = office.admin;
+  private final Hash space = office.space;
+  private final Core leaver = office.member("leaver", Role.WRITER);
+  private final Core mate = office.member("mate", Role.WRITER);
+
+  @Test
+  void whatTheRemoverSawStaysAndTheRestIsHeldUntilAdmitted() {
+    office.write(leaver, "first");
+    office.write(leaver, "second");
+    office.carry(leaver, admin);
+    admin.remove(space, "leaver");
+    office.write(leaver, "late");
+    office.carry(leaver, mate);
+    office.write(mate, "built-on-late");
+    office.settle(admin, mate, leaver);
+    for (Core device : List.of(admin, mate, leaver)) {
+      assertThat(office.fields(device))
+          .containsExactlyInAnyOrder("first", "second", "built-on-late");
+      assertThat(office.held(device)).extracting(HeldEdits::author).containsExactly("leaver");
+    }
+    assertThat(Stream.of(admin, leaver, mate).map(device -> device.status().heldChanges()))
+        .containsExactly(1L, 1L, 0L);
+    Hash bundle = office.held(admin).get(0).bundle();
+    assertThat(admin.<List<String>>with(parts -> parts.describe(space, bundle)))
+        .singleElement()
+        .asString()
+        .contains("report", "late");
+
+    office.admitAll(admin);
+    office.carry(admin, mate);
+    assertThat(office.fields(mate)).contains("late").hasSize(4);
+    assertThat(office.held(mate)).isEmpty();
+  }
+
+  @Test
+  void keptBundlesTakeEffectAlsoWhenTheRemovalArrivesFirst() {
+    office.write(leaver, "first");
+    office.write(leaver, "second");
+    office.carry(leaver, admin);
+    admin.remove(space, "leaver");
+    List<Item> items = Office.items(admin, space);
+    items.sort(Comparator.comparing(item -> item instanceof Bundle));
+    for (Item item : items) {
+      Office.deliver(admin, List.of(item), mate);
+      office.fields(mate);
+    }
+    assertThat(office.fields(mate)).containsExactlyInAnyOrder("first", "second");
+  }
+
+  @Test
+  void aRemovedDeviceThatGetsEveryItemStillLacksTheNewKey() {
+    admin.remove(space, "leaver");
+    office.settle(admin, mate, leaver);
+    assertThat(office.hasKey(leaver, office.context(mate).epoch())).isFalse();
+    assertThat(leaver.status().notices()).anyMatch(notice -> notice.contains("was removed"));
+    assertThatThrownBy(() -> office.write(leaver, "x")).hasMessageContaining("no longer a member");
+  }
+
+  @Test
+  void concurrentRemovalsKeepWhatBothKeepAndNeedAThirdEpoch() {
+    Core deputy = office.member("deputy", Role.ADMIN);
+    office.write(leaver, "seen-by-both");
+    office.carry(leaver, deputy);
+    office.write(leaver, "seen-by-one");
+    office.carry(leaver, admin);
+    admin.remove(space, "leaver");
+    deputy.remove(space, "leaver");
+    deputy.remove(space, "mate");
+    List<Hash> earlier = List.of(office.context(admin).epoch(), office.context(deputy).epoch());
+    office.settle(admin, deputy);
+    assertThat(office.fields(admin)).containsExactly("seen-by-both");
+    Hash epoch = office.context(admin).epoch();
+    office.settle(admin, deputy, mate, leaver);
+    assertThat(epoch).isNotIn(earlier);
+    assertThat(Stream.of(deputy, mate, leaver).map(device -> office.hasKey(device, epoch)))
+        .containsExactly(true, false, false);
+  }
+
+  @Test
+  void aDemotedWriterReadsOnButItsUnseenEditsAreHeld() {
+    office.write(leaver, "unseen");
+    admin.grant(space, Map.of("leaver", Role.READER));
+    office.write(admin, "new");
+    office.settle(admin, leaver);
+    assertThat(office.fields(leaver)).containsExactly("new");
+    assertThatThrownBy(() -> office.write(leaver, "x")).hasMessageContaining("'reader'");
+  }
+
+  @Test
+  void theRecoveryKeyUndoesWhatAThiefDidInADispute() {
+    Core thief = office.member("thief", Role.ADMIN);
+    Core late = office.member("late", Role.WRITER);
+    office.write(late, "work");
+    admin.remove(space, "thief");
+    thief.remove(space, "admin");
+    office.settle(admin, thief, late);
+    assertThat(office.memberNames(admin)).containsExactly("leaver", "mate");
+    assertThat(admin.status().notices()).anyMatch(notice -> notice.contains("removed each other"));
+
+    String kit = admin.with(parts -> parts.administration.exportRecoveryKey());
+    Core root = Core.recover(new MemoryEngine(), office.fork(), Office.BUNDLE_LIMIT, kit);
+    office.settle(root, admin, mate);
+    root.remove(space, "thief");
+    office.settle(root, admin, late, mate, thief);
+    assertThat(office.memberNames(mate)).containsExactly("admin", "late", "leaver", "mate");
+    assertThat(office.fields(mate)).containsExactly("work");
+    assertThat(office.hasKey(thief, office.context(late).epoch())).isFalse();
+  }
+
+  @Test
+  void erasingRefusesToLoseUnsavedWorkUnlessForcedAndANewGrantBringsTheSpaceBack() {
+    office.write(admin, "old");
+    office.carry(admin, leaver);
+    office.write(leaver, "unsaved");
+    assertThatThrownBy(() -> erase(true)).hasMessageContaining("has not been removed");
+    admin.run(() -> admin.workspace().membership(space).remove(List.of("leaver"), true));
+    office.carry(admin, leaver);
+    assertThat(leaver.<List<String>>with(parts -> parts.erasure().obeyRemovals())).isEmpty();
+    assertThatThrownBy(() -> erase(false)).hasMessageContaining("--force");
+
+    erase(true);
+    assertThat(Office.items(leaver, space)).isEmpty();
+    assertThat(office.hasKey(leaver, space)).isFalse();
+    for (Item item : Office.items(admin, space)) {
+      Office.deliver(admin, List.of(item), leaver);
+      assertThat(leaver.status())
+          .isEqualTo(new DeviceStatus(0, leaver.status().unackedItems(), 0, 0, List.of()));
+    }
+    admin.grant(space, Map.of("leaver", Role.READER));
+    office.carry(admin, leaver);
+    assertThat(leaver.spaceId("aurora")).isEqualTo(space);
+    assertThat(office.fields(leaver)).containsExactly("old");
+  }
+
+  @Test
+  void aRefusedRemovalOrGrantWritesNothing() {
+    int before = Office.items(admin, space).size();
+    assertThatThrownBy(() -> admin.remove(space, "admin")).hasMessageContaining("itself");
+    assertThatThrownBy(() -> admin.remove(space, "recovery key")).hasMessageContaining("cannot");
+    assertThatThrownBy(() -> admin.remove(space, "nobody")).hasMessageContaining("not a member");
+    assertThatThrownBy(() -> mate.remove(space, "leaver")).hasMessageContaining("'admin'");
+    assertThatThrownBy(() -> admin.grant(space, Map.of("mate", Role.ADMIN, "nobody", Role.READER)))
+        .hasMessageContaining("No device called nobody");
+    assertThat(Office.items(admin, space)).hasSize(before);
+  }
+
+  private void erase(boolean force) {
+    leaver.run(() -> leaver.workspace().erasure().erase(space, force));
+  }
+}
