@@ -40,38 +40,6 @@ final class KeyRepairs {
     }
   }
 
-  /** The epochs without a key here, newest first. */
-  static List<AccessRecord> lacking(Workspace workspace, SpaceAccess access) {
-    List<AccessRecord> lacking = new ArrayList<>(access.epochs());
-    lacking.removeIf(epoch -> workspace.keys.key(access.space(), epoch.id()) != null);
-    Collections.reverse(lacking);
-    return lacking;
-  }
-
-  /** Those that matter. A removed device's epoch does only if a bundle in effect uses it. */
-  static List<AccessRecord> needed(Workspace workspace, SpaceAccess access) {
-    List<AccessRecord> lacking = lacking(workspace, access);
-    SpaceStore store = workspace.holdings.store().space(access.space());
-    Set<Hash> unused = new HashSet<>();
-    long earliest = store.end().position();
-    for (AccessRecord epoch : lacking) {
-      if (!epoch.founds() && !access.rights().isLive(epoch.author(), epoch.authority())) {
-        unused.add(epoch.id());
-        earliest = Math.min(earliest, store.position(epoch.id()));
-      }
-    }
-    StoredBundles.forEach(
-        store,
-        earliest,
-        (id, header) -> {
-          if (unused.contains(header.context().epoch()) && !workspace.keyring.isHeld(id, header)) {
-            unused.remove(header.context().epoch());
-          }
-        });
-    lacking.removeIf(epoch -> unused.contains(epoch.id()));
-    return lacking;
-  }
-
   /** Publishes what this device, a member, can mend, and asks for what it lacks. */
   void run() {
     List<Hash> newest = workspace.keys.newest(access);
@@ -89,8 +57,7 @@ final class KeyRepairs {
         }
       }
     }
-    List<Hash> wanted = new ArrayList<>();
-    needed(workspace, access).forEach(epoch -> wanted.add(epoch.id()));
+    List<Hash> wanted = new KeyGaps(workspace, access).epochs();
     wanted.removeAll(asked);
     for (List<Hash> epochs : Chunks.of(wanted, Action.MAX_EPOCHS)) {
       Action request = new Action.Request(epochs, workspace.identity.keys().encryptionKey());

@@ -175,8 +175,8 @@ public final class Membership {
   private Map<PublicKey, Set<Hash>> keptHeads(Collection<PublicKey> devices) {
     Map<PublicKey, Set<Hash>> heads = new TreeMap<>();
     devices.forEach(device -> heads.put(device, new LinkedHashSet<>()));
-    Set<Hash> unreadable = new HashSet<>();
     if (!devices.isEmpty()) {
+Set<Hash> unreadable = new KeyGaps(workspace, access()).waitingBundles();
       StoredBundles.forEach(
           workspace.holdings.store().space(space),
           0,
@@ -185,8 +185,7 @@ public final class Membership {
             if (own == null || workspace.keyring.isHeld(id, header)) {
               return;
             }
-            if (unreadable.contains(header.previous())
-                || workspace.keys.key(space, header.context().epoch()) == null) {
+            if (unreadable.contains(id) || unreadable.contains(header.previous())) {
               unreadable.add(id);
             } else {
               own.remove(header.previous());

@@ -107,8 +107,7 @@ public final class Spaces {
     boolean stale =
         state == null
             ? store.holds(space) && !workspace.erasure().hides(space)
-            : !store.positions(Topic.ACCESS, state.examined(), 1).isEmpty()
-                || (state.lacksKeys() && state.examined() < store.end().position());
+            : !store.positions(Topic.ACCESS, state.examined(), 1).isEmpty();
     return stale && !workspace.holdings.isAccessDamaged(space)
         ? examine(space, state == null ? "" : state.name())
         : state;
@@ -146,7 +145,7 @@ public final class Spaces {
             workspace.holdings.store().space(space).end().position(),
             name,
             role,
-            role != null && !KeyRepairs.lacking(workspace, access).isEmpty(),
+            role != null && !new KeyGaps(workspace, access).epochs().isEmpty(),
             !access.rights().removals().isEmpty());
     engine.write(batch.put(PRIVATE, Rows.SPACE.key(space), state.encode()));
     return state;

@@ -43,7 +43,7 @@ public final class Standing {
     SpaceState state = workspace.spaces.current(space);
     List<String> messages = new ArrayList<>();
     if (state != null && state.lacksKeys()) {
-      for (AccessRecord epoch : KeyRepairs.needed(workspace, workspace.holdings.access(space))) {
+      for (AccessRecord epoch : new KeyGaps(workspace, workspace.holdings.access(space)).needed()) {
         messages.add(
             "This device lacks a key of "
                 + state.label()

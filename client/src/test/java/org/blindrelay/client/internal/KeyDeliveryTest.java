@@ -1,5 +1,7 @@
 package org.blindrelay.client.internal;
 
+import org.blindrelay.format.Bundle;
+import org.blindrelay.format.Item;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -73,6 +75,30 @@ class KeyDeliveryTest {
     admin.remove(space, "vandal");
     assertThat(admin.missingKeys(space)).isEmpty();
     assertThat(office.fields(office.member("late", Role.READER))).containsExactly("still-writing");
+  }
+
+  @Test
+  void theKeyOfAHeldEditIsNeededOnceAnEditInEffectBuildsOnIt() {
+    Core leaver = office.member("leaver", Role.WRITER);
+    Core mate = office.member("mate", Role.WRITER);
+    office.carry(admin, leaver);
+    leaver.with(parts -> parts.recorder.rotate(space));
+    office.write(leaver, "held");
+    office.carry(leaver, mate);
+    Core newcomer = office.member("newcomer", Role.READER);
+    admin.remove(space, "leaver");
+    office.carry(admin, newcomer);
+    office.carry(leaver, newcomer);
+    assertThat(newcomer.missingKeys(space)).isEmpty();
+
+    office.carry(admin, mate);
+    office.write(mate, "built-on-held");
+    List<Item> bundles = Office.items(mate, space);
+    bundles.removeIf(item -> !(item instanceof Bundle));
+    Office.deliver(mate, bundles, newcomer);
+    assertThat(newcomer.missingKeys(space)).hasSize(1);
+    office.settle(newcomer, mate);
+    assertThat(office.fields(newcomer)).containsExactly("built-on-held");
   }
 
   @Test

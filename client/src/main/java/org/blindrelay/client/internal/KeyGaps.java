@@ -1,0 +1,98 @@
+package org.blindrelay.client.internal;
+
+import org.blindrelay.access.AccessRecord;
+import java.util.ArrayList;
+import java.util.function.BiConsumer;
+import org.blindrelay.format.Bundle;
+import org.blindrelay.format.Change;
+import java.util.Collections;
+import org.blindrelay.format.Hash;
+import java.util.HashMap;
+import java.util.HashSet;
+import org.blindrelay.format.Item;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.blindrelay.access.SpaceAccess;
+import org.blindrelay.store.SpaceStore;
+import static java.util.stream.Collectors.toList;
+
+/** The keys that this device lacks in a space, and the bundles that wait for them. */
+final class KeyGaps {
+  private final Workspace workspace;
+  private final SpaceAccess access;
+  private final List<AccessRecord> epochs;
+
+  KeyGaps(Workspace workspace, SpaceAccess access) {
+    this.workspace = workspace;
+    this.access = access;
+    this.epochs = new ArrayList<>(access.epochs());
+    epochs.removeIf(epoch -> workspace.keys.key(access.space(), epoch.id()) != null);
+    Collections.reverse(epochs);
+  }
+
+  /** The epochs without a key here, newest first. */
+  List<Hash> epochs() {
+    return epochs.stream().map(AccessRecord::id).collect(toList());
+  }
+
+  /**
+   * Those that keep this device from being up to date. A removed device's epoch does only if an
+   * edit in effect waits for it, so removing a member that made a useless key ends the wait.
+   */
+  List<AccessRecord> needed() {
+    Set<Hash> awaited = new HashSet<>();
+    visitWaiting(
+        (bundle, waitsFor) -> {
+          if (!workspace.keyring.isHeld(bundle.id(), bundle.header())) {
+            awaited.addAll(waitsFor);
+          }
+        });
+    List<AccessRecord> needed = new ArrayList<>(epochs);
+    needed.removeIf(
+        epoch ->
+            !epoch.founds()
+                && !awaited.contains(epoch.id())
+                && !access.rights().isLive(epoch.author(), epoch.authority()));
+    return needed;
+  }
+
+  /** The bundles with a change that is under a missing key, or depends on one that is. */
+  Set<Hash> waitingBundles() {
+    Set<Hash> waiting = new HashSet<>();
+    visitWaiting((bundle, waitsFor) -> waiting.add(bundle.id()));
+    return waiting;
+  }
+
+  /** Follows changes, not headers: an honest change depends only on what its author could read. */
+  private void visitWaiting(BiConsumer<Bundle, Set<Hash>> visitor) {
+    if (epochs.isEmpty()) {
+      return;
+    }
+    SpaceStore store = workspace.holdings.store().space(access.space());
+    Set<Hash> lacking = new HashSet<>(epochs());
+    Map<Hash, Hash> epochAwaitedBy = new HashMap<>();
+    StoredBundles.forEachItem(
+        store,
+        store.position(epochs.get(epochs.size() - 1).id()),
+        (id, body) -> {
+          if (Item.parseStored(store.id(), body) instanceof Bundle bundle) {
+            Hash epoch = bundle.context().epoch();
+            Set<Hash> waitsFor = new HashSet<>();
+            for (Change change : bundle.changes()) {
+              Hash awaited = lacking.contains(epoch) ? epoch : null;
+              for (Hash dependency : change.dependencies()) {
+                awaited = awaited != null ? awaited : epochAwaitedBy.get(dependency);
+              }
+              if (awaited != null) {
+                epochAwaitedBy.put(change.id(), awaited);
+                waitsFor.add(awaited);
+              }
+            }
+            if (!waitsFor.isEmpty()) {
+              visitor.accept(bundle, waitsFor);
+            }
+          }
+        });
+  }
+}
