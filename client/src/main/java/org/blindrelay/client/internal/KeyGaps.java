@@ -1,21 +1,22 @@
 package org.blindrelay.client.internal;
 
-import org.blindrelay.access.AccessRecord;
+import static java.util.stream.Collectors.toList;
+
 import java.util.ArrayList;
-import java.util.function.BiConsumer;
-import org.blindrelay.format.Bundle;
-import org.blindrelay.format.Change;
 import java.util.Collections;
-import org.blindrelay.format.Hash;
 import java.util.HashMap;
 import java.util.HashSet;
-import org.blindrelay.format.Item;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BiConsumer;
+import org.blindrelay.access.AccessRecord;
 import org.blindrelay.access.SpaceAccess;
+import org.blindrelay.format.Bundle;
+import org.blindrelay.format.Change;
+import org.blindrelay.format.Hash;
+import org.blindrelay.format.Item;
 import org.blindrelay.store.SpaceStore;
-import static java.util.stream.Collectors.toList;
 
 /** The keys that this device lacks in a space, and the bundles that wait for them. */
 final class KeyGaps {

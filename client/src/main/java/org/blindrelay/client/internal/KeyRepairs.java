@@ -1,7 +1,6 @@
 package org.blindrelay.client.internal;
 
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -14,7 +13,6 @@ import org.blindrelay.access.Wraps;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.PublicKey;
 import org.blindrelay.store.Batch;
-import org.blindrelay.store.SpaceStore;
 
 /**
  * Gets keys to members that lack them. A grant that raced a new epoch shows in the records, and any

@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.BiFunction;
 import org.blindrelay.access.AccessRecord;
 import org.blindrelay.access.Action;
 import org.blindrelay.access.Chunks;
@@ -83,7 +84,7 @@ public final class Membership {
         demoted.add(grantee.keys().id());
       }
     }
-    recordRemovals(demoted, false);
+    recordRemovals(demoted, (device, kept) -> new Action.Remove(device, kept, List.of(), false));
     List<ContentKey> keys = workspace.keys.keys(space, epochs);
     for (List<Grantee> some : Chunks.of(grantees, Action.MAX_GRANTS)) {
       byte[] names = Grantee.sealNames(some, keys.get(0), workspace.random);
@@ -120,8 +121,12 @@ public final class Membership {
   void removeDevices(Collection<PublicKey> devices, boolean erase) {
     if (!devices.isEmpty()) {
       workspace.recorder.epochsToHandOn(access());
-      recordRemovals(devices, erase);
-      workspace.recorder.rotate(space);
+      recordRemovals(
+          devices, (device, kept) -> new Action.Remove(device, kept, disputedRecords(device), erase));
+      // Overruling can revive a removal of this very device. The next writer then starts the epoch.
+      if (Recorder.grantOf(access(), workspace.identity.id(), Role.WRITER) != null) {
+        workspace.recorder.rotate(space);
+      }
     }
   }
 
@@ -153,7 +158,7 @@ public final class Membership {
     }
   }
 
-  private void recordRemovals(Collection<PublicKey> devices, boolean erase) {
+  private void recordRemovals(Collection<PublicKey> devices, BiFunction<PublicKey, List<Hash>, Action> removal) {
     for (PublicKey device : devices) {
       if (isRecoveryKey(device) || device.equals(workspace.identity.id())) {
         throw new BlindrelayException(
@@ -166,8 +171,7 @@ public final class Membership {
         .forEach(
             (device, heads) -> {
               List<Hash> kept = lastOf(new ArrayList<>(heads), MAX_KEPT_HEADS);
-              Action remove = new Action.Remove(device, kept, disputedRecords(device), erase);
-              workspace.recorder.record(space, remove, Wrapping.NONE, new Batch());
+              workspace.recorder.record(space, removal.apply(device, kept), Wrapping.NONE, new Batch());
             });
   }
 
@@ -176,7 +180,7 @@ public final class Membership {
     Map<PublicKey, Set<Hash>> heads = new TreeMap<>();
     devices.forEach(device -> heads.put(device, new LinkedHashSet<>()));
     if (!devices.isEmpty()) {
-Set<Hash> unreadable = new KeyGaps(workspace, access()).waitingBundles();
+      Set<Hash> unreadable = new KeyGaps(workspace, access()).waitingBundles();
       StoredBundles.forEach(
           workspace.holdings.store().space(space),
           0,

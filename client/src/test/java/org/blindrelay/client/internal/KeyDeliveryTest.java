@@ -1,7 +1,5 @@
 package org.blindrelay.client.internal;
 
-import org.blindrelay.format.Bundle;
-import org.blindrelay.format.Item;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -11,7 +9,9 @@ import java.util.TreeMap;
 import org.blindrelay.access.Action;
 import org.blindrelay.access.DeviceKeys;
 import org.blindrelay.access.Role;
+import org.blindrelay.format.Bundle;
 import org.blindrelay.format.Hash;
+import org.blindrelay.format.Item;
 import org.blindrelay.store.Batch;
 import org.junit.jupiter.api.Test;
 
