@@ -2,13 +2,20 @@ package org.blindrelay.cli;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import org.blindrelay.client.Device;
+import org.blindrelay.client.EnrolledDevice;
+import org.blindrelay.client.OrganizationView;
+import org.blindrelay.client.Unlock;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
 
 /** The three steps of enrolment. */
 @Command(name = "device", description = "Enrol a device: request, enroll, then join.")
 final class DeviceCommand {
+  private static final String NEW_PASSPHRASE = "BLINDRELAY_NEW_PASSPHRASE";
+
   private final Home home;
 
   DeviceCommand(Home home) {
@@ -18,24 +25,58 @@ final class DeviceCommand {
   @Command(description = "On the new device: make its keys, and print a request to be enrolled.")
   void request(@Parameters(paramLabel = "NAME", description = "The device's name.") String name) {
     try (Device device = Device.request(home.dir(), home.newLock(), name, home.options())) {
-      Output.print(device.enrolmentRequest());
+      String request = device.enrolmentRequest();
+      Output.print(request);
+      Output.note(
+          "This device's fingerprint is "
+              + OrganizationView.readRequest(request).fingerprint()
+              + ".");
     }
   }
 
   @Command(description = "On an administrator's device: accept a request, and print an invite.")
   void enroll(
-      @Parameters(paramLabel = "FILE", description = "What 'device request' printed.") Path file)
+      @Parameters(paramLabel = "FILE", description = "What 'device request' printed.") Path file,
+      @Mixin FingerprintCheck fingerprint)
       throws IOException {
-    String request = Input.text(file);
-    Output.print(home.<String>get(device -> device.enroll(request)));
+    String json = Input.text(file);
+    OrganizationView.Request request = OrganizationView.readRequest(json);
+    fingerprint.compare(request.name() + "'s", request.fingerprint());
+    try (Device device = home.open()) {
+      Output.print(device.enroll(json));
+      Output.note("The organization's fingerprint is " + device.organization().fingerprint() + ".");
+    }
   }
 
   @Command(description = "On the new device: accept the invite.")
   void join(
-      @Parameters(paramLabel = "FILE", description = "What 'device enroll' printed.") Path file)
+      @Parameters(paramLabel = "FILE", description = "What 'device enroll' printed.") Path file,
+      @Mixin FingerprintCheck fingerprint)
       throws IOException {
     String invite = Input.text(file);
+    fingerprint.compare("The organization's", OrganizationView.fingerprintOfInvite(invite));
     home.run(device -> device.join(invite));
     Output.note("Joined. Once an administrator has added this device to a space, run 'sync'.");
+  }
+
+  @Command(description = "On an administrator's device: list the enrolled devices.")
+  void list(@Mixin Report report) {
+    List<EnrolledDevice> devices = home.get(device -> device.organization().devices());
+    Table table = new Table("DEVICE", "ID", "STANDING");
+    for (EnrolledDevice each : devices) {
+      String standing = each.administrator() ? "administrator" : "enrolled";
+      table.row(each.name(), each.id().brief(), each.revoked() ? "revoked" : standing);
+    }
+    report.print(devices, table.lines());
+  }
+
+  @Command(
+      description =
+          "Change the passphrase. The new one is asked for, or is " + NEW_PASSPHRASE + ".")
+  void passphrase() {
+    try (Device device = home.open()) {
+      device.changeUnlock(Unlock.passphrase(Passphrase.fresh(NEW_PASSPHRASE, home.dir())));
+    }
+    Output.note("Changed. Earlier backups of this folder still open with the old passphrase.");
   }
 }

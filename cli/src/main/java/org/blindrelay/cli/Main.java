@@ -55,7 +55,11 @@ public final class Main {
     return List.of(
         new OrgCommand(home),
         new DeviceCommand(home),
-        new SpaceCommand(home),
+        new CommandLine(new SpaceCommand(home))
+            .addSubcommand(new HeldCommand(home))
+            .addSubcommand(new AdmitCommand(home)),
+        new RosterCommand(home),
+        new RecoveryCommand(home),
         new DocCommand(home),
         new SyncCommand(home),
         new PeerCommand(home),

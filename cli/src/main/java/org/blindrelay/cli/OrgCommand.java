@@ -2,8 +2,11 @@ package org.blindrelay.cli;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
+import org.blindrelay.access.Role;
 import org.blindrelay.client.Device;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
 
 /** Founds an organization and ties it to a cluster. */
@@ -24,6 +27,7 @@ final class OrgCommand {
     try (Device device =
         Device.createOrganization(home.dir(), home.newLock(), name, home.options())) {
       Output.print(device.organizationJson());
+      Output.note("Once a cluster is connected, take the recovery key offline: 'recovery export'.");
     }
   }
 
@@ -38,5 +42,34 @@ final class OrgCommand {
     String cluster = Input.text(file);
     home.run(device -> device.connect(cluster));
     Output.note("Pinned the cluster in " + file + ".");
+  }
+
+  @Command(description = "Make an enrolled device an administrator, of every space too.")
+  void promote(@Parameters(paramLabel = "DEVICE", description = "Its name.") String name) {
+    int spaces = home.get(device -> device.organization().promote(name));
+    Output.note(
+        (name + " administers the organization and " + Output.count(spaces, "space") + ".")
+            + SpaceCommand.SYNC_NEXT);
+  }
+
+  @Command(description = "Remove a device from every space, and bar it from new grants.")
+  void revoke(
+      @Parameters(paramLabel = "DEVICE", description = "Its name.") String name,
+      @Mixin Removal removal) {
+    try (Device device = home.open()) {
+      removal.syncFirst(device);
+      List<String> spaces = device.organization().revoke(name, removal.erase);
+      Output.print(spaces);
+      Output.note(
+          ("Revoked "
+                  + name
+                  + ", and removed it from "
+                  + Output.count(spaces.size(), "space")
+                  + ".")
+              + SpaceCommand.SYNC_NEXT);
+      device.spaces().stream()
+          .filter(space -> space.role() != Role.ADMIN)
+          .forEach(space -> Output.warn("this device does not administer " + space.name() + "."));
+    }
   }
 }

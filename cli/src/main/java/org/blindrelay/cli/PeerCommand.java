@@ -20,7 +20,7 @@ final class PeerCommand {
   @Command(
       description = {
         "Answer 'sync --peer' until stopped, for the spaces that both devices are in.",
-        "Other commands cannot use this device meanwhile."
+        "Other commands can use this device meanwhile; they and peers take turns."
       })
   void serve(
       @Option(
@@ -43,7 +43,7 @@ final class PeerCommand {
           "cannot resolve " + bind + ". Give an address of this machine.");
     }
     try (Device device = home.open();
-        PeerServer server = device.servePeers(address)) {
+        PeerServer server = device.closeAndServePeers(address)) {
       Output.print("Listening on " + bind + ":" + server.port());
       Output.note("Stop with Ctrl-C.");
       new CountDownLatch(1).await();

@@ -2,7 +2,9 @@ package org.blindrelay.cli;
 
 import java.util.List;
 import org.blindrelay.access.Role;
+import org.blindrelay.client.Device;
 import org.blindrelay.client.Member;
+import org.blindrelay.client.Space;
 import org.blindrelay.format.Hash;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -13,7 +15,7 @@ import picocli.CommandLine.Parameters;
 /** Spaces and their members. Each of these works offline, and reaches others with a sync. */
 @Command(name = "space", description = "Make spaces, and decide who is in them.")
 final class SpaceCommand {
-  private static final String SYNC_NEXT = " Others learn of it after 'sync'.";
+  static final String SYNC_NEXT = " Others learn of it after 'sync'.";
 
   /** The argument that names a space. */
   static final class Name {
@@ -52,14 +54,33 @@ final class SpaceCommand {
 
   @Command(
       description = {
-        "Remove a device, and start a key that it does not have.",
-        "Sync first: its edits that this device has not seen are held, without effect."
+        "Remove devices, and start a key that they do not have.",
+        "It syncs first: their edits that this device has not seen are held, without effect."
       })
   void remove(
       @Mixin Name name,
-      @Parameters(index = "1", paramLabel = "DEVICE", description = "Its name.") String member) {
-    home.run(device -> device.space(name.space).remove(member));
-    Output.note("Removed " + member + " from " + name.space + "." + SYNC_NEXT);
+      @Parameters(
+              index = "1..*",
+              arity = "1..*",
+              paramLabel = "DEVICE",
+              description = "Their names.")
+          List<String> members,
+      @Mixin Removal removal) {
+    try (Device device = home.open()) {
+      Space space = device.space(name.space);
+      removal.syncFirst(device);
+      space.remove(members, removal.erase);
+    }
+    Output.note("Removed " + String.join(", ", members) + " from " + name.space + "." + SYNC_NEXT);
+  }
+
+  @Command(description = "Delete this device's copy of a space from which it was removed.")
+  void erase(
+      @Mixin Name name,
+      @Option(names = "--force", description = "Even if that destroys unsaved changes.")
+          boolean force) {
+    home.run(device -> device.space(name.space).erase(force));
+    Output.note("Erased " + name.space + " from this device.");
   }
 
   @Command(description = "List this device's spaces.")

@@ -18,9 +18,18 @@ public final class OrganizationView {
     this.core = core;
   }
 
-  /** Checks an enrolment request, and returns the fingerprint to compare with its device's. */
-  public static String fingerprintOfRequest(String requestJson) {
-    return EnrolmentRequest.fromJson(requestJson).fingerprint();
+  /** Who asks to be enrolled, and the fingerprint to compare with the one that it shows. */
+  public record Request(String name, String fingerprint) {}
+
+  /** Checks and reads an enrolment request. */
+  public static Request readRequest(String requestJson) {
+    EnrolmentRequest request = EnrolmentRequest.fromJson(requestJson);
+    return new Request(request.name(), request.fingerprint());
+  }
+
+  /** Whether two fingerprints are the same but for case, spaces and hyphens. */
+  public static boolean sameFingerprint(String one, String other) {
+    return one.replaceAll("[-\\s]", "").equalsIgnoreCase(other.replaceAll("[-\\s]", ""));
   }
 
   /** Checks an invite, and returns the {@link #fingerprint} of the organization behind it. */
@@ -45,6 +54,11 @@ public final class OrganizationView {
   /** Every enrolled device, in order of name. */
   public List<EnrolledDevice> devices() {
     return administer(Administration::devices);
+  }
+
+  /** The enrolled device with that name. Throws if there is none, or if it is revoked. */
+  public EnrolledDevice device(String name) {
+    return administer(administration -> administration.device(name));
   }
 
   /** Enrols all of the devices or none, and returns their invites in the same order. */

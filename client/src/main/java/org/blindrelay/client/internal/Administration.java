@@ -131,9 +131,14 @@ public final class Administration {
   public List<EnrolledDevice> devices() {
     directory.requireAdministrator();
     return directory.all().stream()
-        .map(e -> new EnrolledDevice(e.name(), e.keys().id(), e.administers(), e.revoked()))
+        .map(DirectoryEntry::view)
         .sorted(Comparator.comparing(EnrolledDevice::name))
         .collect(toList());
+  }
+
+  public EnrolledDevice device(String name) {
+    directory.requireAdministrator();
+    return active(name).view();
   }
 
   public boolean holdsRecoveryKey() {

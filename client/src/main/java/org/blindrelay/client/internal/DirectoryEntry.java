@@ -3,6 +3,7 @@ package org.blindrelay.client.internal;
 import org.blindrelay.access.Credential;
 import org.blindrelay.access.DeviceKeys;
 import org.blindrelay.access.Role;
+import org.blindrelay.client.EnrolledDevice;
 import org.blindrelay.format.Decoder;
 import org.blindrelay.format.Encoder;
 import org.jspecify.annotations.Nullable;
@@ -40,6 +41,10 @@ record DirectoryEntry(
 
   boolean administers() {
     return appointment != null && !revoked;
+  }
+
+  EnrolledDevice view() {
+    return new EnrolledDevice(name, keys.id(), administers(), revoked);
   }
 
   Grantee as(Role role) {

@@ -23,9 +23,4 @@ public final class Fingerprint {
         .mapToObj(group -> hex.substring(group * GROUP_DIGITS, (group + 1) * GROUP_DIGITS))
         .collect(Collectors.joining("-"));
   }
-
-  /** Whether two fingerprints are the same but for case, spaces and hyphens. */
-  public static boolean same(String one, String other) {
-    return one.replaceAll("[-\\s]", "").equalsIgnoreCase(other.replaceAll("[-\\s]", ""));
-  }
 }

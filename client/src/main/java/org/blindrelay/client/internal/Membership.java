@@ -122,7 +122,8 @@ public final class Membership {
     if (!devices.isEmpty()) {
       workspace.recorder.epochsToHandOn(access());
       recordRemovals(
-          devices, (device, kept) -> new Action.Remove(device, kept, disputedRecords(device), erase));
+          devices,
+          (device, kept) -> new Action.Remove(device, kept, disputedRecords(device), erase));
       // Overruling can revive a removal of this very device. The next writer then starts the epoch.
       if (Recorder.grantOf(access(), workspace.identity.id(), Role.WRITER) != null) {
         workspace.recorder.rotate(space);
@@ -158,7 +159,8 @@ public final class Membership {
     }
   }
 
-  private void recordRemovals(Collection<PublicKey> devices, BiFunction<PublicKey, List<Hash>, Action> removal) {
+  private void recordRemovals(
+      Collection<PublicKey> devices, BiFunction<PublicKey, List<Hash>, Action> removal) {
     for (PublicKey device : devices) {
       if (isRecoveryKey(device) || device.equals(workspace.identity.id())) {
         throw new BlindrelayException(
@@ -171,7 +173,8 @@ public final class Membership {
         .forEach(
             (device, heads) -> {
               List<Hash> kept = lastOf(new ArrayList<>(heads), MAX_KEPT_HEADS);
-              workspace.recorder.record(space, removal.apply(device, kept), Wrapping.NONE, new Batch());
+              workspace.recorder.record(
+                  space, removal.apply(device, kept), Wrapping.NONE, new Batch());
             });
   }
 

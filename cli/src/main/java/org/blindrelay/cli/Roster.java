@@ -1,0 +1,190 @@
+package org.blindrelay.cli;
+
+import static org.blindrelay.format.FormatException.check;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.text.Normalizer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import org.apache.commons.csv.CSVFormat;
+import org.apache.commons.csv.CSVParser;
+import org.apache.commons.csv.CSVRecord;
+import org.blindrelay.access.Role;
+import org.blindrelay.format.FormatException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads a roster as spreadsheets save it. The header is the first row that names a device column
+ * and one other that we know, and it decides the separator. Rows above it, empty rows and unknown
+ * columns are passed over. Anything unclear is refused, with its line.
+ */
+final class Roster {
+  static final int MAX_ROWS = 1_000_000;
+  private static final int MAX_LINES_BEFORE_HEADER = 50;
+  private static final List<Character> SEPARATORS = List.of(',', ';', '\t', '|');
+
+  /** The known columns, each with the headings that it goes by, in lower-case letters only. */
+  private enum Column {
+    DEVICE("device|devicename|tablet|tabletname"),
+    SPACE("space|spacename"),
+    ROLE("role"),
+    REQUEST("request|requestfile"),
+    FINGERPRINT("fingerprint");
+
+    private final String headings;
+
+    Column(String headings) {
+      this.headings = headings;
+    }
+
+    static @Nullable Column of(String heading) {
+      String letters = heading.toLowerCase(Locale.ROOT).replaceAll("[^\\p{L}]", "");
+      return Arrays.stream(values())
+          .filter(c -> letters.matches(c.headings))
+          .findAny()
+          .orElse(null);
+    }
+  }
+
+  /**
+   * One row. Absent text is empty.
+   *
+   * @param role present exactly if the space is
+   */
+  record Row(
+      long line,
+      String device,
+      String space,
+      @Nullable Role role,
+      String request,
+      String fingerprint) {
+
+    FormatException problem(String text) {
+      return Roster.problem(line, text);
+    }
+  }
+
+  private final List<String> lines;
+  private final Map<Column, Integer> columns = new EnumMap<>(Column.class);
+  private List<String> header = List.of();
+
+  private Roster(String text) {
+    this.lines = text.replaceFirst("^\uFEFF", "").lines().toList();
+  }
+
+  static List<Row> parse(String text) {
+    Roster roster = new Roster(text);
+    for (int line = 0; line < Math.min(roster.lines.size(), MAX_LINES_BEFORE_HEADER); line++) {
+      for (char separator : SEPARATORS) {
+        if (roster.takeHeader(line, separator)) {
+          return roster.rowsAfter(line, separator);
+        }
+      }
+    }
+    throw new FormatException(
+        "no header row. Start with one such as 'device,space,role' or 'device,request'.");
+  }
+
+  private boolean takeHeader(int line, char separator) {
+    try (CSVParser parser = CSVParser.parse(lines.get(line), format(separator))) {
+      header = parser.stream().findFirst().map(Roster::cells).orElse(List.of());
+    } catch (IOException | UncheckedIOException e) {
+      return false; // Not a row with this separator.
+    }
+    List<@Nullable Column> named = new ArrayList<>();
+    header.forEach(heading -> named.add(Column.of(heading)));
+    columns.clear();
+    for (Column column : Column.values()) {
+      if (named.contains(column)) {
+        columns.put(column, named.indexOf(column));
+      }
+    }
+    if (!columns.containsKey(Column.DEVICE) || columns.size() < 2) {
+      return false;
+    }
+    columns.forEach(
+        (column, at) -> {
+          if (named.lastIndexOf(column) != at) {
+            throw problem(line + 1, "two columns mean '" + header.get(at) + "'. Keep one.");
+          }
+        });
+    return true;
+  }
+
+  private List<Row> rowsAfter(int headerLine, char separator) {
+    String body = String.join("\n", lines.subList(headerLine + 1, lines.size()));
+    List<Row> rows = new ArrayList<>();
+    long line = headerLine + 2L;
+    try (CSVParser parser = CSVParser.parse(body, format(separator))) {
+      for (CSVRecord record : parser) {
+        List<String> cells = cells(record);
+        if (!cells.equals(header) && !cells.stream().allMatch(String::isEmpty)) {
+          rows.add(row(line, cells));
+          check(rows.size() <= MAX_ROWS, "it has more than 1,000,000 rows. Split it.");
+        }
+        line = headerLine + 2 + parser.getCurrentLineNumber();
+      }
+    } catch (IOException | UncheckedIOException e) {
+      throw problem(line, "a quotation mark is unmatched or misplaced.");
+    }
+    check(!rows.isEmpty(), "it has no rows under its header.");
+    return rows;
+  }
+
+  private Row row(long line, List<String> cells) {
+    if (cells.stream().skip(header.size()).anyMatch(cell -> !cell.isEmpty())) {
+      throw problem(
+          line, "it has more cells than the header. Quote cells that hold the separator.");
+    }
+    String device = cell(cells, Column.DEVICE);
+    String space = cell(cells, Column.SPACE);
+    String role = cell(cells, Column.ROLE);
+    String request = cell(cells, Column.REQUEST);
+    if (device.isEmpty()) {
+      throw problem(line, "it names no device.");
+    } else if (space.isEmpty() != role.isEmpty() || (space.isEmpty() && request.isEmpty())) {
+      throw problem(line, "'" + device + "' needs both a space and a role, or only a request.");
+    }
+    try {
+      Role parsed = role.isEmpty() ? null : Role.parse(role);
+      return new Row(line, device, space, parsed, request, cell(cells, Column.FINGERPRINT));
+    } catch (FormatException e) {
+      throw problem(line, String.valueOf(e.getMessage()));
+    }
+  }
+
+  private String cell(List<String> cells, Column column) {
+    int at = columns.getOrDefault(column, cells.size());
+    return at < cells.size() ? cells.get(at) : "";
+  }
+
+  /** Trimmed of spaces, the non-breaking kind too, and in the form in which names are stored. */
+  private static List<String> cells(CSVRecord record) {
+    return record.stream()
+        .map(cell -> Normalizer.normalize(trim(cell), Normalizer.Form.NFC))
+        .toList();
+  }
+
+  private static String trim(String cell) {
+    String spaced = cell.replace('\u00a0', ' ');
+    int start = spaced.length() - spaced.stripLeading().length();
+    return cell.substring(start, start + spaced.strip().length());
+  }
+
+  private static CSVFormat format(char separator) {
+    return CSVFormat.RFC4180
+        .builder()
+        .setDelimiter(separator)
+        .setIgnoreSurroundingSpaces(true)
+        .get();
+  }
+
+  private static FormatException problem(long line, String text) {
+    return new FormatException("line " + line + ": " + text);
+  }
+}

@@ -1,0 +1,166 @@
+package org.blindrelay.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.blindrelay.format.FormatException.check;
+
+import java.io.IOException;
+import java.net.URLEncoder;
+import java.nio.file.Files;
+import java.nio.file.InvalidPathException;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.Callable;
+import org.blindrelay.access.Role;
+import org.blindrelay.cli.Roster.Row;
+import org.blindrelay.client.Device;
+import org.blindrelay.client.OrganizationView;
+import org.blindrelay.client.Space;
+import org.blindrelay.client.internal.Names;
+import org.blindrelay.format.BlindrelayException;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** Enrols and grants from a spreadsheet. Every row is checked before anything is changed. */
+@Command(
+    name = "roster",
+    description = {
+      "Enrol devices and give them roles, from a CSV file in UTF-8.",
+      "Columns: device; space and role; request (a file, relative to the roster) and fingerprint."
+          + " A device may have several rows. Nobody is removed. Running it again is harmless."
+    })
+final class RosterCommand implements Callable<Integer> {
+  @Parameters(paramLabel = "FILE", description = "The roster.")
+  Path file;
+
+  @Option(
+      names = "--invites",
+      paramLabel = "DIR",
+      description = "Where to write NAME.json for each device with a request.")
+  @Nullable Path invites;
+
+  @Option(names = "--create-spaces", description = "Make the spaces that do not exist yet.")
+  boolean createSpaces;
+
+  @Option(names = "--dry-run", description = "Print the rows as they are read, and change nothing.")
+  boolean dryRun;
+
+  private final Home home;
+
+  /** By device name. */
+  private final Map<String, String> requests = new LinkedHashMap<>();
+
+  /** By space, then by device name. */
+  private final Map<String, Map<String, Role>> roles = new LinkedHashMap<>();
+
+  RosterCommand(Home home) {
+    this.home = home;
+  }
+
+  @Override
+  public Integer call() throws IOException {
+    List<Row> rows = Input.parse(file, Roster::parse);
+    rows.forEach(this::collect);
+    if (dryRun) {
+      Table table = new Table("DEVICE", "SPACE", "ROLE", "REQUEST");
+      rows.forEach(
+          r -> table.row(r.device(), r.space(), Objects.toString(r.role(), ""), r.request()));
+      Output.print(table.lines());
+      return Exit.OK;
+    }
+    if (invites == null && !requests.isEmpty()) {
+      throw new Exit.UsageException("the roster has requests. Name a folder with --invites DIR.");
+    }
+    try (Device device = home.open()) {
+      Map<String, Space> spaces = new HashMap<>();
+      device.spaces().forEach(space -> spaces.put(space.name(), space));
+      checkAgainst(device, spaces, rows);
+      enroll(device);
+      roles.forEach(
+          (name, members) -> spaces.computeIfAbsent(name, device::createSpace).add(members));
+    }
+    Output.note(
+        ("Enrolled " + Output.count(requests.size(), "device") + ", and set ")
+            + Output.count(roles.values().stream().mapToLong(Map::size).sum(), "role")
+            + (" in " + Output.count(roles.size(), "space") + "." + SpaceCommand.SYNC_NEXT));
+    return Exit.OK;
+  }
+
+  private void collect(Row row) {
+    if (!row.request().isEmpty()) {
+      String request = readRequest(row);
+      if (!requests.computeIfAbsent(row.device(), name -> request).equals(request)) {
+        throw row.problem("an earlier row has another request for " + row.device() + ".");
+      }
+    }
+    Role role = row.role();
+    if (role != null) {
+      Map<String, Role> members = roles.computeIfAbsent(row.space(), name -> new HashMap<>());
+      if (members.computeIfAbsent(row.device(), name -> role) != role) {
+        throw row.problem("an earlier row gives " + row.device() + " another role there.");
+      }
+    }
+  }
+
+  private String readRequest(Row row) {
+    try {
+      String json = Input.text(file.resolveSibling(row.request().replace('\\', '/')));
+      OrganizationView.Request request = OrganizationView.readRequest(json);
+      check(request.name().equals(row.device()), "its request is from " + request.name() + ".");
+      if (!row.fingerprint().isEmpty()) {
+        FingerprintCheck.require(row.fingerprint(), request.fingerprint());
+      }
+      return json;
+    } catch (IOException e) {
+      throw row.problem(Exit.reason(e));
+    } catch (BlindrelayException | InvalidPathException e) {
+      throw row.problem(String.valueOf(e.getMessage()));
+    }
+  }
+
+  private void checkAgainst(Device device, Map<String, Space> spaces, List<Row> rows) {
+    Set<String> checkedDevices = new HashSet<>(requests.keySet());
+    Set<String> checkedSpaces = new HashSet<>();
+    for (Row row : rows) {
+      try {
+        check(!row.device().equals(device.name()), "a device cannot change its own role.");
+        if (checkedDevices.add(row.device())) {
+          device.organization().device(row.device());
+        }
+        if (!row.space().isEmpty() && checkedSpaces.add(row.space())) {
+          checkSpace(row.space(), spaces.get(row.space()));
+        }
+      } catch (BlindrelayException e) {
+        throw row.problem(e.getMessage() + " Nothing was changed.");
+      }
+    }
+  }
+
+  private void checkSpace(String name, @Nullable Space space) {
+    if (space == null) {
+      check(createSpaces, "no space is called " + name + ". Fix it, or use --create-spaces.");
+      Names.checked("space", name);
+    } else {
+      check(space.role() == Role.ADMIN, "this device does not administer " + name + ".");
+    }
+  }
+
+  private void enroll(Device device) throws IOException {
+    if (invites != null) {
+      Files.createDirectories(invites);
+      Iterator<String> names = requests.keySet().iterator();
+      for (String invite : device.organization().enroll(List.copyOf(requests.values()))) {
+        Files.writeString(
+            invites.resolve(URLEncoder.encode(names.next(), UTF_8) + ".json"), invite);
+      }
+    }
+  }
+}

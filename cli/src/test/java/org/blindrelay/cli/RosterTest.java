@@ -1,0 +1,50 @@
+package org.blindrelay.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+class RosterTest {
+  @Test
+  void theWaysThatSpreadsheetsSaveATableAllReadTheSame() {
+    List<String> files =
+        List.of(
+            "device,space,role\nt1,Ærø,writer\nt2,\"a, b\",reader",
+            "\uFEFF\"Device\",\"Space\",\"Role\"\r\nt1,Ærø,WRITER\r\nt2,\"a, b\",Reader\r\n,,\r\n",
+            "sep=;\rCrew 2027;;\r\rRole;Note;Device name;Space;\rwriter;\"x\ry\";t1;Ærø;\rreader;;t2;a, b",
+            "tablet\tspace\trole\n t1\u00a0\tÆrø \twriter\n\ntablet\tspace\trole\nt2\ta, b\treader\n");
+    for (String file : files) {
+      assertThat(Roster.parse(file))
+          .extracting(row -> row.device() + "/" + row.space() + "/" + row.role())
+          .containsExactly("t1/Ærø/writer", "t2/a, b/reader");
+    }
+  }
+
+  @Test
+  void whatIsUnclearIsRefusedWithItsLine() {
+    String start = "Crew\ndevice,space,role,note\nt1,s,reader,\"two\nlines\"\n";
+    Map.of(
+            start + "t2,s,captain",
+            "line 5: 'captain' is not a role",
+            start + "t2,,writer",
+            "line 5: 't2' needs both",
+            start + ",s,writer",
+            "line 5: it names no device",
+            start + "t2,s,writer,a,b",
+            "line 5: it has more cells",
+            start + "\"t2,s,writer",
+            "line 5: a quotation mark",
+            "device,role,Role\nt1,a,b",
+            "line 1: two columns",
+            "t1,s,reader",
+            "no header",
+            "device,space,role\n",
+            "no rows")
+        .forEach(
+            (file, error) ->
+                assertThatThrownBy(() -> Roster.parse(file)).hasMessageContaining(error));
+  }
+}
