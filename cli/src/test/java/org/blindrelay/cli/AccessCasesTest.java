@@ -1,9 +1,9 @@
 package org.blindrelay.cli;
 
-import java.net.InetAddress;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -103,7 +103,8 @@ class AccessCasesTest {
     space.remove("leaver");
     sync(admin);
     leaver.space("at-sea").document("report").put("{\"leaver\":1}");
-    try (PeerServer server = mate.servePeers(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0))) {
+    try (PeerServer server =
+        mate.servePeers(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0))) {
       leaver.syncWithPeer("127.0.0.1:" + server.port(), SYNC);
     }
     mate.space("at-sea").document("report").put("{\"leaver\":1,\"mate\":2}");
@@ -119,7 +120,7 @@ class AccessCasesTest {
     sync(admin, mate);
     assertThat(report(mate, space)).isEqualTo("{\"leaver\":1,\"mate\":2}");
     leaver.sync(SYNC);
-    assertThat(leaver.space("at-sea").document("report").json()).doesNotContain("mate");
+    assertThat(leaver.space("at-sea").document("report").exists()).isFalse();
 
     space.add("leaver", Role.READER);
     sync(admin, leaver, admin);
