@@ -21,6 +21,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Runs a workload on this machine, with the shipped client and a process for each server. */
 public final class FleetRun {
+  static final String RECORD_FILE = "record.json.gz";
+
   /**
    * How to run it.
    *
@@ -54,7 +56,7 @@ public final class FleetRun {
     Kit kit = Enrolment.prepare(dir.resolve("kit"), order, loopback(servers), progress);
     Worker.Job job = new Worker.Job(Share.ALL, Share.ALL, dir, null);
     WorkerRecord record = Worker.run(kit, job, new Solo(), progress);
-    record.write(dir.resolve("record.json.gz"));
+    record.write(dir.resolve(RECORD_FILE));
     progress.say("checking the record");
     return new FleetReport(order, List.of(record));
   }

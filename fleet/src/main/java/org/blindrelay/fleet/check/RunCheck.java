@@ -34,6 +34,11 @@ public final class RunCheck {
     if (faults != fleet.workload().faults().size()) {
       violations.add(faults + " faults happened, of " + fleet.workload().faults().size());
     }
+    int servers = records.stream().mapToInt(worker -> worker.servers().size()).sum();
+    if (servers != fleet.workload().servers()) {
+      violations.add(
+          "the records describe " + servers + " servers, of " + fleet.workload().servers());
+    }
     HistoryPlan plan = new HistoryPlan(fleet, fleet::isRead);
     SpaceLedger.forEach(
         records,

@@ -3,12 +3,13 @@ package org.blindrelay.fleet.host;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.concurrent.CancellationException;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 
 /** Nanoseconds since 1970: the wall clock, read once, carried on by the monotonic one. */
 public final class Clock {
   @SuppressWarnings("TimeInStaticInitializer") // Reading it once is the point.
-  private static final long OFFSET = nanos(Instant.now()) - System.nanoTime();
+  private static final AtomicLong OFFSET = new AtomicLong(nanos(Instant.now()) - System.nanoTime());
 
   private Clock() {}
 
@@ -17,7 +18,12 @@ public final class Clock {
   }
 
   public static long fromNanoTime(long nanoTime) {
-    return nanoTime + OFFSET;
+    return nanoTime + OFFSET.get();
+  }
+
+  /** Puts the clock forward, to agree with another machine's. */
+  public static void shift(long nanos) {
+    OFFSET.addAndGet(nanos);
   }
 
   public static long nanos(Instant instant) {

@@ -30,6 +30,11 @@ public final class Proc {
         .orElse(0L);
   }
 
+  /** The most that a living process has had resident. */
+  public static long peakMemoryBytes(long pid) {
+    return kibibytes("/proc/" + pid + "/status", "VmHWM") * 1024;
+  }
+
   /** The cores that this process may use. */
   public static List<Integer> allowedCores() {
     List<Integer> cores = new ArrayList<>();

@@ -12,24 +12,28 @@ public final class Progress {
   private static final long TICK_NANOS = 2_000_000_000L;
 
   private final PrintStream out;
-  private final long began = Clock.now();
+  private final long began = System.nanoTime();
 
   public Progress(PrintStream out) {
     this.out = out;
   }
 
   public void say(String line) {
-    out.printf(Locale.ROOT, "[%6.1f s] %s%n", (Clock.now() - began) / 1e9, line);
+    out.printf(Locale.ROOT, "[%6.1f s] %s%n", (System.nanoTime() - began) / 1e9, line);
   }
 
-  /** Does some work, showing its status every few seconds. */
+  /** Does some work, showing its status every few seconds if that has changed. */
   public void showing(Supplier<String> status, Runnable work) {
     try (Tasks ticker = Tasks.unbounded()) {
       ticker.start(
           () -> {
-            while (true) {
+            for (String shown = ""; ; ) {
               Clock.sleepUntil(Clock.now() + TICK_NANOS);
-              say("  " + status.get());
+              String current = status.get();
+              if (!current.equals(shown)) {
+                say("  " + current);
+              }
+              shown = current;
             }
           });
       work.run();

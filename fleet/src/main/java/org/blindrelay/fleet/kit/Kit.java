@@ -77,6 +77,11 @@ public final class Kit {
     return new Kit(dir, manifest);
   }
 
+  /** Tells this kit from any other. */
+  public String id() {
+    return roster().spaceId(0).brief();
+  }
+
   public Order order() {
     return manifest.order;
   }

@@ -46,6 +46,11 @@ public record Roster(
     return Unlock.key(FixedBytes.unhex(unlockKey));
   }
 
+  /** What only those who have this roster know. It gives away none of its secrets. */
+  public Hash token() {
+    return ContentKey.fromSecret(FixedBytes.unhex(unlockKey)).commitment();
+  }
+
   public Hash spaceId(int space) {
     return Hash.fromHex(spaces.get(space).id);
   }

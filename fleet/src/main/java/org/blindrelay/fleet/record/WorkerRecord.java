@@ -22,12 +22,14 @@ import org.blindrelay.format.BlindrelayException;
 /**
  * What one process saw of a run. A run on one machine has one of these.
  *
+ * @param kit the id of the kit that it ran
  * @param zero time 0
  * @param clockDoubt how far this worker's clock may have been from the common one
  * @param preloaded the history and shore edits of each space that this worker loaded
  * @param violations those that needed no other worker's record to be seen
  */
 public record WorkerRecord(
+    String kit,
     Machine machine,
     long zero,
     long clockDoubt,

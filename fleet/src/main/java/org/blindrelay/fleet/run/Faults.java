@@ -3,7 +3,9 @@ package org.blindrelay.fleet.run;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.blindrelay.fleet.host.Clock;
 import org.blindrelay.fleet.host.Progress;
@@ -21,7 +23,7 @@ import org.blindrelay.format.BlindrelayException;
  */
 final class Faults {
   /** What one worker knows just before a fault. */
-  private record View(List<Long> bytesByServer, List<Integer> healthy) {}
+  private record View(Map<Integer, Long> bytesByServer, List<Integer> healthy) {}
 
   private final Team team;
   private final Servers servers;
@@ -63,17 +65,23 @@ final class Faults {
   }
 
   private int busiest(String topic) {
-    team.post(topic, new View(traffic.bytesByServer(), servers.healthy()));
+    List<Long> own = traffic.bytesByServer();
+    Map<Integer, Long> used = new HashMap<>();
+    IntStream.range(0, own.size())
+        .filter(node -> own.get(node) > 0)
+        .forEach(node -> used.put(node, own.get(node)));
+    team.post(topic, new View(used, servers.healthy()));
     if (servers.isEmpty()) {
       return Fault.BUSIEST;
     }
     List<View> views = team.collect(topic, View.class);
+    Map<Integer, Long> total = new HashMap<>();
+    views.forEach(
+        view -> view.bytesByServer.forEach((node, bytes) -> total.merge(node, bytes, Long::sum)));
     return views.stream()
         .flatMap(view -> view.healthy.stream())
         .sorted()
-        .max(
-            Comparator.comparingLong(
-                node -> views.stream().mapToLong(view -> view.bytesByServer.get(node)).sum()))
+        .max(Comparator.comparingLong(node -> total.getOrDefault(node, 0L)))
         .orElseThrow(() -> new BlindrelayException("no server was healthy for " + topic));
   }
 

@@ -88,10 +88,13 @@ public final class Worker {
   }
 
   private void setUp() {
+    team.post("shares", new Coverage(job.servers, job.ships));
     tablets.unpack();
     if (!ownServers.isEmpty()) {
       loader.loadHistory(progress);
     }
+    Coverage.check(
+        team.collect("shares", Coverage.class), workload.servers(), workload.population().ships());
     whileServing(
         "history",
         () -> {
@@ -127,6 +130,7 @@ public final class Worker {
   private WorkerRecord measure() {
     Cores cores = Cores.divide(ownServers.size(), workload.serverCores(), !tablets.all().isEmpty());
     team.meet("set up");
+    team.alignClock();
     progress.say("restarting the servers: " + cores.description());
     try (Servers servers = new Servers(clusterDir, workload, ownServers, cores)) {
       Faults faults = new Faults(team, servers, traffic, progress);
@@ -153,13 +157,15 @@ public final class Worker {
       team.meet("restarted");
       tablets.compareSamples(violations::add);
       team.meet("compared");
+      long clockDoubt = team.clockDoubtNanos();
       List<WorkerRecord.Server> used = servers.records();
       servers.killAll();
       List<DeviceRecord> devices = tablets.audit(violations::add);
       return new WorkerRecord(
+          kit.id(),
           machine,
           zero,
-          team.clockDoubtNanos(),
+          clockDoubt,
           loader.holdings(),
           devices,
           used,

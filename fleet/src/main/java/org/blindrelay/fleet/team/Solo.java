@@ -29,6 +29,9 @@ public final class Solo implements Team {
   }
 
   @Override
+  public void alignClock() {}
+
+  @Override
   public long clockDoubtNanos() {
     return 0;
   }

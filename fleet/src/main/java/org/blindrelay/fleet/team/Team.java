@@ -18,7 +18,10 @@ public interface Team extends AutoCloseable {
   /** Time that news needs to reach all workers. */
   long lagNanos();
 
-  /** How far this worker's clock may be from the team's, at any time since it joined. */
+  /** Sets this worker's clock to the team's. Call it before noting any time that counts. */
+  void alignClock();
+
+  /** How far this worker's clock may have been from the team's since it was aligned. */
   long clockDoubtNanos();
 
   @Override

@@ -231,7 +231,11 @@ class RunCheckTest {
   void missingDevicesAndFaultsFail() {
     Violations found = RunCheck.check(fleet, List.of(record(new Violations())), 0);
     assertThat(String.join("\n", found.examples()))
-        .contains("no record describes device 2", "device 0 did not finish", "0 faults happened");
+        .contains(
+            "no record describes device 2",
+            "device 0 did not finish",
+            "0 faults happened",
+            "describe 0 servers");
   }
 
   private List<String> violations(long allowance) {
@@ -252,6 +256,7 @@ class RunCheckTest {
     List<DeviceRecord> devices =
         Stream.of(ann, bob, office).map(tablet -> tablet.finish(violations::add)).toList();
     return new WorkerRecord(
+        "",
         new WorkerRecord.Machine("", "", true, 0, 0, 0),
         0,
         0,
