@@ -3,6 +3,7 @@ package org.blindrelay.cli;
 import com.google.gson.JsonObject;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
@@ -10,6 +11,7 @@ import org.blindrelay.client.Conflict;
 import org.blindrelay.client.Device;
 import org.blindrelay.client.Document;
 import org.blindrelay.client.Revision;
+import org.blindrelay.client.SyncOptions;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.merge.Json;
 import org.jspecify.annotations.Nullable;
@@ -22,7 +24,14 @@ import picocli.CommandLine.Parameters;
  * Reads and edits documents. Input is awaited before the device is opened, and JSON is printed
  * after it is closed, so that {@code doc get | jq | doc put} works on one device.
  */
-@Command(name = "doc", description = "Read and edit documents, online or not.")
+@Command(
+    name = "doc",
+    description = "Read and edit documents, online or not.",
+    subcommands = {
+      DocPastCommands.Export.class,
+      DocPastCommands.Verify.class,
+      DocPastCommands.Snapshots.class
+    })
 final class DocCommand {
   private static final String FILE_HELP = "Default: standard input.";
 
@@ -39,7 +48,7 @@ final class DocCommand {
     }
   }
 
-  private final Home home;
+  final Home home;
 
   DocCommand(Home home) {
     this.home = home;
@@ -80,8 +89,36 @@ final class DocCommand {
   void get(
       @Mixin Target target,
       @Option(names = "--pretty", description = "Indent the JSON.") boolean pretty,
-      @Option(names = "--json", description = "Changes nothing: it is always JSON.") boolean json) {
-    JsonObject value = read(target, Document::read);
+      @Option(names = "--json", description = "Changes nothing: it is always JSON.") boolean json,
+      @Option(names = "--fetch", description = "First get just this document from the cluster.")
+          boolean fetch,
+      @Option(
+              names = "--timeout",
+              paramLabel = "SECONDS",
+              converter = Converters.Seconds.class,
+              defaultValue = "60",
+              description = "For --fetch. Default: 60.")
+          Duration timeout,
+      @Option(
+              names = "--at",
+              paramLabel = "CHANGE",
+              split = ",",
+              description = "Print it as of these changes from 'doc history'.")
+          @Nullable List<String> at) {
+    JsonObject value =
+        home.get(
+            device -> {
+              if (fetch) {
+                SyncOptions options = SyncOptions.defaults().withTimeout(timeout);
+                device.fetch(target.space, target.name, options).warnings().forEach(Output::warn);
+              }
+              return read(
+                  target.in(device),
+                  document ->
+                      at == null
+                          ? document.read()
+                          : document.readAt(DocPastCommands.resolve(document, at)));
+            });
     Output.print(pretty ? Json.pretty(value) : Json.print(value));
   }
 
@@ -156,19 +193,19 @@ final class DocCommand {
     return lines;
   }
 
-  private static String describe(Revision revision) {
+  static String describe(Revision revision) {
     String held = revision.held() ? "  (held)" : "";
     return revision.id().brief() + "  " + revision.author() + "  " + revision.summary() + held;
   }
 
   private <T> T read(Target target, Function<Document, T> reader) {
-    return home.get(
-        device -> {
-          Document document = target.in(device);
-          T result = reader.apply(document);
-          document.warnings().forEach(Output::warn);
-          return result;
-        });
+    return home.get(device -> read(target.in(device), reader));
+  }
+
+  private static <T> T read(Document document, Function<Document, T> reader) {
+    T result = reader.apply(document);
+    document.warnings().forEach(Output::warn);
+    return result;
   }
 
   private static void patchByLine(Document document, Input input) throws IOException {

@@ -10,6 +10,7 @@ import java.util.Random;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiFunction;
 import java.util.function.Supplier;
+import org.blindrelay.client.documents.Housekeeper;
 import org.blindrelay.client.internal.Core;
 import org.blindrelay.client.internal.DeviceHome;
 import org.blindrelay.client.internal.Names;
@@ -40,11 +41,13 @@ public final class Device implements AutoCloseable {
   private final Core core;
   private final AtomicReference<@Nullable Online> online = new AtomicReference<>();
   private final DeviceOptions options;
+  private final Housekeeper housekeeper;
 
   private Device(DeviceHome home, Core core, DeviceOptions options) {
     this.home = home;
     this.core = core;
     this.options = options;
+    this.housekeeper = new Housekeeper(core, this::syncer);
   }
 
   /**
@@ -189,13 +192,12 @@ public final class Device implements AutoCloseable {
   public SyncResult sync(SyncOptions syncOptions) {
     Online connection = online.get();
     SyncResult result =
-        connection != null && connection.isOpen()
-            ? connection.sync(syncOptions)
-            : syncer().sync(syncOptions);
+        housekeeper.sync(
+            syncOptions,
+            connection != null && connection.isOpen() ? connection::sync : syncer()::sync);
     for (String name : core.with(parts -> parts.erasure().obeyRemovals())) {
       syncOptions.listener().warning(name + " was erased from this device, as its removal asked.");
     }
-    afterSync();
     return result;
   }
 
@@ -216,10 +218,18 @@ public final class Device implements AutoCloseable {
     }
   }
 
+  /**
+   * Gets one document from the cluster without the rest of its space: a published snapshot and what
+   * follows it, if the document is long. It can then be read, and after a sync also edited.
+   */
+  public FetchResult fetch(String spaceName, String documentName, SyncOptions syncOptions) {
+    return housekeeper.fetch(spaceName, documentName, syncOptions);
+  }
+
   /** Exchanges changes with a device that {@linkplain #servePeers serves}. That saves nothing. */
   public PeerSyncResult syncWithPeer(String address, SyncOptions syncOptions) {
     PeerSyncResult result = syncer().syncWithPeer(address, syncOptions);
-    afterSync();
+    housekeeper.afterSync(false);
     return result;
   }
 
@@ -266,10 +276,14 @@ public final class Device implements AutoCloseable {
     return core;
   }
 
-  /** Waits for a running edit, then frees the directory. Closing again does nothing. */
+  /**
+   * Waits for a running edit and for snapshot work, then frees the directory. Closing again does
+   * nothing.
+   */
   @Override
   public void close() {
     replaceSubscription(null);
+    housekeeper.close();
     if (core.close()) {
       home.close();
     }
@@ -277,12 +291,5 @@ public final class Device implements AutoCloseable {
 
   Syncer syncer() {
     return new Syncer(core, new GrpcDialer(options.sockets));
-  }
-
-  private void afterSync() {
-    boolean more = true;
-    while (more) {
-      more = core.transact(() -> core.documents().afterSync());
-    }
   }
 }

@@ -46,11 +46,14 @@ public final class Responder {
 
   /** Whether {@link #serve} takes this kind of frame. */
   public static boolean serves(Frame frame) {
-    return frame.hasList() || frame.hasDescend() || frame.hasGet();
+    return frame.hasList() || frame.hasDescend() || frame.hasGet() || frame.hasLocate();
   }
 
   /** The space that a served frame asks about. */
   public static Hash spaceOf(Frame frame) {
+    if (frame.hasLocate()) {
+      return Wire.hash(frame.getLocate().getSpace());
+    }
     return Wire.hash(
         frame.hasList()
             ? frame.getList().getSpace()
@@ -65,6 +68,11 @@ public final class Responder {
       reply.accept(Frame.newBuilder().setListing(list(request.getList(), 0, budget)));
     } else if (request.hasGet()) {
       get(space, request.getGet(), reply);
+    } else if (request.hasLocate()) {
+      requireMember(space);
+      SpaceStore stored = holdings.store().space(space);
+      reply.accept(
+          Frame.newBuilder().setListing(SnapshotIndex.locate(stored, request.getLocate())));
     } else {
       requireMember(space);
       reply.accept(Frame.newBuilder().setTreeNodes(descend(space, request.getDescend())));

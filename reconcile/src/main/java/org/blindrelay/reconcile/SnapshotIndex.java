@@ -12,7 +12,12 @@ import org.blindrelay.format.BundleHeader;
 import org.blindrelay.format.Encoder;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.Topic;
+import org.blindrelay.store.LogEntry;
 import org.blindrelay.store.SpaceStore;
+import org.blindrelay.wire.Listing;
+import org.blindrelay.wire.Locate;
+import org.blindrelay.wire.Place;
+import org.blindrelay.wire.Refusal;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,6 +27,12 @@ import org.jspecify.annotations.Nullable;
  * a covered one names in turn.
  */
 public final class SnapshotIndex {
+  /** How many of a document's snapshots, counting from the newest, are offered and audited. */
+  public static final int CONSIDERED = 3;
+
+  private static final int MAX_LISTED_IDS = 8192;
+  private static final int MAX_LISTED_DOCUMENTS = 256;
+
   /** Snapshots have topics of their own, so that they can be listed without the documents. */
   private static final byte[] TOPIC_PREFIX = {0, 0, 0, 0, 0, 1};
 
@@ -38,9 +49,40 @@ public final class SnapshotIndex {
     return Arrays.equals(Arrays.copyOf(topic.toBytes(), TOPIC_PREFIX.length), TOPIC_PREFIX);
   }
 
-  /** The snapshot topics that are in use in a space. */
-  public static List<Topic> topics(SpaceStore store, int limit) {
-    return store.topics(TOPIC_PREFIX, limit);
+  /** Answers a device that wants to open documents without the rest of their space. */
+  static Listing.Builder locate(SpaceStore store, Locate request) {
+    List<Long> positions =
+        request.getSnapshots() ? snapshots(store, request) : tail(store, request);
+    Listing.Builder listing = Listing.newBuilder();
+    List<Hash> ids = new ArrayList<>();
+    for (long position : positions.subList(0, Math.min(positions.size(), MAX_LISTED_IDS))) {
+      LogEntry entry = store.entry(position);
+      ids.add(entry.id());
+      listing.addWeights(entry.bytes()).setEnd(Place.newBuilder().setPosition(position));
+    }
+    return listing.setIds(Wire.bytes(ids)).setMore(positions.size() > ids.size());
+  }
+
+  private static List<Long> snapshots(SpaceStore store, Locate request) {
+    if (!request.getTopic().isEmpty()) {
+      return newest(store, topicOf(Topic.fromBytes(request.getTopic().toByteArray())), CONSIDERED);
+    }
+    List<Long> positions = new ArrayList<>();
+    for (Topic topic : store.topics(TOPIC_PREFIX, MAX_LISTED_DOCUMENTS)) {
+      positions.addAll(newest(store, topic, 1));
+    }
+    return positions;
+  }
+
+  private static List<Long> tail(SpaceStore store, Locate request) {
+    Topic document = Topic.fromBytes(request.getTopic().toByteArray());
+    List<Long> positions =
+        uncovered(store, document, Wire.hashes(request.getFrontier()), request.getCovered());
+    if (positions == null) {
+      throw new Refused(Refusal.Reason.NOT_READY, "the replica lacks part of the history");
+    }
+    positions.removeIf(position -> position <= request.getAfter());
+    return positions;
   }
 
   /** The positions of the latest arrivals under a snapshot topic, newest first. */

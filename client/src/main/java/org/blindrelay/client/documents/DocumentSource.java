@@ -87,7 +87,21 @@ final class DocumentSource {
   /** Whether a published snapshot is by a member, and knows of the removals that we do. */
   boolean isCurrent(PublicKey author, SnapshotHeader header) {
     return shared.holdings().access(address.space()).isMember(author)
-        && header.access().equals(SnapshotHeader.accessOf(accessVersion()));
+        && header.access().equals(settledAccess());
+  }
+
+  /** Names the removals that this device knows of, whatever bundles it holds. */
+  Hash settledAccess() {
+    return SnapshotHeader.accessOf(shared.keyring().settledAccessVersion(address.space()));
+  }
+
+  /** Whether this device holds the bundles that it takes to tell which others are held. */
+  boolean isAccessSettled() {
+    return settledAccess().equals(SnapshotHeader.accessOf(accessVersion()));
+  }
+
+  String nameOf(PublicKey device) {
+    return shared.keyring().deviceName(address.space(), device);
   }
 
   boolean isName(String name) {

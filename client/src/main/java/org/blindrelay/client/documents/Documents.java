@@ -10,10 +10,14 @@ import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Consumer;
+import java.util.function.Function;
 import org.blindrelay.client.Document;
 import org.blindrelay.client.internal.Keyring;
 import org.blindrelay.client.sync.Outbox;
 import org.blindrelay.client.sync.SyncHost;
+import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.Bundle;
 import org.blindrelay.format.Change;
 import org.blindrelay.format.Hash;
@@ -21,19 +25,25 @@ import org.blindrelay.format.Item;
 import org.blindrelay.format.Signer;
 import org.blindrelay.format.Topic;
 import org.blindrelay.merge.ChangeSummary;
+import org.blindrelay.merge.SnapshotException;
 import org.blindrelay.reconcile.Holdings;
 import org.blindrelay.reconcile.SnapshotIndex;
 import org.blindrelay.secrets.ChangeCipher;
 import org.blindrelay.secrets.DocumentKey;
 import org.blindrelay.store.Batch;
 import org.blindrelay.store.Engine;
+import org.jspecify.annotations.Nullable;
 
 /** One device's documents. But for {@link #document}, call its methods under the device's lock. */
 public final class Documents {
   final DocumentSource.Shared shared;
   final DocumentCache cache;
   final Committer committer;
-  private final Upkeep upkeep;
+  final Upkeep upkeep;
+  final Previews previews;
+
+  /** Told of a space when its first bundle arrives. Thread-safe. */
+  final List<Consumer<Hash>> firstBundleListeners = new CopyOnWriteArrayList<>();
 
   /** Set while an application's edit function runs. */
   boolean editing;
@@ -54,6 +64,7 @@ public final class Documents {
     cache = new DocumentCache(shared);
     committer = new Committer(shared, cache);
     upkeep = new Upkeep(shared, cache, signer);
+    previews = new Previews(engine);
     holdings.observe(this::arrived);
   }
 
@@ -67,12 +78,15 @@ public final class Documents {
     Set<Topic> topics = new TreeSet<>(shared.holdings().store().space(space).topics());
     topics.removeIf(topic -> topic.equals(Topic.ACCESS) || SnapshotIndex.isSnapshotTopic(topic));
     topics.addAll(shared.backlog().documents(space));
+    previews.documents().stream()
+        .filter(document -> document.space().equals(space))
+        .forEach(document -> topics.add(document.topic()));
     List<String> names = new ArrayList<>();
     for (Topic topic : topics) {
-      cache
-          .with(
+      show(
               new Address(space, topic),
-              loaded -> loaded.merged().name().filter(name -> !loaded.merged().isDeleted()))
+              false,
+              merged -> merged.name().filter(name -> !merged.isDeleted()))
           .ifPresent(names::add);
     }
     Collections.sort(names);
@@ -154,14 +168,50 @@ public final class Documents {
   /** Forgets what is in memory, after a failed write. */
   public void reload() {
     cache.clear();
+    previews.reload();
     shared.backlog().reload();
     shared.bundles().reload();
+  }
+
+  /** The document's preview, unless the device holds its history. */
+  @Nullable Preview preview(Address address) {
+    return previews.documents().contains(address)
+        ? previews.find(new DocumentSource(shared, address))
+        : null;
+  }
+
+  /**
+   * Reads from the document's preview if it has one, and otherwise from its own state.
+   *
+   * @param whole whether to fail if one of its bundles is damaged
+   */
+  <T> T show(Address address, boolean whole, Function<org.blindrelay.merge.Document, T> reader) {
+    Preview preview = preview(address);
+    if (preview == null) {
+      return cache.with(
+          address, loaded -> reader.apply(whole ? loaded.undamaged() : loaded.merged()));
+    }
+    try {
+      return reader.apply(preview.merge(new DocumentSource(shared, address)));
+    } catch (SnapshotException e) {
+      throw new BlindrelayException("that needs the document's history; sync to get it", e);
+    }
+  }
+
+  /** Whether only access records came before a bundle in its space's log. */
+  private boolean isFirst(Bundle bundle) {
+    return bundle.header().earlierBundles().isEmpty()
+        && shared.holdings().store().space(bundle.space()).end().position()
+            == shared.holdings().access(bundle.space()).records().size() + 1;
   }
 
   private void arrived(Item item) {
     if (item instanceof Bundle bundle) {
       shared.backlog().arrived(bundle);
       shared.bundles().arrived(bundle);
+      if (!firstBundleListeners.isEmpty() && isFirst(bundle)) {
+        firstBundleListeners.forEach(listener -> listener.accept(bundle.space()));
+      }
     }
     upkeep.arrived(item);
   }

@@ -86,7 +86,7 @@ final class ExportWriter {
       entries.add(ExportEntry.KEY.begin().id(context.epoch()).bytes(key.exportSecretBytes()));
     }
     if (authors.add(context.author())) {
-      String name = source.shared.keyring().deviceName(address.space(), context.author());
+      String name = source.nameOf(context.author());
       entries.add(ExportEntry.NAME.begin().id(context.author()).string(name));
     }
     boolean held = source.shared.keyring().isHeld(bundle.id(), bundle.header());

@@ -41,6 +41,10 @@ final class Growth {
     }
   }
 
+  boolean hasSamples() {
+    return !unsaved.isEmpty();
+  }
+
   void forget(Hash space) {
     unsaved.keySet().removeIf(document -> document.space().equals(space));
   }

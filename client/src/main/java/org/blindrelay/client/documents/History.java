@@ -7,6 +7,7 @@ import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
@@ -25,7 +26,7 @@ import org.blindrelay.secrets.DocumentKey;
 
 /** All of one document's changes, decrypted, for looking into its past. It needs no lock. */
 final class History {
-  private final Map<Hash, Change> changes = new HashMap<>();
+  private final Map<Hash, Change> changes = new LinkedHashMap<>();
 
   static History of(DocumentSource source) {
     History history = new History();
@@ -48,6 +49,11 @@ final class History {
         changes.merge(change.id(), keys.decrypt(key, change, held), (a, b) -> a.held() ? b : a);
       }
     }
+  }
+
+  /** The changes in the order in which they were added. */
+  List<Change> all() {
+    return new ArrayList<>(changes.values());
   }
 
   List<Revision> revisions(Function<PublicKey, String> deviceNames) {

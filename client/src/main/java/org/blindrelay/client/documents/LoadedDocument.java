@@ -5,6 +5,7 @@ import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.Change;
 import org.blindrelay.format.Decoder;
 import org.blindrelay.format.Encoder;
@@ -100,9 +101,19 @@ final class LoadedDocument {
     lastUnsealed = change.id();
   }
 
-  /** Whether every bundle that the store knows for this document has been read. */
-  boolean isComplete() {
-    return unread.isEmpty();
+  /** Throws rather than let a reader take a state that lacks stored changes for the whole. */
+  Document undamaged() {
+    unread.forEach(
+        (bundle, epoch) -> {
+          if (epoch.equals(Hash.ZERO)) {
+            throw new BlindrelayException(
+                "bundle "
+                    + bundle.brief()
+                    + " of this document is damaged on this device; sync to repair it. Meanwhile"
+                    + " its history still gives the versions that do not need that bundle");
+          }
+        });
+    return merged();
   }
 
   List<String> warnings() {
@@ -176,6 +187,9 @@ final class LoadedDocument {
       snapshotBytes = shelf.save(replay, merged().snapshot(), note);
       workAtSnapshot = work();
       if (snapshotBytes > 0) {
+        if (merged().changeCount() >= PublishedSnapshots.MIN_CHANGES) {
+          Upkeep.markDue(source.shared.holdings().store().engine(), source.address);
+        }
         loadSnapshot(); // Frees the old history's memory, and keeps the next snapshot cheap.
       }
     }

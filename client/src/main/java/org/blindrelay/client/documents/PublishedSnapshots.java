@@ -17,6 +17,7 @@ import org.blindrelay.format.Hash;
 import org.blindrelay.format.Item;
 import org.blindrelay.format.Signer;
 import org.blindrelay.format.Statement;
+import org.blindrelay.format.Topic;
 import org.blindrelay.merge.Document;
 import org.blindrelay.merge.Snapshot;
 import org.blindrelay.reconcile.SnapshotIndex;
@@ -37,9 +38,6 @@ final class PublishedSnapshots {
   /** A shorter history is fetched whole. */
   static final int MIN_CHANGES = 10_000;
 
-  /** As many as a device that fetches the document may try. */
-  static final int CONSIDERED = 3;
-
   private static final int MIN_UNCOVERED_CHANGES = 1000;
   private static final int TYPICAL_CHANGE_BYTES = 64;
   private static final int MAX_FRONTIER_BUNDLES = 4096;
@@ -59,7 +57,7 @@ final class PublishedSnapshots {
     List<SnapshotInfo> list = new ArrayList<>();
     for (Statement statement : newest()) {
       SnapshotHeader header = header(statement);
-      String author = source.shared.keyring().deviceName(statement.space(), statement.author());
+      String author = source.nameOf(statement.author());
       long changes = header == null ? 0 : header.changeCount();
       list.add(new SnapshotInfo(statement.id(), author, changes, verdict(statement)));
     }
@@ -154,6 +152,9 @@ final class PublishedSnapshots {
 
   /** Replays the document's other bundles, or returns null if one of them cannot be read. */
   private @Nullable Replay replayAllBut(Set<Long> leftOut) {
+    if (!source.isAccessSettled()) {
+      return null;
+    }
     SnapshotShelf.Saved kept = shelf.load();
     Replay replay = kept == null ? null : kept.replay();
     List<Long> rest = replay == null ? null : uncovered(replay.frontier(), replay.bundleCount());
@@ -196,8 +197,8 @@ final class PublishedSnapshots {
   private List<Statement> newest() {
     SpaceStore store = source.store();
     List<Statement> statements = new ArrayList<>();
-    for (long position :
-        SnapshotIndex.newest(store, SnapshotIndex.topicOf(source.address.topic()), CONSIDERED)) {
+    Topic topic = SnapshotIndex.topicOf(source.address.topic());
+    for (long position : SnapshotIndex.newest(store, topic, SnapshotIndex.CONSIDERED)) {
       byte[] body = store.body(position);
       if (body != null && Item.parseStored(store.id(), body) instanceof Statement statement) {
         statements.add(statement);

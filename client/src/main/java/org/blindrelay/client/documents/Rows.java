@@ -1,8 +1,11 @@
 package org.blindrelay.client.documents;
 
+import java.util.ArrayList;
+import java.util.List;
 import org.blindrelay.format.Decoder;
 import org.blindrelay.format.Encoder;
 import org.blindrelay.format.Hash;
+import org.blindrelay.store.Engine;
 
 /** The kinds of private row that this package keeps, by the two letters that start their keys. */
 enum Rows {
@@ -21,7 +24,11 @@ enum Rows {
   /** A document that may need a new published snapshot. */
   DUE("sd"),
   /** A document and a published snapshot's id, to whether an audit found it true. */
-  VERDICT("sv");
+  VERDICT("sv"),
+  /** A document that has a preview. */
+  HAS_PREVIEW("sh"),
+  /** A document, to its preview. */
+  PREVIEW("sp");
 
   private final String letters;
 
@@ -39,6 +46,19 @@ enum Rows {
 
   Encoder key(Address document) {
     return key(document.space()).id(document.topic());
+  }
+
+  /** The documents that have a row of this kind. */
+  List<Address> documents(Engine engine) {
+    List<Address> documents = new ArrayList<>();
+    engine.scan(
+        Engine.Table.PRIVATE,
+        key().toBytes(),
+        (key, value) -> {
+          Decoder in = parse(key);
+          return documents.add(new Address(in.hash(), in.topic()));
+        });
+    return documents;
   }
 
   /** Reads what follows the letters. */

@@ -7,10 +7,12 @@ import java.util.List;
 import org.blindrelay.format.Decoder;
 import org.blindrelay.format.Domain;
 import org.blindrelay.format.Encoder;
+import org.blindrelay.format.FormatException;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.Statement;
 import org.blindrelay.format.Topic;
 import org.blindrelay.reconcile.SnapshotIndex;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The public part of a published snapshot: the payload of its signed statement. Two devices that
@@ -64,6 +66,15 @@ public record SnapshotHeader(
             && statement.needs().containsAll(header.needs()),
         "a snapshot's header contradicts itself");
     return header;
+  }
+
+  /** The document that a snapshot claims to be of, or null if its header cannot be read. */
+  static @Nullable Address documentOf(Statement snapshot) {
+    try {
+      return new Address(snapshot.space(), of(snapshot).document());
+    } catch (FormatException e) {
+      return null;
+    }
   }
 
   List<Hash> needs() {

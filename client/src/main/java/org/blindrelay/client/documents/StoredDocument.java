@@ -55,7 +55,7 @@ final class StoredDocument implements Document {
 
   @Override
   public boolean exists() {
-    return view(merged -> merged.exists() && !merged.isDeleted());
+    return viewWhole(merged -> merged.exists() && !merged.isDeleted());
   }
 
   @Override
@@ -70,17 +70,7 @@ final class StoredDocument implements Document {
 
   @Override
   public List<String> warnings() {
-    List<String> warnings = loaded(LoadedDocument::warnings);
-    for (SnapshotInfo snapshot : snapshots()) {
-      if (snapshot.verdict() == SnapshotInfo.Verdict.FALSE) {
-        warnings.add(
-            snapshot.author()
-                + " published snapshot "
-                + snapshot.id().brief()
-                + ", which disagrees with the history; this device uses the history");
-      }
-    }
-    return warnings;
+    return locked(() -> Warnings.of(documents, source()));
   }
 
   @Override
@@ -143,7 +133,7 @@ final class StoredDocument implements Document {
 
   @Override
   public List<Revision> history() {
-    return locked(() -> History.of(source()).revisions(this::nameOf));
+    return locked(() -> History.of(withHistory()).revisions(this::nameOf));
   }
 
   @Override
@@ -152,7 +142,7 @@ final class StoredDocument implements Document {
       throw missing();
     }
     try {
-      new ExportWriter(host, locked(this::source), out).write(name);
+      new ExportWriter(host, locked(this::withHistory), out).write(name);
     } catch (IOException e) {
       throw new BlindrelayException("could not write out the history: " + e, e);
     }
@@ -160,7 +150,7 @@ final class StoredDocument implements Document {
 
   @Override
   public JsonObject readAt(List<Hash> changes) {
-    return locked(() -> History.of(source())).at(changes, name::equals).value();
+    return locked(() -> History.of(withHistory())).at(changes, name::equals).value();
   }
 
   @Override
@@ -256,6 +246,7 @@ final class StoredDocument implements Document {
   }
 
   private Hash commit(Consumer<Transaction> edit, List<Hash> parts, boolean evenIfEmpty) {
+    requireHistory();
     Consumer<Transaction> named =
         transaction -> {
           documents.editing = true;
@@ -279,7 +270,7 @@ final class StoredDocument implements Document {
   }
 
   private <T> T viewExisting(Function<org.blindrelay.merge.Document, T> action) {
-    return view(
+    return viewWhole(
         merged -> {
           if (!merged.exists()) {
             throw missing();
@@ -292,11 +283,11 @@ final class StoredDocument implements Document {
   }
 
   private <T> T view(Function<org.blindrelay.merge.Document, T> action) {
-    return loaded(document -> action.apply(document.merged()));
+    return locked(() -> documents.show(address(), false, action));
   }
 
-  private <T> T loaded(Function<LoadedDocument, T> action) {
-    return locked(() -> documents.cache.with(address(), action));
+  private <T> T viewWhole(Function<org.blindrelay.merge.Document, T> action) {
+    return locked(() -> documents.show(address(), true, action));
   }
 
   private <T> T locked(Supplier<T> action) {
@@ -308,6 +299,18 @@ final class StoredDocument implements Document {
           }
           return action.get();
         });
+  }
+
+  private DocumentSource withHistory() {
+    requireHistory();
+    return source();
+  }
+
+  private void requireHistory() {
+    if (documents.preview(address()) != null) {
+      throw new BlindrelayException(
+          quoted() + " was fetched ahead of its history, and can only be read; sync first");
+    }
   }
 
   private DocumentSource source() {

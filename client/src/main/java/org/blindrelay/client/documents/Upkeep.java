@@ -2,7 +2,6 @@ package org.blindrelay.client.documents;
 
 import static org.blindrelay.store.Engine.Table.PRIVATE;
 
-import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -11,8 +10,6 @@ import java.util.function.Supplier;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.Bundle;
 import org.blindrelay.format.ChangeContext;
-import org.blindrelay.format.Decoder;
-import org.blindrelay.format.FormatException;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.Item;
 import org.blindrelay.format.Signer;
@@ -48,7 +45,7 @@ final class Upkeep {
     if (item instanceof Bundle bundle) {
       growth.arrived(bundle);
     } else if (item instanceof Statement statement && statement.isCache()) {
-      Address document = documentOf(statement);
+      Address document = SnapshotHeader.documentOf(statement);
       if (document != null && !statement.author().equals(signer.publicKey())) {
         pending.add(document);
       }
@@ -66,7 +63,7 @@ final class Upkeep {
       Address document = documents.next();
       documents.remove();
       if (needsSnapshot(document)) {
-        engine.write(Batch.recomputable().put(PRIVATE, dueKey(document), new byte[0]));
+        markDue(engine, document);
       }
     }
     return !pending.isEmpty();
@@ -74,20 +71,22 @@ final class Upkeep {
 
   /** The documents that were found to need a new published snapshot, now or before a restart. */
   List<Address> due() {
-    List<Address> due = new ArrayList<>();
-    engine.scan(
-        PRIVATE,
-        Rows.DUE.key().toBytes(),
-        (key, value) -> {
-          Decoder in = Rows.parse(key);
-          return due.add(new Address(in.hash(), in.topic()));
-        });
-    return due;
+    return Rows.DUE.documents(engine);
+  }
+
+  boolean hasWork(boolean mayPublish) {
+    return !pending.isEmpty() || growth.hasSamples() || (mayPublish && !due().isEmpty());
+  }
+
+  /** Notes that a document may need a new published snapshot. */
+  static void markDue(Engine engine, Address document) {
+    engine.write(Batch.recomputable().put(PRIVATE, dueKey(document), new byte[0]));
   }
 
   /** Publishes a snapshot if one is still needed and this device may. Returns whether it did. */
   boolean publish(Address document) {
-    if (!engine.hasRoom()) {
+    // Uploading a snapshot would take along unacked items that it needs, out of their order.
+    if (!engine.hasRoom() || shared.outbox().unackedItems() > 0) {
       return false;
     }
     engine.write(Batch.recomputable().delete(PRIVATE, dueKey(document)));
@@ -141,13 +140,5 @@ final class Upkeep {
 
   private static byte[] dueKey(Address document) {
     return Rows.DUE.key(document).toBytes();
-  }
-
-  private static @Nullable Address documentOf(Statement snapshot) {
-    try {
-      return new Address(snapshot.space(), SnapshotHeader.of(snapshot).document());
-    } catch (FormatException e) {
-      return null; // A device that fetches the document passes over it in the same way.
-    }
   }
 }

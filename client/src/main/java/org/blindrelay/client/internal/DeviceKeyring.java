@@ -116,6 +116,11 @@ public final class DeviceKeyring implements Keyring {
   }
 
   @Override
+  public byte[] settledAccessVersion(Hash space) {
+    return holds.settledVersion(space);
+  }
+
+  @Override
   public String deviceName(Hash space, PublicKey device) {
     return names.of(holdings.access(space), device);
   }

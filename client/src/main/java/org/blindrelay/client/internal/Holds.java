@@ -43,7 +43,8 @@ final class Holds {
    * @param awaitedAt the log's length when a kept head was found missing, or -1 if none is
    */
   @SuppressWarnings("ArrayRecordComponent") // Never compared.
-  private record View(int records, long awaitedAt, byte[] version, Set<Hash> admitted) {}
+  private record View(
+      int records, long awaitedAt, byte[] version, byte[] settled, Set<Hash> admitted) {}
 
   private final Holdings holdings;
   private final Engine engine;
@@ -70,6 +71,11 @@ final class Holds {
   byte[] version(Hash space) {
     SpaceAccess access = holdings.access(space);
     return access.rights().removals().isEmpty() ? EMPTY : view(access).version.clone();
+  }
+
+  byte[] settledVersion(Hash space) {
+    SpaceAccess access = holdings.access(space);
+    return access.rights().removals().isEmpty() ? EMPTY : view(access).settled.clone();
   }
 
   /**
@@ -142,9 +148,17 @@ final class Holds {
         admitted.addAll(admit.bundles());
       }
     }
-    Hash version = Domain.ACCESS_VERSION.begin().ids(inEffect).ids(awaited).hash();
     long awaitedAt = awaited.isEmpty() ? -1 : store.end().position();
-    return new View(access.records().size(), awaitedAt, version.toBytes(), admitted);
+    return new View(
+        access.records().size(),
+        awaitedAt,
+        digest(inEffect, awaited),
+        digest(inEffect, Set.of()),
+        admitted);
+  }
+
+  private static byte[] digest(Set<Hash> inEffect, Set<Hash> awaited) {
+    return Domain.ACCESS_VERSION.begin().ids(inEffect).ids(awaited).hash().toBytes();
   }
 
   /** Marks a head and the bundles before it as kept. Returns false if one is not here to read. */

@@ -31,6 +31,9 @@ public interface Keyring {
    */
   byte[] accessVersion(Hash space);
 
+  /** What {@link #accessVersion} will be once every bundle that a removal keeps is stored. */
+  byte[] settledAccessVersion(Hash space);
+
   /** The name under which a device was granted access, or else the start of its id. */
   String deviceName(Hash space, PublicKey device);
 }

@@ -82,6 +82,7 @@ public final class ClusterSync {
   private int stalls;
   private long usefulFrames;
   private boolean finished;
+  private boolean onlyCaches;
 
   /** Seals the device's changes, and connects. {@code done} is called once. */
   public static ClusterSync start(
@@ -130,6 +131,11 @@ public final class ClusterSync {
     return events;
   }
 
+  /** Makes a sync that has not yet connected upload snapshots, and do nothing else. */
+  void sendOnlyCaches() {
+    onlyCaches = true;
+  }
+
   /** Ends the sync with no result, and without touching the store. */
   public void abandon() {
     finished = true;
@@ -151,7 +157,11 @@ public final class ClusterSync {
     public void connected() {
       connections++;
       acks.reconnected();
-      startRound();
+      if (onlyCaches) {
+        sendCaches();
+      } else {
+        startRound();
+      }
     }
 
     @Override

@@ -2,8 +2,10 @@ package org.blindrelay.client.sync;
 
 import static java.util.Objects.requireNonNull;
 
+import java.time.Duration;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
 import org.blindrelay.client.PeerSyncResult;
 import org.blindrelay.client.SyncListener;
 import org.blindrelay.client.SyncOptions;
@@ -31,11 +33,16 @@ public final class Syncer {
 
   /** Syncs with the cluster, retrying until it is up to date or has to give up. */
   public SyncResult sync(SyncOptions options) {
+    return run(options, unused -> {});
+  }
+
+  private SyncResult run(SyncOptions options, Consumer<ClusterSync> adjust) {
     DeviceLoop loop = new DeviceLoop(host);
     ClusterSync.Environment environment = loop.environment(dialer);
     AtomicReference<@Nullable SyncResult> result = new AtomicReference<>();
     ClusterSync sync =
         host.transact(() -> ClusterSync.start(host, environment, options, result::set));
+    adjust.accept(sync);
     try {
       loop.runUntil(() -> result.get() != null);
     } finally {
@@ -47,6 +54,16 @@ public final class Syncer {
   /** Stays online, on a thread of its own, until the result is closed. */
   public Online stayOnline(SyncListener listener) {
     return new Online(host, dialer, listener);
+  }
+
+  /** Uploads queued snapshots, and nothing else. Those that fail go with the next sync. */
+  public void sendSnapshots(Duration timeout) {
+    run(SyncOptions.defaults().withTimeout(timeout), ClusterSync::sendOnlyCaches);
+  }
+
+  /** Connects, to ask about single documents of a space. */
+  public Lookups lookUp(Hash space, @Nullable Duration timeout) {
+    return host.transact(() -> new Lookups(host, dialer, space, timeout));
   }
 
   /** Syncs both ways with the device that listens at {@code host:port}, or throws. */

@@ -1,0 +1,153 @@
+package org.blindrelay.cli;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.concurrent.Callable;
+import org.blindrelay.access.Organization;
+import org.blindrelay.client.Document;
+import org.blindrelay.client.Revision;
+import org.blindrelay.client.SnapshotInfo;
+import org.blindrelay.client.VerifiedHistory;
+import org.blindrelay.format.BlindrelayException;
+import org.blindrelay.format.Hash;
+import org.blindrelay.merge.Json;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.ParentCommand;
+
+/** The {@code doc} subcommands that look into a document's past. */
+final class DocPastCommands {
+  private DocPastCommands() {}
+
+  /** The changes whose ids start with these digits, as {@code doc history} prints them. */
+  static List<Hash> resolve(Document document, List<String> prefixes) {
+    List<Hash> all = document.history().stream().map(Revision::id).toList();
+    List<Hash> changes = new ArrayList<>();
+    for (String prefix : prefixes) {
+      String digits = prefix.toLowerCase(Locale.ROOT);
+      List<Hash> matches = all.stream().filter(id -> id.toString().startsWith(digits)).toList();
+      if (matches.size() != 1) {
+        throw new BlindrelayException(
+            Output.count(matches.size(), "change")
+                + " of this document start with '"
+                + prefix
+                + "'. Take an id from 'doc history'.");
+      }
+      changes.addAll(matches);
+    }
+    return changes;
+  }
+
+  @Command(
+      name = "export",
+      description = {
+        "Print a document's history with its signatures, for 'doc verify'.",
+        "Whoever has the file can read this document, but no other."
+      })
+  static final class Export implements Runnable {
+    @ParentCommand DocCommand parent;
+    @Mixin DocCommand.Target target;
+
+    @Override
+    public void run() {
+      parent.home.run(device -> target.in(device).exportHistory(Output.RESULTS));
+    }
+  }
+
+  @Command(name = "verify", description = "Check an exported history. Needs no device.")
+  static final class Verify implements Callable<Integer> {
+    @Parameters(arity = "0..1", paramLabel = "FILE", description = "Default: standard input.")
+    @Nullable Path file;
+
+    @Option(
+        names = "--org",
+        paramLabel = "FILE",
+        description = "The organization's public file, which the history must belong to.")
+    @Nullable Path organizationFile;
+
+    @Mixin Report report;
+
+    /** What {@code --json} prints. */
+    record Outcome(
+        String organization,
+        boolean organizationChecked,
+        Hash space,
+        String document,
+        String exporter,
+        List<Hash> heads,
+        boolean deleted,
+        Object value,
+        List<Revision> revisions) {}
+
+    @Override
+    public Integer call() throws IOException {
+      VerifiedHistory history;
+      try (Input input = Input.open(file)) {
+        history = VerifiedHistory.read(input.stream());
+      }
+      Organization named = history.organization();
+      if (organizationFile == null) {
+        Output.warn("anyone can found an organization of that name; pass --org to check it");
+      } else if (!Input.parse(organizationFile, Organization::fromJson)
+          .toJson()
+          .equals(named.toJson())) {
+        throw new BlindrelayException(
+            "the history belongs to another organization than " + organizationFile + " describes");
+      }
+      List<String> lines = new ArrayList<>();
+      history.revisions().forEach(revision -> lines.add(DocCommand.describe(revision)));
+      lines.add(Json.print(history.value()));
+      lines.add(
+          ("Verified " + Output.count(history.revisions().size(), "change") + " to ")
+              + (history.document() + (history.deleted() ? " (deleted)" : ""))
+              + (" of "
+                  + named.name()
+                  + ", exported by device "
+                  + history.exporter().brief()
+                  + "."));
+      report.print(
+          new Outcome(
+              named.name(),
+              organizationFile != null,
+              history.space(),
+              history.document(),
+              history.exporter().toString(),
+              history.heads(),
+              history.deleted(),
+              history.value(),
+              history.revisions()),
+          lines);
+      return Exit.OK;
+    }
+  }
+
+  @Command(
+      name = "snapshots",
+      description = "List a document's latest published snapshots, and what auditing them found.")
+  static final class Snapshots implements Runnable {
+    @ParentCommand DocCommand parent;
+    @Mixin DocCommand.Target target;
+    @Mixin Report report;
+
+    @Override
+    public void run() {
+      List<SnapshotInfo> snapshots = parent.home.get(device -> target.in(device).snapshots());
+      report.print(snapshots, snapshots.stream().map(Snapshots::describe).toList());
+    }
+
+    private static String describe(SnapshotInfo snapshot) {
+      return String.join(
+          "  ",
+          snapshot.id().brief(),
+          snapshot.author(),
+          Output.count(snapshot.changes(), "change"),
+          snapshot.verdict().name().toLowerCase(Locale.ROOT));
+    }
+  }
+}

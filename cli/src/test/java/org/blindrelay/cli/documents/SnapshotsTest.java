@@ -1,0 +1,285 @@
+package org.blindrelay.cli.documents;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.blindrelay.cli.port.Port.SYNC;
+
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Random;
+import java.util.function.UnaryOperator;
+import org.blindrelay.access.Role;
+import org.blindrelay.cli.port.Port;
+import org.blindrelay.client.Device;
+import org.blindrelay.client.Document;
+import org.blindrelay.client.FetchResult;
+import org.blindrelay.client.SnapshotInfo;
+import org.blindrelay.client.SnapshotInfo.Verdict;
+import org.blindrelay.client.documents.DocumentKeys;
+import org.blindrelay.client.documents.Edit;
+import org.blindrelay.client.documents.Replay;
+import org.blindrelay.client.documents.Slice;
+import org.blindrelay.client.documents.SnapshotBody;
+import org.blindrelay.client.internal.Core;
+import org.blindrelay.client.sync.Syncer;
+import org.blindrelay.format.Bundle;
+import org.blindrelay.format.ChangeContext;
+import org.blindrelay.format.Hash;
+import org.blindrelay.format.Topic;
+import org.blindrelay.merge.Json;
+import org.blindrelay.secrets.ChangeCipher;
+import org.blindrelay.secrets.ContentKey;
+import org.blindrelay.secrets.DocumentKey;
+import org.blindrelay.store.Batch;
+import org.blindrelay.transport.GrpcDialer;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Long documents through real servers. No test here asks for a snapshot to be made. */
+class SnapshotsTest {
+  private static final String NAME = "log";
+  private static final int LONG = 10_500;
+
+  private static Port port;
+
+  private final Random random = new Random(1);
+
+  @BeforeAll
+  static void start(@TempDir Path dir) {
+    port = new Port(dir);
+  }
+
+  @AfterAll
+  static void stop() {
+    port.close();
+  }
+
+  @Test
+  void aDocumentOf100000ChangesOpensWithoutThemAndTakesEditsThatForkedAtTheTenth() {
+    String space = "long";
+    Device author = port.writer(space);
+    Device[] atSea = {port.writer(space), port.writer(space)};
+    write(author, space, 10);
+    Port.meet(author, atSea[0], atSea[1]);
+    write(author, space, 99_990);
+    long historyBytes = Port.sync(author).bytesSent();
+    author = port.restart(author);
+    String value = document(author, space).json();
+    assertThat(author.core().documents().changesDecrypted()).isLessThan(1000);
+
+    Device fetcher = port.newcomer(space, Role.READER);
+    FetchResult fetched = fetcher.fetch(space, NAME, SYNC);
+    assertThat(fetched.snapshotAuthor()).isEqualTo(author.name());
+    assertThat(fetched.bytesReceived()).isLessThan(historyBytes / 50);
+    assertThat(document(fetcher, space).json()).isEqualTo(value);
+    assertThat(fetcher.core().documents().changesDecrypted()).isZero();
+
+    Device follower = port.newcomer(space, Role.READER);
+    Port.sync(follower);
+    follower = port.restart(follower);
+    assertThat(document(follower, space).json()).isEqualTo(value);
+    assertThat(follower.core().documents().changesDecrypted()).isZero();
+    assertThat(verdicts(follower, space)).containsExactly(Verdict.TRUE);
+
+    for (Device device : atSea) {
+      write(device, space, 20);
+      document(device, space).edit(edit -> edit.set("/" + device.name(), "was at sea"));
+      device.sync(SYNC.withAccessOnly(true));
+    }
+    Port.sync(follower);
+    Document merged = document(follower, space);
+    assertThat(merged.heads()).hasSize(3);
+    assertThat(merged.json()).contains("\"long-2\":\"was at sea\"", "\"long-3\":\"was at sea\"");
+    assertThat(follower.core().documents().changesDecrypted()).isEqualTo(42);
+    assertThat(merged.json()).isEqualTo(Json.print(merged.readAt(merged.heads())));
+    assertThat(fetcher.fetch(space, NAME, SYNC).changesReceived()).isEqualTo(42);
+    assertThat(document(fetcher, space).json()).isEqualTo(merged.json());
+  }
+
+  @Test
+  void aFetchedDocumentSaysWhoseItIsAndIsReadOnlyUntilItsHistoryArrives() {
+    String space = "fetched";
+    Device author = publisher(space);
+    author.space(space).document("other").put("{}");
+    write(author, space, 5);
+    Port.sync(author);
+    Device newcomer = port.newcomer(space, Role.WRITER);
+
+    assertThat(newcomer.fetch(space, NAME, SYNC).changesReceived()).isEqualTo(5);
+    newcomer = port.restart(newcomer);
+    Document document = document(newcomer, space);
+    assertThat(newcomer.space(space).documents()).containsExactly(NAME);
+    assertThat(document.json()).isEqualTo(document(author, space).json());
+    assertThat(document.warnings()).singleElement().asString().contains("snapshot by fetched-1");
+    assertThatThrownBy(() -> document.put("{}")).hasMessageContaining("sync first");
+
+    Port.sync(newcomer);
+    assertThat(document.warnings()).isEmpty();
+    document.put("{}");
+    assertThat(document.json()).isEqualTo("{}");
+  }
+
+  @Test
+  void aShortDocumentIsFetchedAsItsHistoryEvenWithAServerDown() {
+    String space = "short";
+    Device author = port.writer(space);
+    Device reader = port.writer(space);
+    write(author, space, 3);
+    Port.meet(author, reader);
+    write(author, space, 4);
+    Port.sync(author);
+
+    port.cluster.kill(0);
+    try {
+      FetchResult fetched = reader.fetch(space, NAME, SYNC);
+      assertThat(fetched.snapshotAuthor()).isNull();
+      assertThat(fetched.changesReceived()).isEqualTo(4);
+      assertThat(document(reader, space).json()).isEqualTo(document(author, space).json());
+    } finally {
+      port.cluster.up();
+    }
+  }
+
+  @Test
+  void aSnapshotThatFallsBehindIsReplaced() {
+    String space = "behind";
+    Device author = publisher(space);
+    write(author, space, 100);
+    Port.sync(author);
+    author = port.restart(author);
+    assertThat(verdicts(author, space)).hasSize(1);
+
+    write(author, space, 2000);
+    Port.sync(author);
+    author = port.restart(author);
+    assertThat(document(author, space).snapshots())
+        .extracting(SnapshotInfo::changes)
+        .containsExactly(LONG + 2100L, (long) LONG);
+    assertThat(port.newcomer(space, Role.READER).fetch(space, NAME, SYNC).changesReceived())
+        .isZero();
+  }
+
+  @Test
+  void aFalseSnapshotIsReportedAndReplacedAndNeverShownBesideTheHistory() {
+    String space = "false";
+    Device honest = publisher(space);
+    String truth = document(honest, space).json();
+    publishForged(space, UnaryOperator.identity());
+
+    Device misled = port.newcomer(space, Role.READER);
+    assertThat(misled.fetch(space, NAME, SYNC).snapshotAuthor()).isEqualTo("false-2");
+    assertThat(document(misled, space).json()).contains("forged");
+    Port.sync(misled);
+    assertThat(document(misled, space).json()).isEqualTo(truth);
+
+    Port.sync(honest);
+    honest = port.restart(honest);
+    assertThat(document(honest, space).json()).isEqualTo(truth);
+    assertThat(verdicts(honest, space)).containsExactly(Verdict.TRUE, Verdict.FALSE, Verdict.TRUE);
+    assertThat(document(honest, space).warnings())
+        .singleElement()
+        .asString()
+        .contains("false-2 published snapshot", "disagrees with the history");
+    Device later = port.newcomer(space, Role.READER);
+    later.fetch(space, NAME, SYNC);
+    assertThat(document(later, space).json()).isEqualTo(truth);
+  }
+
+  @Test
+  void aSnapshotThatDoesNotDecryptIsRejected() {
+    String space = "garbled";
+    Device honest = publisher(space);
+    publishForged(space, key -> ContentKey.generate(random));
+
+    Device newcomer = port.newcomer(space, Role.READER);
+    FetchResult fetched = newcomer.fetch(space, NAME, SYNC);
+    assertThat(fetched.warnings()).singleElement().asString().contains("garbled-2 was rejected");
+    assertThat(fetched.snapshotAuthor()).isEqualTo(honest.name());
+    assertThat(document(newcomer, space).json()).isEqualTo(document(honest, space).json());
+  }
+
+  @Test
+  void aFormerMembersWorkIsFetchedAsTheHistoryHasIt() {
+    String space = "former";
+    Device leaver = publisher(space);
+    String kept = document(leaver, space).json();
+    Port.sync(port.admin);
+    write(leaver, space, 5);
+    port.admin.space(space).remove(leaver.name());
+    Port.sync(leaver);
+    Port.sync(port.admin);
+
+    Device newcomer = port.newcomer(space, Role.READER);
+    newcomer.fetch(space, NAME, SYNC);
+    assertThat(document(newcomer, space).json()).isEqualTo(kept);
+  }
+
+  /** A writer that has written a long document, synced, and been closed once. */
+  private Device publisher(String space) {
+    Device author = port.writer(space);
+    write(author, space, LONG);
+    Port.sync(author);
+    return port.restart(author);
+  }
+
+  /** Signs a snapshot of the real history's bundles, with one more field in its value. */
+  private void publishForged(String spaceName, UnaryOperator<ContentKey> bodyKey) {
+    Device liar = port.restart(port.writer(spaceName));
+    Core core = liar.core();
+    Hash space = liar.space(spaceName).id();
+    core.run(
+        () -> {
+          ChangeContext context = core.keyring().writeContext(space);
+          ContentKey key = core.keyring().key(space, context.epoch());
+          Topic topic = core.keyring().topic(space, NAME);
+          DocumentKey documentKey = DocumentKey.of(key, topic);
+          ChangeCipher cipher = new ChangeCipher(random);
+          Replay replay =
+              new Replay(
+                  new org.blindrelay.merge.Document(), new DocumentKeys(cipher, e -> documentKey));
+          liar.space(spaceName)
+              .inventory(
+                  item -> {
+                    if (item instanceof Bundle bundle) {
+                      replay.add(new Slice(bundle.id(), bundle.header(), bundle.changes()), false);
+                    }
+                  });
+          Edit.of(
+                  replay.merged().edit(e -> e.set("/forged", "yes")),
+                  cipher,
+                  documentKey,
+                  context,
+                  topic)
+              .applyTo(replay.merged());
+          SnapshotBody body =
+              SnapshotBody.write(
+                  replay,
+                  replay.merged().snapshot(),
+                  new SnapshotBody.Setting(topic, context.epoch(), bodyKey.apply(key), new byte[0]),
+                  core.holdings().store().space(space)::addPart);
+          core.outbox().publish(body.sign(context, core.signer(), Hash.ZERO), new Batch());
+        });
+    // Its own sync would go on to audit the forgery, and replace it.
+    new Syncer(core, new GrpcDialer(null)).sendSnapshots(SYNC.timeout());
+    liar.close();
+  }
+
+  private void write(Device device, String space, int changes) {
+    Document document = document(device, space);
+    for (int i = 0; i < changes; i++) {
+      String pointer = "/field" + random.nextInt(500);
+      String value = Long.toString(random.nextLong() | Long.MIN_VALUE);
+      document.edit(edit -> edit.set(pointer, value));
+    }
+  }
+
+  private static List<Verdict> verdicts(Device device, String space) {
+    return document(device, space).snapshots().stream().map(SnapshotInfo::verdict).toList();
+  }
+
+  private static Document document(Device device, String space) {
+    return device.space(space).document(NAME);
+  }
+}

@@ -1,0 +1,113 @@
+package org.blindrelay.cli.port;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.blindrelay.access.Role;
+import org.blindrelay.client.Device;
+import org.blindrelay.client.DeviceOptions;
+import org.blindrelay.client.SyncOptions;
+import org.blindrelay.client.SyncResult;
+import org.blindrelay.client.Unlock;
+import org.blindrelay.server.LocalCluster;
+
+/** Three server processes, an administrator, and real devices in one directory. */
+public final class Port implements AutoCloseable {
+  public static final SyncOptions SYNC = SyncOptions.defaults().withTimeout(Duration.ofMinutes(2));
+
+  private static final DeviceOptions OPTIONS = DeviceOptions.defaults().withoutFsync();
+
+  public final Device admin;
+  public final LocalCluster cluster;
+  private final Path dir;
+  private final List<Device> devices = new ArrayList<>();
+  private final Map<String, Integer> counts = new HashMap<>();
+
+  public Port(Path dir) {
+    this.dir = dir;
+    admin = Device.createOrganization(home("admin"), unlock(), "Tidewater", OPTIONS);
+    devices.add(admin);
+    LocalCluster.Options options = LocalCluster.Options.defaults().withOwned(true);
+    cluster =
+        LocalCluster.create(
+            dir.resolve("cluster"),
+            3,
+            LocalCluster.freeBasePort(),
+            admin.organizationJson(),
+            options);
+    cluster.up();
+    admin.connect(cluster.clusterJson());
+  }
+
+  /** A device called SPACE-1, SPACE-2 and so on, with a grant that it has not yet seen. */
+  public Device newcomer(String space, Role role) {
+    int number = counts.merge(space, 1, Integer::sum);
+    if (number == 1) {
+      admin.createSpace(space);
+    }
+    String name = space + "-" + number;
+    Device device = Device.request(home(name), unlock(), name, OPTIONS);
+    devices.add(device);
+    device.join(admin.enroll(device.enrolmentRequest()));
+    admin.space(space).add(name, role);
+    assertThat(admin.sync(SYNC.withAccessOnly(true)).problems()).isEmpty();
+    return device;
+  }
+
+  /** A writer that is up to date. */
+  public Device writer(String space) {
+    Device device = newcomer(space, Role.WRITER);
+    sync(device);
+    return device;
+  }
+
+  /** Closes a device, which ends its snapshot work, and opens it with nothing in memory. */
+  public Device restart(Device device) {
+    device.close();
+    return open(device.name());
+  }
+
+  public Device open(String homeName) {
+    Device device = Device.open(home(homeName), unlock(), OPTIONS);
+    devices.add(device);
+    return device;
+  }
+
+  public Path home(String name) {
+    return dir.resolve(name);
+  }
+
+  public static SyncResult sync(Device device) {
+    SyncResult result = device.sync(SYNC);
+    assertThat(result.problems()).isEmpty();
+    assertThat(result.upToDate()).isTrue();
+    return result;
+  }
+
+  /** Leaves every device with every other's changes. */
+  public static void meet(Device... crew) {
+    for (int round = 0; round < 2; round++) {
+      for (Device device : crew) {
+        sync(device);
+      }
+    }
+  }
+
+  @Override
+  public void close() {
+    try {
+      devices.forEach(Device::close);
+    } finally {
+      cluster.down();
+    }
+  }
+
+  private static Unlock unlock() {
+    return Unlock.key(new byte[32]);
+  }
+}

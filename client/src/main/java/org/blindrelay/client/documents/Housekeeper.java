@@ -1,0 +1,167 @@
+package org.blindrelay.client.documents;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.blindrelay.client.FetchResult;
+import org.blindrelay.client.SyncOptions;
+import org.blindrelay.client.SyncResult;
+import org.blindrelay.client.internal.Core;
+import org.blindrelay.client.sync.Lookups;
+import org.blindrelay.client.sync.Syncer;
+import org.blindrelay.format.BlindrelayException;
+import org.blindrelay.format.Hash;
+import org.blindrelay.format.Topic;
+
+/**
+ * The snapshot work around a device's syncs. It runs on a thread of its own, which exists only
+ * while there is work, so no sync waits for it. Thread-safe; call it without the lock.
+ */
+public final class Housekeeper implements AutoCloseable {
+  /** A first sync that ends sooner than this gains nothing from previews. */
+  private static final int PREVIEW_DELAY_MILLIS = 200;
+
+  private static final Duration NETWORK_TIMEOUT = Duration.ofSeconds(20);
+
+  private final Core core;
+  private final Supplier<Syncer> syncers;
+  private final ThreadPoolExecutor worker =
+      new ThreadPoolExecutor(
+          0,
+          1,
+          1,
+          TimeUnit.SECONDS,
+          new LinkedBlockingQueue<>(),
+          Housekeeper::newThread,
+          new ThreadPoolExecutor.DiscardPolicy());
+
+  public Housekeeper(Core core, Supplier<Syncer> syncers) {
+    this.core = core;
+    this.syncers = syncers;
+  }
+
+  /** Syncs with the cluster. Long documents of new spaces become readable while it runs. */
+  public SyncResult sync(SyncOptions options, Function<SyncOptions, SyncResult> clusterSync) {
+    Documents documents = core.documents();
+    CountDownLatch ended = new CountDownLatch(1);
+    Consumer<Hash> preview = space -> later(() -> previewUnlessEnded(space, options, ended));
+    core.run(() -> documents.firstBundleListeners.add(preview));
+    SyncResult result;
+    try {
+      result = clusterSync.apply(options);
+    } finally {
+      ended.countDown();
+      documents.firstBundleListeners.remove(preview);
+    }
+    boolean hasAll = result.upToDate() && !options.accessOnly();
+    if (hasAll) {
+      core.run(documents.previews::dropAll);
+    }
+    afterSync(hasAll);
+    return result;
+  }
+
+  /** Starts any upkeep that is due. Only a device that is up to date publishes snapshots. */
+  public void afterSync(boolean upToDate) {
+    if (core.transact(() -> core.documents().upkeep.hasWork(upToDate))) {
+      later(() -> keepUp(upToDate));
+    }
+  }
+
+  /** Gets the space's grants and keys, and then just one document. */
+  public FetchResult fetch(String spaceName, String name, SyncOptions options) {
+    Syncer syncer = syncers.get();
+    long bytes = completed(syncer.sync(options.withAccessOnly(true))).bytesReceived();
+    Hash space = core.spaceId(spaceName);
+    Topic topic = core.transact(() -> core.keyring().topic(space, name));
+    List<String> warnings = new ArrayList<>();
+    try (Lookups cluster = syncer.lookUp(space, options.timeout())) {
+      FetchResult got = new DocumentFetch(core, core.documents(), cluster, space).fetch(topic);
+      return new FetchResult(
+          got.snapshotAuthor(), got.changesReceived(), bytes + got.bytesReceived(), got.warnings());
+    } catch (DocumentFetch.NeedsSync e) {
+      warnings.add("synced everything, since " + e.getMessage());
+    }
+    SyncResult all = completed(sync(options.withAccessOnly(false), syncer::sync));
+    return new FetchResult(null, all.changesReceived(), bytes + all.bytesReceived(), warnings);
+  }
+
+  /** Waits for the work that is due, since a short-lived process would otherwise never do it. */
+  @Override
+  public void close() {
+    if (!worker.isShutdown()) {
+      quietly(() -> afterSync(false));
+      worker.shutdown();
+    }
+    try {
+      worker.awaitTermination(Long.MAX_VALUE, TimeUnit.SECONDS);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt(); // The work ends at its next step, on a closed device.
+    }
+  }
+
+  private void keepUp(boolean publish) {
+    Documents documents = core.documents();
+    boolean more = true;
+    while (more) {
+      more = core.transact(documents::afterSync);
+    }
+    boolean published = false;
+    for (Address due : publish ? core.transact(documents::snapshotsDue) : List.<Address>of()) {
+      published |= core.transact(() -> documents.publishSnapshot(due));
+    }
+    if (published) {
+      syncers.get().sendSnapshots(NETWORK_TIMEOUT);
+    }
+  }
+
+  private void previewUnlessEnded(Hash space, SyncOptions options, CountDownLatch ended) {
+    try {
+      if (ended.await(PREVIEW_DELAY_MILLIS, TimeUnit.MILLISECONDS)) {
+        return;
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      return;
+    }
+    // In the log, a newcomer's grant and keys come after the history.
+    Syncer syncer = syncers.get();
+    completed(syncer.sync(options.withAccessOnly(true).withTimeout(NETWORK_TIMEOUT)));
+    try (Lookups cluster = syncer.lookUp(space, NETWORK_TIMEOUT)) {
+      new DocumentFetch(core, core.documents(), cluster, space).fetchLongDocuments();
+    }
+  }
+
+  private static SyncResult completed(SyncResult result) {
+    if (!result.upToDate()) {
+      throw new BlindrelayException(
+          "could not fetch from the cluster: " + String.join("; ", result.problems()));
+    }
+    return result;
+  }
+
+  private void later(Runnable work) {
+    worker.execute(() -> quietly(work));
+  }
+
+  private static void quietly(Runnable work) {
+    try {
+      work.run();
+    } catch (BlindrelayException e) {
+      // Only time is lost. Whatever stopped it will stop, and be reported by, the next real call.
+    }
+  }
+
+  private static Thread newThread(Runnable work) {
+    Thread thread = new Thread(work, "blindrelay-snapshots");
+    thread.setDaemon(true);
+    return thread;
+  }
+}

@@ -1,0 +1,90 @@
+package org.blindrelay.client.documents;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.blindrelay.format.Decoder;
+import org.blindrelay.format.Encoder;
+import org.blindrelay.format.FormatException;
+import org.blindrelay.format.Hash;
+import org.blindrelay.format.Item;
+import org.blindrelay.format.Part;
+import org.blindrelay.format.Statement;
+import org.blindrelay.merge.Change;
+import org.blindrelay.merge.Document;
+import org.blindrelay.secrets.ContentKey;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A document that was fetched ahead of its history. It can be read, but not built on.
+ *
+ * @param snapshot what the tail follows; if null, it follows what this device holds
+ * @param parts as much of the snapshot's body as the tail needed
+ * @param awaited the bundles that make this preview needless once they are stored
+ * @param access the removals under which it was fetched
+ */
+record Preview(
+    @Nullable Statement snapshot,
+    Map<Hash, Part> parts,
+    List<Change> tail,
+    List<Hash> awaited,
+    Hash access) {
+
+  Document merge(DocumentSource source) {
+    Document merged;
+    if (snapshot == null) {
+      LoadedDocument own = new LoadedDocument(source);
+      own.refresh();
+      merged = own.merged();
+    } else {
+      SnapshotHeader header = SnapshotHeader.of(snapshot);
+      ContentKey key = source.shared.keyring().key(snapshot.space(), header.epoch());
+      merged = SnapshotBody.read(header, Objects.requireNonNull(key), this::kept, source::isName);
+    }
+    tail.forEach(merged::apply);
+    return merged;
+  }
+
+  List<Part> kept(List<Hash> ids) {
+    List<Part> found = new ArrayList<>();
+    for (Hash id : ids) {
+      Part part = parts.get(id);
+      if (part == null) {
+        throw new FormatException("that part of the snapshot was not fetched");
+      }
+      found.add(part);
+    }
+    return found;
+  }
+
+  byte[] encode() {
+    Encoder out = new Encoder().bytes(snapshot == null ? new byte[0] : snapshot.encoded());
+    out.varint(parts.size());
+    parts.values().forEach(part -> out.bytes(part.encoded()));
+    out.varint(tail.size());
+    for (Change change : tail) {
+      out.id(change.id()).id(change.author()).ids(change.dependencies());
+      out.bytes(change.plaintext()).u8(change.held() ? 1 : 0);
+    }
+    return out.ids(awaited).id(access).toBytes();
+  }
+
+  static Preview decode(Hash space, byte[] encoded) {
+    Decoder in = new Decoder(encoded);
+    byte[] statement = in.bytes();
+    Map<Hash, Part> parts = new HashMap<>();
+    for (int left = in.count(); left > 0; left--) {
+      Part part = Part.decode(in.bytes());
+      parts.put(part.id(), part);
+    }
+    List<Change> tail = new ArrayList<>();
+    for (int left = in.count(); left > 0; left--) {
+      tail.add(new Change(in.hash(), in.publicKey(), in.hashes(), in.bytes(), in.u8() == 1));
+    }
+    Statement snapshot =
+        statement.length == 0 ? null : (Statement) Item.parseStored(space, statement);
+    return new Preview(snapshot, parts, tail, in.hashes(), in.hash());
+  }
+}

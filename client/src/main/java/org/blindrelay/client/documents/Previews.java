@@ -1,0 +1,65 @@
+package org.blindrelay.client.documents;
+
+import static org.blindrelay.store.Engine.Table.PRIVATE;
+
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import org.blindrelay.store.Batch;
+import org.blindrelay.store.Engine;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The stored previews. One is never returned once the device holds the history that it stood for,
+ * so such a device shows only what it computed itself.
+ */
+final class Previews {
+  private final Engine engine;
+  private @Nullable Set<Address> index;
+
+  Previews(Engine engine) {
+    this.engine = engine;
+  }
+
+  /** The documents that may have one. It costs no I/O after the first call. */
+  Set<Address> documents() {
+    if (index == null) {
+      index = new LinkedHashSet<>(Rows.HAS_PREVIEW.documents(engine));
+    }
+    return index;
+  }
+
+  @Nullable Preview find(DocumentSource source) {
+    Address address = source.address;
+    byte[] row = engine.get(PRIVATE, Rows.PREVIEW.key(address).toBytes());
+    Preview preview = row == null ? null : Preview.decode(address.space(), row);
+    if (preview != null
+        && preview.access().equals(source.settledAccess())
+        && !preview.awaited().stream().allMatch(source.store()::holds)) {
+      return preview;
+    }
+    drop(address);
+    return null;
+  }
+
+  void put(Address address, Preview preview) {
+    Batch batch = new Batch().put(PRIVATE, Rows.HAS_PREVIEW.key(address).toBytes(), new byte[0]);
+    engine.write(batch.put(PRIVATE, Rows.PREVIEW.key(address).toBytes(), preview.encode()));
+    documents().add(address);
+  }
+
+  void drop(Address address) {
+    if (documents().remove(address)) {
+      Batch batch = new Batch().delete(PRIVATE, Rows.HAS_PREVIEW.key(address).toBytes());
+      engine.write(batch.delete(PRIVATE, Rows.PREVIEW.key(address).toBytes()));
+    }
+  }
+
+  void dropAll() {
+    List.copyOf(documents()).forEach(this::drop);
+  }
+
+  void reload() {
+    index = null;
+  }
+}

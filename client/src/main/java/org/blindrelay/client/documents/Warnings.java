@@ -1,0 +1,37 @@
+package org.blindrelay.client.documents;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.blindrelay.client.SnapshotInfo;
+import org.blindrelay.format.Statement;
+
+/** What a reader should know about where a document's value comes from. */
+final class Warnings {
+  private Warnings() {}
+
+  static List<String> of(Documents documents, DocumentSource source) {
+    List<String> warnings = new ArrayList<>();
+    Preview preview = documents.preview(source.address);
+    Statement shown = preview == null ? null : preview.snapshot();
+    if (shown != null) {
+      warnings.add(
+          "shown from a snapshot by "
+              + source.nameOf(shown.author())
+              + ", unchecked and read-only until a sync brings the history");
+    } else if (preview != null) {
+      warnings.add("shown as fetched, and read-only until the next sync");
+    } else {
+      warnings.addAll(documents.cache.with(source.address, LoadedDocument::warnings));
+    }
+    for (SnapshotInfo snapshot : new PublishedSnapshots(source).list()) {
+      if (snapshot.verdict() == SnapshotInfo.Verdict.FALSE) {
+        warnings.add(
+            snapshot.author()
+                + " published snapshot "
+                + snapshot.id().brief()
+                + ", which disagrees with the history; this device uses the history");
+      }
+    }
+    return warnings;
+  }
+}
