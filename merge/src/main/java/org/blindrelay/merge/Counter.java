@@ -16,21 +16,14 @@ import org.blindrelay.format.Decoder;
  * long ago cancels exactly those in its past.
  */
 final class Counter implements Container {
-  /** A sum of numbers at the limit has a few more digits than they do. */
-  private static final int MAX_SUM_DIGITS = ExactNumber.MAX_DIGITS + 16;
-
   private record Increment(int node, BigDecimal amount) {}
 
   private Lazy<List<Increment>> increments = Lazy.of(new ArrayList<>());
   private BigDecimal sum = BigDecimal.ZERO;
 
-  static BigDecimal parseSum(String literal) {
-    return ExactNumber.parse(literal, MAX_SUM_DIGITS);
-  }
-
   static Counter read(StateReader in) {
     Counter counter = new Counter();
-    BigDecimal sum = parseSum(in.root.string());
+    BigDecimal sum = ExactNumber.parseSum(in.root.string());
     counter.sum = sum;
     counter.increments = in.detail(detail -> readIncrements(detail, in.nodes, sum));
     return counter;

@@ -29,7 +29,12 @@ final class ExactNumber extends Number {
     return parse(literal, MAX_DIGITS);
   }
 
-  static BigDecimal parse(String literal, int maxDigits) {
+  /** As {@link #parse}, with room for the few more digits that concurrent increments can add. */
+  static BigDecimal parseSum(String literal) {
+    return parse(literal, MAX_DIGITS + 16);
+  }
+
+  private static BigDecimal parse(String literal, int maxDigits) {
     if (literal.length() <= MAX_CHARACTERS && SYNTAX.matcher(literal).matches()) {
       BigDecimal value = new BigDecimal(literal);
       if (value.scale() <= maxDigits && value.precision() - value.scale() <= maxDigits) {

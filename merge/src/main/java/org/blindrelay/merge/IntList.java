@@ -8,13 +8,11 @@ final class IntList {
   private int size;
 
   IntList() {
-    values = new int[4];
+    this(4);
   }
 
-  /** Takes ownership of the array. */
-  IntList(int[] values) {
-    this.values = values;
-    this.size = values.length;
+  IntList(int capacity) {
+    values = new int[capacity];
   }
 
   int size() {

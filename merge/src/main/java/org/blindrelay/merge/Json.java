@@ -77,7 +77,8 @@ public final class Json {
       return same;
     }
     if (isNumber(a) && isNumber(b)) {
-      return Counter.parseSum(a.getAsString()).compareTo(Counter.parseSum(b.getAsString())) == 0;
+      return ExactNumber.parseSum(a.getAsString()).compareTo(ExactNumber.parseSum(b.getAsString()))
+          == 0;
     }
     return a.equals(b);
   }

@@ -3,14 +3,22 @@ package org.blindrelay.merge;
 import java.util.Arrays;
 
 /**
- * The past of the newest line, found by walking the graph. It takes one number a line whatever the
- * graph's shape, but a walk over all of it whenever changes switch to another branch.
+ * The past of the newest line, found by walking the graph. Its memory is linear in the graph
+ * whatever the shape, but it costs a walk over all of it whenever changes switch to another branch.
  */
 final class PastWalk {
   /** By line: its nodes below this are in the past. Zero if none is. */
   private int[] bounds = new int[0];
 
+  /** By line, where its edges start. An edge is a dependency's line, then its node plus one. */
+  private final IntList firstEdges = new IntList();
+
+  private final IntList edges = new IntList();
   private int walkedLine = -1;
+
+  PastWalk() {
+    firstEdges.add(0);
+  }
 
   boolean newestFollows(Lines lines, int node) {
     if (walkedLine != lines.count() - 1) {
@@ -21,6 +29,13 @@ final class PastWalk {
   }
 
   private void walk(Lines lines, int newest) {
+    for (int line = firstEdges.size() - 1; line <= newest; line++) {
+      for (int parent : lines.dependencies(line)) {
+        edges.add(lines.lineOf(parent));
+        edges.add(parent + 1);
+      }
+      firstEdges.add(edges.size());
+    }
     if (bounds.length <= newest) {
       bounds = Arrays.copyOf(bounds, 2 * newest + 1);
     }
@@ -28,16 +43,17 @@ final class PastWalk {
     if (Arrays.stream(lines.dependencies(newest)).noneMatch(at -> lines.lineOf(at) == walkedLine)) {
       Arrays.fill(bounds, 0);
     }
-    IntList unvisited = new IntList(new int[] {newest});
+    IntList unvisited = new IntList();
+    unvisited.add(newest);
     while (unvisited.size() > 0) {
       int line = unvisited.last();
       unvisited.truncate(unvisited.size() - 1);
-      for (int parent : lines.dependencies(line)) {
-        int parentLine = lines.lineOf(parent);
+      for (int edge = firstEdges.get(line); edge < firstEdges.get(line + 1); edge += 2) {
+        int parentLine = edges.get(edge);
         if (bounds[parentLine] == 0) {
           unvisited.add(parentLine);
         }
-        bounds[parentLine] = Math.max(bounds[parentLine], parent + 1);
+        bounds[parentLine] = Math.max(bounds[parentLine], edges.get(edge + 1));
       }
     }
     walkedLine = newest;

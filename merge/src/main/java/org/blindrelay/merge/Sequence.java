@@ -1,12 +1,9 @@
 package org.blindrelay.merge;
 
 import static java.util.Objects.requireNonNull;
-import static org.blindrelay.format.FormatException.check;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -19,31 +16,21 @@ final class Sequence {
   final Span start;
 
   private final SpanTree tree;
-  private final TreeMap<Long, Span> byId = new TreeMap<>();
+  private final SpanIndex byId;
   private Span recent;
 
   Sequence() {
-    this(new ArrayList<>());
+    this(new ArrayList<>(), new Span[0]);
   }
 
-  /** Takes ownership of a snapshot's spans, in document order. */
-  Sequence(List<Span> spans) {
+  /** Takes ownership of a snapshot's spans, in document order and in the order of their ids. */
+  Sequence(List<Span> spans, Span[] sorted) {
     start = new Span(Ids.START, 1, 0, 0);
     recent = start;
     spans.add(0, start);
     tree = new SpanTree(spans);
-    for (Span span : spans) {
-      byId.put(span.id, span);
-    }
-    long end = Long.MIN_VALUE;
-    for (Span span : byId.values()) {
-      check(span.id >= end, "two elements share an id");
-      check(span.id == end || !Ids.continuesSeed(span.id), "part of a seed is missing");
-      check(span.id == end || !Ids.continuesSeed(end), "part of a seed is missing");
-      end = span.id + span.length;
-    }
-    check(!Ids.continuesSeed(end), "part of a seed is missing");
-    check(byId.size() == spans.size(), "two elements share an id");
+    byId = new SpanIndex(sorted);
+    byId.add(start);
   }
 
   boolean isEmpty() {
@@ -188,13 +175,13 @@ final class Sequence {
 
   private void link(Span before, Span span) {
     tree.insertAfter(before, span);
-    byId.put(span.id, span);
+    byId.add(span);
     recent = span;
   }
 
   private void unlink(Span span) {
     tree.remove(span);
-    byId.remove(span.id);
+    byId.remove(span);
     recent = start;
   }
 
@@ -247,11 +234,11 @@ final class Sequence {
     if (!recent.holds(id) && recent.previous.holds(id)) {
       recent = recent.previous;
     } else if (!recent.holds(id)) {
-      Map.Entry<Long, Span> floor = byId.floorEntry(id);
-      if (floor == null || !floor.getValue().holds(id)) {
+      Span span = byId.find(id);
+      if (span == null) {
         return null;
       }
-      recent = floor.getValue();
+      recent = span;
     }
     return recent;
   }

@@ -3,13 +3,15 @@ package org.blindrelay.merge;
 import static org.blindrelay.format.FormatException.check;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.blindrelay.format.Decoder;
 import org.blindrelay.format.Encoder;
 
 /**
  * A sequence in a snapshot: its longest possible spans under the snapshot's numbering, so the bytes
- * do not depend on where edits happened to cut them.
+ * do not depend on where edits happened to cut them. Each has its rank by id, so that reading needs
+ * no sort.
  */
 final class SequenceCodec {
   private static final int VISIBLE = 1;
@@ -36,6 +38,8 @@ final class SequenceCodec {
         append(spans, span.part(i, 1, numbering.of(node + i)));
       }
     }
+    long[] sortedIds = spans.stream().mapToLong(span -> span.id).sorted().toArray();
+    int previousRank = 0;
     out.varint(spans.size());
     Span previous = new Span(0, 1, 0, 0);
     for (Span span : spans) {
@@ -47,6 +51,9 @@ final class SequenceCodec {
       out.varint((long) span.length << FLAG_BITS | flags);
       writeSigned(out, Ids.node(span.id) - Ids.node(previous.lastId()));
       writeSigned(out, span.level - previous.level - previous.length);
+      int rank = Arrays.binarySearch(sortedIds, span.id);
+      writeSigned(out, rank - previousRank);
+      previousRank = rank;
       if (code > 0) {
         out.varint(code);
       }
@@ -62,12 +69,16 @@ final class SequenceCodec {
     int count = in.count();
     List<Span> spans = new ArrayList<>(count + 1);
     Span previous = new Span(0, 1, 0, 0);
+    Span[] sorted = new Span[count];
+    int rank = 0;
     long content = 0;
     for (int i = 0; i < count; i++) {
       long header = in.varint();
       long length = header >>> FLAG_BITS;
       int node = Ids.node(previous.lastId()) + readSigned(in);
       int level = previous.level + previous.length + readSigned(in);
+      rank += readSigned(in);
+      check(rank >= 0 && rank < count && sorted[rank] == null, "a rank is out of range");
       long code = (header & HAS_CODE) != 0 ? in.varint() : 0;
       check(node >= 0 && node < nodes, "an element belongs to no change");
       check(level >= 0 && level <= MAX_LEVEL - length, "an element lies too deep");
@@ -79,11 +90,12 @@ final class SequenceCodec {
       span.visible = (header & VISIBLE) != 0;
       span.start = (int) content;
       content += span.visibleLength();
+      sorted[rank] = span;
       spans.add(span);
       previous = span;
     }
     check(content == visibleLength, "a sequence does not match its content");
-    return new Sequence(spans);
+    return new Sequence(spans, sorted);
   }
 
   private static void append(List<Span> spans, Span span) {

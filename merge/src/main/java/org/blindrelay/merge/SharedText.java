@@ -38,8 +38,7 @@ final class SharedText implements Container {
   }
 
   private static Body readBody(Decoder detail, StateReader in, String content) {
-    IntList codePoints = new IntList(new int[content.length()]);
-    codePoints.truncate(0);
+    IntList codePoints = new IntList(content.length() + content.length() / 8);
     append(codePoints, content);
     Sequence sequence = SequenceCodec.read(detail, in.nodes, codePoints.size());
     List<HeldSeed> heldSeeds = new ArrayList<>();

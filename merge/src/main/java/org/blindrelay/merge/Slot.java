@@ -239,7 +239,7 @@ final class Slot {
   }
 
   private List<Write> unseenWrites(Context context) {
-    List<Write> unseen = new ArrayList<>(1);
+    List<Write> unseen = new ArrayList<>(writes.size() + 1);
     for (Write write : writes) {
       if (!context.saw(write.node())) {
         unseen.add(write);
