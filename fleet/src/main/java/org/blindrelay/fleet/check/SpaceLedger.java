@@ -17,8 +17,12 @@ import org.blindrelay.fleet.record.WorkerRecord;
 public final class SpaceLedger {
   private static final Holding NOTHING = new Holding(Map.of(), 0, 0);
 
-  /** One follower of the space. */
-  public record Member(DeviceRecord device, SpaceRecord log, Chain chain) {}
+  /**
+   * One follower of the space.
+   *
+   * @param stored when a live device stored each bundle
+   */
+  public record Member(DeviceRecord device, SpaceRecord log, Chain chain, Map<Long, Long> stored) {}
 
   private final int space;
   private final Holding preloaded;
@@ -36,7 +40,9 @@ public final class SpaceLedger {
     }
     logs.forEach(
         (device, log) -> {
-          members.put(device.device(), new Member(device, log, new Chain(log, firstAcks)));
+          Map<Long, Long> stored = new HashMap<>();
+          log.stored().forEach(event -> stored.putIfAbsent(event.bundle(), event.at()));
+          members.put(device.device(), new Member(device, log, new Chain(log, firstAcks), stored));
           counts.put(device.device(), countsOf(log.holdings()));
         });
   }

@@ -72,8 +72,10 @@ final class SyncCheck {
     }
     long digest = ledger.preloaded().digest();
     for (Member author : ledger.members()) {
-      int held = ledger.held(device, mark, author.device().device());
-      long missedAck = author.chain().firstAckAfter(held);
+      int held =
+          Math.min(
+              ledger.held(device, mark, author.device().device()), author.chain().bundles().size());
+      long missedAck = author.chain().firstAckAfter(storedInTime(member, author, held, sync));
       if (missedAck < sync.times().completed() - allowanceNanos) {
         String age = millis(sync.times().completed() - missedAck);
         violations.add(
@@ -84,11 +86,22 @@ final class SyncCheck {
                 + age
                 + " earlier");
       }
-      digest += author.chain().digest(Math.min(held, author.chain().bundles().size()));
+      digest += author.chain().digest(held);
     }
     if (digest != member.log().holdings().get(mark).digest()) {
       violations.add(claim + ", but its store holds other bundles than their authors sealed");
     }
+  }
+
+  /** Leaves out what was pushed to a live device between a sync's completion and its mark. */
+  private static int storedInTime(Member member, Member author, int held, Sync sync) {
+    int count = held;
+    while (count > 0
+        && member.stored().getOrDefault(author.chain().bundles().get(count - 1).bundle(), 0L)
+            > sync.times().completed()) {
+      count--;
+    }
+    return count;
   }
 
   /**

@@ -1,7 +1,6 @@
 package org.blindrelay.fleet.report;
 
 import com.google.gson.JsonObject;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.blindrelay.fleet.check.Chain;
@@ -43,11 +42,10 @@ final class LiveResults {
           editsDue(member, bundle).forEach(due -> acked.add(at - due));
         }
       }
-      Map<Long, Long> received = new HashMap<>();
-      member.log().stored().forEach(event -> received.putIfAbsent(event.bundle(), event.at()));
+
       live.stream()
           .filter(author -> author.device().device() != member.device().device())
-          .forEach(author -> addDeliveries(author, received));
+          .forEach(author -> addDeliveries(author, member.stored()));
     }
   }
 

@@ -46,14 +46,19 @@ final class Storm {
     arrivals.sort(Comparator.comparingLong(Arrival::afterZero));
   }
 
-  /** Brings the live devices online. They stay open until {@link #run} returns. */
+  /** Brings the live devices online. They stay so until {@link #disconnectLiveDevices}. */
   void connectLiveDevices() {
     Tasks.allAtOnce(
         live,
         tablet -> {
           tablet.openOnLink();
+          tablet.subscribe();
           tablet.sync(Purpose.ONLINE, Clock.now());
         });
+  }
+
+  void disconnectLiveDevices() {
+    Tasks.allAtOnce(live, Tablet::close);
   }
 
   void run(long zero) {
@@ -78,6 +83,9 @@ final class Storm {
     Workload workload = fleet.workload();
     tablet.network().begin(workload.drops(), workload.draws("drops", tablet.number()));
     Tablets.guard(tablet, violations, part);
+    if (tablet.role() != Fleet.Role.LIVE) {
+      tablet.close();
+    }
     tablet.account(THREADS.getCurrentThreadCpuTime() - cpu);
   }
 
@@ -101,6 +109,7 @@ final class Storm {
     while (at < settings.windowSeconds()) {
       long due = zero + Workload.nanos(at);
       Clock.sleepUntil(due);
+      tablet.mark(); // The edit depends on what has been pushed since the last sync.
       editor.edit().wasDue(due);
       liveEdits.incrementAndGet();
       tablet.sync(Purpose.LIVE, due);

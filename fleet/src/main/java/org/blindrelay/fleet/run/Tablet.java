@@ -9,6 +9,8 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import org.blindrelay.client.Device;
 import org.blindrelay.client.DeviceOptions;
@@ -48,11 +50,12 @@ final class Tablet implements AutoCloseable {
   private final DeviceNetwork network;
   private final Map<Hash, SpaceLog> logs = new LinkedHashMap<>();
   private final Map<Integer, Space> spaces = new HashMap<>();
-  private final Map<Integer, List<String>> acked = new HashMap<>();
+  private final Map<Integer, Set<String>> acked = new ConcurrentHashMap<>();
   private final List<Sync> syncs = new ArrayList<>();
   private final List<Meeting> meetings = new ArrayList<>();
   private final List<Read> reads = new ArrayList<>();
   private @Nullable Device device;
+  private boolean subscribed;
   private int mark = -1;
   private long readsDone;
   private long cpuNanos;
@@ -87,6 +90,12 @@ final class Tablet implements AutoCloseable {
   /** Opens the device with the default settings, on its simulated link. */
   void openOnLink() {
     open(DeviceOptions.defaults().withSocketFactory(network));
+  }
+
+  /** Keeps the open device connected until it is closed, so that changes are pushed to it. */
+  void subscribe() {
+    subscribed = true;
+    device().subscribe(new Notes());
   }
 
   /** Opens the device for work that is not timed, on the plain network. */
@@ -170,7 +179,7 @@ final class Tablet implements AutoCloseable {
   }
 
   /** The ids of the bundles that this device was told are saved, by space. */
-  Map<Integer, List<String>> acked() {
+  Map<Integer, Set<String>> acked() {
     return acked;
   }
 
@@ -211,28 +220,45 @@ final class Tablet implements AutoCloseable {
     spaces.clear();
   }
 
-  /** Notes what the client reports during one sync. */
+  /** Notes each bundle that the client reports, perhaps from a subscription's thread. */
+  private final class Notes implements SyncListener {
+    @Override
+    public void acked(Item item) {
+      SpaceLog log = logs.get(item.space());
+      if (log != null && item instanceof Bundle) {
+        log.acked(Fingerprints.of(item.id()), Clock.now());
+        acked
+            .computeIfAbsent(log.space(), unused -> ConcurrentHashMap.newKeySet())
+            .add(item.id().toString());
+      }
+    }
+
+    @Override
+    public void stored(Item item) {
+      SpaceLog log = logs.get(item.space());
+      if (log != null && item instanceof Bundle && subscribed) {
+        log.stored(Fingerprints.of(item.id()), Clock.now());
+      }
+    }
+  }
+
+  /** Notes the last steps of one sync. */
   private final class Watcher implements SyncListener {
+    private final SyncListener notes = subscribed ? new SyncListener() {} : new Notes();
     long lastAck;
     long lastStore;
 
     @Override
     public void acked(Item item) {
-      SpaceLog log = logs.get(item.space());
-      if (log != null && item instanceof Bundle) {
+      notes.acked(item);
+      if (item instanceof Bundle) {
         lastAck = Clock.now();
-        log.acked(Fingerprints.of(item.id()), lastAck);
-        acked.computeIfAbsent(log.space(), unused -> new ArrayList<>()).add(item.id().toString());
       }
     }
 
     @Override
     public void stored(Item item) {
       lastStore = Clock.now();
-      SpaceLog log = logs.get(item.space());
-      if (log != null && item instanceof Bundle && role() == Fleet.Role.LIVE) {
-        log.stored(Fingerprints.of(item.id()), lastStore);
-      }
     }
   }
 }

@@ -64,9 +64,9 @@ final class Tablets implements AutoCloseable {
     }
   }
 
-  /** Runs a device's part and closes it. Whatever the client throws is a violation. */
+  /** Runs a device's part. Whatever the client throws is a violation. */
   static void guard(Tablet tablet, Consumer<String> violations, Runnable part) {
-    try (tablet) {
+    try {
       part.run();
     } catch (CancellationException stopped) {
       throw stopped;
@@ -138,11 +138,10 @@ final class Tablets implements AutoCloseable {
         "reading every document on the sampled devices",
         all.stream().filter(tablet -> fleet.isSampled(tablet.number())).toList(),
         tablet ->
-            guard(
+            visit(
                 tablet,
                 violations,
                 () -> {
-                  tablet.openUntimed();
                   if (tablet.sync(DeviceRecord.Purpose.FINAL, Clock.now())) {
                     tablet.readEverything();
                   }
@@ -155,14 +154,7 @@ final class Tablets implements AutoCloseable {
     forEach(
         "auditing the devices' stores",
         all,
-        tablet ->
-            guard(
-                tablet,
-                violations,
-                () -> {
-                  tablet.openUntimed();
-                  records.add(tablet.audit(authors, violations));
-                }));
+        tablet -> visit(tablet, violations, () -> records.add(tablet.audit(authors, violations))));
     return records;
   }
 
@@ -188,6 +180,18 @@ final class Tablets implements AutoCloseable {
   private <T> void forEach(String step, Collection<T> items, Consumer<T> action) {
     if (!items.isEmpty()) {
       progress.forEach(step, items, action);
+    }
+  }
+
+  private static void visit(Tablet tablet, Consumer<String> violations, Runnable part) {
+    try (tablet) {
+      guard(
+          tablet,
+          violations,
+          () -> {
+            tablet.openUntimed();
+            part.run();
+          });
     }
   }
 

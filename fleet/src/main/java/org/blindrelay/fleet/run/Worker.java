@@ -144,6 +144,7 @@ public final class Worker {
         storm.connectLiveDevices();
         zero = agreeOnZero();
         machine = timed(servers, storm, faults, cores, zero);
+        storm.disconnectLiveDevices();
       } finally {
         cores.release();
       }

@@ -54,6 +54,15 @@ class RunCheckTest {
   }
 
   @Test
+  void aChangePushedOnlyAfterCompletionDoesNotCount() {
+    Parcel edit = ann.edit(TEXT, 0, 0);
+    ann.acked(10, edit);
+    office.upToDate(12, edit);
+    office.log.stored(edit.id(), 13);
+    assertThat(violations(0)).singleElement().asString().contains("without a bundle by device 0");
+  }
+
+  @Test
   void anAckAfterCompletionIsNotOwed() {
     ann.acked(13, ann.edit(TEXT, 0, 0));
     bob.upToDate(12);
