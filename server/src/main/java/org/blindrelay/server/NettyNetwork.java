@@ -11,15 +11,12 @@ import io.grpc.netty.shaded.io.netty.handler.ssl.SslContext;
 import io.grpc.netty.shaded.io.netty.handler.ssl.SslContextBuilder;
 import io.grpc.netty.shaded.io.netty.handler.ssl.SslProvider;
 import java.net.InetSocketAddress;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import javax.net.ssl.SSLException;
-import javax.net.ssl.TrustManager;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.transport.Acceptor;
 import org.blindrelay.transport.Dialling;
 import org.blindrelay.transport.TlsIdentity;
-import org.blindrelay.transport.Traffic;
 import org.blindrelay.transport.Wire;
 
 /**
@@ -49,15 +46,11 @@ final class NettyNetwork extends Dialling {
   }
 
   @Override
-  protected ClientTransportFactory transport(
-      InetSocketAddress address,
-      TrustManager trust,
-      Traffic traffic,
-      CompletableFuture<Void> usable) {
-    usable.complete(null); // Netty holds writes back until the handshake is over.
+  protected ClientTransportFactory transport(Attempt attempt) {
+    attempt.usable().complete(null); // Netty holds writes back until the handshake is over.
     return InternalNettyChannelBuilder.buildTransportFactory(
-        NettyChannelBuilder.forAddress(address)
-            .sslContext(build(SslContextBuilder.forClient().trustManager(trust)))
+        NettyChannelBuilder.forAddress(attempt.address())
+            .sslContext(build(SslContextBuilder.forClient().trustManager(attempt.trust())))
             .withOption(ChannelOption.TCP_NODELAY, true)
             .withOption(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_MILLIS)
             .flowControlWindow(Wire.WINDOW_BYTES));

@@ -28,6 +28,7 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.stream.Stream;
 import org.blindrelay.format.Hash;
 import org.blindrelay.reconcile.Dialer;
 import org.blindrelay.reconcile.Link;
@@ -257,6 +258,18 @@ class LinkTest {
     accepted.clear();
     dial(pair);
     assertThat(next(next(accepted).frames)).isEqualTo(frame(0, 10));
+  }
+
+  @Test
+  void manyDialsAtOnceAllOpen() throws Exception {
+    listen(Pair.DEVICE_TO_NODE);
+    List<Heard> diallers = Stream.generate(Heard::new).limit(100).toList();
+    for (Heard heard : diallers) {
+      resources.add(new GrpcDialer(null).dial("127.0.0.1:" + port, NODE.pin(), heard)::abort);
+    }
+    for (Heard heard : diallers) {
+      assertThat(await(heard.pin)).isEqualTo(NODE.pin());
+    }
   }
 
   @Test

@@ -49,11 +49,16 @@ final class DialledLink extends StreamLink<ClientStream> implements ClientStream
   @SuppressWarnings("FutureReturnValueIgnored") // Its failure closes the link.
   void connect(String address, Dialling dialer) {
     try {
-      InetSocketAddress target = Addresses.resolve(address);
-      CompletableFuture<Void> usable = new CompletableFuture<>();
-      ManagedClientTransport connection =
-          start(dialer.transport(target, trust, traffic, usable), target);
-      usable.thenRun(() -> openStream(connection)).exceptionally(this::fail);
+      Dialling.Attempt attempt =
+          new Dialling.Attempt(
+              Addresses.resolve(address),
+              trust,
+              traffic,
+              new CompletableFuture<>(),
+              new CompletableFuture<>());
+      ManagedClientTransport connection = start(dialer.transport(attempt), attempt.address());
+      attempt.started().complete(null);
+      attempt.usable().thenRun(() -> openStream(connection)).exceptionally(this::fail);
     } catch (IOException | GeneralSecurityException | RuntimeException e) {
       fail(e);
     }

@@ -14,6 +14,19 @@ import org.jspecify.annotations.Nullable;
 
 /** A dialer, given one of gRPC's transports. Each dial is one connection that shares nothing. */
 public abstract class Dialling implements Dialer {
+  /**
+   * One dial.
+   *
+   * @param started completes when the call that starts the connection has returned
+   * @param usable to be completed as soon as the connection can be given a stream
+   */
+  public record Attempt(
+      InetSocketAddress address,
+      TrustManager trust,
+      Traffic traffic,
+      CompletableFuture<Void> started,
+      CompletableFuture<Void> usable) {}
+
   private final Executor callbacks;
 
   /** Listeners are called on {@code callbacks}. */
@@ -21,16 +34,8 @@ public abstract class Dialling implements Dialer {
     this.callbacks = callbacks;
   }
 
-  /**
-   * Returns the maker of one connection. It may block.
-   *
-   * @param usable to be completed as soon as the connection can be given a stream
-   */
-  protected abstract ClientTransportFactory transport(
-      InetSocketAddress address,
-      TrustManager trust,
-      Traffic traffic,
-      CompletableFuture<Void> usable)
+  /** Returns the maker of one connection. It may block. */
+  protected abstract ClientTransportFactory transport(Attempt attempt)
       throws IOException, GeneralSecurityException;
 
   @Override

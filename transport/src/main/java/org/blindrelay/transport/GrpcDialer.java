@@ -3,10 +3,7 @@ package org.blindrelay.transport;
 import io.grpc.internal.ClientTransportFactory;
 import io.grpc.okhttp.OkHttpBridge;
 import io.grpc.okhttp.OkHttpChannelBuilder;
-import java.net.InetSocketAddress;
 import java.security.GeneralSecurityException;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
 import javax.net.SocketFactory;
 import javax.net.ssl.KeyManager;
 import javax.net.ssl.SSLContext;
@@ -30,26 +27,10 @@ public final class GrpcDialer extends Dialling {
   }
 
   @Override
-  protected ClientTransportFactory transport(
-      InetSocketAddress address,
-      TrustManager trust,
-      Traffic traffic,
-      CompletableFuture<Void> usable)
-      throws GeneralSecurityException {
+  protected ClientTransportFactory transport(Attempt attempt) throws GeneralSecurityException {
     SSLContext tls = SSLContext.getInstance(Wire.TLS_VERSION);
-    tls.init(new KeyManager[0], new TrustManager[] {trust}, null);
-    CountedSockets counted = new CountedSockets(sockets, traffic);
-    // The transport takes streams from the end of the task in which it opens the socket and
-    // shakes hands, but announces that only a round trip later.
-    Executor threads =
-        task ->
-            Wire.THREADS.execute(
-                () -> {
-                  task.run();
-                  if (counted.wasAskedByThisThread()) {
-                    usable.complete(null);
-                  }
-                });
+    tls.init(new KeyManager[0], new TrustManager[] {attempt.trust()}, null);
+    CountedSockets counted = new CountedSockets(sockets, attempt.traffic());
     return OkHttpBridge.transports(
         OkHttpChannelBuilder.forTarget("blindrelay")
             .socketFactory(counted)
@@ -57,8 +38,27 @@ public final class GrpcDialer extends Dialling {
             .tlsConnectionSpec(new String[] {Wire.TLS_VERSION}, new String[] {Wire.TLS_CIPHER})
             // The pin names the other side; its certificate holds no host name.
             .hostnameVerifier((host, session) -> true)
-            .transportExecutor(threads)
+            .transportExecutor(task -> run(task, attempt, counted))
             .scheduledExecutorService(Wire.TIMERS)
             .flowControlWindow(Wire.WINDOW_BYTES));
+  }
+
+  /**
+   * The transport takes streams as soon as it has shaken hands, but says so only a round trip
+   * later. Its start queues the steps of connecting one by one. Held back until all are queued,
+   * they run as one task, and the end of the task that opened the socket is that moment.
+   */
+  @SuppressWarnings("FutureReturnValueIgnored") // The transport handles its tasks' failures.
+  private static void run(Runnable task, Attempt attempt, CountedSockets counted) {
+    attempt
+        .started()
+        .thenRunAsync(
+            () -> {
+              task.run();
+              if (counted.wasAskedByThisThread()) {
+                attempt.usable().complete(null);
+              }
+            },
+            Wire.THREADS);
   }
 }
