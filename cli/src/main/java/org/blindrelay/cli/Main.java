@@ -38,21 +38,34 @@ public final class Main {
 
   /** Runs one command, and returns its exit status. */
   static int run(String... args) {
-    return Exit.execute(parser(), args);
+    return Exit.execute(parser(args), args);
   }
 
-  static CommandLine parser() {
+  /** Describing a group to the parser takes time, so leaves out those that cannot be meant. */
+  static CommandLine parser(String... args) {
     CommandLine root = new CommandLine(new Main());
     Home home = new Home();
     root.addMixin("home", home);
-    commands(home).forEach(root::addSubcommand);
+    List<Object> all = commands(home);
+    String word = commandWord(args);
+    List<Object> named =
+        all.stream()
+            .filter(command -> command.getClass().getAnnotation(Command.class).name().equals(word))
+            .toList();
+    (named.isEmpty() ? all : named).forEach(root::addSubcommand);
     root.setExpandAtFiles(false).setCaseInsensitiveEnumValuesAllowed(true);
     return root.setOut(Output.writer()).setErr(Output.ERRORS);
+  }
+
+  private static String commandWord(String[] args) {
+    int at = args.length > 0 && args[0].equals("--home") ? 2 : 0;
+    return at < args.length ? args[at] : "";
   }
 
   /** In the order of the help. */
   private static List<Object> commands(Home home) {
     return List.of(
+        new DemoCommand(),
         new OrgCommand(home),
         new DeviceCommand(home),
         new CommandLine(new SpaceCommand(home))
@@ -65,7 +78,9 @@ public final class Main {
         new PeerCommand(home),
         new StatusCommand(home),
         new ClusterCommand(),
+        new ServerCommand(),
         new ChaosCommand(),
+        new BenchCommand(),
         new CompletionCommand());
   }
 
