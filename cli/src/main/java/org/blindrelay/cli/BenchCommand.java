@@ -13,7 +13,10 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** The benchmarks. */
-@Command(name = "bench", description = "Measure one job, checking every value.")
+@Command(
+    name = "bench",
+    description = "Measure one job, checking every value.",
+    subcommands = {BenchHistoryCommand.class, RestartCommand.class})
 final class BenchCommand {
   @Command(
       description = {

@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Objects;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.IFactory;
 import picocli.CommandLine.IVersionProvider;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.ScopeType;
@@ -43,8 +44,8 @@ public final class Main {
 
   /** Describing a group to the parser takes time, so leaves out those that cannot be meant. */
   static CommandLine parser(String... args) {
-    CommandLine root = new CommandLine(new Main());
     Home home = new Home();
+    CommandLine root = new CommandLine(new Main(), new Factory(home));
     root.addMixin("home", home);
     List<Object> all = commands(home);
     String word = commandWord(args);
@@ -68,9 +69,7 @@ public final class Main {
         new DemoCommand(),
         new OrgCommand(home),
         new DeviceCommand(home),
-        new CommandLine(new SpaceCommand(home))
-            .addSubcommand(new HeldCommand(home))
-            .addSubcommand(new AdmitCommand(home)),
+        new SpaceCommand(home),
         new RosterCommand(home),
         new RecoveryCommand(home),
         new DocCommand(home),
@@ -80,8 +79,21 @@ public final class Main {
         new ClusterCommand(),
         new ServerCommand(),
         new ChaosCommand(),
+        new FleetCommand(),
         new BenchCommand(),
         new CompletionCommand());
+  }
+
+  /** Makes the classes that a group lists as {@code subcommands}, with the home if they take it. */
+  private record Factory(Home home) implements IFactory {
+    @Override
+    public <T> T create(Class<T> type) throws Exception {
+      try {
+        return type.getDeclaredConstructor(Home.class).newInstance(home);
+      } catch (NoSuchMethodException e) {
+        return CommandLine.defaultFactory().create(type);
+      }
+    }
   }
 
   static final class Version implements IVersionProvider {

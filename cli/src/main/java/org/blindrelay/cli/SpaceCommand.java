@@ -13,7 +13,10 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** Spaces and their members. Each of these works offline, and reaches others with a sync. */
-@Command(name = "space", description = "Make spaces, and decide who is in them.")
+@Command(
+    name = "space",
+    description = "Make spaces, and decide who is in them.",
+    subcommands = {HeldCommand.class, AdmitCommand.class})
 final class SpaceCommand {
   static final String SYNC_NEXT = " Others learn of it after 'sync'.";
 

@@ -81,6 +81,7 @@ class DocCommandTest {
     fails("blindrelay space add s stranger --role reader", "stranger");
     fails("blindrelay org show > /dev/full", "cannot write to standard output");
     fails("blindrelay cluster status --dir nowhere", "holds no cluster");
+    fails("echo '{\"sevrers\": 3}' > w.json; blindrelay fleet run w.json --out o.json", "sevrers");
   }
 
   @Test
