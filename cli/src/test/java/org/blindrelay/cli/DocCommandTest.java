@@ -41,6 +41,23 @@ class DocCommandTest {
   }
 
   @Test
+  void aPastVersionCanBeReadAndAnExportVerifiedWithNoDevice() {
+    String out =
+        shell.ok(
+            HOME
+                + """
+                echo '{"v": 1}' | blindrelay doc put s past
+                echo '{"v": 2}' | blindrelay doc put s past
+                blindrelay doc history s past > changes
+                blindrelay doc get s past --at "$(head -c 12 changes)"
+                blindrelay doc export s past > past.history
+                BLINDRELAY_HOME= blindrelay doc verify past.history --org org.json
+                """);
+    assertThat(out).startsWith("{\"v\":1}\n").contains("{\"v\":2}\nVerified 2 changes to past");
+    shell.fails(Exit.FAILED, "head -c -1 past.history | blindrelay doc verify", "does not verify");
+  }
+
+  @Test
   void anEditStopsAtItsFirstBadLineAndAppliesNoPartOfIt() {
     shell.fails(
         Exit.FAILED,

@@ -7,6 +7,7 @@ import static org.blindrelay.cli.port.Port.SYNC;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
 import org.blindrelay.access.Role;
 import org.blindrelay.cli.port.Port;
@@ -15,6 +16,7 @@ import org.blindrelay.client.Document;
 import org.blindrelay.client.FetchResult;
 import org.blindrelay.client.SnapshotInfo;
 import org.blindrelay.client.SnapshotInfo.Verdict;
+import org.blindrelay.client.SyncResult;
 import org.blindrelay.client.documents.DocumentKeys;
 import org.blindrelay.client.documents.Edit;
 import org.blindrelay.client.documents.Replay;
@@ -119,6 +121,33 @@ class SnapshotsTest {
     assertThat(document.warnings()).isEmpty();
     document.put("{}");
     assertThat(document.json()).isEqualTo("{}");
+  }
+
+  @Test
+  void aFirstSyncMakesALongDocumentReadableBeforeItsHistoryHasArrived() throws Exception {
+    String space = "first";
+    String value = document(publisher(space), space).json();
+    BadLink link = new BadLink(350_000, 100_000);
+    Device joined = port.newcomer(space, Role.READER);
+    joined.close();
+    Device newcomer = port.open(joined.name(), options -> options.withSocketFactory(link));
+
+    CompletableFuture<SyncResult> sync = CompletableFuture.supplyAsync(() -> newcomer.sync(SYNC));
+    while (!sync.isDone() && !showsASnapshot(newcomer, space)) {
+      Thread.sleep(20);
+    }
+    assertThat(sync).isNotDone();
+    assertThat(document(newcomer, space).json()).isEqualTo(value);
+
+    link.mend();
+    assertThat(sync.get().upToDate()).isTrue();
+    assertThat(showsASnapshot(newcomer, space)).isFalse();
+    assertThat(document(newcomer, space).json()).isEqualTo(value);
+  }
+
+  private static boolean showsASnapshot(Device device, String space) {
+    return device.spaces().stream().anyMatch(known -> known.name().equals(space))
+        && document(device, space).warnings().toString().contains("shown from a snapshot");
   }
 
   @Test

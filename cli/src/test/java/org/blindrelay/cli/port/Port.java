@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.UnaryOperator;
 import org.blindrelay.access.Role;
 import org.blindrelay.client.Device;
 import org.blindrelay.client.DeviceOptions;
@@ -73,7 +74,11 @@ public final class Port implements AutoCloseable {
   }
 
   public Device open(String homeName) {
-    Device device = Device.open(home(homeName), unlock(), OPTIONS);
+    return open(homeName, options -> options);
+  }
+
+  public Device open(String homeName, UnaryOperator<DeviceOptions> adjust) {
+    Device device = Device.open(home(homeName), unlock(), adjust.apply(OPTIONS));
     devices.add(device);
     return device;
   }

@@ -21,20 +21,20 @@ import org.blindrelay.store.Batch;
 import org.blindrelay.store.MemoryEngine;
 
 /** An organization of devices in memory, between which a test carries items by hand. */
-final class Office {
+public final class Office {
   static final int BUNDLE_LIMIT = 1000;
 
-  final Random random;
-  final Core admin;
-  final Hash space;
+  public final Random random;
+  public final Core admin;
+  public final Hash space;
 
-  Office(long seed) {
+  public Office(long seed) {
     random = new Random(seed);
     admin = Core.createOrganization(new MemoryEngine(), fork(), BUNDLE_LIMIT, "Tidewater");
     space = admin.createSpace("aurora");
   }
 
-  Random fork() {
+  public Random fork() {
     return new Random(random.nextLong());
   }
 
@@ -45,7 +45,7 @@ final class Office {
   }
 
   /** Enrols a device, grants it the space, and brings it up to date with the administrator. */
-  Core member(String name, Role role) {
+  public Core member(String name, Role role) {
     Core device = enrol(name);
     admin.grant(space, Map.of(name, role));
     carry(admin, device);
@@ -61,7 +61,7 @@ final class Office {
     return device;
   }
 
-  void carry(Core from, Core to) {
+  public void carry(Core from, Core to) {
     deliver(from, items(from, space), to);
   }
 
@@ -70,7 +70,7 @@ final class Office {
   }
 
   /** Carries items around the devices until a round brings nothing new. */
-  void settle(Core... devices) {
+  public void settle(Core... devices) {
     for (int before = -1, now = 0; now != before; ) {
       before = now;
       now = 0;
@@ -82,7 +82,7 @@ final class Office {
     }
   }
 
-  static List<Item> items(Core device, Hash space) {
+  public static List<Item> items(Core device, Hash space) {
     List<Item> items = new ArrayList<>();
     device.seal();
     device.run(() -> device.workspace().inventory(space, items::add));
@@ -90,7 +90,7 @@ final class Office {
   }
 
   /** Delivers items in the given order, with those sheets of keys that the receiver would fetch. */
-  static void deliver(Core from, List<Item> items, Core to) {
+  public static void deliver(Core from, List<Item> items, Core to) {
     for (Item item : items) {
       if (item instanceof Statement record && record.isAccessRecord()) {
         PublicKey receiver = to.identity().id();
@@ -108,7 +108,7 @@ final class Office {
     to.afterDownload();
   }
 
-  Document report(Core device) {
+  public Document report(Core device) {
     return device.documents().document(device, space, "report");
   }
 
@@ -139,7 +139,7 @@ final class Office {
         .toList();
   }
 
-  ChangeContext context(Core device) {
+  public ChangeContext context(Core device) {
     return device.transact(() -> device.keyring().writeContext(space));
   }
 

@@ -1,0 +1,69 @@
+package org.blindrelay.cli.documents;
+
+import java.io.FilterInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.util.concurrent.atomic.AtomicLong;
+import javax.net.SocketFactory;
+
+/** A link whose connections soon break, once it has carried a first allowance, until mended. */
+final class BadLink extends SocketFactory {
+  private final AtomicLong allowance;
+  private final long bytesPerConnection;
+
+  BadLink(long allowance, long bytesPerConnection) {
+    this.allowance = new AtomicLong(allowance);
+    this.bytesPerConnection = bytesPerConnection;
+  }
+
+  void mend() {
+    allowance.set(Long.MAX_VALUE);
+  }
+
+  @Override
+  public Socket createSocket() {
+    return new Socket() {
+      private long received;
+
+      @Override
+      public InputStream getInputStream() throws IOException {
+        return new FilterInputStream(super.getInputStream()) {
+          @Override
+          public int read(byte[] buffer, int offset, int length) throws IOException {
+            int read = in.read(buffer, offset, length);
+            received += read;
+            if (allowance.addAndGet(-read) < 0 && received > bytesPerConnection) {
+              throw new IOException("the link broke");
+            }
+            return read;
+          }
+        };
+      }
+    };
+  }
+
+  @Override
+  public Socket createSocket(InetAddress host, int port) throws IOException {
+    Socket socket = createSocket();
+    socket.connect(new InetSocketAddress(host, port));
+    return socket;
+  }
+
+  @Override
+  public Socket createSocket(String host, int port) throws IOException {
+    return createSocket(InetAddress.getByName(host), port);
+  }
+
+  @Override
+  public Socket createSocket(String host, int port, InetAddress local, int localPort) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public Socket createSocket(InetAddress host, int port, InetAddress local, int localPort) {
+    throw new UnsupportedOperationException();
+  }
+}
