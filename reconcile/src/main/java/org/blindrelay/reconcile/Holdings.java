@@ -11,6 +11,7 @@ import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import org.blindrelay.access.Organization;
 import org.blindrelay.access.SpaceAccess;
+import org.blindrelay.format.Bundle;
 import org.blindrelay.format.FormatException;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.Item;
@@ -129,11 +130,29 @@ public final class Holdings {
     }
   }
 
-  /** Stores a verified or own item whose needs and parts must all be here. */
+  /** Stores a verified item whose needs and parts must all be here. */
   public void add(Item item, Batch alsoWrite) {
     FormatException.check(missingNeeds(item).isEmpty(), "an item needs one that is not stored");
     FormatException.check(missingParts(item).isEmpty(), "an item has a part that is not stored");
     admit(item, alsoWrite);
+  }
+
+  /**
+   * Stores an item that this device made. Damage to what it needs does not stop it, since a sync
+   * must seal before it can repair anything.
+   */
+  public void addOwn(Item item, Batch alsoWrite) {
+    SpaceStore space = store.space(item.space());
+    FormatException.check(
+        missingNeeds(item).stream().allMatch(space::isDamaged)
+            && missingParts(item).stream().allMatch(space::isDamaged),
+        "an item needs an item or a part that is not stored");
+    if (item instanceof Bundle && !space.holds(item.id()) && isAccessDamaged(item.space())) {
+      space.add(item, alsoWrite);
+      observers.forEach(observer -> observer.accept(item));
+    } else {
+      admit(item, alsoWrite);
+    }
   }
 
   /**

@@ -83,6 +83,7 @@ public final class Pull {
   private @Nullable Outcome outcome;
   private String failure = "";
   private boolean passable = true;
+  private long sourceLength;
 
   /** {@code done} is called once, perhaps before the call that starts the pull returns. */
   public Pull(Intake intake, Target target, Source source, Consumer<Pull> done) {
@@ -100,6 +101,11 @@ public final class Pull {
   /** Why it failed. */
   public String failure() {
     return failure;
+  }
+
+  /** How far the source's log has been read. */
+  public long sourceLength() {
+    return sourceLength;
   }
 
   public void start() {
@@ -193,6 +199,7 @@ public final class Pull {
         wants,
         () -> {
           Place reached = Wire.place(end);
+          sourceLength = end.position();
           if (passable && !reached.equals(asked)) {
             stored().saveCursor(target.cursorKey(), end);
           }

@@ -67,8 +67,8 @@ final class Acks {
     return pending;
   }
 
-  /** Every server may have been restored from a backup since the last connection. */
-  void reconnected() {
+  /** The host may have lost what it acked, as when every server is restored between two links. */
+  void doubtConfirmed() {
     confirmed.clear();
     rejectedOnce.clear();
   }
@@ -119,7 +119,8 @@ final class Acks {
 
   @Nullable Item item(Entry entry) {
     long position = host.holdings().store().space(entry.space()).position(entry.id());
-    return position == 0 ? null : host.holdings().item(entry.space(), position);
+    Item item = position == 0 ? null : host.holdings().item(entry.space(), position);
+    return item == null && entry.kind() == Outbox.Kind.NOTICE ? host.outbox().remake(entry) : item;
   }
 
   /** Two voting replicas lack an item that the cluster once had. Returns its new entry. */

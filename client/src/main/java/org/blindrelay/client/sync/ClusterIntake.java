@@ -13,12 +13,14 @@ import org.blindrelay.store.Batch;
 final class ClusterIntake extends DeviceIntake {
   private record Failure(Hash space, String cause) {}
 
+  final Audits audits;
   private final Tally tally;
   private final boolean linkHasDropped;
   private final Map<Hash, Failure> failures = new LinkedHashMap<>();
 
-  ClusterIntake(SyncHost host, Tally tally, boolean linkHasDropped) {
+  ClusterIntake(SyncHost host, Tally tally, Audits audits, boolean linkHasDropped) {
     super(host);
+    this.audits = audits;
     this.tally = tally;
     this.linkHasDropped = linkHasDropped;
   }
@@ -68,5 +70,8 @@ final class ClusterIntake extends DeviceIntake {
   @Override
   public void sourceLacks(Hash space, Hash item) {
     host.outbox().doubt(space, item);
+    if (!host.outbox().contains(space, item)) {
+      audits.foundStrayCache(space, item);
+    }
   }
 }

@@ -2,8 +2,10 @@ package org.blindrelay.client.sync;
 
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -65,6 +67,7 @@ public final class ClusterSync {
   private final Consumer<SyncResult> done;
   private final Tally tally;
   private final Acks acks;
+  private final Audits audits;
   private final Connector.Events events = new LinkEvents();
   private final boolean staysOnline;
   private final long bytesSentBefore;
@@ -119,6 +122,7 @@ public final class ClusterSync {
     this.done = done;
     this.tally = new Tally(host.holdings().store().engine(), options.listener());
     this.acks = new Acks(host, tally, options.listener());
+    this.audits = new Audits(host.holdings().store().engine());
     acks.seal();
     this.staysOnline = lasting != null;
     this.connector = lasting != null ? lasting : new Connector(host, loop, environment.dialer);
@@ -156,7 +160,7 @@ public final class ClusterSync {
     @Override
     public void connected() {
       connections++;
-      acks.reconnected();
+      acks.doubtConfirmed();
       if (onlyCaches) {
         sendCaches();
       } else {
@@ -250,7 +254,7 @@ public final class ClusterSync {
     private final Round current;
     private final Set<Hash> spaces = spaces();
     private final List<Store.Damage> damage = Repairs.damage(host, spaces);
-    private final ClusterIntake intake = new ClusterIntake(host, tally, connections > 1);
+    private final ClusterIntake intake = new ClusterIntake(host, tally, audits, connections > 1);
     private final long progressBefore = tally.progress;
     private final Download download;
     private final Upload upload;
@@ -305,6 +309,11 @@ public final class ClusterSync {
       boolean settled =
           upload.allAcked() && spaces.containsAll(spaces()) && acks.pending(false).isEmpty();
       boolean complete = download.spaces().stream().allMatch(SpaceDownload::isComplete);
+      if (settled && complete && leaseMillis > 0 && needsAudit()) {
+        acks.doubtConfirmed();
+        startRound();
+        return;
+      }
       if (leased && settled && complete && Repairs.damage(host, spaces).isEmpty()) {
         acks.retireConfirmed();
         tryToComplete();
@@ -315,6 +324,18 @@ public final class ClusterSync {
       if (!settled || !giveUpOnDamage()) {
         retry();
       }
+    }
+
+    private boolean needsAudit() {
+      Map<Hash, Long> unsent = new HashMap<>();
+      acks.pending(true).forEach(cache -> unsent.merge(cache.space(), 1L, Long::sum));
+      boolean any = false;
+      for (SpaceDownload each : download.spaces()) {
+        any |=
+            !acks.refused.containsKey(each.space())
+                && each.needsAudit(unsent.getOrDefault(each.space(), 0L));
+      }
+      return any;
     }
 
     private void tryToComplete() {

@@ -11,7 +11,7 @@ import org.blindrelay.reconcile.Holdings;
 final class Following {
   private Following() {}
 
-  /** The spaces that it is a member of, and those whose notice waits for its grant. */
+  /** Those it is a member of, or may be: the grant has yet to come, or a record is damaged. */
   static Set<Hash> spaces(SyncHost host) {
     Holdings holdings = host.holdings();
     PublicKey self = host.signer().publicKey();
@@ -20,7 +20,9 @@ final class Following {
     for (long position = holdings.store().space(inbox).end().position(); position > 0; position--) {
       if (holdings.item(inbox, position) instanceof Notice notice) {
         Hash space = notice.grantedSpace();
-        if (!holdings.store().space(space).holds(notice.grant()) || isMember(host, space)) {
+        if (!holdings.store().space(space).holds(notice.grant())
+            || isMember(host, space)
+            || holdings.isAccessDamaged(space)) {
           spaces.add(space);
         }
       }

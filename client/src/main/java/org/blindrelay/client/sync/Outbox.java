@@ -16,6 +16,7 @@ import org.blindrelay.format.Topic;
 import org.blindrelay.reconcile.Holdings;
 import org.blindrelay.store.Batch;
 import org.blindrelay.store.Engine;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The items that this device must get acked: its own, and those from shipmates.
@@ -65,29 +66,54 @@ public final class Outbox {
 
   /** Stores and queues an item that this device made. Its parts must have been added. */
   public void publish(Item item, Batch alsoWrite) {
-    holdings.add(item, queue(item, alsoWrite));
     addNotices(item);
+    holdings.addOwn(item, queue(item, alsoWrite));
   }
 
   /** Stores and queues a verified item from a shipmate, who may never reach the cluster. */
   void relay(Item item) {
-    holdings.admit(item, item.isCache() ? new Batch() : queue(item, new Batch()));
     addNotices(item);
+    holdings.admit(item, item.isCache() ? new Batch() : queue(item, new Batch()));
   }
 
   /** Queues a stored item that the cluster had, but now may not. */
   void doubt(Hash space, Hash id) {
     long position = holdings.store().space(space).position(id);
-    if (position != 0 && engine().get(PRIVATE, key(space, id)) == null) {
+    if (position != 0 && !contains(space, id)) {
       Item item = holdings.item(space, position);
       if (item != null && !item.isCache()) {
-        engine().write(put(new Batch(), Entry.of(item, true)));
         addNotices(item);
         notices(item).forEach(notice -> doubt(notice.space(), notice.id()));
+        engine().write(put(new Batch(), Entry.of(item, true)));
       }
     }
   }
 
+  /**
+   * Makes a damaged notice again from its grant, since only its recipient can fetch it. If no
+   * queued grant needs it, it is dropped.
+   */
+  @Nullable Item remake(Entry notice) {
+    for (Entry entry : entries()) {
+      long position = holdings.store().space(entry.space).position(entry.id);
+      Item grant =
+          entry.kind == Kind.ACCESS && position != 0 ? holdings.item(entry.space, position) : null;
+      for (Notice remade : grant == null ? List.<Notice>of() : notices(grant)) {
+        if (remade.id().equals(notice.id)) {
+          holdings.admit(remade, new Batch());
+          return remade;
+        }
+      }
+    }
+    remove(List.of(notice));
+    return null;
+  }
+
+  boolean contains(Hash space, Hash id) {
+    return engine().get(PRIVATE, key(space, id)) != null;
+  }
+
+  /** Call it before queueing the item, so that no crash leaves a grant without its notices. */
   private void addNotices(Item item) {
     notices(item).forEach(notice -> holdings.admit(notice, queue(notice, new Batch())));
   }

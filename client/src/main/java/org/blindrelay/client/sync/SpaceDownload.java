@@ -21,6 +21,7 @@ import org.blindrelay.store.SpaceStore;
 import org.blindrelay.wire.Ask;
 import org.blindrelay.wire.Frame;
 import org.blindrelay.wire.Listing;
+import org.blindrelay.wire.Place;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -49,6 +50,7 @@ final class SpaceDownload {
   private final List<Integer> replicas;
   private final List<Pull.Target> targets = new ArrayList<>();
   private final Ask ask;
+  private final long lengthWhenAsked;
   private final List<Heard> heard = new ArrayList<>();
   private final Set<Integer> failedSlots = new HashSet<>();
   private final Set<String> refusals = new LinkedHashSet<>();
@@ -56,6 +58,7 @@ final class SpaceDownload {
   private final List<Outcome> outcomes = new ArrayList<>();
   private List<Heard> chosen = List.of();
   private @Nullable Pull pull;
+  private long quorumLength;
   private int pullSlot = -1;
   private boolean decided;
   private boolean hasQuorum;
@@ -78,7 +81,12 @@ final class SpaceDownload {
     replicas.forEach(
         node -> targets.add(new Pull.Target(space, map.nodes().get(node).key(), topic)));
     Ask.Builder builder = targets.get(0).ask().setEpoch(map.partitionOf(space).epoch());
-    targets.forEach(target -> builder.addPlaces(target.place(intake.holdings().store())));
+    for (Pull.Target target : targets) {
+      boolean compareTrees = intake.audits.isDue(space);
+      builder.addPlaces(
+          compareTrees ? Place.getDefaultInstance() : target.place(intake.holdings().store()));
+    }
+    this.lengthWhenAsked = length();
     held.forEach(id -> builder.addHeld(id.longAt(0)));
     this.ask = builder.build();
   }
@@ -114,7 +122,7 @@ final class SpaceDownload {
 
   /** Whether the third replica has yet to answer, and its cursor would fall far behind. */
   boolean awaitsStaleReplica() {
-    long end = intake.holdings().store().space(space).end().position();
+    long end = length();
     for (int slot = 0; slot < ClusterMap.REPLICAS; slot++) {
       if (isAwaited(slot)
           && ask.getTopic().isEmpty()
@@ -123,6 +131,22 @@ final class SpaceDownload {
       }
     }
     return false;
+  }
+
+  /**
+   * Once it is complete, whether the logs' lengths call for a comparison of trees.
+   *
+   * @param unsent how many of the device's items the cluster is not expected to have
+   */
+  boolean needsAudit(long unsent) {
+    return ask.getTopic().isEmpty()
+        && !isTurnedAway()
+        && intake.audits.review(
+            space, lengthWhenAsked - unsent - quorumLength, length() < quorumLength);
+  }
+
+  private long length() {
+    return intake.holdings().store().space(space).end().position();
   }
 
   private boolean isTurnedAway() {
@@ -233,6 +257,7 @@ final class SpaceDownload {
 
   private void pulled(Pull ended) {
     Outcome outcome = ended.outcome();
+    quorumLength = Math.max(quorumLength, ended.sourceLength());
     outcomes.add(outcome == null ? Outcome.FAILED : outcome);
     if (outcome == Outcome.FAILED) {
       String from = round.host.describe(space) + " from node " + replicas.get(pullSlot);
