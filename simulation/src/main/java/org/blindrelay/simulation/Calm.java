@@ -1,0 +1,218 @@
+package org.blindrelay.simulation;
+
+import static org.blindrelay.simulation.machine.Scheduler.SECOND;
+
+import com.google.gson.JsonObject;
+import com.google.protobuf.ByteString;
+import java.io.OutputStream;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+import org.blindrelay.client.Document;
+import org.blindrelay.client.SyncOptions;
+import org.blindrelay.client.SyncResult;
+import org.blindrelay.format.BlindrelayException;
+import org.blindrelay.format.Bundle;
+import org.blindrelay.format.Notice;
+import org.blindrelay.simulation.check.Edits;
+import org.blindrelay.simulation.check.Freshness;
+import org.blindrelay.simulation.check.Ledger;
+import org.blindrelay.simulation.machine.Disk;
+import org.blindrelay.simulation.machine.Violation;
+
+/**
+ * After the storm, with no operator's help: every replica must vote, every device must get up to
+ * date and be able to edit, all members must agree, and all that they hold must have three copies.
+ */
+final class Calm {
+  /** A sync's timeout is 30 s, by a clock that may run at a fifth of the true speed. */
+  private static final long PATIENCE = 180 * SECOND;
+
+  /** Uploads; their downloads and requests for keys; the keys; their downloads; and quiet. */
+  private static final int MAX_PASSES = 6;
+
+  private final World world;
+  private final Set<Ledger.Entry> lostNotices = new LinkedHashSet<>();
+  private final List<String> troubles = new ArrayList<>();
+  private final Map<Edits.Place, JsonObject> values = new HashMap<>();
+
+  Calm(World world) {
+    this.world = world;
+  }
+
+  void demandProgress() {
+    world.note("calm", "");
+    if (!world.scenario.host().keepsAcks()) {
+      world.ledger.entries().stream().filter(this::isLostForGood).forEach(lostNotices::add);
+    }
+    await(() -> world.servers.stream().allMatch(Server::isVoting), () -> "a replica never votes");
+    await(
+        () -> world.tablets.stream().noneMatch(tablet -> tablet.run().syncing),
+        () -> "a sync outlasts its timeout");
+    syncEveryone();
+    onEveryTablet(this::editOnce);
+    int passes = 0;
+    do {
+      if (++passes > MAX_PASSES) {
+        throw new Violation("progress: devices do not converge: " + troubles);
+      }
+      syncEveryone();
+    } while (!isSettled());
+    await(
+        () -> survivors().stream().allMatch(world.durability::hasThreeCopies),
+        () ->
+            survivors().stream()
+                    .filter(entry -> !world.durability.hasThreeCopies(entry))
+                    .map(Ledger.Entry::name)
+                    .toList()
+                + " never gets three copies");
+  }
+
+  /**
+   * A known gap, past the fault model: a notice is sent again only with its grant. If the host
+   * loses it but keeps the grant, nobody can tell, and its recipient never hears of the space.
+   */
+  private boolean isLostForGood(Ledger.Entry entry) {
+    return entry.item() instanceof Notice notice
+        && !isOnAServer(entry)
+        && world.tablets.stream()
+            .noneMatch(t -> t.id.equals(notice.recipient()) && isOn(t.image().disk(), entry))
+        && world.ledger.entries().stream()
+            .filter(grant -> grant.item().id().equals(notice.grant()))
+            .allMatch(
+                grant ->
+                    isOnAServer(grant)
+                        || world.tablets.stream().noneMatch(t -> isOn(t.image().disk(), grant)));
+  }
+
+  private boolean isOnAServer(Ledger.Entry entry) {
+    return world.servers.stream().anyMatch(server -> isOn(server.disk(), entry));
+  }
+
+  private static boolean isOn(Disk disk, Ledger.Entry entry) {
+    return disk.bodies().contains(entry.body());
+  }
+
+  private void syncEveryone() {
+    troubles.clear();
+    SyncOptions options = SyncOptions.defaults().withTimeout(Duration.ofSeconds(30));
+    onEveryTablet((run, done) -> Uplink.sync(run, options, result -> synced(run, result, done)));
+  }
+
+  /** A key may have to come from a device that syncs later, and a removed author is refused. */
+  private void synced(Tablet.Run run, SyncResult result, Runnable done) {
+    boolean removed =
+        world.spaces.stream().anyMatch(space -> world.edits.wasRemoved(space, run.tablet().id));
+    for (String problem : result.problems()) {
+      if (problem.contains("lacks a key")) {
+        troubles.add(run.tablet() + ": " + problem);
+      } else if (!removed || !problem.contains("not a member")) {
+        throw new Violation("progress: " + run.tablet() + " cannot sync: " + result.problems());
+      }
+    }
+    done.run();
+  }
+
+  private void editOnce(Tablet.Run run, Runnable done) {
+    List<Edits.Place> places = Reader.places(world);
+    places.removeIf(place -> !Reader.isMember(run, place.space()));
+    if (!places.isEmpty() && troubles.isEmpty() && !run.image.disk().hasRot()) {
+      Writer.edit(run, world.scheduler.pick(places));
+      run.core.seal();
+    }
+    done.run();
+  }
+
+  private boolean isSettled() {
+    values.clear();
+    List<Ledger.Entry> survivors = survivors();
+    for (Tablet tablet : world.tablets) {
+      Set<ByteString> onDisk = tablet.image().disk().bodies();
+      List<Ledger.Entry> due = Freshness.due(world.ledger, survivors, tablet.id, onDisk);
+      for (Ledger.Entry lost : lostNotices) {
+        if (lost.item() instanceof Notice notice && notice.recipient().equals(tablet.id)) {
+          world.note("known gap: a lost notice hides a space", tablet);
+          due.removeIf(entry -> entry.item().space().equals(notice.grantedSpace()));
+        }
+      }
+      Freshness.missing(due, onDisk).forEach(e -> troubles.add(tablet + " lacks " + e.name()));
+    }
+    if (troubles.isEmpty()) {
+      onEveryTablet((run, done) -> compare(run, world.edits.within(survivors), done));
+    }
+    return troubles.isEmpty();
+  }
+
+  private void compare(Tablet.Run run, Set<Edits.Edit> due, Runnable done) {
+    for (Edits.Place place : Reader.places(world)) {
+      if (Reader.isMember(run, place.space())) {
+        JsonObject value = Reader.read(run, place);
+        Set<String> unshown = world.edits.unshown(due, place, value);
+        if (!unshown.isEmpty()) {
+          troubles.add(run.tablet() + " does not show " + unshown);
+        } else if (!value.equals(values.computeIfAbsent(place, unused -> value))) {
+          troubles.add(run.tablet() + " shows " + value + ", not " + values.get(place));
+        } else {
+          readAttachments(run, Reader.open(run, place));
+        }
+      }
+    }
+    done.run();
+  }
+
+  private void readAttachments(Tablet.Run run, Document document) {
+    try {
+      for (String name : document.exists() ? document.attachments() : List.<String>of()) {
+        document.attachment(name, OutputStream.nullOutputStream());
+      }
+    } catch (BlindrelayException e) {
+      troubles.add(run.tablet() + ": " + e.getMessage());
+    }
+  }
+
+  /** What must end up everywhere: all that is on a member's disk, and all that was acked. */
+  private List<Ledger.Entry> survivors() {
+    Set<Ledger.Entry> survivors = new LinkedHashSet<>();
+    if (world.scenario.host().keepsAcks()) {
+      survivors.addAll(world.ledger.acked());
+    }
+    for (Tablet tablet : world.tablets) {
+      Set<ByteString> onDisk = tablet.image().disk().bodies();
+      for (Ledger.Entry entry : world.ledger.entries()) {
+        if (onDisk.contains(entry.body())
+            && !entry.item().isCache()
+            && !(entry.item() instanceof Bundle
+                && world.edits.wasRemoved(entry.item().space(), tablet.id))) {
+          survivors.add(entry);
+        }
+      }
+    }
+    survivors.removeAll(lostNotices);
+    return new ArrayList<>(survivors);
+  }
+
+  private void onEveryTablet(BiConsumer<Tablet.Run, Runnable> job) {
+    List<Tablet> busy = new ArrayList<>(world.tablets);
+    for (Tablet tablet : world.tablets) {
+      tablet.run().act(run -> job.accept(run, () -> busy.remove(tablet)));
+    }
+    await(busy::isEmpty, () -> busy + " never finish");
+  }
+
+  private void await(BooleanSupplier condition, Supplier<String> failure) {
+    long deadline = world.scheduler.now() + PATIENCE;
+    while (!condition.getAsBoolean()) {
+      if (world.scheduler.now() > deadline) {
+        throw new Violation("progress: " + failure.get());
+      }
+      world.scheduler.sleep(SECOND / 10);
+    }
+  }
+}

@@ -1,0 +1,67 @@
+package org.blindrelay.simulation;
+
+import com.google.gson.JsonObject;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import org.blindrelay.client.Document;
+import org.blindrelay.format.BlindrelayException;
+import org.blindrelay.format.Hash;
+import org.blindrelay.simulation.check.Edits;
+import org.blindrelay.simulation.machine.Violation;
+import org.blindrelay.store.StoreException;
+
+/** Reads a device's documents as its user would, and has each value checked. */
+final class Reader {
+  private static final List<String> DOCUMENTS = List.of("hull", "deck");
+
+  private Reader() {}
+
+  static List<Edits.Place> places(World world) {
+    List<Edits.Place> places = new ArrayList<>();
+    for (Hash space : world.spaces) {
+      DOCUMENTS.forEach(name -> places.add(new Edits.Place(space, name)));
+    }
+    return places;
+  }
+
+  static Document open(Tablet.Run run, Edits.Place place) {
+    return run.core.documents().document(run.core, place.space(), place.name());
+  }
+
+  static void readAll(Tablet.Run run) {
+    readAll(run, Set.of());
+  }
+
+  /** Also demands that those edits show, unless the device has lost some to rot. */
+  static void readAll(Tablet.Run run, Set<Edits.Edit> due) {
+    World world = run.tablet().world;
+    for (Edits.Place place : places(world)) {
+      JsonObject value = read(run, place);
+      Set<String> unshown = world.edits.unshown(due, place, value);
+      if (!unshown.isEmpty() && !run.image.disk().hasRot()) {
+        throw new Violation("P4: " + run.tablet() + " is up to date but does not show " + unshown);
+      }
+    }
+  }
+
+  /** A document that the device does not have, or cannot read yet, shows nothing. */
+  static JsonObject read(Tablet.Run run, Edits.Place place) {
+    JsonObject value = new JsonObject();
+    try {
+      if (isMember(run, place.space()) && open(run, place).exists()) {
+        value = open(run, place).read();
+      }
+    } catch (StoreException e) {
+      throw e;
+    } catch (BlindrelayException e) {
+      run.tablet().world.note("read refused", run.tablet() + " " + e.getMessage());
+    }
+    run.tablet().world.edits.shown(run.tablet().toString(), place, value);
+    return value;
+  }
+
+  static boolean isMember(Tablet.Run run, Hash space) {
+    return run.core.transact(() -> run.core.holdings().access(space).isMember(run.tablet().id));
+  }
+}

@@ -1,0 +1,44 @@
+package org.blindrelay.simulation;
+
+import static org.blindrelay.simulation.machine.Scheduler.MILLI;
+
+import java.util.Map;
+import java.util.function.Consumer;
+import org.blindrelay.simulation.machine.Scheduler;
+import org.blindrelay.simulation.machine.Violation;
+import org.jspecify.annotations.Nullable;
+
+/** One run, which its seed decides entirely: a storm of faults under load, and then the calm. */
+public final class Simulation {
+  /**
+   * How a run went.
+   *
+   * @param fingerprint a hash of every event's time and every frame's bytes
+   * @param counts how often each fault and each outcome occurred
+   */
+  public record Outcome(
+      long seed, @Nullable Violation violation, long fingerprint, Map<String, Long> counts) {}
+
+  private Simulation() {}
+
+  /** {@code trace}, if there is one, gets a line for everything that happens. */
+  public static Outcome run(long seed, @Nullable Consumer<String> trace) {
+    Scheduler scheduler = new Scheduler(seed, trace);
+    World world = new World(scheduler, Scenario.draw(scheduler));
+    world.note("host " + world.scenario.host(), world.scenario);
+    Violation violation = null;
+    try {
+      Founding.populate(world, image -> Tablet.anywhere(world, image));
+      Workload workload = new Workload(world);
+      workload.start();
+      Storm.start(world, workload);
+      scheduler.sleep(world.scenario.storm() + MILLI - scheduler.now());
+      new Calm(world).demandProgress();
+    } catch (Violation e) {
+      violation = e;
+    } catch (RuntimeException e) {
+      violation = new Violation("crash: " + e, e);
+    }
+    return new Outcome(seed, violation, scheduler.fingerprint(), world.counts);
+  }
+}

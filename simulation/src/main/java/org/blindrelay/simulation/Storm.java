@@ -1,0 +1,46 @@
+package org.blindrelay.simulation;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.blindrelay.simulation.machine.Scheduler;
+
+/**
+ * Strikes with overlapping faults until the storm ends. Each run has its own mix, and leaves most
+ * kinds out, so that rare combinations get their turn.
+ */
+final class Storm {
+  private Storm() {}
+
+  static void start(World world, Workload workload) {
+    List<Runnable> all = new ArrayList<>(new NetworkFaults(world).all());
+    all.addAll(new ServerFaults(world).all());
+    all.addAll(new DeviceFaults(world, workload).all());
+    Scheduler dice = world.scheduler;
+    double share = dice.pick(List.of(0.15, 0.3, 0.6, 1.0));
+    List<Runnable> mix = new ArrayList<>(List.of(dice.pick(all)));
+    all.stream().filter(fault -> dice.chance(share)).forEach(mix::add);
+    strikeLater(world, mix);
+    if (world.scenario.host().lies()) {
+      world.network.tap(new Liar(world));
+    } else if (world.scenario.host() == Scenario.Host.FORGETFUL) {
+      long storm = world.scenario.storm();
+      dice.at(dice.span(storm / 3, storm), new ServerFaults(world)::restoreAll);
+    }
+  }
+
+  private static void strikeLater(World world, List<Runnable> mix) {
+    Scheduler dice = world.scheduler;
+    dice.after(
+        dice.random.nextInt((int) (2 * world.scenario.faultGap())),
+        () -> {
+          if (world.isStormy()) {
+            strikeLater(world, mix);
+            if (dice.chance(0.3)) {
+              dice.pick(world.servers).backUp();
+              dice.pick(world.tablets).backUp();
+            }
+            dice.pick(mix).run();
+          }
+        });
+  }
+}

@@ -1,0 +1,88 @@
+package org.blindrelay.simulation;
+
+import com.google.protobuf.ByteString;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.blindrelay.client.SyncListener;
+import org.blindrelay.client.sync.ClusterSync;
+import org.blindrelay.format.Bundle;
+import org.blindrelay.format.Item;
+import org.blindrelay.reconcile.Loop;
+import org.blindrelay.simulation.check.Edits;
+import org.blindrelay.simulation.check.Freshness;
+import org.blindrelay.simulation.check.Ledger;
+import org.blindrelay.simulation.machine.Violation;
+
+/** Records one connection's acks, and checks P4 at the very moment that a sync on it completes. */
+final class Witness implements SyncListener {
+  private final Tablet.Run run;
+  private final Tablet tablet;
+  private final World world;
+  private final Set<Edits.Edit> mustBeAcked = new HashSet<>();
+  private boolean accessOnly;
+
+  Witness(Tablet.Run run) {
+    this.run = run;
+    this.tablet = run.tablet();
+    this.world = tablet.world;
+  }
+
+  ClusterSync.Environment environment(Loop loop) {
+    return new ClusterSync.Environment(loop, world.network.dialer(run.program), this::completing);
+  }
+
+  /** The user asks for a sync, which must save every edit made so far. */
+  void asked(boolean onlyAccess) {
+    accessOnly = onlyAccess;
+    mustBeAcked.addAll(run.image.ownEdits());
+  }
+
+  void answered() {
+    accessOnly = false;
+    mustBeAcked.clear();
+  }
+
+  @Override
+  public void acked(Item item) {
+    world.acked(tablet, item);
+  }
+
+  @Override
+  public void warning(String message) {
+    world.note("device warns of a loss, host " + world.scenario.host(), tablet + " " + message);
+  }
+
+  /** A sync asks for its moment of completion once, as it decides that it is up to date. */
+  private ClusterSync.Moment completing() {
+    world.note("sync completed", tablet);
+    Set<Edits.Edit> due = world.scenario.host().keepsAcks() ? checkDisk() : Set.of();
+    run.act(unused -> Reader.readAll(run, due));
+    return new ClusterSync.Moment(Instant.EPOCH, world.scheduler.now() * 1000);
+  }
+
+  /** Returns the edits that the device must now show. */
+  private Set<Edits.Edit> checkDisk() {
+    List<Ledger.Entry> acked = new ArrayList<>(world.ledger.acked());
+    mustBeAcked.removeAll(world.edits.within(acked));
+    mustBeAcked.removeIf(edit -> world.edits.wasRemoved(edit.place().space(), tablet.id));
+    if (!mustBeAcked.isEmpty()) {
+      throw new Violation("P1: " + tablet + " is up to date with edits that were never acked");
+    }
+    // A gateway that lies can end a lease early, which is no worse than a broken clock.
+    if (tablet.hasBrokenClock || world.scenario.host().lies()) {
+      acked.subList(run.acksBeforeLastRead, acked.size()).clear();
+    }
+    Set<ByteString> onDisk = run.image.disk().bodies();
+    List<Ledger.Entry> due = Freshness.due(world.ledger, acked, tablet.id, onDisk);
+    due.removeIf(entry -> accessOnly && entry.item() instanceof Bundle);
+    List<Ledger.Entry> missing = Freshness.missing(due, onDisk);
+    if (!missing.isEmpty()) {
+      world.staleSync.accept("P4: " + tablet + " is up to date without " + missing.get(0).name());
+      return Set.of();
+    }
+    return world.edits.within(due);
+  }
+}

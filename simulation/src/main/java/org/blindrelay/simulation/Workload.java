@@ -1,0 +1,122 @@
+package org.blindrelay.simulation;
+
+import static org.blindrelay.simulation.machine.Scheduler.SECOND;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.blindrelay.access.Role;
+import org.blindrelay.client.SyncOptions;
+import org.blindrelay.format.BlindrelayException;
+import org.blindrelay.format.Hash;
+import org.blindrelay.simulation.check.Edits;
+import org.blindrelay.simulation.machine.Scheduler;
+import org.blindrelay.store.StoreException;
+
+/** What users do during the storm. A device may refuse any of it. */
+final class Workload {
+  private static final int MAX_SPACES = 3;
+
+  private final World world;
+  private final Scheduler dice;
+  private final double peerShare;
+  private final double attachmentShare;
+  private final double removalShare;
+  private final double subscriberShare;
+
+  Workload(World world) {
+    this.world = world;
+    this.dice = world.scheduler;
+    this.peerShare = dice.pick(List.of(0.0, 0.1, 0.3));
+    this.attachmentShare = dice.pick(List.of(0.0, 0.05, 0.2));
+    this.subscriberShare = dice.pick(List.of(0.0, 0.0, 0.3));
+    this.removalShare = dice.pick(List.of(0.0, 0.0, 0.5));
+  }
+
+  void start() {
+    world.tablets.get(0).run().act(this::foundSpace);
+    world.tablets.forEach(this::drive);
+  }
+
+  /** Keeps a tablet's user busy until the storm ends. */
+  void drive(Tablet tablet) {
+    dice.after(
+        dice.random.nextInt((int) (2 * world.scenario.actionGap())),
+        () -> {
+          if (world.isStormy()) {
+            tablet.run().act(this::visit);
+            drive(tablet);
+          }
+        });
+  }
+
+  private void visit(Tablet.Run run) {
+    if (run.tablet().id.equals(world.tablets.get(0).id) && dice.chance(0.35)) {
+      attempt(run, () -> administer(run));
+    }
+    List<Edits.Place> places = Reader.places(world);
+    places.removeIf(place -> !Reader.isMember(run, place.space()));
+    for (int left = places.isEmpty() ? 0 : dice.between(0, 3); left > 0; left--) {
+      Edits.Place place = dice.pick(places);
+      boolean attaches = dice.chance(attachmentShare);
+      attempt(run, attaches ? () -> Writer.attach(run, place) : () -> Writer.edit(run, place));
+    }
+    Tablet shipmate = dice.pick(world.tablets);
+    if (dice.chance(peerShare) && !shipmate.id.equals(run.tablet().id)) {
+      new Meeting(run).dial(shipmate);
+    } else if (!run.syncing) {
+      Duration timeout = Duration.ofMillis(dice.span(SECOND / 4, 30 * SECOND) / Scheduler.MILLI);
+      SyncOptions options = SyncOptions.defaults().withTimeout(timeout);
+      if (run.subscription == null && dice.chance(subscriberShare)) {
+        Uplink.subscribe(run);
+      }
+      Uplink.sync(run, options.withAccessOnly(dice.chance(0.04)), result -> {});
+    }
+  }
+
+  private void administer(Tablet.Run run) {
+    if (world.spaces.isEmpty() || (world.spaces.size() < MAX_SPACES && dice.chance(0.3))) {
+      foundSpace(run);
+      return;
+    }
+    Hash space = dice.pick(world.spaces);
+    Tablet other = dice.pick(inspectors());
+    if (!run.core.transact(() -> run.core.holdings().access(space).isMember(other.id))) {
+      if (!world.edits.wasRemoved(space, other.id)) {
+        run.core.grant(space, Map.of(other.name, Role.WRITER));
+        world.note("grant", other + " in " + space.brief());
+      }
+    } else if (dice.chance(removalShare)) {
+      world.edits.removed(space, other.id);
+      run.core.remove(space, other.name);
+      world.note("removal", other + " from " + space.brief());
+    }
+  }
+
+  private void foundSpace(Tablet.Run run) {
+    Hash space = run.core.createSpace("vessel" + dice.random.nextInt(Integer.MAX_VALUE));
+    world.spaces.add(space);
+    Map<String, Role> crew = new TreeMap<>();
+    inspectors().stream()
+        .filter(t -> dice.chance(0.75))
+        .forEach(t -> crew.put(t.name, Role.WRITER));
+    run.core.grant(space, crew);
+    world.note("space founded", space.brief() + " for " + crew.keySet());
+  }
+
+  private List<Tablet> inspectors() {
+    return new ArrayList<>(world.tablets.subList(1, world.scenario.devices()));
+  }
+
+  private void attempt(Tablet.Run run, Runnable action) {
+    try {
+      action.run();
+    } catch (StoreException e) {
+      throw e;
+    } catch (BlindrelayException e) {
+      world.note("action refused", run.tablet() + " " + e.getMessage());
+    }
+  }
+}

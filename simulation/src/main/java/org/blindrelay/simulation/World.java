@@ -1,0 +1,134 @@
+package org.blindrelay.simulation;
+
+import static org.blindrelay.simulation.machine.Scheduler.MILLI;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import org.blindrelay.format.ClusterMap;
+import org.blindrelay.format.Hash;
+import org.blindrelay.format.Item;
+import org.blindrelay.format.Signer;
+import org.blindrelay.simulation.check.Durability;
+import org.blindrelay.simulation.check.Edits;
+import org.blindrelay.simulation.check.Ledger;
+import org.blindrelay.simulation.machine.Disk;
+import org.blindrelay.simulation.machine.Network;
+import org.blindrelay.simulation.machine.Program;
+import org.blindrelay.simulation.machine.Scheduler;
+import org.blindrelay.simulation.machine.Socket;
+import org.blindrelay.simulation.machine.Violation;
+import org.blindrelay.wire.Frame;
+import org.jspecify.annotations.Nullable;
+
+/** Everything in one run: the cluster, the devices, and the record that judges them. */
+final class World {
+  /** The most that a sound clock runs fast or slow. The lease's margin covers two such clocks. */
+  private static final double MAX_DRIFT = 0.05;
+
+  final Scheduler scheduler;
+  final Scenario scenario;
+  final Network network;
+  final ClusterMap map;
+  final List<Signer> nodeKeys = new ArrayList<>();
+  final List<Server> servers = new ArrayList<>();
+  final List<Tablet> tablets = new ArrayList<>();
+  final List<Hash> spaces = new ArrayList<>();
+  final Ledger ledger = new Ledger();
+  final Edits edits = new Edits();
+  final Durability durability = new Durability(this::replicasOf);
+
+  /** How often each thing of note happened. */
+  final Map<String, Long> counts = new TreeMap<>();
+
+  /** Told of a breach of P4. Only the measurement of life without leases carries on after one. */
+  Consumer<String> staleSync =
+      breach -> {
+        throw new Violation(breach);
+      };
+
+  World(Scheduler scheduler, Scenario scenario) {
+    this.scheduler = scheduler;
+    this.scenario = scenario;
+    this.network = new Network(scheduler);
+    network.tap(this::watchReads);
+    List<ClusterMap.Node> nodes = new ArrayList<>();
+    for (int node = 0; node < scenario.nodes(); node++) {
+      nodeKeys.add(Signer.generate(scheduler.random));
+      Hash tlsPin = Hash.fromBytes(scheduler.bytes(Hash.BYTES));
+      String address = Server.host(node) + ":1";
+      nodes.add(new ClusterMap.Node(address, "", nodeKeys.get(node).publicKey(), tlsPin));
+      network.place(Server.host(node), scheduler.span(100, 3 * MILLI));
+    }
+    List<ClusterMap.Partition> partitions = new ArrayList<>();
+    for (int partition = 0; partition < scenario.partitions(); partition++) {
+      int count = nodes.size();
+      int first = 2 * partition;
+      List<Integer> replicas = List.of(first % count, (first + 1) % count, (first + 2) % count);
+      partitions.add(new ClusterMap.Partition(1, replicas));
+    }
+    this.map = new ClusterMap(Signer.generate(scheduler.random).publicKey(), nodes, partitions);
+  }
+
+  List<Server> replicasOf(Hash space) {
+    return map.partitionOf(space).replicas().stream().map(servers::get).toList();
+  }
+
+  /** The tablet that runs, or ran, a program. */
+  @Nullable Tablet tabletOf(Program program) {
+    return tablets.stream().filter(t -> t.toString().equals(program.host())).findAny().orElse(null);
+  }
+
+  private List<Frame> watchReads(Socket from, Frame frame) {
+    Tablet reader = frame.hasRead() ? tabletOf(from.program()) : null;
+    if (reader != null) {
+      reader.run().acksBeforeLastRead = ledger.acked().size();
+    }
+    return List.of(frame);
+  }
+
+  boolean isStormy() {
+    return scheduler.now() < scenario.storm();
+  }
+
+  /** When a fault that starts now ends. None outlasts the storm. */
+  long endOfFault(long min, long max) {
+    return Math.min(scenario.storm(), scheduler.now() + scheduler.span(min, max));
+  }
+
+  Disk newDisk() {
+    return new Disk(scheduler, scheduler.span(200, 8 * MILLI));
+  }
+
+  Random newRandom() {
+    return new Random(scheduler.random.nextLong());
+  }
+
+  double soundClockRate() {
+    return 1 + MAX_DRIFT * scheduler.between(-2, 2) / 2;
+  }
+
+  void note(String what, Object where) {
+    counts.merge(what, 1L, Long::sum);
+    scheduler.log(() -> what + ": " + where);
+  }
+
+  void acked(Tablet by, Item item) {
+    note("item acked", by + " " + item.id().brief());
+    for (Ledger.Entry entry : ledger.acked(item.id())) {
+      if (scenario.host().keepsAcks()) {
+        durability.checkAck(entry);
+      }
+    }
+  }
+
+  /** Call it whenever a replica loses data, or says that it has caught up. */
+  void checkAckedItemsSurvive() {
+    if (scenario.host().keepsAcks()) {
+      ledger.acked().forEach(durability::checkSurvival);
+    }
+  }
+}

@@ -1,0 +1,54 @@
+package org.blindrelay.simulation;
+
+import static org.blindrelay.simulation.check.Edits.MARKS;
+import static org.blindrelay.simulation.check.Edits.TRAIL;
+
+import com.google.gson.JsonArray;
+import com.google.gson.JsonObject;
+import com.google.gson.JsonPrimitive;
+import org.blindrelay.client.Document;
+import org.blindrelay.merge.Transaction;
+import org.blindrelay.simulation.check.Edits;
+import org.blindrelay.simulation.machine.Scheduler;
+
+/** Makes marked edits whose result depends on how concurrent ones are merged. */
+final class Writer {
+  private static final int MAX_ATTACHMENT_BYTES = 150_000;
+  static final String ATTACHMENT = "photo";
+
+  private Writer() {}
+
+  /** Throws {@code BlindrelayException} if the device refuses. */
+  static void edit(Tablet.Run run, Edits.Place place) {
+    World world = run.tablet().world;
+    JsonObject before = Reader.read(run, place);
+    Edits.Edit edit = world.edits.begin(place, run.tablet().id, before);
+    int where = world.scheduler.random.nextInt(Integer.MAX_VALUE);
+    Document document = Reader.open(run, place);
+    world.edits.made(edit, document.edit(transaction -> write(transaction, edit.mark(), where)));
+    run.image.ownEdits().add(edit);
+    world.note("edit", run.tablet() + " " + edit.mark() + " in " + place.space().brief());
+  }
+
+  /** An attachment changes no value, so it needs no mark. Its parts are checked on the disks. */
+  static void attach(Tablet.Run run, Edits.Place place) {
+    Scheduler dice = run.tablet().world.scheduler;
+    Reader.open(run, place)
+        .attach(ATTACHMENT, dice.bytes((int) dice.span(10, MAX_ATTACHMENT_BYTES)));
+    run.tablet().world.note("attachment", run.tablet());
+  }
+
+  private static void write(Transaction transaction, String mark, int where) {
+    transaction.set("/" + MARKS + "/" + mark, new JsonPrimitive(true));
+    transaction.set("/field" + where % 2, mark);
+    if (transaction.get("/" + TRAIL).isEmpty()) {
+      transaction.set("/" + TRAIL, new JsonArray());
+      transaction.set("/notes", "");
+    }
+    int index = where % (transaction.length("/" + TRAIL) + 1);
+    transaction.insert("/" + TRAIL, index, new JsonPrimitive(mark));
+    if (transaction.get("/notes").isPresent()) {
+      transaction.splice("/notes", where % (transaction.length("/notes") + 1), 0, mark);
+    }
+  }
+}

@@ -1,0 +1,68 @@
+package org.blindrelay.simulation.check;
+
+import com.google.protobuf.ByteString;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import org.blindrelay.format.Hash;
+import org.blindrelay.simulation.machine.Disk;
+import org.blindrelay.simulation.machine.Violation;
+
+/** P1, judged from what is on the replicas' disks. */
+public final class Durability {
+  /** One node, across all the disks and processes that it has had. */
+  public interface Replica {
+    Disk disk();
+
+    /** Whether it has lost a disk, and has not yet said that it has caught up. */
+    boolean isRecovering();
+
+    boolean everFsynced(ByteString body);
+  }
+
+  private final Function<Hash, List<? extends Replica>> replicasOf;
+  private final Set<ByteString> rotted = new HashSet<>();
+
+  public Durability(Function<Hash, List<? extends Replica>> replicasOf) {
+    this.replicasOf = replicasOf;
+  }
+
+  /** Rot goes unnoticed until it is read, so one sound copy is all that this body must keep. */
+  public void rotted(ByteString body) {
+    rotted.add(body);
+  }
+
+  /** Two replicas must have fsynced an item and its parts before its ack. */
+  public void checkAck(Ledger.Entry entry) {
+    for (ByteString body : entry.bodies()) {
+      long fsyncs = count(entry, replica -> replica.everFsynced(body));
+      if (fsyncs < 2) {
+        throw new Violation("P1: " + entry.name() + " was acked after " + fsyncs + " fsyncs");
+      }
+    }
+    checkSurvival(entry);
+  }
+
+  /** An acked item must exist, and survive the next lost disk once all replicas have caught up. */
+  public void checkSurvival(Ledger.Entry entry) {
+    for (ByteString body : entry.bodies()) {
+      if (count(entry, replica -> replica.disk().holdsIntact(body)) == 0) {
+        throw new Violation("P1: " + entry.name() + " was acked, and is on no replica");
+      }
+      long lacking = count(entry, r -> !r.isRecovering() && !r.disk().bodies().contains(body));
+      if (lacking > 1 && !rotted.contains(body)) {
+        throw new Violation("P1: " + entry.name() + " was acked, but two sound replicas lack it");
+      }
+    }
+  }
+
+  public boolean hasThreeCopies(Ledger.Entry entry) {
+    return count(entry, replica -> replica.disk().bodies().containsAll(entry.bodies())) == 3;
+  }
+
+  private long count(Ledger.Entry entry, Predicate<Replica> test) {
+    return replicasOf.apply(entry.item().space()).stream().filter(test).count();
+  }
+}

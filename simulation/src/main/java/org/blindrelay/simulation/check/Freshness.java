@@ -1,0 +1,61 @@
+package org.blindrelay.simulation.check;
+
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.blindrelay.access.AccessRecord;
+import org.blindrelay.access.Action;
+import org.blindrelay.access.SpaceAccess;
+import org.blindrelay.format.Bundle;
+import org.blindrelay.format.Hash;
+import org.blindrelay.format.Notice;
+import org.blindrelay.format.PublicKey;
+import org.blindrelay.format.Statement;
+
+/** P4: what a device must have on its disk at the moment its sync completes. */
+public final class Freshness {
+  private Freshness() {}
+
+  /**
+   * Those of the items that are in the device's inbox, or in a space that one of them grants to it.
+   * A space is left out only if the device's disk holds its removal from there.
+   */
+  public static List<Ledger.Entry> due(
+      Ledger ledger, List<Ledger.Entry> items, PublicKey device, Set<ByteString> onDisk) {
+    Set<Hash> spaces = new HashSet<>(Set.of(Notice.inboxOf(device)));
+    for (Ledger.Entry entry : items) {
+      if (entry.item() instanceof Statement record
+          && SpaceAccess.grantees(record).contains(device)) {
+        spaces.add(record.space());
+      }
+    }
+    for (Ledger.Entry entry : ledger.entries()) {
+      if (onDisk.contains(entry.body()) && removes(entry, device)) {
+        spaces.remove(entry.item().space());
+      }
+    }
+    List<Ledger.Entry> due = new ArrayList<>(items);
+    due.removeIf(entry -> !spaces.contains(entry.item().space()));
+    return due;
+  }
+
+  /** The items that are not on the disk. A bundle counts only with its attachments. */
+  public static List<Ledger.Entry> missing(List<Ledger.Entry> due, Set<ByteString> onDisk) {
+    List<Ledger.Entry> missing = new ArrayList<>(due);
+    missing.removeIf(
+        entry ->
+            entry.item() instanceof Bundle
+                ? onDisk.containsAll(entry.bodies())
+                : onDisk.contains(entry.body()));
+    return missing;
+  }
+
+  private static boolean removes(Ledger.Entry entry, PublicKey device) {
+    return entry.item() instanceof Statement record
+        && record.isAccessRecord()
+        && new AccessRecord(record).action() instanceof Action.Remove remove
+        && remove.device().equals(device);
+  }
+}

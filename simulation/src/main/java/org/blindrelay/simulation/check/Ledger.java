@@ -1,0 +1,104 @@
+package org.blindrelay.simulation.check;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.blindrelay.format.Bundle;
+import org.blindrelay.format.Hash;
+import org.blindrelay.format.Item;
+import org.blindrelay.format.PublicKey;
+import org.blindrelay.format.Statement;
+import org.blindrelay.reconcile.Wire;
+import org.blindrelay.simulation.machine.Violation;
+import org.bouncycastle.math.ec.rfc8032.Ed25519;
+
+/** Every item that any device has stored, and which of them were acked, in what order. */
+public final class Ledger {
+  /** An item as its author made it, with the bodies of all its parts. */
+  public record Entry(Item item, ByteString body, List<ByteString> parts) {
+    public List<ByteString> bodies() {
+      List<ByteString> all = new ArrayList<>(parts);
+      all.add(body);
+      return all;
+    }
+
+    public String name() {
+      String kind = item.getClass().getSimpleName();
+      return kind + " " + item.id().brief() + " of space " + item.space().brief();
+    }
+  }
+
+  private final Map<Hash, Entry> entries = new LinkedHashMap<>();
+  private final Set<ByteString> wellSigned = new HashSet<>();
+  private final List<Entry> acked = new ArrayList<>();
+  private final Map<Hash, Entry> ackedById = new HashMap<>();
+
+  /** Notes that a device stored an item, which P2 allows only if its signature holds. */
+  public void stored(String device, Item item, List<ByteString> parts) {
+    Entry entry = new Entry(item, Wire.bytes(item.encoded()), parts);
+    if (wellSigned.add(entry.body) && !isSigned(item)) {
+      throw new Violation("P2: " + device + " stored " + entry.name() + ", whose signature fails");
+    }
+    entries.putIfAbsent(item.id(), entry);
+  }
+
+  public boolean knows(Hash item) {
+    return entries.containsKey(item);
+  }
+
+  /** For traces. */
+  public String nameOf(ByteString body) {
+    return entries.values().stream()
+        .filter(entry -> entry.bodies().contains(body))
+        .map(entry -> (entry.body.equals(body) ? "" : "a part of ") + entry.name())
+        .findFirst()
+        .orElse("a stray part");
+  }
+
+  public List<Entry> entries() {
+    return List.copyOf(entries.values());
+  }
+
+  /** Notes an ack, which covers all that the item needs. Returns what was not acked before. */
+  public List<Entry> acked(Hash item) {
+    int before = acked.size();
+    cover(item);
+    return List.copyOf(acked.subList(before, acked.size()));
+  }
+
+  /** All acked items, oldest first. The list grows. */
+  public List<Entry> acked() {
+    return acked;
+  }
+
+  private void cover(Hash id) {
+    Entry entry = requireNonNull(entries.get(id));
+    if (!entry.item.isCache() && ackedById.putIfAbsent(id, entry) == null) {
+      entry.item.needs().forEach(this::cover);
+      acked.add(entry);
+    }
+  }
+
+  /** Asks the library itself, so that a broken verifier cannot vouch for its own work. */
+  private static boolean isSigned(Item item) {
+    PublicKey author;
+    if (item instanceof Bundle bundle) {
+      author = bundle.context().author();
+    } else if (item instanceof Statement statement) {
+      author = statement.author();
+    } else {
+      return true;
+    }
+    byte[] bytes = item.encoded();
+    int signature = bytes.length - Ed25519.SIGNATURE_SIZE;
+    return Ed25519.verify(
+        bytes, signature, author.toBytes(), 0, item.id().toBytes(), 0, Hash.BYTES);
+  }
+}

@@ -1,0 +1,232 @@
+package org.blindrelay.simulation.machine;
+
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.blindrelay.reconcile.Wire;
+import org.blindrelay.store.Batch;
+import org.blindrelay.store.DamagedException;
+import org.blindrelay.store.Engine;
+import org.blindrelay.store.MemoryEngine;
+import org.blindrelay.store.StoreException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A disk whose fsync takes time, and which can lose power, fill up, fail and rot. It keeps its own
+ * account of the bodies that are durable, so checks need not ask the code under test.
+ */
+public final class Disk {
+  /** How a body reads once it has rotted. */
+  public enum Rot {
+    FAILS_CHECKSUM,
+    FLIPS_A_BIT
+  }
+
+  private static final String NO_SPACE = "no space left on device";
+
+  private final Scheduler scheduler;
+  private final long fsyncMicros;
+  private final MemoryEngine durable;
+  private final Deque<Batch> unsynced = new ArrayDeque<>();
+  private final Set<ByteString> bodies;
+  private final Set<ByteString> everFsynced;
+  private final Map<ByteString, Rot> rotten = new HashMap<>();
+  private final List<Runnable> afterNextFsync = new ArrayList<>();
+  private MemoryEngine visible;
+  private @Nullable Runnable duringNextFsync;
+  private long written;
+  private long fullUntil;
+  private long failingUntil;
+
+  public Disk(Scheduler scheduler, long fsyncMicros) {
+    this(scheduler, fsyncMicros, new MemoryEngine(), Set.of());
+  }
+
+  private Disk(Scheduler scheduler, long fsyncMicros, MemoryEngine rows, Set<ByteString> bodies) {
+    this.scheduler = scheduler;
+    this.fsyncMicros = fsyncMicros;
+    this.durable = rows;
+    this.visible = rows.copy();
+    this.bodies = new LinkedHashSet<>(bodies);
+    this.everFsynced = new HashSet<>(bodies);
+  }
+
+  /** A sound copy of what is durable. */
+  public Disk backUp() {
+    return new Disk(scheduler, fsyncMicros, durable.copy(), bodies);
+  }
+
+  public Engine open(Program program) {
+    return new Handle(program);
+  }
+
+  /** Keeps some prefix of the unsynced batches, usually none. */
+  public void losePower() {
+    int kept = scheduler.chance(0.5) ? 0 : scheduler.between(0, unsynced.size());
+    persist(unsynced.size() - kept);
+    unsynced.clear();
+    visible = durable.copy();
+  }
+
+  public void fullUntil(long time) {
+    fullUntil = time;
+  }
+
+  /** Until then some writes and fsyncs throw, and take unsynced batches with them. */
+  public void failingUntil(long time) {
+    failingUntil = time;
+  }
+
+  /** Whether a failure is one that a disk was told to have, rather than a bug. */
+  public static boolean caused(StoreException failure) {
+    return NO_SPACE.equals(failure.getMessage());
+  }
+
+  public void rot(ByteString body, Rot how) {
+    rotten.put(body, how);
+  }
+
+  /** Whether some body has rotted, and has not been written again. */
+  public boolean hasRot() {
+    return !rotten.isEmpty();
+  }
+
+  /** Strikes between a write and the end of its fsync. */
+  public void duringNextFsync(Runnable fault) {
+    duringNextFsync = fault;
+  }
+
+  /** Runs a task once all that has been written, and matters, is durable. */
+  public void whenSynced(Runnable task) {
+    if (unsynced.stream().allMatch(Batch::isRecomputable)) {
+      task.run();
+    } else {
+      afterNextFsync.add(task);
+    }
+  }
+
+  /** The durable items and parts, rotten or not, in order of arrival. */
+  public Set<ByteString> bodies() {
+    return bodies;
+  }
+
+  public Set<ByteString> everFsynced() {
+    return everFsynced;
+  }
+
+  public boolean holdsIntact(ByteString body) {
+    return bodies.contains(body) && !rotten.containsKey(body);
+  }
+
+  /** Makes all but the newest batches durable. */
+  private void persist(long spared) {
+    while (unsynced.size() > spared) {
+      Batch batch = unsynced.remove();
+      batch.writes().stream().filter(w -> w.table() == Engine.Table.BODIES).forEach(this::account);
+      durable.write(batch);
+    }
+    durable.sync();
+  }
+
+  private void account(Batch.Write write) {
+    byte[] old = durable.get(write.table(), write.key());
+    if (old != null) {
+      bodies.remove(Wire.bytes(old));
+    }
+    if (write.value() != null) {
+      ByteString body = Wire.bytes(write.value());
+      bodies.add(body);
+      everFsynced.add(body);
+    }
+  }
+
+  private final class Handle implements Engine {
+    private final Program program;
+
+    Handle(Program program) {
+      this.program = program;
+    }
+
+    @Override
+    public byte @Nullable [] get(Table table, byte[] key) {
+      program.requireAlive();
+      byte[] value = visible.get(table, key);
+      boolean suspect = value != null && table == Table.BODIES && !rotten.isEmpty();
+      return suspect ? readBody(value) : value;
+    }
+
+    private byte @Nullable [] readBody(byte @Nullable [] value) {
+      Rot rot = value == null ? null : rotten.get(Wire.bytes(value));
+      if (value == null || rot == null) {
+        return value;
+      } else if (rot == Rot.FAILS_CHECKSUM) {
+        throw new DamagedException("a row fails its checksum", new IOException("rot"));
+      }
+      byte[] flipped = value.clone();
+      flipped[Math.floorMod(Wire.bytes(value).hashCode(), value.length)] ^= 1;
+      return flipped;
+    }
+
+    @Override
+    public void scan(Table table, byte[] from, byte[] to, Visitor visitor) {
+      program.requireAlive();
+      visible.scan(table, from, to, visitor);
+    }
+
+    @Override
+    public void write(Batch batch) {
+      program.requireAlive();
+      maybeFail();
+      Batch copy = batch.isRecomputable() ? Batch.recomputable() : new Batch();
+      for (Batch.Write write : batch.writes()) {
+        copy.writes().add(write);
+        if (write.table() == Table.BODIES && write.value() != null && !rotten.isEmpty()) {
+          rotten.remove(Wire.bytes(write.value()));
+        }
+      }
+      visible.write(copy);
+      visible.sync();
+      unsynced.add(copy);
+      written++;
+    }
+
+    @Override
+    public void sync() {
+      program.requireAlive();
+      long covered = written;
+      List<Runnable> tasks = List.copyOf(afterNextFsync);
+      afterNextFsync.clear();
+      if (duringNextFsync != null) {
+        scheduler.after(0, duringNextFsync);
+        duringNextFsync = null;
+      }
+      program.block(fsyncMicros / 2 + scheduler.random.nextInt((int) fsyncMicros));
+      maybeFail();
+      persist(written - covered);
+      tasks.forEach(Runnable::run);
+    }
+
+    private void maybeFail() {
+      if (scheduler.now() < failingUntil && scheduler.chance(0.3)) {
+        losePower();
+        throw new StoreException(NO_SPACE);
+      }
+    }
+
+    @Override
+    public boolean hasRoom() {
+      return scheduler.now() >= fullUntil;
+    }
+
+    @Override
+    public void close() {}
+  }
+}

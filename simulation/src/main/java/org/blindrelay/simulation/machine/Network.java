@@ -1,0 +1,79 @@
+package org.blindrelay.simulation.machine;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Supplier;
+import org.blindrelay.format.Hash;
+import org.blindrelay.reconcile.Dialer;
+import org.blindrelay.reconcile.Link;
+import org.blindrelay.wire.Frame;
+import org.jspecify.annotations.Nullable;
+
+/** Who listens where, how far apart they are, and what befalls frames between them. */
+public final class Network {
+  /** A program that accepts links. */
+  public record Service(Program program, Hash tlsPin, Supplier<Link.Listener> accept) {}
+
+  /** Sees every frame as it is sent. */
+  public interface Tap {
+    /** Returns the frames that travel in its place. */
+    List<Frame> pass(Socket from, Frame frame);
+  }
+
+  final Scheduler scheduler;
+  final List<Weather> weather = new ArrayList<>();
+  final List<Tap> taps = new ArrayList<>();
+  final List<Socket> sockets = new ArrayList<>();
+  private final Map<String, List<Service>> services = new HashMap<>();
+  private final Map<String, Long> distances = new HashMap<>();
+
+  public Network(Scheduler scheduler) {
+    this.scheduler = scheduler;
+  }
+
+  /** Says how long a frame takes between a host and the middle of the network. */
+  public void place(String host, long micros) {
+    distances.put(host, micros);
+  }
+
+  /** While two programs serve one host's address, each new link reaches either. */
+  public void listen(Service service) {
+    services.computeIfAbsent(service.program.host(), unused -> new ArrayList<>()).add(service);
+  }
+
+  /** A host's address is its name, with any port. */
+  public Dialer dialer(Program program) {
+    return (address, tlsPin, listener) -> {
+      Socket socket = new Socket(this, program, listener);
+      socket.connect(find(address.replaceFirst(":.*", "")));
+      return socket;
+    };
+  }
+
+  public void add(Weather more) {
+    weather.add(more);
+    scheduler.at(more.until(), () -> weather.remove(more));
+  }
+
+  public void tap(Tap tap) {
+    taps.add(tap);
+  }
+
+  /** Closes a dead program's links, as its kernel does if the machine still has power. */
+  public void hangUp(Program program) {
+    List.copyOf(sockets).stream().filter(s -> s.program().equals(program)).forEach(Socket::abort);
+  }
+
+  long latency(Program from, Program to) {
+    long usual = distances.getOrDefault(from.host(), 0L) + distances.getOrDefault(to.host(), 0L);
+    return usual + scheduler.random.nextInt((int) usual / 4 + 1);
+  }
+
+  private @Nullable Service find(String host) {
+    List<Service> listening = services.getOrDefault(host, new ArrayList<>());
+    listening.removeIf(service -> !service.program.isAlive());
+    return listening.isEmpty() ? null : scheduler.pick(listening);
+  }
+}

@@ -1,0 +1,193 @@
+package org.blindrelay.simulation.machine;
+
+import static java.util.Objects.requireNonNull;
+import static org.blindrelay.simulation.machine.Scheduler.MILLI;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.blindrelay.reconcile.Link;
+import org.blindrelay.wire.Frame;
+import org.jspecify.annotations.Nullable;
+
+/** One end of a link: ordered and reliable, as TCP is, but for the network's weather. */
+public final class Socket implements Link {
+  private static final int BYTES_PER_MICRO = 2;
+
+  /** Each way of TCP, TLS and the HTTP/2 settings. */
+  private static final int HANDSHAKE_TRIPS = 3;
+
+  private final Network network;
+  private final Scheduler scheduler;
+  private final Program program;
+  private final Listener listener;
+  private final List<Frame> early = new ArrayList<>();
+  private @Nullable Socket other;
+  private boolean open;
+  private boolean closed;
+  private long lastArrival;
+  private long bytesSent;
+  private long bytesReceived;
+
+  Socket(Network network, Program program, Listener listener) {
+    this.network = network;
+    this.scheduler = network.scheduler;
+    this.program = program;
+    this.listener = listener;
+    network.sockets.add(this);
+  }
+
+  public Program program() {
+    return program;
+  }
+
+  /** Only for a link that has opened. */
+  public Socket other() {
+    return requireNonNull(other);
+  }
+
+  void connect(Network.@Nullable Service service) {
+    if (service == null) {
+      scheduler.after(2 * network.latency(program, program) + MILLI, () -> close("refused"));
+      return;
+    }
+    Program server = service.program();
+    scheduler.at(
+        arrival(server, HANDSHAKE_TRIPS), () -> server.networkLoop().execute(() -> meet(service)));
+  }
+
+  private void meet(Network.Service service) {
+    if (!closed) {
+      Socket accepted = new Socket(network, service.program(), service.accept().get());
+      other = accepted;
+      accepted.other = this;
+      accepted.open = true;
+      long time = accepted.arrival(program, HANDSHAKE_TRIPS);
+      scheduler.at(time, () -> program.networkLoop().execute(() -> opened(service)));
+      accepted.listener.opened(accepted, service.tlsPin());
+    }
+  }
+
+  private void opened(Network.Service service) {
+    if (!closed) {
+      open = true;
+      early.forEach(this::send);
+      early.clear();
+      listener.opened(this, service.tlsPin());
+    }
+  }
+
+  @Override
+  public void send(Frame frame) {
+    if (frame.getSerializedSize() > MAX_FRAME_BYTES) {
+      throw new Violation("crash: " + program.host() + " sent an oversized frame");
+    } else if (closed || !program.isAlive()) {
+      return;
+    } else if (!open) {
+      early.add(frame);
+      return;
+    }
+    bytesSent += frame.getSerializedSize();
+    scheduler.mix(frame.toByteString().hashCode());
+    List<Frame> frames = List.of(frame);
+    for (Network.Tap tap : network.taps) {
+      List<Frame> passed = new ArrayList<>(1);
+      frames.forEach(each -> passed.addAll(tap.pass(this, each)));
+      frames = passed;
+    }
+    frames.forEach(this::transmit);
+  }
+
+  /** Puts a frame on the wire, past the taps. */
+  public void transmit(Frame frame) {
+    Socket to = other();
+    lastArrival =
+        Math.max(lastArrival, scheduler.now()) + frame.getSerializedSize() / BYTES_PER_MICRO;
+    long time = arrival(to.program, 1);
+    for (Weather weather : network.weather) {
+      if (weather.route().test(program, to.program)
+          && weather.frames().test(frame)
+          && scheduler.chance(weather.share())) {
+        long delay = scheduler.span(MILLI, Math.max(MILLI, weather.until() - time));
+        scheduler.log(() -> "  " + weather.effect() + " " + describe(frame));
+        switch (weather.effect()) {
+          case LOSE -> {
+            return;
+          }
+          case RESET -> {
+            abort();
+            return;
+          }
+          case DELAY -> time += delay;
+          case HOLD -> time = Math.max(time, weather.until());
+          case DUPLICATE -> scheduler.at(time + delay, () -> to.receive(frame));
+          case STALL -> {}
+        }
+      }
+    }
+    scheduler.at(time, () -> to.receive(frame));
+  }
+
+  /** When something sent now arrives, in order. */
+  private long arrival(Program to, int trips) {
+    lastArrival = Math.max(lastArrival, scheduler.now() + trips * network.latency(program, to));
+    for (Weather weather : network.weather) {
+      if (weather.effect() == Weather.Effect.STALL && weather.route().test(program, to)) {
+        lastArrival = Math.max(lastArrival, weather.until());
+      }
+    }
+    return lastArrival;
+  }
+
+  private void receive(Frame frame) {
+    if (!program.isAlive() && scheduler.chance(0.2)) {
+      abort(); // The machine is back, and knows no such connection.
+    }
+    program.networkLoop().execute(() -> deliver(frame));
+  }
+
+  private void deliver(Frame frame) {
+    if (open && !closed) {
+      bytesReceived += frame.getSerializedSize() + 1;
+      scheduler.log(() -> "  " + other().describe(frame));
+      listener.received(this, frame);
+    }
+  }
+
+  private String describe(Frame frame) {
+    return program.host() + " > " + other().program.host() + ": " + FrameText.of(frame);
+  }
+
+  @Override
+  public void finish() {
+    abort(); // What has been sent is already on its way, ahead of the close.
+  }
+
+  @Override
+  public void abort() {
+    Socket to = other;
+    if (!closed && to != null) {
+      scheduler.at(
+          arrival(to.program, 1),
+          () -> to.program.networkLoop().execute(() -> to.close("closed by the other side")));
+    }
+    close("closed by this side");
+  }
+
+  private void close(String reason) {
+    if (!closed) {
+      closed = true;
+      network.sockets.remove(this);
+      program.networkLoop().execute(() -> listener.closed(this, reason));
+    }
+  }
+
+  @Override
+  public long bytesSent() {
+    return bytesSent;
+  }
+
+  @Override
+  public long bytesReceived() {
+    return bytesReceived;
+  }
+}
