@@ -17,6 +17,10 @@ public final class Refused extends BlindrelayException {
     this.detail = detail;
   }
 
+  public static Refused accessDamaged() {
+    return new Refused(Refusal.Reason.NOT_READY, "an access record is damaged, awaiting repair");
+  }
+
   public Frame.Builder frame() {
     return Wire.refusal(reason, detail);
   }

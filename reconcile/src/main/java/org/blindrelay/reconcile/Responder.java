@@ -117,7 +117,7 @@ public final class Responder {
 
   private Listing.Builder turnAway(Hash id, PublicKey device) {
     if (holdings.isAccessDamaged(id)) {
-      throw new Refused(Refusal.Reason.NOT_READY, "an access record is damaged, awaiting repair");
+      throw Refused.accessDamaged();
     }
     SpaceStore space = holdings.store().space(id);
     List<LogEntry> evidence = new ArrayList<>();

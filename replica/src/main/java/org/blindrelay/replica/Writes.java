@@ -39,6 +39,7 @@ final class Writes {
   private final PublicKey uploader;
   private final Put put;
   private final Quota quota;
+  private final Gaps gaps;
   private final Consumer<Frame.Builder> reply;
   private final Set<Hash> held = new LinkedHashSet<>();
   private final Set<Hash> missingItems = new LinkedHashSet<>();
@@ -54,6 +55,7 @@ final class Writes {
     this.put = put;
     this.quota =
         new Quota(holdings.store(), uploader, replica.shard.host.config().deviceQuotaBytes());
+    this.gaps = new Gaps(holdings, space);
     this.reply = reply;
   }
 
@@ -67,6 +69,9 @@ final class Writes {
       attempt(() -> takeItem(Item.parseStored(space.id(), item.toByteArray())));
     }
     quota.save();
+    if (refused != null && holdings.isAccessDamaged(space.id())) {
+      refused = Refused.accessDamaged(); // Its verdict on anyone's rights may be wrong.
+    }
     Stored.Builder stored = Stored.newBuilder();
     stored.setMissingItems(reported(missingItems)).setMissingParts(reported(missingParts));
     reply.accept(refused != null ? refused.frame() : Frame.newBuilder().setStored(stored));
@@ -119,6 +124,15 @@ final class Writes {
         return false;
       }
     }
+    return addToReceipt(id, position);
+  }
+
+  private boolean addToReceipt(Hash id, long position) {
+    Hash gap = gaps.before(id);
+    if (gap != null) {
+      missingItems.add(gap);
+      return false;
+    }
     held.add(id);
     lastPosition = Math.max(lastPosition, position);
     return true;
@@ -160,8 +174,9 @@ final class Writes {
     }
     makeRoom(item.encoded());
     holdings.admit(item, new Batch());
-    held.add(item.id());
-    lastPosition = Math.max(lastPosition, space.position(item.id()));
+    if (!addToReceipt(item.id(), space.position(item.id()))) {
+      missingItems.add(item.id());
+    }
   }
 
   private boolean isMember() {
