@@ -84,12 +84,14 @@ final class Calm {
         && !isOnAServer(entry)
         && world.tablets.stream()
             .noneMatch(t -> t.id.equals(notice.recipient()) && isOn(t.image().disk(), entry))
-        && world.ledger.entries().stream()
-            .filter(grant -> grant.item().id().equals(notice.grant()))
-            .allMatch(
-                grant ->
-                    isOnAServer(grant)
-                        || world.tablets.stream().noneMatch(t -> isOn(t.image().disk(), grant)));
+        && ((world.scenario.host().lies() && world.ledger.acked().contains(entry))
+            || world.ledger.entries().stream().noneMatch(grant -> goesUpAgain(notice, grant)));
+  }
+
+  private boolean goesUpAgain(Notice notice, Ledger.Entry grant) {
+    return grant.item().id().equals(notice.grant())
+        && !isOnAServer(grant)
+        && world.tablets.stream().anyMatch(tablet -> isOn(tablet.image().disk(), grant));
   }
 
   private boolean isOnAServer(Ledger.Entry entry) {
