@@ -2,7 +2,6 @@ package org.blindrelay.simulation;
 
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import org.blindrelay.format.Encoder;
@@ -33,7 +32,7 @@ final class Liar implements Network.Tap {
   private final Forger forger;
   private final double share;
   private final boolean hasAllKeys;
-  private final Map<Socket, Map<Long, Read>> reads = new IdentityHashMap<>();
+  private final Map<Socket, Map<Long, Read>> reads = new HashMap<>();
   private final Map<Frame.BodyCase, List<Frame>> overheard = new HashMap<>();
 
   Liar(World world) {
