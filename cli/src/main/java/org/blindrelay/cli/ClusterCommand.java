@@ -147,7 +147,7 @@ final class ClusterCommand {
             + "and run 'blindrelay server --dir node-I' there.");
   }
 
-  private static ClusterLayout.Host host(String text) {
+  static ClusterLayout.Host host(String text) {
     String[] parts = text.split("/", 2);
     return ClusterLayout.Host.of(parts[0], parts.length == 2 ? parts[1] : "");
   }
