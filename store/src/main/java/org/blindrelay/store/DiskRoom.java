@@ -3,7 +3,10 @@ package org.blindrelay.store;
 import java.io.File;
 import java.util.concurrent.TimeUnit;
 
-/** Whether a disk has more than a reserve free. It asks the system at most 50 times a second. */
+/**
+ * Whether a disk has more than a reserve free. A yes is kept for 20 ms. A no is never kept, so a
+ * write works as soon as room has been made.
+ */
 public final class DiskRoom {
   private static final long MAX_AGE_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
@@ -20,7 +23,7 @@ public final class DiskRoom {
 
   public boolean hasRoom() {
     long now = System.nanoTime();
-    if (now - askedNanos >= MAX_AGE_NANOS) {
+    if (!room || now - askedNanos >= MAX_AGE_NANOS) {
       room = place.getUsableSpace() > reserveBytes;
       askedNanos = now;
     }
