@@ -6,7 +6,7 @@ import java.util.List;
 import org.blindrelay.chaos.record.Event.Acked;
 import org.blindrelay.chaos.record.Event.Audited;
 import org.blindrelay.chaos.record.Event.Founded;
-import org.blindrelay.chaos.record.Event.Synced;
+import org.blindrelay.chaos.record.Event.Warned;
 
 /**
  * P1, and catching up before voting. Devices upload again what the host has lost, which would hide
@@ -16,14 +16,14 @@ final class Durability {
   private Durability() {}
 
   static void check(History history, Findings findings) {
-    for (Synced sync : history.all(Synced.class)) {
+    for (Warned warning : history.all(Warned.class)) {
       findings.require(
           Promise.P1,
-          sync.warnings().isEmpty(),
+          false,
           "at %.3f s, %s was warned: %s",
-          seconds(sync.at()),
-          sync.device(),
-          sync.warnings());
+          seconds(warning.at()),
+          warning.device(),
+          warning.message());
     }
     List<Audited> audits = history.all(Audited.class);
     for (Audited audit : audits) {

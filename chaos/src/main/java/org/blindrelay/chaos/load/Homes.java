@@ -15,11 +15,11 @@ import org.blindrelay.client.Unlock;
 public final class Homes {
   static final String ADMIN = "admin";
 
-  /** Writers in every space, for good. */
-  static final List<String> CREW = List.of("crew-1", "crew-2", "crew-3", "slow-1", "slow-2");
+  /** Writers in every space, for good. The slow have slow links, and the live stay subscribed. */
+  static final List<String> CREW = List.of("crew-1", "crew-2", "live-1", "slow-1", "slow-2");
 
   /** Granted and removed again and again. */
-  static final List<String> GUESTS = List.of("guest-1", "guest-2", "slow-guest");
+  static final List<String> GUESTS = List.of("guest-1", "live-guest", "slow-guest");
 
   /** Holds nothing until the faults are over, so all that it then shows came from the servers. */
   static final String AUDITOR = "auditor";

@@ -49,6 +49,7 @@ public final class Load implements AutoCloseable {
     Random seeds = new Random(seed);
     AtomicBoolean over = new AtomicBoolean();
     List<CompletableFuture<Void>> threads = new ArrayList<>();
+    working.stream().filter(tablet -> tablet.name.startsWith("live")).forEach(Tablet::goOnline);
     for (Tablet tablet : working) {
       Worker worker = new Worker(tablet, working, office, reports, new Random(seeds.nextLong()));
       threads.add(
@@ -64,6 +65,7 @@ public final class Load implements AutoCloseable {
     } finally {
       over.set(true);
       threads.forEach(CompletableFuture::join);
+      working.forEach(Tablet::goOffline);
     }
   }
 
@@ -90,7 +92,8 @@ public final class Load implements AutoCloseable {
       record.add(new Settled(record.now(), tablet.name, upToDate, unacked));
       for (String space : observer.spaces().values()) {
         for (int number = 0; number < office.reportCount(); number++) {
-          reports.read(Copy.of(tablet, space, tablet.device().space(space), number), true);
+          record.add(
+              reports.read(Copy.of(tablet, space, tablet.device().space(space), number), true));
         }
       }
     } catch (RuntimeException e) {

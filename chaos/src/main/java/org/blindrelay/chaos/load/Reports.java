@@ -74,7 +74,7 @@ final class Reports {
     write(copy, attachmentToken(name, content), 0, () -> copy.document.attach(name, content));
   }
 
-  void read(Copy copy, boolean last) {
+  Read read(Copy copy, boolean last) {
     Document document = copy.document;
     JsonObject value = document.exists() ? document.read() : new JsonObject();
     List<String> shown = new ArrayList<>();
@@ -86,17 +86,16 @@ final class Reports {
         shown.add(attachmentToken(name, content.toByteArray()));
       }
     }
-    record.add(
-        new Read(
-            record.now(),
-            copy.device,
-            copy.space,
-            document.name(),
-            shown,
-            value.has("tally") ? value.get("tally").getAsLong() : 0,
-            digest((document.exists() ? document.json() : "").getBytes(UTF_8)),
-            !document.warnings().isEmpty(),
-            last));
+    return new Read(
+        record.now(),
+        copy.device,
+        copy.space,
+        document.name(),
+        shown,
+        value.has("tally") ? value.get("tally").getAsLong() : 0,
+        digest((document.exists() ? document.json() : "").getBytes(UTF_8)),
+        !document.warnings().isEmpty(),
+        last);
   }
 
   private void edit(Copy copy, Consumer<Transaction> rest) {

@@ -11,22 +11,26 @@ import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Supplier;
+import org.blindrelay.chaos.record.Event;
 import org.blindrelay.chaos.record.Event.Acked;
 import org.blindrelay.chaos.record.Event.Held;
 import org.blindrelay.chaos.record.Event.Synced;
+import org.blindrelay.chaos.record.Event.Warned;
 import org.blindrelay.chaos.record.RecordFile;
 import org.blindrelay.client.Device;
 import org.blindrelay.client.PeerServer;
 import org.blindrelay.client.Space;
+import org.blindrelay.client.Subscription;
 import org.blindrelay.client.SyncListener;
 import org.blindrelay.client.SyncOptions;
 import org.blindrelay.client.SyncResult;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.Item;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One device, whose syncs and holdings go into the record. Use it only while holding {@link #turn},
- * so that nothing but a sync itself can bring in what that sync is judged by.
+ * so that no shipmate brings in what a sync is judged by.
  *
  * <p>An item counts as held once it is found in the device's store. The sync's listener only tells
  * from when: a sync that reports an item which is not there gains nothing.
@@ -42,6 +46,7 @@ final class Tablet implements AutoCloseable {
   private final Map<String, Long> recordedItems = new HashMap<>();
   private final Map<Hash, Long> reportedAt = new ConcurrentHashMap<>();
   private Device device;
+  private @Nullable Subscription subscription;
 
   Tablet(String name, Observer observer, Supplier<Device> opener) {
     this.name = name;
@@ -71,14 +76,38 @@ final class Tablet implements AutoCloseable {
   void restart() {
     device.close();
     device = opener.get();
+    if (subscription != null) {
+      goOnline();
+    }
+  }
+
+  /** From now on the device also syncs by itself, and takes what the servers push. */
+  void goOnline() {
+    subscription = device.subscribe(listener(record.now()));
+  }
+
+  void goOffline() {
+    if (subscription != null) {
+      subscription.close();
+      subscription = null;
+      takeStock();
+    }
+  }
+
+  /** Records an observation of the store, unless something was pushed into it meanwhile. */
+  void observe(Supplier<Event> observation) {
+    takeStock();
+    Event seen = observation.get();
+    if (takeStock().isEmpty()) {
+      record.add(seen);
+    }
   }
 
   boolean sync(Duration limit) {
     long since = record.now();
     SyncResult result = device.sync(options(limit, since));
     long at = result.upToDate() ? record.timeOf(result.completedNanos()) : record.now();
-    record.add(
-        new Synced(at, since, name, result.upToDate(), result.problems(), result.warnings()));
+    record.add(new Synced(at, since, name, result.upToDate(), result.problems()));
     takeStock();
     return result.upToDate();
   }
@@ -117,26 +146,33 @@ final class Tablet implements AutoCloseable {
   }
 
   private SyncOptions options(Duration limit, long since) {
-    Map<Hash, String> names = observer.spaces();
-    SyncListener listener =
-        new SyncListener() {
-          @Override
-          public void acked(Item item) {
-            long at = record.now();
-            // A bundle that this very sync sealed is reported in no other way.
-            reportedAt.putIfAbsent(item.id(), at);
-            String space = names.get(item.space());
-            if (space != null) {
-              record.add(new Acked(at, since, name, space, item.id().toString()));
-            }
-          }
+    return SyncOptions.defaults().withTimeout(limit).withListener(listener(since));
+  }
 
-          @Override
-          public void stored(Item item) {
-            reportedAt.putIfAbsent(item.id(), record.now());
-          }
-        };
-    return SyncOptions.defaults().withTimeout(limit).withListener(listener);
+  private SyncListener listener(long since) {
+    Map<Hash, String> names = observer.spaces();
+    return new SyncListener() {
+      @Override
+      public void warning(String message) {
+        record.add(new Warned(record.now(), name, message));
+      }
+
+      @Override
+      public void acked(Item item) {
+        long at = record.now();
+        // A bundle that this very sync sealed is reported in no other way.
+        reportedAt.putIfAbsent(item.id(), at);
+        String space = names.get(item.space());
+        if (space != null) {
+          record.add(new Acked(at, since, name, space, item.id().toString()));
+        }
+      }
+
+      @Override
+      public void stored(Item item) {
+        reportedAt.putIfAbsent(item.id(), record.now());
+      }
+    };
   }
 
   @Override

@@ -76,8 +76,12 @@ final class Worker {
       syncWithShipmate();
     } else {
       tablet.sync(pick(SYNC_LIMITS));
-      withReport(false, copy -> reports.read(copy, false));
+      withReport(false, this::read);
     }
+  }
+
+  private void read(Copy copy) {
+    tablet.observe(() -> reports.read(copy, false));
   }
 
   private void syncWithShipmate() {
@@ -88,7 +92,7 @@ final class Worker {
       } finally {
         peer.turn.unlock();
       }
-      withReport(false, copy -> reports.read(copy, false));
+      withReport(false, this::read);
     }
   }
 

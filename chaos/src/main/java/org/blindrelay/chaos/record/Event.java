@@ -61,16 +61,12 @@ public sealed interface Event {
    * A sync with the cluster ended.
    *
    * @param at the moment of completion that it reported, or else when it returned
-   * @param warnings what it said that the host had lost
    */
-  record Synced(
-      long at,
-      long since,
-      String device,
-      boolean upToDate,
-      List<String> problems,
-      List<String> warnings)
+  record Synced(long at, long since, String device, boolean upToDate, List<String> problems)
       implements Event {}
+
+  /** A device said that the host has lost something. */
+  record Warned(long at, String device, String message) implements Event {}
 
   /**
    * What a device showed of a document.

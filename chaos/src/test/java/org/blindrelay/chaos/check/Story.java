@@ -68,7 +68,7 @@ final class Story {
   }
 
   Story sync(String device, boolean upToDate, long since) {
-    return add(at -> new Synced(at, since, device, upToDate, List.of(), List.of()));
+    return add(at -> new Synced(at, since, device, upToDate, List.of()));
   }
 
   Story upToDate(String device) {

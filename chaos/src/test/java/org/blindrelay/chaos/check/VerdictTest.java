@@ -19,7 +19,7 @@ import org.blindrelay.chaos.record.Event.Described;
 import org.blindrelay.chaos.record.Event.Failed;
 import org.blindrelay.chaos.record.Event.Fault;
 import org.blindrelay.chaos.record.Event.Settled;
-import org.blindrelay.chaos.record.Event.Synced;
+import org.blindrelay.chaos.record.Event.Warned;
 import org.junit.jupiter.api.Test;
 
 /** For each promise, histories that break it, and near misses that do not. */
@@ -46,7 +46,7 @@ class VerdictTest {
 
   @Test
   void catchesALossThatADeviceHealed() {
-    story.add(at -> new Synced(at, at, "ann", true, List.of(), List.of("the host lacks data")));
+    story.add(at -> new Warned(at, "ann", "the host lacks data"));
     assertThat(story.broken()).containsExactly(P1);
   }
 
