@@ -1,0 +1,137 @@
+package org.blindrelay.chaos.cases;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.blindrelay.chaos.cases.Vessel.sync;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.Stream;
+import org.blindrelay.client.Device;
+import org.blindrelay.client.SyncOptions;
+import org.blindrelay.client.SyncResult;
+import org.blindrelay.format.BlindrelayException;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/**
+ * Small file systems that really fill. The scenes run in a child process with mounts of its own, so
+ * they need no root and leave nothing mounted.
+ */
+class FullDiskTest {
+  private static final List<String> OWN_MOUNTS = List.of("unshare", "--map-root-user", "--mount");
+  private static final String CLEAR_ERROR = "(?is).*\\b(full|room|space left)\\b.*";
+  private static final byte[] PHOTO = Vessel.noise(3_000_000);
+
+  @Test
+  void aFullDiskIsReportedLosesNothingAndRecovers(@TempDir Path dir) throws Exception {
+    Stream<String> probe = Stream.of("mount", "-t", "tmpfs", "tmpfs", dir.toString());
+    assumeTrue(
+        Errand.works(Stream.concat(OWN_MOUNTS.stream(), probe).toArray(String[]::new)),
+        "this needs Linux with user namespaces");
+    Process scenes = Errand.java(OWN_MOUNTS, FullDiskTest.class, dir.toString()).start();
+    String output = new String(scenes.getInputStream().readAllBytes(), UTF_8);
+    assertThat(scenes.waitFor()).as(output).isZero();
+  }
+
+  public static void main(String[] args) throws Exception {
+    try (Harbour harbour = new Harbour(Path.of(args[0]))) {
+      mountSmallDisk(harbour.cluster.dataDir(0));
+      mountSmallDisk(harbour.cluster.dataDir(1));
+      try (Vessel vessel = harbour.newVessel()) {
+        mountSmallDisk(vessel.home("tablet"));
+        Device other = vessel.board("other");
+        Device tablet = vessel.board("tablet");
+        duringAnEdit(vessel, tablet);
+        duringADownload(vessel, tablet, other);
+        onTwoReplicas(vessel, other);
+      }
+    }
+  }
+
+  private static void duringAnEdit(Vessel vessel, Device tablet) throws IOException {
+    vessel.countOne(tablet);
+    Path filler = fill(vessel.home("tablet"));
+    assertThatThrownBy(() -> vessel.report(tablet).attach("refused", PHOTO))
+        .isInstanceOf(BlindrelayException.class)
+        .hasMessageMatching(CLEAR_ERROR);
+    long[] saved = {1};
+    assertThatThrownBy(
+            () -> {
+              for (; saved[0] < 100_000; saved[0]++) {
+                vessel.countOne(tablet);
+              }
+            })
+        .isInstanceOf(BlindrelayException.class)
+        .hasMessageMatching(CLEAR_ERROR);
+    assertThat(vessel.count(tablet)).isEqualTo(saved[0]);
+
+    Files.delete(filler);
+    vessel.countOne(tablet);
+    assertThat(sync(tablet).changesSent()).isEqualTo(saved[0] + 1);
+    assertThat(vessel.report(tablet).attachments()).isEmpty();
+  }
+
+  private static void duringADownload(Vessel vessel, Device tablet, Device other)
+      throws IOException {
+    vessel.report(other).attach("photo", PHOTO);
+    sync(other);
+    Path filler = fill(vessel.home("tablet"));
+    assertThatThrownBy(() -> tablet.sync(Vessel.PATIENTLY))
+        .isInstanceOf(BlindrelayException.class)
+        .hasMessageMatching(CLEAR_ERROR);
+
+    Files.delete(filler);
+    sync(tablet);
+    assertThat(vessel.attachment(tablet, Vessel.REPORT, "photo")).isEqualTo(PHOTO);
+    assertThat(vessel.report(tablet).json()).isEqualTo(vessel.report(other).json());
+  }
+
+  private static void onTwoReplicas(Vessel vessel, Device writer) throws IOException {
+    Path first = fill(vessel.cluster.dataDir(0));
+    Path second = fill(vessel.cluster.dataDir(1));
+    vessel.document(writer, "later").attach("photo", PHOTO);
+    SyncOptions briefly = SyncOptions.defaults().withTimeout(Duration.ofSeconds(3));
+    SyncResult refused = writer.sync(briefly);
+    assertThat(refused.upToDate()).isFalse();
+    assertThat(String.join(" ", refused.problems())).matches(CLEAR_ERROR);
+    assertThat(writer.status().unackedChanges()).isEqualTo(1);
+
+    vessel.cluster.kill(1);
+    vessel.cluster.start(1);
+    Files.delete(first);
+    Files.delete(second);
+    vessel.cluster.up();
+    sync(writer);
+    vessel.cluster.kill(2);
+    Device fresh = vessel.board("fresh");
+    assertThat(vessel.attachment(fresh, "later", "photo")).isEqualTo(PHOTO);
+    assertThat(vessel.report(fresh).json()).isEqualTo(vessel.report(writer).json());
+  }
+
+  private static void mountSmallDisk(Path dir) throws IOException, InterruptedException {
+    String place = Files.createDirectories(dir).toString();
+    assertThat(Errand.works("mount", "-t", "tmpfs", "-o", "size=48m", "tmpfs", place)).isTrue();
+  }
+
+  private static Path fill(Path dir) throws IOException {
+    Path filler = dir.resolve("filler");
+    try (OutputStream out = Files.newOutputStream(filler)) {
+      assertThatThrownBy(
+              () -> {
+                for (int page = 0; page < 20_000; page++) {
+                  out.write(new byte[4096]);
+                }
+              })
+          .isInstanceOf(IOException.class);
+    }
+    assertThat(dir.toFile().getUsableSpace()).isZero();
+    return filler;
+  }
+}
