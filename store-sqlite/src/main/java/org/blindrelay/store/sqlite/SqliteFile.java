@@ -17,7 +17,7 @@ import org.sqlite.util.LibraryLoaderUtil;
 /** The file's settings and schema, and its errors in a user's words. */
 final class SqliteFile {
   private static final int SCHEMA_VERSION = 1;
-  private static final int PAGE_BYTES = 8192;
+  private static final int PAGE_BYTES = 16_384;
   private static final int LOG_BYTES = 8 << 20;
   private static final int CACHE_KIB = 8192;
   private static final int LOCK_WAIT_MILLIS = 1000;
