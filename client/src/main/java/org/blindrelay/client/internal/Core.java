@@ -17,6 +17,7 @@ import org.blindrelay.client.sync.SyncHost;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.ClusterMap;
 import org.blindrelay.format.Hash;
+import org.blindrelay.format.Notice;
 import org.blindrelay.format.Signer;
 import org.blindrelay.reconcile.Holdings;
 import org.blindrelay.secrets.ContentKey;
@@ -276,6 +277,9 @@ public final class Core implements SyncHost {
 
   @Override
   public String describe(Hash space) {
+    if (space.equals(Notice.inboxOf(identity.id()))) {
+      return "(this device's inbox)";
+    }
     return with(
         parts -> {
           SpaceState state = parts.spaces.stored(space);
