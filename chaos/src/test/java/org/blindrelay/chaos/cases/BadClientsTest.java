@@ -2,9 +2,11 @@ package org.blindrelay.chaos.cases;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.blindrelay.chaos.cases.Vessel.sync;
 
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.OutputStream;
 import java.net.InetSocketAddress;
 import java.net.Socket;
@@ -12,6 +14,8 @@ import java.net.SocketException;
 import java.nio.file.Files;
 import java.util.ArrayList;
 import java.util.List;
+import javax.net.ssl.SSLException;
+import org.assertj.core.api.ThrowingConsumer;
 import org.blindrelay.client.Device;
 import org.blindrelay.client.DeviceOptions;
 import org.blindrelay.format.Bundle;
@@ -77,7 +81,7 @@ class BadClientsTest {
     for (byte[] bytes :
         List.of(Vessel.noise(100_000), "GET / HTTP/1.1\r\n\r\n".getBytes(US_ASCII))) {
       try (Socket socket = new Socket(address.getAddress(), address.getPort())) {
-        assertHungUpAfter(socket, bytes);
+        assertEnded(socket, bytes, in -> in.transferTo(OutputStream.nullOutputStream()));
       }
     }
   }
@@ -87,9 +91,8 @@ class BadClientsTest {
   void brokenStreamsInsideTlsAreEnded(RawStream stream) throws Exception {
     Tls tls = new Tls(vessel.cluster.dataDir(0).getParent());
     try (Socket socket = tls.connect(Addresses.resolve(node.address()))) {
-      socket.setSoTimeout((int) Harbour.PATIENCE.toMillis());
-      socket.getOutputStream().write(stream.bytes());
-      RawStream.awaitEnd(socket.getInputStream());
+      assertEnded(
+          socket, stream.after(hello(member, node.tlsPin()).toByteArray()), RawStream::awaitEnd);
     }
   }
 
@@ -173,14 +176,18 @@ class BadClientsTest {
     return Hellos.ofDevice(device.core().credential(), device.core().signer(), tlsPin);
   }
 
-  /** Throws SocketTimeoutException if the server keeps the connection. */
-  private static void assertHungUpAfter(Socket socket, byte[] bytes) throws IOException {
+  private static void assertEnded(
+      Socket socket, byte[] bytes, ThrowingConsumer<InputStream> awaitEnd) throws IOException {
     socket.setSoTimeout((int) Harbour.PATIENCE.toMillis());
-    try {
-      socket.getOutputStream().write(bytes);
-      socket.getInputStream().transferTo(OutputStream.nullOutputStream());
-    } catch (SocketException e) {
-      assertThat(e).hasMessageMatching(".*(reset|Broken pipe).*");
+    Throwable outcome =
+        catchThrowable(
+            () -> {
+              socket.getOutputStream().write(bytes);
+              awaitEnd.acceptThrows(socket.getInputStream());
+            });
+    // A time-out would mean that the server kept the connection. A reset does not.
+    if (outcome != null) {
+      assertThat(outcome).isInstanceOfAny(SocketException.class, SSLException.class);
     }
   }
 }

@@ -8,16 +8,18 @@ import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.List;
 
 /** What no real client would write inside TLS, as HTTP/2 put together by hand. */
 enum RawStream {
   NOT_HTTP_2(null),
   MESSAGE_THAT_IS_NO_FRAME(message(0, 64, Vessel.noise(64))),
-  MESSAGE_OF_TWO_MEBIBYTES(message(0, 2 << 20, new byte[1000])),
+  MESSAGE_OF_TWO_MEBIBYTES(message(0, 2 << 20, new byte[2 << 20])),
   MESSAGE_OF_FOUR_GIBIBYTES(message(0, -1, new byte[1000])),
   MESSAGE_THAT_CLAIMS_COMPRESSION(message(1, 64, Vessel.noise(64)));
 
+  private static final int MAX_DATA_BYTES = 16 << 10;
   private static final int DATA = 0;
   private static final int HEADERS = 1;
   private static final int RESET = 3;
@@ -33,7 +35,8 @@ enum RawStream {
     this.message = message;
   }
 
-  byte[] bytes() {
+  /** The hello goes first, so that the server has no other reason to hang up. */
+  byte[] after(byte[] hello) {
     if (message == null) {
       return Vessel.noise(1000);
     }
@@ -56,7 +59,11 @@ enum RawStream {
     out.writeBytes("PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n".getBytes(US_ASCII));
     out.writeBytes(frame(SETTINGS, 0, 0, new byte[0]));
     out.writeBytes(frame(HEADERS, END_HEADERS, 1, headers.toByteArray()));
-    out.writeBytes(frame(DATA, 0, 1, message));
+    out.writeBytes(frame(DATA, 0, 1, message(0, hello.length, hello)));
+    for (int from = 0; from < message.length; from += MAX_DATA_BYTES) {
+      int to = Math.min(message.length, from + MAX_DATA_BYTES);
+      out.writeBytes(frame(DATA, 0, 1, Arrays.copyOfRange(message, from, to)));
+    }
     return out.toByteArray();
   }
 
