@@ -26,10 +26,9 @@ public final class RunCheck {
         if (devices.put(device.device(), device) != null) {
           violations.add("two records describe device " + device.device());
         }
-        syncs.checkTimes(device, Workload.nanos(fleet.workload().deadlineSeconds()));
+        syncs.checkCompletion(device);
       }
     }
-    checkComplete(fleet, devices, violations);
     int faults = records.stream().mapToInt(worker -> worker.faults().size()).sum();
     if (faults != fleet.workload().faults().size()) {
       violations.add(faults + " faults happened, of " + fleet.workload().faults().size());
@@ -46,6 +45,10 @@ public final class RunCheck {
           syncs.check(ledger);
           new ReadCheck(fleet, ledger, Preloaded.of(plan, ledger.space()), violations).check();
         });
+    // Last, so that an overloaded run's many late syncs cannot crowd out a wrong answer.
+    long deadline = Workload.nanos(fleet.workload().deadlineSeconds());
+    devices.values().forEach(device -> syncs.checkDeadlines(device, deadline));
+    checkComplete(fleet, devices, violations);
     return violations;
   }
 

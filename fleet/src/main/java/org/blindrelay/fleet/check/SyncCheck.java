@@ -22,21 +22,28 @@ final class SyncCheck {
     this.allowanceNanos = allowanceNanos;
   }
 
-  /** Checks what one device's own clock shows. */
-  void checkTimes(DeviceRecord device, long deadlineNanos) {
+  void checkDeadlines(DeviceRecord device, long deadlineNanos) {
+    for (Sync sync : device.syncs()) {
+      long took = sync.times().returned() - sync.times().due();
+      if (sync.failure() != null) {
+        violations.add(name(device, sync) + " did not reach \"up to date\": " + sync.failure());
+      } else if (took > deadlineNanos) {
+        violations.add(name(device, sync) + " missed its deadline: " + millis(took));
+      }
+    }
+  }
+
+  /** Checks the moments of completion that a device claims, by its own clock. */
+  void checkCompletion(DeviceRecord device) {
     for (Sync sync : device.syncs()) {
       Times times = sync.times();
-      String name = name(device, sync);
-      long lastEvent = Math.max(times.started(), Math.max(times.lastAck(), times.lastStore()));
-      if (sync.failure() != null) {
-        violations.add(name + " did not reach \"up to date\": " + sync.failure());
-      } else if (times.returned() - times.due() > deadlineNanos) {
-        violations.add(name + " missed its deadline: " + millis(times.returned() - times.due()));
-      } else if (times.completed() < lastEvent) {
-        String early = millis(lastEvent - times.completed());
-        violations.add(name + " claims to have completed " + early + " before its last step");
+      long lastStep = Math.max(times.started(), Math.max(times.lastAck(), times.lastStore()));
+      if (sync.failure() == null && times.completed() < lastStep) {
+        String early = millis(lastStep - times.completed());
+        violations.add(
+            name(device, sync) + " claims completion " + early + " before its last step");
       } else if (times.completed() > times.returned()) {
-        violations.add(name + " claims to have completed after it returned");
+        violations.add(name(device, sync) + " claims completion after it returned");
       }
     }
   }

@@ -51,7 +51,7 @@ public record DeviceRecord(
    *
    * @param lastAck when it last reported an ack, or 0
    * @param lastStore when it last reported an item fsynced, or 0
-   * @param completed the moment of completion that the client claims
+   * @param completed the moment of completion that the client claims, or 0
    */
   public record Times(
       long due, long started, long lastAck, long lastStore, long completed, long returned) {}

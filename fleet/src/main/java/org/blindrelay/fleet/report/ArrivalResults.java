@@ -61,6 +61,16 @@ final class ArrivalResults {
     return samples.times();
   }
 
+  /** To the moment of completion that the client claims, which is what the checks use. */
+  JsonObject completed() {
+    Samples samples = new Samples();
+    arrivals.stream()
+        .map(Arrival::times)
+        .filter(times -> times.completed() >= times.started())
+        .forEach(times -> samples.add(times.completed() - times.due()));
+    return samples.times();
+  }
+
   /** How late the simulator began, plus opening the store. The other times include it. */
   JsonObject opened() {
     return samples(arrival -> arrival.times.started() - arrival.times.due()).times();

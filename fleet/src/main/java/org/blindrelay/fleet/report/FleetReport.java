@@ -18,6 +18,7 @@ import org.blindrelay.fleet.workload.Fleet.Role;
 
 /** The verdict and the results of one run. {@code docs/fleet.md} describes the JSON. */
 public final class FleetReport {
+  private static final int SUMMARY_VIOLATIONS = 10;
   private static final Gson GSON =
       new GsonBuilder().setPrettyPrinting().serializeNulls().disableHtmlEscaping().create();
 
@@ -71,7 +72,9 @@ public final class FleetReport {
   /** A few lines for a person. */
   public String summary() {
     StringBuilder text = new StringBuilder();
-    violations.examples().forEach(example -> text.append("VIOLATION: " + example + "\n"));
+    violations.examples().stream()
+        .limit(SUMMARY_VIOLATIONS)
+        .forEach(example -> text.append("VIOLATION: " + example + "\n"));
     text.append("violations: " + violations() + "\n");
     text.append(line("returning devices, to up to date", json.get("returning")));
     for (JsonElement element : json.getAsJsonArray("faults")) {
@@ -102,6 +105,7 @@ public final class FleetReport {
   private void addSteps(String group, ArrivalResults results) {
     json.add(group + "_opened", results.opened());
     json.add(group + "_acked", results.acked());
+    json.add(group + "_completed", results.completed());
     json.add(group + "_read", results.read());
     json.add(group + "_second_sync", results.secondSync());
     json.add(group + "_costs", results.costs());

@@ -142,7 +142,7 @@ final class Tablet implements AutoCloseable {
         device().sync(SyncOptions.defaults().withTimeout(timeout).withListener(watcher));
     long returned = Clock.now();
     mark();
-    long completed = Clock.fromNanoTime(result.completedNanos());
+    long completed = result.upToDate() ? Clock.fromNanoTime(result.completedNanos()) : 0;
     syncs.add(
         new Sync(
             purpose,

@@ -251,7 +251,8 @@ class RunCheckTest {
     Violations violations = new Violations();
     WorkerRecord record = record(violations);
     SyncCheck syncs = new SyncCheck(violations, allowance);
-    record.devices().forEach(device -> syncs.checkTimes(device, DEADLINE));
+    record.devices().forEach(syncs::checkCompletion);
+    record.devices().forEach(device -> syncs.checkDeadlines(device, DEADLINE));
     SpaceLedger.forEach(
         List.of(record),
         ledger -> {
