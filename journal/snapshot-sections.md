@@ -38,3 +38,15 @@ We expected hashing and indexing the page to dominate, and it was building the t
 The goal for this column is 1.9 ms, half of Yjs's 3.8 ms in MEASUREMENTS.md. Decrypting and hashing
 2,000 changes should take about 1.2 ms of that, and this module takes 1.3 to 1.9 ms, so we expect to
 miss it. What is left is spread over the run index, UTF-8 decoding and the table of heads.
+
+## What fuzzing found
+
+The fuzzer mutates a root or section, repairs the digests as its author could, and then merges, edits
+and snapshots on top. Parsing never broke. Three forgeries were well-formed but contradicted themselves,
+and escaped as unchecked exceptions much later:
+
+| Seed | Forgery | Now |
+| --- | --- | --- |
+| 0 | A key already held a write by the change being applied | Tolerated |
+| 1923 | A string that its own text metadata contradicted broke a splice | `SnapshotException` |
+| 8762 | A sort found the order of changes inconsistent, as it is if a page's hashes are out of order | The sort no longer trusts that order |

@@ -10,6 +10,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.blindrelay.format.BlindrelayException;
+import org.blindrelay.format.FormatException;
 import org.blindrelay.merge.Operation.Kind;
 
 /**
@@ -118,10 +119,14 @@ final class Editor {
       keep(string);
     }
     Slot slot = string.slot();
+    int length = string.length();
     dropUnshown(string);
     if (string.is(ValueType.STRING)) {
       long seed = Ids.seed(slot.winner().node());
       emit(Kind.ADOPT, string.path, Place.after(seed), Ids.START, Value.NULL);
+    }
+    if (slot.text().length() != length) {
+      throw new SnapshotException(new FormatException("a string contradicts its merge metadata"));
     }
     Place place = slot.text().sequence().placeAt(at);
     erase(string.path, slot.text(), at, delete);

@@ -1,6 +1,7 @@
 package org.blindrelay.merge;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import org.blindrelay.format.Hash;
@@ -35,7 +36,8 @@ final class Numbering {
       history.ids.id(node); // Reads its page, so a false count fails before it fills the memory.
       ordered.add(node);
     }
-    ordered.sort(history::compare);
+    // Not History.compare, which trusts a snapshot's numbering and so may contradict itself.
+    ordered.sort(Comparator.<Integer>comparingInt(graph::depth).thenComparing(history.ids::id));
     numbers = new int[ordered.size()];
     for (int i = 0; i < numbers.length; i++) {
       numbers[ordered.get(i) - kept] = kept + i;

@@ -47,6 +47,8 @@ final class Slot {
     for (int i = header >> CONTAINER_COUNT; i > 0; i--) {
       Write write = new Write(in.node(in.root), Value.read(in.root));
       check(write.value().text().length() <= Ids.SEED_LENGTH, "a value is too long");
+      check(
+          slot.writes.isEmpty() || slot.winner().node() < write.node(), "writes are not in order");
       slot.writes.add(write);
     }
     for (int index = 0; index < CONTAINER_COUNT; index++) {
