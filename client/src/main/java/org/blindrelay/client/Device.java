@@ -229,7 +229,7 @@ public final class Device implements AutoCloseable {
   /** Exchanges changes with a device that {@linkplain #servePeers serves}. That saves nothing. */
   public PeerSyncResult syncWithPeer(String address, SyncOptions syncOptions) {
     PeerSyncResult result = syncer().syncWithPeer(address, syncOptions);
-    housekeeper.afterSync(false);
+    housekeeper.resume();
     return result;
   }
 

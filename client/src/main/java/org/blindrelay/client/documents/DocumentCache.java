@@ -28,6 +28,19 @@ final class DocumentCache {
     }
   }
 
+  /** Takes a document one step toward its current state, and returns whether it is there. */
+  boolean advance(Address address) {
+    try {
+      LoadedDocument document = take(address);
+      boolean done = document.advance(Upkeep.STEP_WORK);
+      loaded.put(address, document, document.bytes());
+      return done;
+    } catch (SnapshotException e) {
+      discardSnapshot(address, e);
+      return with(address, replayed -> true);
+    }
+  }
+
   void discardSnapshot(Address address, SnapshotException problem) {
     loaded.remove(address);
     if (problem.getCause() instanceof StoreException diskFailure) {
@@ -41,13 +54,15 @@ final class DocumentCache {
   }
 
   private LoadedDocument current(Address address) {
-    // Out of the cache while it changes, so that a failure leaves nothing half done behind.
-    LoadedDocument document = loaded.remove(address);
-    if (document == null) {
-      document = new LoadedDocument(new DocumentSource(shared, address));
-    }
+    LoadedDocument document = take(address);
     document.refresh();
     loaded.put(address, document, document.bytes());
     return document;
+  }
+
+  /** A document is out of the cache while it changes, so a failure leaves nothing half done. */
+  private LoadedDocument take(Address address) {
+    LoadedDocument document = loaded.remove(address);
+    return document != null ? document : new LoadedDocument(new DocumentSource(shared, address));
   }
 }

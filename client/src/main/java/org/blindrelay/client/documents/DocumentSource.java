@@ -1,7 +1,7 @@
 package org.blindrelay.client.documents;
 
 import java.util.List;
-import java.util.function.BiConsumer;
+import java.util.function.BiPredicate;
 import org.blindrelay.client.internal.Keyring;
 import org.blindrelay.client.sync.Outbox;
 import org.blindrelay.format.Change;
@@ -47,8 +47,11 @@ final class DocumentSource {
     return shared.holdings().store().space(address.space());
   }
 
-  /** Visits the document's items after a position in the log, with null for unreadable ones. */
-  void visit(long after, BiConsumer<Hash, @Nullable Slice> visitor) {
+  /**
+   * Visits the document's items after a position in the log, with null for unreadable ones, until
+   * the visitor returns false. Returns the position that it got to.
+   */
+  long visit(long after, BiPredicate<Hash, @Nullable Slice> visitor) {
     SpaceStore store = store();
     long last = after;
     List<Long> positions;
@@ -56,10 +59,13 @@ final class DocumentSource {
       positions = store.positions(address.topic(), last, POSITIONS_AT_ONCE);
       for (long position : positions) {
         Hash id = store.entry(position).id();
-        visitor.accept(id, slice(position, id));
+        if (!visitor.test(id, slice(position, id))) {
+          return position;
+        }
         last = position;
       }
     } while (positions.size() == POSITIONS_AT_ONCE);
+    return store.end().position();
   }
 
   /** Returns null unless the store holds a readable bundle with that id. */

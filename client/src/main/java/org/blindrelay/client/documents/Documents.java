@@ -113,17 +113,7 @@ public final class Documents {
 
   /** Does one step of snapshot upkeep, and returns whether more is left. */
   public boolean afterSync() {
-    return upkeep.step();
-  }
-
-  /** The documents for which {@link #publishSnapshot} is worth calling, once up to date. */
-  public List<Address> snapshotsDue() {
-    return upkeep.due();
-  }
-
-  /** Queues a snapshot for upload if the document still needs one, and returns whether it did. */
-  public boolean publishSnapshot(Address document) {
-    return upkeep.publish(document);
+    return upkeep.step(false);
   }
 
   /** One line for each of a bundle's changes: its document's name, and what it does. */

@@ -24,6 +24,7 @@ import org.blindrelay.store.Engine;
  */
 final class Growth {
   private static final int SAMPLES_PER_UPKEEP = 4;
+  private static final int MAX_UNSAVED_DOCUMENTS = 4096;
 
   private final Engine engine;
   private final Map<Address, Integer> unsaved = new LinkedHashMap<>();
@@ -43,6 +44,16 @@ final class Growth {
 
   boolean hasSamples() {
     return !unsaved.isEmpty();
+  }
+
+  /** Whether a long sync has sampled so many documents that their counts should be saved. */
+  boolean isFull() {
+    return unsaved.size() >= MAX_UNSAVED_DOCUMENTS;
+  }
+
+  /** The space's documents that were ever sampled, which nearly all long ones were. */
+  List<Address> sampled(Hash space) {
+    return Rows.documents(engine, Rows.GROWTH.key(space));
   }
 
   void forget(Hash space) {

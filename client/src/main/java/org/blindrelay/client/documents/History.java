@@ -36,6 +36,7 @@ final class History {
           if (slice != null) {
             history.add(source.keys, slice.changes(), source.isHeld(slice));
           }
+          return true;
         });
     history.add(source.keys, source.unsealed(), false);
     return history;

@@ -7,6 +7,7 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -32,6 +33,8 @@ public final class Housekeeper implements AutoCloseable {
 
   private final Core core;
   private final Supplier<Syncer> syncers;
+  private final AtomicInteger runningSyncs = new AtomicInteger();
+  private volatile boolean wasUpToDate;
   private final ThreadPoolExecutor worker =
       new ThreadPoolExecutor(
           0,
@@ -52,26 +55,31 @@ public final class Housekeeper implements AutoCloseable {
     Documents documents = core.documents();
     CountDownLatch ended = new CountDownLatch(1);
     Consumer<Hash> preview = space -> later(() -> previewUnlessEnded(space, options, ended));
-    core.run(() -> documents.firstBundleListeners.add(preview));
+    documents.firstBundleListeners.add(preview);
+    runningSyncs.incrementAndGet();
     SyncResult result;
     try {
       result = clusterSync.apply(options);
     } finally {
+      runningSyncs.decrementAndGet();
       ended.countDown();
       documents.firstBundleListeners.remove(preview);
     }
-    boolean hasAll = result.upToDate() && !options.accessOnly();
-    if (hasAll) {
+    if (!result.upToDate()) {
+      wasUpToDate = false;
+    } else if (!options.accessOnly()) {
+      wasUpToDate = true;
       core.run(documents.previews::dropAll);
+      core.run(documents.upkeep::takeUpDue);
     }
-    afterSync(hasAll);
+    resume();
     return result;
   }
 
-  /** Starts any upkeep that is due. Only a device that is up to date publishes snapshots. */
-  public void afterSync(boolean upToDate) {
-    if (core.transact(() -> core.documents().upkeep.hasWork(upToDate))) {
-      later(() -> keepUp(upToDate));
+  /** Starts any upkeep that is due. Only a device whose last sync completed publishes snapshots. */
+  public void resume() {
+    if (core.transact(() -> core.documents().upkeep.hasWork())) {
+      later(this::keepUp);
     }
   }
 
@@ -97,7 +105,7 @@ public final class Housekeeper implements AutoCloseable {
   @Override
   public void close() {
     if (!worker.isShutdown()) {
-      quietly(() -> afterSync(false));
+      quietly(this::resume);
       worker.shutdown();
     }
     try {
@@ -107,17 +115,14 @@ public final class Housekeeper implements AutoCloseable {
     }
   }
 
-  private void keepUp(boolean publish) {
-    Documents documents = core.documents();
+  /** Gives way to a sync, which resumes it. */
+  private void keepUp() {
+    Upkeep upkeep = core.documents().upkeep;
     boolean more = true;
-    while (more) {
-      more = core.transact(documents::afterSync);
+    while (more && runningSyncs.get() == 0) {
+      more = core.transact(() -> upkeep.step(wasUpToDate));
     }
-    boolean published = false;
-    for (Address due : publish ? core.transact(documents::snapshotsDue) : List.<Address>of()) {
-      published |= core.transact(() -> documents.publishSnapshot(due));
-    }
-    if (published) {
+    if (core.transact(upkeep::takePublished)) {
       syncers.get().sendSnapshots(NETWORK_TIMEOUT);
     }
   }

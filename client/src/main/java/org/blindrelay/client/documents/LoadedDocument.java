@@ -22,9 +22,6 @@ import org.jspecify.annotations.Nullable;
  * loading it again would otherwise replay much.
  */
 final class LoadedDocument {
-  /** Work is counted in changes replayed. Reading a bundle costs about as much as this many. */
-  private static final int BUNDLE_WORK = 8;
-
   private static final int MIN_WORK_PER_SNAPSHOT = 1000;
 
   /** Large states are saved less often, so that saving costs each change a constant. */
@@ -62,7 +59,7 @@ final class LoadedDocument {
     }
     replay = saved.replay();
     snapshotBytes = Math.max(snapshotBytes, saved.bytes());
-    workAtSnapshot = work();
+    workAtSnapshot = replay.work();
     Decoder note = saved.note();
     position = note.varint();
     lastUnsealed = note.u8() == 0 ? null : note.hash();
@@ -85,14 +82,22 @@ final class LoadedDocument {
   }
 
   void refresh() {
+    advance(Long.MAX_VALUE);
+  }
+
+  /** Refreshes with about that much work at most, and returns whether it was enough. */
+  boolean advance(long maxWork) {
     if (!Arrays.equals(accessVersion, source.accessVersion())) {
       accessVersion = source.accessVersion();
       restart();
     }
-    for (catchUp(); replay.isSpoiled(); catchUp()) {
+    boolean done = catchUp(maxWork);
+    while (replay.isSpoiled()) {
       restart();
+      done = catchUp(Long.MAX_VALUE);
     }
     saveIfDue();
+    return done;
   }
 
   /** Applies a change that this device has just committed, without decrypting it again. */
@@ -136,7 +141,7 @@ final class LoadedDocument {
     workAtSnapshot = 0;
   }
 
-  private void catchUp() {
+  private boolean catchUp(long maxWork) {
     for (Hash bundle : List.copyOf(unread.keySet())) {
       Hash epoch = unread.getOrDefault(bundle, Hash.ZERO);
       if (epoch.equals(Hash.ZERO) ? source.store().holds(bundle) : source.keys.key(epoch) != null) {
@@ -144,10 +149,16 @@ final class LoadedDocument {
         take(bundle, source.slice(bundle));
       }
     }
-    long end = source.store().end().position();
-    if (position < end) {
-      source.visit(position, this::take);
-      position = end;
+    long start = replay.work();
+    position =
+        source.visit(
+            position,
+            (bundle, slice) -> {
+              take(bundle, slice);
+              return replay.work() - start < maxWork;
+            });
+    if (position < source.store().end().position()) {
+      return false;
     }
     List<Change> unsealed = source.unsealed();
     int known = lastUnsealed == null ? 0 : Slice.indexOf(unsealed, lastUnsealed) + 1;
@@ -157,6 +168,7 @@ final class LoadedDocument {
         committed(source.keys.decrypt(key, change, false));
       }
     }
+    return true;
   }
 
   private void take(Hash bundle, @Nullable Slice slice) {
@@ -174,18 +186,14 @@ final class LoadedDocument {
     }
   }
 
-  private long work() {
-    return replay.appliedChanges() + BUNDLE_WORK * replay.bundleCount();
-  }
-
   private void saveIfDue() {
     long due = Math.max(MIN_WORK_PER_SNAPSHOT, snapshotBytes / SNAPSHOT_BYTES_PER_WORK);
-    if (work() - workAtSnapshot >= due) {
+    if (replay.work() - workAtSnapshot >= due) {
       Encoder note = new Encoder().varint(position);
       note.ids(lastUnsealed == null ? List.<Hash>of() : List.of(lastUnsealed));
       unread.forEach((bundle, epoch) -> note.id(bundle).id(epoch));
       snapshotBytes = shelf.save(replay, merged().snapshot(), note);
-      workAtSnapshot = work();
+      workAtSnapshot = replay.work();
       if (snapshotBytes > 0) {
         if (merged().changeCount() >= PublishedSnapshots.MIN_CHANGES) {
           Upkeep.markDue(source.shared.holdings().store().engine(), source.address);

@@ -24,7 +24,7 @@ final class Previews {
   /** The documents that may have one. It costs no I/O after the first call. */
   Set<Address> documents() {
     if (index == null) {
-      index = new LinkedHashSet<>(Rows.HAS_PREVIEW.documents(engine));
+      index = new LinkedHashSet<>(Rows.documents(engine, Rows.HAS_PREVIEW.key()));
     }
     return index;
   }

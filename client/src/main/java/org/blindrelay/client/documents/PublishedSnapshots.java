@@ -46,6 +46,11 @@ final class PublishedSnapshots {
   private final Engine engine;
   private final SnapshotShelf shelf;
 
+  /** Once one replay has stopped short, no other starts: it could undo the progress kept. */
+  private boolean stopped;
+
+  private boolean paused;
+
   PublishedSnapshots(DocumentSource source) {
     this.source = source;
     this.engine = source.shared.holdings().store().engine();
@@ -125,6 +130,11 @@ final class PublishedSnapshots {
     return true;
   }
 
+  /** Whether a long replay was broken off, and kept for another object to go on with. */
+  boolean isPaused() {
+    return paused;
+  }
+
   /** Forgets the kept result, after it proved damaged. */
   void discardKept() {
     shelf.discard();
@@ -150,9 +160,9 @@ final class PublishedSnapshots {
         : Verdict.FALSE;
   }
 
-  /** Replays the document's other bundles, or returns null if one of them cannot be read. */
+  /** Replays the document's other bundles, or returns null if it must wait or pause. */
   private @Nullable Replay replayAllBut(Set<Long> leftOut) {
-    if (!source.isAccessSettled()) {
+    if (stopped || !source.isAccessSettled()) {
       return null;
     }
     SnapshotShelf.Saved kept = shelf.load();
@@ -162,20 +172,27 @@ final class PublishedSnapshots {
       replay = new Replay(new Document(source::isName), source.keys);
       rest = allPositions();
     }
-    while (addAll(replay, rest, leftOut)) {
+    long pauseAt = replay.work() + Upkeep.STEP_WORK;
+    while (addAll(replay, rest, leftOut, pauseAt)) {
       if (!replay.isSpoiled()) {
         return replay;
       }
       replay = replay.restart(new Document(source::isName));
       rest = allPositions();
+      pauseAt = Long.MAX_VALUE;
     }
+    stopped = true;
     return null;
   }
 
-  private boolean addAll(Replay replay, List<Long> positions, Set<Long> leftOut) {
+  private boolean addAll(Replay replay, List<Long> positions, Set<Long> leftOut, long pauseAt) {
     SpaceStore store = source.store();
     for (long position : positions) {
       if (!leftOut.contains(position)) {
+        if (replay.work() >= pauseAt && !replay.isSpoiled()) {
+          paused = shelf.save(replay, replay.merged().snapshot(), new Encoder()) > 0;
+          return false;
+        }
         Hash id = store.entry(position).id();
         Slice slice = source.slice(position, id);
         if (slice == null ? !store.holds(id) : !replay.add(slice, source.isHeld(slice))) {

@@ -26,6 +26,9 @@ public final class Replay {
   /** Roughly what the merge keeps of a change, besides its content. */
   private static final int CHANGE_BYTES = 64;
 
+  /** Reading a bundle costs about as much as replaying this many changes. */
+  private static final int BUNDLE_WORK = 8;
+
   private final Document merged;
   private final DocumentKeys keys;
 
@@ -142,9 +145,9 @@ public final class Replay {
     return bundleCount;
   }
 
-  /** How many changes this object has merged itself, rather than found in a snapshot. */
-  long appliedChanges() {
-    return appliedChanges;
+  /** A running total of what replaying has cost, counted in changes. */
+  long work() {
+    return appliedChanges + BUNDLE_WORK * bundleCount;
   }
 
   long appliedBytes() {

@@ -23,6 +23,8 @@ enum Rows {
   GROWTH("sg"),
   /** A document that may need a new published snapshot. */
   DUE("sd"),
+  /** A space, to the access version for which its snapshots were last renewed. */
+  ACCESS_VERSION("sa"),
   /** A document and a published snapshot's id, to whether an audit found it true. */
   VERDICT("sv"),
   /** A document that has a preview. */
@@ -48,12 +50,12 @@ enum Rows {
     return key(document.space()).id(document.topic());
   }
 
-  /** The documents that have a row of this kind. */
-  List<Address> documents(Engine engine) {
+  /** The documents whose keys start with the prefix. */
+  static List<Address> documents(Engine engine, Encoder prefix) {
     List<Address> documents = new ArrayList<>();
     engine.scan(
         Engine.Table.PRIVATE,
-        key().toBytes(),
+        prefix.toBytes(),
         (key, value) -> {
           Decoder in = parse(key);
           return documents.add(new Address(in.hash(), in.topic()));

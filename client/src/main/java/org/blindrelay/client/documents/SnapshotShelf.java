@@ -52,9 +52,14 @@ final class SnapshotShelf {
     this.use = use;
   }
 
+  /** Whether a document has a snapshot for loading, even an outdated one. */
+  static boolean exists(Engine engine, Address document) {
+    return read(engine, rootKey(document, Use.LOADING)) != null;
+  }
+
   /** Returns null if there is none, or if other bundles may be held now than were then. */
   @Nullable Saved load() {
-    byte[] row = read(rootKey());
+    byte[] row = read(engine, rootKey());
     if (row == null) {
       return null;
     }
@@ -106,19 +111,19 @@ final class SnapshotShelf {
   }
 
   private List<Hash> storedSections() {
-    byte[] row = read(rootKey());
+    byte[] row = read(engine, rootKey());
     return row == null ? new ArrayList<>() : new Decoder(row).hashes();
   }
 
   private byte[] section(Hash digest) {
-    byte[] section = read(sectionKey(digest));
+    byte[] section = read(engine, sectionKey(digest));
     if (section == null) {
       throw new FormatException("a section of a local snapshot is unreadable");
     }
     return section;
   }
 
-  private byte @Nullable [] read(byte[] key) {
+  private static byte @Nullable [] read(Engine engine, byte[] key) {
     try {
       return engine.get(PRIVATE, key);
     } catch (DamagedException e) {
@@ -127,7 +132,11 @@ final class SnapshotShelf {
   }
 
   private byte[] rootKey() {
-    return Rows.SNAPSHOT.key(source.address).u8(use.tag).toBytes();
+    return rootKey(source.address, use);
+  }
+
+  private static byte[] rootKey(Address document, Use use) {
+    return Rows.SNAPSHOT.key(document).u8(use.tag).toBytes();
   }
 
   private byte[] sectionKey(Hash digest) {

@@ -2,11 +2,9 @@ package org.blindrelay.client.documents;
 
 import static org.blindrelay.store.Engine.Table.PRIVATE;
 
-import java.util.Iterator;
+import java.util.Arrays;
 import java.util.LinkedHashSet;
-import java.util.List;
 import java.util.Set;
-import java.util.function.Supplier;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.Bundle;
 import org.blindrelay.format.ChangeContext;
@@ -22,16 +20,21 @@ import org.blindrelay.store.StoreException;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Decides which documents' snapshots need work, and does it one document at a time. All of it
- * happens after a sync, and none of it is needed for a right answer.
+ * Decides which documents' snapshots need work, and does it in steps short enough to hold the lock
+ * for. All of it happens after a sync, and none of it is needed for a right answer.
  */
 final class Upkeep {
+  /** How much one step replays, in the units of {@link Replay#work}. */
+  static final int STEP_WORK = 20_000;
+
   private final DocumentSource.Shared shared;
   private final DocumentCache cache;
   private final Signer signer;
   private final Engine engine;
   private final Growth growth;
   private final Set<Address> pending = new LinkedHashSet<>();
+  private final Set<Hash> withNewRecords = new LinkedHashSet<>();
+  private boolean published;
 
   Upkeep(DocumentSource.Shared shared, DocumentCache cache, Signer signer) {
     this.shared = shared;
@@ -44,75 +47,105 @@ final class Upkeep {
   void arrived(Item item) {
     if (item instanceof Bundle bundle) {
       growth.arrived(bundle);
+      if (growth.isFull()) {
+        pending.addAll(growth.takeGrown(this::hasPublished));
+      }
     } else if (item instanceof Statement statement && statement.isCache()) {
       Address document = SnapshotHeader.documentOf(statement);
       if (document != null && !statement.author().equals(signer.publicKey())) {
         pending.add(document);
       }
+    } else if (item instanceof Statement
+        && !shared.holdings().access(item.space()).rights().removals().isEmpty()) {
+      withNewRecords.add(item.space());
     }
   }
 
-  /** Brings one document's local snapshot up to date and audits its published ones. */
-  boolean step() {
+  /** Takes up the documents that waited for the device to be up to date, across restarts too. */
+  void takeUpDue() {
+    pending.addAll(Rows.documents(engine, Rows.DUE.key()));
+  }
+
+  boolean hasWork() {
+    return !pending.isEmpty() || growth.hasSamples() || !withNewRecords.isEmpty();
+  }
+
+  /** Does some of one document's work, and returns whether any work is left. */
+  boolean step(boolean mayPublish) {
     if (!engine.hasRoom()) {
       return false;
     }
     pending.addAll(growth.takeGrown(this::hasPublished));
-    Iterator<Address> documents = pending.iterator();
-    if (documents.hasNext()) {
-      Address document = documents.next();
-      documents.remove();
-      if (needsSnapshot(document)) {
-        markDue(engine, document);
+    withNewRecords.forEach(this::noticeRemovals);
+    withNewRecords.clear();
+    if (!pending.isEmpty()) {
+      Address document = pending.iterator().next();
+      boolean again = false;
+      try {
+        again = !cache.advance(document) || !tend(document, mayPublish);
+      } finally {
+        if (!again) {
+          pending.remove(document);
+        }
       }
     }
     return !pending.isEmpty();
   }
 
-  /** The documents that were found to need a new published snapshot, now or before a restart. */
-  List<Address> due() {
-    return Rows.DUE.documents(engine);
-  }
-
-  boolean hasWork(boolean mayPublish) {
-    return !pending.isEmpty() || growth.hasSamples() || (mayPublish && !due().isEmpty());
-  }
-
-  /** Notes that a document may need a new published snapshot. */
-  static void markDue(Engine engine, Address document) {
-    engine.write(Batch.recomputable().put(PRIVATE, dueKey(document), new byte[0]));
-  }
-
-  /** Publishes a snapshot if one is still needed and this device may. Returns whether it did. */
-  boolean publish(Address document) {
-    // Uploading a snapshot would take along unacked items that it needs, out of their order.
-    if (!engine.hasRoom() || shared.outbox().unackedItems() > 0) {
-      return false;
-    }
-    engine.write(Batch.recomputable().delete(PRIVATE, dueKey(document)));
-    ChangeContext context = needsSnapshot(document) ? writeContext(document) : null;
-    PublishedSnapshots published = published(document);
-    return context != null && orAfresh(published, () -> published.publish(context, signer));
+  /** Whether a snapshot was queued for upload since the last call. */
+  boolean takePublished() {
+    boolean was = published;
+    published = false;
+    return was;
   }
 
   void forget(Hash space) {
     pending.removeIf(document -> document.space().equals(space));
+    withNewRecords.remove(space);
     growth.forget(space);
   }
 
-  private boolean needsSnapshot(Address document) {
-    int changeCount = cache.with(document, loaded -> loaded.merged().changeCount());
-    PublishedSnapshots published = published(document);
-    return !orAfresh(published, published::audit) || published.isBehind(changeCount);
+  /** Notes that a document may need a new published snapshot. */
+  static void markDue(Engine engine, Address document) {
+    engine.write(Batch.recomputable().put(PRIVATE, Rows.DUE.key(document).toBytes(), new byte[0]));
   }
 
-  private static boolean orAfresh(PublishedSnapshots published, Supplier<Boolean> work) {
-    try {
-      return work.get();
-    } catch (SnapshotException e) {
-      published.discardKept();
-      return work.get();
+  /** A removal or an admission outdates every snapshot in its space. */
+  private void noticeRemovals(Hash space) {
+    byte[] key = Rows.ACCESS_VERSION.key(space).toBytes();
+    byte[] version = shared.keyring().accessVersion(space);
+    if (!Arrays.equals(version, engine.get(PRIVATE, key))) {
+      growth.sampled(space).stream()
+          .filter(document -> SnapshotShelf.exists(engine, document))
+          .forEach(pending::add);
+      engine.write(Batch.recomputable().put(PRIVATE, key, version));
     }
+  }
+
+  /** Audits and publishes, and returns false if that takes another step. */
+  private boolean tend(Address document, boolean mayPublish) {
+    int changeCount = cache.with(document, loaded -> loaded.merged().changeCount());
+    PublishedSnapshots snapshots = new PublishedSnapshots(new DocumentSource(shared, document));
+    // Uploading a snapshot would take along unacked items that it needs, out of their order.
+    boolean canPublish = mayPublish && shared.outbox().unackedItems() == 0;
+    boolean wanted;
+    try {
+      wanted = !snapshots.audit() || snapshots.isBehind(changeCount);
+      if (canPublish && snapshots.isBehind(changeCount)) {
+        ChangeContext context = writeContext(document);
+        published |= context != null && snapshots.publish(context, signer);
+      }
+    } catch (SnapshotException e) {
+      snapshots.discardKept();
+      wanted = true;
+      canPublish = false;
+    }
+    if (snapshots.isPaused() || (wanted && !canPublish)) {
+      markDue(engine, document);
+    } else {
+      engine.write(Batch.recomputable().delete(PRIVATE, Rows.DUE.key(document).toBytes()));
+    }
+    return !snapshots.isPaused();
   }
 
   private @Nullable ChangeContext writeContext(Address document) {
@@ -132,13 +165,5 @@ final class Upkeep {
         .space(document.space())
         .positions(SnapshotIndex.topicOf(document.topic()), 0, 1)
         .isEmpty();
-  }
-
-  private PublishedSnapshots published(Address document) {
-    return new PublishedSnapshots(new DocumentSource(shared, document));
-  }
-
-  private static byte[] dueKey(Address document) {
-    return Rows.DUE.key(document).toBytes();
   }
 }

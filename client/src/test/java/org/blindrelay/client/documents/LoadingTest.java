@@ -79,6 +79,20 @@ class LoadingTest {
   }
 
   @Test
+  void aRemovalRenewsLocalSnapshotsBeforeTheyAreRead() {
+    author.count(25_000);
+    reader.pullFrom(author);
+    office.carry(author.core, office.admin);
+    author.count(5);
+    office.admin.remove(office.space, "author");
+    reader.pullFrom(author);
+    reader.restart();
+
+    assertThat(reader.report().json()).isEqualTo("{\"n\":25000}");
+    assertThat(reader.decrypted()).isLessThan(1000);
+  }
+
+  @Test
   void aDamagedLocalSnapshotGivesWayToTheHistory() {
     author.count(1500);
     reader.pullFrom(author);
