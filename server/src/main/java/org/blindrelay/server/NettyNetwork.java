@@ -35,6 +35,8 @@ final class NettyNetwork extends Dialling {
     NettyServerBuilder builder =
         NettyServerBuilder.forAddress(address)
             .sslContext(build(SslContextBuilder.forServer(tls.key(), tls.certificate())))
+            // The handshake's signature costs less than handing it to another thread.
+            .directExecutor()
             .withOption(ChannelOption.SO_REUSEADDR, true)
             .withChildOption(ChannelOption.TCP_NODELAY, true)
             .flowControlWindow(Wire.WINDOW_BYTES)

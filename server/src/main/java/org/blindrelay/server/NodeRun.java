@@ -33,11 +33,16 @@ final class NodeRun {
             .mapToObj(i -> loops.add("shard-" + i))
             .toList();
     Dialer tracked = (address, pin, listener) -> dialer.dial(address, pin, links.track(listener));
-    node =
-        new Node(
-            config,
-            engine,
-            new Node.Environment(gateway, shards, tracked, new SecureRandom(), events));
+    try {
+      node =
+          new Node(
+              config,
+              engine,
+              new Node.Environment(gateway, shards, tracked, new SecureRandom(), events));
+    } catch (RuntimeException e) {
+      stop(); // It may have queued tasks, which must not outlive the engine.
+      throw e;
+    }
   }
 
   void start() {

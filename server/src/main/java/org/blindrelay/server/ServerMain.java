@@ -51,8 +51,7 @@ public final class ServerMain {
   /** Blocks until SIGTERM or SIGINT. Throws if the node cannot start, or has been superseded. */
   public static void run(Path path) {
     GRPC_LOG.setLevel(Level.SEVERE);
-    // Netty's flight recorder events cost a tenth of a second at start, and its leak hunt costs
-    // CPU.
+    // Netty's flight recorder events slow the start, and its hunt for leaks takes stack traces.
     System.setProperty(NETTY + "jfr.enabled", "false");
     System.setProperty(NETTY + "leakDetection.level", "disabled");
     NodeDirectory directory = new NodeDirectory(path);

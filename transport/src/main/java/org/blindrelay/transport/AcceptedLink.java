@@ -93,7 +93,7 @@ final class AcceptedLink extends StreamLink<ServerStream> implements ServerStrea
 
   @Override
   public void closed(Status status) {
-    afterFrames(() -> close(status));
+    closeAfterFrames(status);
   }
 
   @Override

@@ -123,7 +123,7 @@ final class DialledLink extends StreamLink<ClientStream> implements ClientStream
 
   @Override
   public void closed(Status status, RpcProgress progress, Metadata trailers) {
-    afterFrames(() -> close(status));
+    closeAfterFrames(status);
   }
 
   @Override

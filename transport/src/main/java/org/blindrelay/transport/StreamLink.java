@@ -54,7 +54,7 @@ abstract class StreamLink<S extends Stream> implements Link, StreamListener {
   /** Tells the other side that no more frames will come. */
   abstract void end(S stream);
 
-  /** Lets go of the connection, once, on a thread that may block. */
+  /** Lets go of the connection, once. */
   abstract void release(Status why);
 
   /** Asks for another frame, after the listener has taken one of this size. */
@@ -139,10 +139,21 @@ abstract class StreamLink<S extends Stream> implements Link, StreamListener {
         });
   }
 
+  /**
+   * The stream has ended. No caller of this link is on the stack, so this needs no other thread.
+   */
+  final void closeAfterFrames(Status why) {
+    events.execute(() -> close(why, Runnable::run));
+  }
+
   final void close(Status why) {
+    close(why, Wire.THREADS);
+  }
+
+  private void close(Status why, Executor thread) {
     if (closed.compareAndSet(false, true)) {
       queue.clear();
-      Wire.THREADS.execute(
+      thread.execute(
           () -> {
             events.execute(() -> listener.closed(this, Wire.describe(why)));
             release(why);
