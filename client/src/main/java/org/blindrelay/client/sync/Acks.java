@@ -15,6 +15,7 @@ import org.blindrelay.format.Hash;
 import org.blindrelay.format.Item;
 import org.blindrelay.store.Batch;
 import org.blindrelay.store.Engine;
+import org.blindrelay.store.SpaceStore;
 import org.blindrelay.wire.Receipt;
 import org.jspecify.annotations.Nullable;
 
@@ -129,7 +130,8 @@ final class Acks {
     if (!receipts.isEmpty()) {
       losses.add(new Loss(entry.space(), entry.id(), receipts));
     }
-    if (entry.kind() != Outbox.Kind.NOTICE && warnedSpaces.add(entry.space())) {
+    boolean suspect = !receipts.isEmpty() || !cameInThisSync(entry);
+    if (suspect && entry.kind() != Outbox.Kind.NOTICE && warnedSpaces.add(entry.space())) {
       String warning =
           "the host lacks data of space "
               + host.describe(entry.space())
@@ -140,6 +142,13 @@ final class Acks {
     Entry unsaved = entry.withSaved(false);
     engine().write(host.outbox().put(new Batch(), unsaved));
     return unsaved;
+  }
+
+  /** Such an item may be on one replica only because its upload has just begun. */
+  private boolean cameInThisSync(Entry entry) {
+    Hash first = tally.firstStored(entry.space());
+    SpaceStore stored = host.holdings().store().space(entry.space());
+    return first != null && stored.position(entry.id()) >= stored.position(first);
   }
 
   /** A quorum has been read since these acks, so saved cursors now cover their items. */
