@@ -16,7 +16,7 @@ import picocli.CommandLine.Option;
 @Command(
     name = "bench",
     description = "Measure one job, checking every value.",
-    subcommands = {BenchHistoryCommand.class, RestartCommand.class})
+    subcommands = {BenchHistoryCommand.class, BenchFetchCommand.class, RestartCommand.class})
 final class BenchCommand {
   @Command(
       description = {
