@@ -109,6 +109,11 @@ final class FleetCommand {
         paramLabel = "TIME",
         description = "The earliest time 0, such as 2027-03-01T12:00:00Z.")
     @Nullable Instant start;
+
+    @Option(
+        names = "--resume",
+        description = "Restart the servers and rejoin, after this machine lost power.")
+    boolean resume;
   }
 
   @Command(description = "Run a workload on this machine. Exits with 1 if any check fails.")
@@ -179,7 +184,10 @@ final class FleetCommand {
           String hub,
       @Mixin Part part) {
     SpreadRun.work(
-        kit.path, hub, new Worker.Job(part.servers, part.ships, part.dir, part.start), PROGRESS);
+        kit.path,
+        hub,
+        new Worker.Job(part.servers, part.ships, part.dir, part.start, part.resume),
+        PROGRESS);
   }
 
   @Command(description = "Check all workers' records, and report. Exits with 1 if any check fails.")

@@ -54,7 +54,7 @@ public final class FleetRun {
   private static FleetReport run(Kit.Order order, int servers, Path dir, Progress progress) {
     progress.say("running " + order.name() + " in " + dir);
     Kit kit = Enrolment.prepare(dir.resolve("kit"), order, loopback(servers), progress);
-    Worker.Job job = new Worker.Job(Share.ALL, Share.ALL, dir, null);
+    Worker.Job job = new Worker.Job(Share.ALL, Share.ALL, dir, null, false);
     WorkerRecord record = Worker.run(kit, job, new Solo(), progress);
     record.write(dir.resolve(RECORD_FILE));
     progress.say("checking the record");

@@ -52,8 +52,17 @@ public final class SpreadRun {
   /** Does one worker's part. Its record stays in its directory, and a copy goes to the hub. */
   public static void work(Path kit, String hub, Worker.Job job, PrintStream progress) {
     Kit opened = Kit.open(kit);
-    Path record = FleetRun.empty(job.dir()).resolve(FleetRun.RECORD_FILE);
-    try (Member team = Member.join(Addresses.resolve(hub), opened.roster().token())) {
+    Member.Standing standing =
+        job.isResumable() ? Member.Standing.RESUMABLE : Member.Standing.FINAL;
+    if (job.resume()) {
+      job.checkResumable();
+      standing = Member.Standing.RESUMING;
+    } else {
+      FleetRun.empty(job.dir());
+    }
+    Path record = job.dir().resolve(FleetRun.RECORD_FILE);
+    try (Member team =
+        Member.join(Addresses.resolve(hub), opened.roster().token(), job.name(), standing)) {
       Worker.run(opened, job, team, new Progress(progress)).write(record);
       team.deliver(record);
     }

@@ -1,7 +1,6 @@
 package org.blindrelay.fleet.run;
 
-import static java.util.Objects.requireNonNull;
-
+import com.google.gson.Gson;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -38,23 +37,22 @@ import org.blindrelay.store.rocksdb.RocksEngine;
  * rest, and wait in files until the returning devices have synced without them.
  */
 final class BulkLoader {
-  /** What was built for one space. */
-  private record Built(Holding holding, Encoder ids, List<Hash> lastOfEachAuthor) {}
+  /** What was built for one space. It is kept in a file, beside one with all the bundles' ids. */
+  private record Built(Holding holding, List<String> lastOfEachAuthor) {}
 
   private final Kit kit;
   private final LocalCluster cluster;
   private final ClusterMap map;
   private final Share share;
-  private final Path spools;
+  private final Path dir;
   private final List<Integer> spaces;
-  private final Map<Integer, Built> built = new ConcurrentHashMap<>();
 
-  BulkLoader(Kit kit, LocalCluster cluster, Share share, Path spools) {
+  BulkLoader(Kit kit, LocalCluster cluster, Share share, Path dir) {
     this.kit = kit;
     this.cluster = cluster;
     this.map = cluster.map();
     this.share = share;
-    this.spools = spools;
+    this.dir = dir;
     this.spaces =
         IntStream.range(0, kit.fleet().spaces())
             .filter(space -> !ownReplicas(kit.roster().spaceId(space)).isEmpty())
@@ -67,21 +65,22 @@ final class BulkLoader {
     boolean[] own = new boolean[kit.fleet().spaces()];
     spaces.forEach(space -> own[space] = true);
     HistoryPlan plan = new HistoryPlan(kit.fleet(), (space, document) -> own[space]);
-    Disk.attempt("create", spools, () -> Files.createDirectories(spools));
+    Disk.attempt("create", dir, () -> Files.createDirectories(dir));
     try (Stores stores = new Stores()) {
       stores.load(kit.access());
       progress.forEach(
           "building the history of " + spaces.size() + " spaces",
           spaces,
-          space -> built.put(space, build(plan, space, stores)));
+          space -> build(plan, space, stores));
     }
   }
 
   void loadShoreEdits(Progress progress) {
     try (Stores stores = new Stores()) {
-      progress.forEach("loading the shore edits", spaces, space -> stores.load(spool(space)));
+      progress.forEach(
+          "loading the shore edits", spaces, space -> stores.load(file(space, "shore")));
     }
-    Disk.deleteTree(spools);
+    spaces.forEach(space -> Disk.deleteTree(file(space, "shore")));
   }
 
   /** Those of a space's three servers that are this worker's. */
@@ -95,29 +94,30 @@ final class BulkLoader {
 
   Map<Integer, Holding> holdings() {
     Map<Integer, Holding> holdings = new HashMap<>();
-    built.forEach((space, result) -> holdings.put(space, result.holding));
+    spaces.forEach(space -> holdings.put(space, built(space).holding));
     return holdings;
   }
 
   /** A few bundles that between them need all the others. */
   List<Hash> lastBundles(int space) {
-    return requireNonNull(built.get(space)).lastOfEachAuthor;
+    return built(space).lastOfEachAuthor.stream().map(Hash::fromHex).toList();
   }
 
   List<Hash> allBundles(int space) {
     List<Hash> ids = new ArrayList<>();
-    Decoder in = new Decoder(requireNonNull(built.get(space)).ids.toBytes());
+    Path file = file(space, "ids");
+    Decoder in = new Decoder(Disk.attempt("read", file, () -> Files.readAllBytes(file)));
     while (in.remaining() > 0) {
       ids.add(in.hash());
     }
     return ids;
   }
 
-  private Built build(HistoryPlan plan, int space, Stores stores) {
+  private void build(HistoryPlan plan, int space, Stores stores) {
     Tally tally = new Tally();
     Encoder ids = new Encoder();
     Map<Integer, Hash> last = new HashMap<>();
-    try (Spool shore = new Spool(spool(space))) {
+    try (Spool shore = new Spool(file(space, "shore"))) {
       SpaceHistory.build(
           plan,
           space,
@@ -133,11 +133,18 @@ final class BulkLoader {
             }
           });
     }
-    return new Built(tally.cut(0), ids, List.copyOf(last.values()));
+    Path file = file(space, "ids");
+    Disk.attempt("write", file, () -> Files.write(file, ids.toBytes()));
+    Built built = new Built(tally.cut(0), last.values().stream().map(Hash::toString).toList());
+    Disk.write(file(space, "json"), new Gson().toJson(built));
   }
 
-  private Path spool(int space) {
-    return spools.resolve(space + ".spool");
+  private Built built(int space) {
+    return new Gson().fromJson(Disk.read(file(space, "json")), Built.class);
+  }
+
+  private Path file(int space, String kind) {
+    return dir.resolve(space + "." + kind);
   }
 
   /** The open stores of this worker's servers. Each partition has one writer at a time. */

@@ -38,10 +38,14 @@ final class Faults {
     this.progress = progress;
   }
 
-  /** Returns once the last has ended. Restarted servers catch up in the background. */
-  void run(List<Fault> faults, long zero, Tasks background) {
+  /**
+   * Runs those that are due from a certain time on, and returns once the last has ended. Restarted
+   * servers catch up in the background.
+   */
+  void run(List<Fault> faults, long zero, long from, Tasks background) {
     List<Integer> order =
         IntStream.range(0, faults.size())
+            .filter(number -> zero + Workload.nanos(faults.get(number).atSeconds()) >= from)
             .boxed()
             .sorted(Comparator.comparingDouble(number -> faults.get(number).atSeconds()))
             .toList();
@@ -60,6 +64,10 @@ final class Faults {
     }
   }
 
+  void restore(Checkpoint checkpoint) {
+    happened.addAll(checkpoint.faults());
+  }
+
   List<WorkerRecord.Fault> happened() {
     return List.copyOf(happened);
   }
@@ -70,7 +78,7 @@ final class Faults {
     IntStream.range(0, own.size())
         .filter(node -> own.get(node) > 0)
         .forEach(node -> used.put(node, own.get(node)));
-    team.post(topic, new View(used, servers.healthy()));
+    team.postUrgently(topic, new View(used, servers.healthy()));
     if (servers.isEmpty()) {
       return Fault.BUSIEST;
     }

@@ -3,17 +3,16 @@ package org.blindrelay.fleet.run;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.joining;
 
-import java.io.File;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.blindrelay.fleet.host.Clock;
 import org.blindrelay.fleet.host.Cores;
+import org.blindrelay.fleet.host.Folders;
 import org.blindrelay.fleet.host.Tasks;
 import org.blindrelay.fleet.record.WorkerRecord;
 import org.blindrelay.fleet.record.WorkerRecord.Start;
@@ -36,6 +35,7 @@ final class Servers implements AutoCloseable {
     long cpuAtZero;
     long cpuMillis;
     long peakDiskBytes;
+    long earlierPeakMemoryBytes;
   }
 
   private final LocalCluster cluster;
@@ -140,36 +140,49 @@ final class Servers implements AutoCloseable {
         .toList();
   }
 
+  /** Counts CPU from now, on top of any that was restored. */
   void startCountingCpu() {
-    states.forEach((node, state) -> state.cpuAtZero = cluster.cpuMillis(node));
+    states.forEach((node, state) -> state.cpuAtZero = cluster.cpuMillis(node) - state.cpuMillis);
   }
 
-  /** Returns the total since {@link #startCountingCpu}. */
-  long stopCountingCpu() {
-    states.forEach((node, state) -> state.cpuMillis = cluster.cpuMillis(node) - state.cpuAtZero);
-    return states.values().stream().mapToLong(state -> state.cpuMillis).sum();
+  /** Takes readings of CPU and disk, and returns the CPU since {@link #startCountingCpu}. */
+  long sample() {
+    long total = 0;
+    for (int node : states.keySet()) {
+      long disk = Folders.size(cluster.dataDir(node).toFile());
+      State state = state(node);
+      synchronized (state) {
+        state.cpuMillis = cluster.cpuMillis(node) - state.cpuAtZero;
+        state.peakDiskBytes = Math.max(state.peakDiskBytes, disk);
+        total += state.cpuMillis;
+      }
+    }
+    return total;
   }
 
-  /** Call it from one thread at a time. */
-  void sampleDisks() {
-    states.forEach(
-        (node, state) ->
-            state.peakDiskBytes =
-                Math.max(state.peakDiskBytes, size(cluster.dataDir(node).toFile())));
-  }
-
+  /** What each server had used at the last {@link #sample}, and all its starts. */
   List<WorkerRecord.Server> records() {
     List<WorkerRecord.Server> records = new ArrayList<>();
     states.forEach(
-        (node, state) ->
+        (node, state) -> {
+          synchronized (state) {
+            long memory = Math.max(state.earlierPeakMemoryBytes, cluster.peakMemoryBytes(node));
             records.add(
                 new WorkerRecord.Server(
-                    node,
-                    state.cpuMillis,
-                    cluster.peakMemoryBytes(node),
-                    state.peakDiskBytes,
-                    state.starts)));
+                    node, state.cpuMillis, memory, state.peakDiskBytes, List.copyOf(state.starts)));
+          }
+        });
     return records;
+  }
+
+  void restore(Checkpoint checkpoint) {
+    for (WorkerRecord.Server server : checkpoint.servers()) {
+      State state = state(server.server());
+      state.cpuMillis = server.cpuMillis();
+      state.earlierPeakMemoryBytes = server.peakMemoryBytes();
+      state.peakDiskBytes = server.peakDiskBytes();
+      state.starts.addAll(server.starts());
+    }
   }
 
   @Override
@@ -180,13 +193,5 @@ final class Servers implements AutoCloseable {
 
   private State state(int node) {
     return requireNonNull(states.get(node));
-  }
-
-  /** Files come and go meanwhile, which {@code File} counts as empty. */
-  private static long size(File file) {
-    File[] children = file.listFiles();
-    return children == null
-        ? file.length()
-        : Arrays.stream(children).mapToLong(Servers::size).sum();
   }
 }

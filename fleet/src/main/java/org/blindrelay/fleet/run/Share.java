@@ -23,6 +23,11 @@ public record Share(int index, int count) {
     return new Share(Integer.parseInt(form.group(1)), Integer.parseInt(form.group(2)));
   }
 
+  @Override
+  public String toString() {
+    return equals(NONE) ? "none" : index + "/" + count;
+  }
+
   boolean has(int number) {
     return number % count == index;
   }

@@ -3,8 +3,6 @@ package org.blindrelay.fleet.run;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toMap;
 
-import java.nio.channels.FileChannel;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -22,7 +20,6 @@ import org.blindrelay.client.SyncOptions;
 import org.blindrelay.client.SyncResult;
 import org.blindrelay.fleet.host.Clock;
 import org.blindrelay.fleet.host.Progress;
-import org.blindrelay.fleet.host.Tasks;
 import org.blindrelay.fleet.kit.Kit;
 import org.blindrelay.fleet.net.DeviceNetwork;
 import org.blindrelay.fleet.net.Line;
@@ -33,7 +30,6 @@ import org.blindrelay.fleet.workload.Fleet.Role;
 import org.blindrelay.fleet.workload.Workload;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.PublicKey;
-import org.blindrelay.server.Disk;
 
 /** This worker's devices, which are whole ships, and the untimed steps before and after a storm. */
 final class Tablets implements AutoCloseable {
@@ -111,14 +107,6 @@ final class Tablets implements AutoCloseable {
         "syncing the live devices of",
         t -> t.role() == Role.LIVE,
         crew -> crew.forEach(Tablets::catchUp));
-  }
-
-  /** Set-up skips fsync. What it left unwritten must not fall to a timed one. */
-  void flush() {
-    Tasks.forEach(
-        all,
-        tablet ->
-            Disk.tree(tablet.home()).stream().filter(Files::isRegularFile).forEach(Tablets::force));
   }
 
   /** The bundles that any of these devices was told are saved, by space. */
@@ -206,17 +194,5 @@ final class Tablets implements AutoCloseable {
         }
       } while (tablet.device().core().transact(tablet.device().core().outbox()::unackedItems) > 0);
     }
-  }
-
-  private static void force(Path file) {
-    Disk.attempt(
-        "fsync",
-        file,
-        () -> {
-          try (FileChannel channel = FileChannel.open(file)) {
-            channel.force(true);
-            return true;
-          }
-        });
   }
 }

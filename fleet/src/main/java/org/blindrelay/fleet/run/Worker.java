@@ -11,6 +11,7 @@ import java.util.Set;
 import java.util.function.IntFunction;
 import org.blindrelay.fleet.host.Clock;
 import org.blindrelay.fleet.host.Cores;
+import org.blindrelay.fleet.host.Folders;
 import org.blindrelay.fleet.host.MachineMeter;
 import org.blindrelay.fleet.host.Progress;
 import org.blindrelay.fleet.host.Tasks;
@@ -32,7 +33,7 @@ import org.jspecify.annotations.Nullable;
  * one machine there is one worker, with everything.
  */
 public final class Worker {
-  private static final long DISK_SAMPLE_NANOS = 1_000_000_000;
+  private static final long SAMPLE_NANOS = 1_000_000_000;
 
   /** Lets threads reach their first sleep before time 0. */
   private static final long LEAD_NANOS = 100_000_000;
@@ -42,8 +43,24 @@ public final class Worker {
    *
    * @param dir an empty directory for its stores
    * @param start the earliest time 0, if there is one
+   * @param resume whether to take up a run in which this worker was killed after time 0. Its
+   *     directory is then the one that it had.
    */
-  public record Job(Share servers, Share ships, Path dir, @Nullable Instant start) {}
+  public record Job(Share servers, Share ships, Path dir, @Nullable Instant start, boolean resume) {
+    /** Devices keep their notes in memory, so only a worker without any can resume. */
+    public boolean isResumable() {
+      return ships.equals(Share.NONE);
+    }
+
+    /** Throws unless its directory holds a run to take up. */
+    public void checkResumable() {
+      Checkpoint.load(dir);
+    }
+
+    public String name() {
+      return "the worker for servers " + servers + " and ships " + ships;
+    }
+  }
 
   /** When a worker's last sync and fault ended, and what its devices were told is saved. */
   private record Done(long at, Map<Integer, Set<String>> acked) {}
@@ -69,12 +86,14 @@ public final class Worker {
     this.progress = progress;
     this.ownServers = job.servers.of(workload.servers());
     this.clusterDir = job.dir.resolve("cluster");
-    kit.copyCluster(ownServers, clusterDir);
+    if (!job.resume) {
+      kit.copyCluster(ownServers, clusterDir);
+    }
     this.unconfined =
         LocalCluster.open(clusterDir, LocalCluster.Options.defaults().withOwned(true));
     this.traffic =
         new Traffic(unconfined.map().nodes().stream().map(ClusterMap.Node::address).toList());
-    this.loader = new BulkLoader(kit, unconfined, job.servers, job.dir.resolve("shore"));
+    this.loader = new BulkLoader(kit, unconfined, job.servers, job.dir.resolve("history"));
     this.tablets = new Tablets(kit, job.ships, job.dir.resolve("devices"), traffic, progress);
   }
 
@@ -82,7 +101,9 @@ public final class Worker {
   public static WorkerRecord run(Kit kit, Job job, Team team, Progress progress) {
     Worker worker = new Worker(kit, job, team, progress);
     try (Tablets unused = worker.tablets) {
-      worker.setUp();
+      if (!job.resume) {
+        worker.setUp();
+      }
       return worker.measure();
     }
   }
@@ -110,7 +131,9 @@ public final class Worker {
       whileServing("shore edits", tablets::prepareLiveDevices);
       atSea.join();
     }
-    tablets.flush();
+    // Set-up skips fsync. What it left unwritten must not fall to a timed one.
+    Folders.force(job.dir);
+    team.meet("set up");
   }
 
   private void whileServing(String content, Runnable work) {
@@ -129,7 +152,6 @@ public final class Worker {
 
   private WorkerRecord measure() {
     Cores cores = Cores.divide(ownServers.size(), workload.serverCores(), !tablets.all().isEmpty());
-    team.meet("set up");
     team.alignClock();
     progress.say("restarting the servers: " + cores.description());
     try (Servers servers = new Servers(clusterDir, workload, ownServers, cores)) {
@@ -139,10 +161,17 @@ public final class Worker {
       Machine machine;
       cores.confineDevices();
       try {
-        servers.startAll("set-up");
-        team.meet("serving");
-        storm.connectLiveDevices();
-        zero = agreeOnZero();
+        if (job.resume) {
+          Checkpoint checkpoint = Checkpoint.load(job.dir);
+          servers.restore(checkpoint);
+          faults.restore(checkpoint);
+        } else {
+          servers.startAll("set-up");
+          team.meet("serving");
+          storm.connectLiveDevices();
+          proposeZero();
+        }
+        zero = Collections.max(team.collect(Team.TIME_ZERO, Long.class));
         machine = timed(servers, storm, faults, cores, zero);
         storm.disconnectLiveDevices();
       } finally {
@@ -175,37 +204,46 @@ public final class Worker {
     }
   }
 
-  private long agreeOnZero() {
+  private void proposeZero() {
     team.meet("live devices connected");
     long earliest = job.start == null ? 0 : Clock.nanos(job.start);
-    team.post("zero", Math.max(earliest, Clock.now() + LEAD_NANOS + team.lagNanos()));
-    return Collections.max(team.collect("zero", Long.class));
+    team.post(Team.TIME_ZERO, Math.max(earliest, Clock.now() + LEAD_NANOS + team.lagNanos()));
   }
 
   /** Runs from time 0 until every acked change is on three servers. */
   private Machine timed(Servers servers, Storm storm, Faults faults, Cores cores, long zero) {
     Clock.sleepUntil(zero - LEAD_NANOS / 2);
-    progress.say("time 0");
+    progress.say(job.resume ? "resuming" : "time 0");
+    long from = job.resume ? Clock.now() : zero;
     traffic.clear();
     servers.startCountingCpu();
     MachineMeter meter = new MachineMeter(cores);
-    try (Tasks sampler = Tasks.unbounded();
-        Tasks restarts = Tasks.unbounded();
-        Tasks phase = Tasks.unbounded()) {
-      sampler.start(
-          () -> {
-            while (true) {
-              servers.sampleDisks();
-              Clock.sleepUntil(Clock.now() + DISK_SAMPLE_NANOS);
-            }
-          });
-      phase.start(() -> storm.run(zero));
-      phase.start(() -> faults.run(workload.faults(), zero, restarts));
-      progress.showing(storm::status, phase::join);
-      settle(servers);
-      Machine machine = meter.read(servers.stopCountingCpu());
+    long earlierCpu = servers.sample();
+    try (Tasks restarts = Tasks.unbounded()) {
+      if (job.resume) {
+        restarts.start(() -> servers.startAll("the loss of its machine"));
+      }
+      try (Tasks sampler = Tasks.unbounded();
+          Tasks phase = Tasks.unbounded()) {
+        sampler.start(() -> keepSampling(servers, faults));
+        phase.start(() -> storm.run(zero));
+        phase.start(() -> faults.run(workload.faults(), zero, from, restarts));
+        progress.showing(storm::status, phase::join);
+        settle(servers);
+      }
+      Machine machine = meter.read(servers.sample() - earlierCpu);
       restarts.join();
       return machine;
+    }
+  }
+
+  private void keepSampling(Servers servers, Faults faults) {
+    while (true) {
+      servers.sample();
+      if (job.isResumable()) {
+        new Checkpoint(servers.records(), faults.happened()).save(job.dir);
+      }
+      Clock.sleepUntil(Clock.now() + SAMPLE_NANOS);
     }
   }
 

@@ -7,9 +7,9 @@ import java.io.BufferedOutputStream;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.net.ProtocolException;
 import java.net.Socket;
-import java.nio.ByteBuffer;
 import java.security.MessageDigest;
 import java.util.List;
 import org.blindrelay.format.Hash;
@@ -20,14 +20,18 @@ import org.blindrelay.format.Hash;
  */
 final class Channel implements AutoCloseable {
   /** A side that says nothing for this long is taken for dead. Workers speak every few seconds. */
-  private static final int SILENCE_MILLIS = 300_000;
+  private static final int SILENCE_MILLIS = 90_000;
 
   private static final int GREETING_MILLIS = 30_000;
   private static final List<Kind> KINDS = List.of(Kind.values());
 
   /** What a message means. The hub answers a question with a message of the same kind and topic. */
   enum Kind {
+    /** A worker's first message: its name, and its standing. */
+    JOIN,
     POST,
+    /** A post on a topic that will not wait long for the others. */
+    URGENT_POST,
     /** Asks for all workers' posts on a topic, as a JSON list. */
     COLLECT,
     /** Asks for the hub's time. */
@@ -38,13 +42,14 @@ final class Channel implements AutoCloseable {
     FAILED
   }
 
-  record Message(Kind kind, String topic, ByteBuffer body) {
+  @SuppressWarnings("ArrayRecordComponent") // Sent, and never compared.
+  record Message(Kind kind, String topic, byte[] body) {
     Message(Kind kind, String topic, String text) {
-      this(kind, topic, ByteBuffer.wrap(text.getBytes(UTF_8)));
+      this(kind, topic, text.getBytes(UTF_8));
     }
 
     String text() {
-      return UTF_8.decode(body.duplicate()).toString();
+      return new String(body, UTF_8);
     }
   }
 
@@ -73,14 +78,18 @@ final class Channel implements AutoCloseable {
     return MessageDigest.isEqual(greeting, token.toBytes());
   }
 
-  /** The body must wrap the whole of an array. */
-  @SuppressWarnings("ByteBufferBackingArray")
   synchronized void send(Message message) throws IOException {
     out.write(KINDS.indexOf(message.kind));
     out.writeUTF(message.topic);
-    out.writeInt(message.body.capacity());
-    out.write(message.body.array());
+    out.writeInt(message.body.length);
+    out.write(message.body);
     out.flush();
+  }
+
+  /** Says why, and waits for the other side to hang up: closing first could lose the reason. */
+  void refuse(String reason) throws IOException {
+    send(new Message(Kind.FAILED, "", reason));
+    in.transferTo(OutputStream.nullOutputStream());
   }
 
   Message receive() throws IOException {
@@ -91,7 +100,7 @@ final class Channel implements AutoCloseable {
     if (kind >= KINDS.size() || body.length != length) {
       throw new ProtocolException("a message is malformed or cut short");
     }
-    return new Message(KINDS.get(kind), topic, ByteBuffer.wrap(body));
+    return new Message(KINDS.get(kind), topic, body);
   }
 
   @Override

@@ -1,60 +1,56 @@
 package org.blindrelay.fleet.team;
 
-import static java.nio.file.StandardOpenOption.CREATE_NEW;
-import static java.nio.file.StandardOpenOption.WRITE;
-
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
-import java.nio.ByteBuffer;
-import java.nio.channels.FileChannel;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import java.util.concurrent.ConcurrentHashMap;
 import org.blindrelay.fleet.host.Clock;
 import org.blindrelay.fleet.host.Progress;
 import org.blindrelay.fleet.host.Tasks;
 import org.blindrelay.fleet.team.Channel.Kind;
 import org.blindrelay.fleet.team.Channel.Message;
+import org.blindrelay.fleet.team.Member.Standing;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.Hash;
 import org.blindrelay.server.Disk;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Where the workers of a run on many machines meet. It passes on their posts, lends them its clock
- * and gathers their records. It decides nothing, and carries none of the product's traffic. If one
- * worker is lost, the run fails for all.
+ * and gathers their records. It decides nothing, and carries none of the product's traffic.
+ *
+ * <p>A worker lost before time 0 fails the run. After it, the others carry on, so that what they
+ * measured is kept, and a worker that can resume is given time to.
  */
 public final class Hub implements AutoCloseable {
   private static final int BACKLOG = 4096;
-
-  /** One topic's posts, and their list once all are in. */
-  private static final class Topic {
-    final List<String> posts = new ArrayList<>();
-    final CompletableFuture<Message> complete = new CompletableFuture<>();
-  }
+  private static final long RESUME_NANOS = 300_000_000_000L;
+  private static final long URGENT_NANOS = 2 * Member.LAG_NANOS;
+  private static final String FINISHED = "finished";
 
   private final ServerSocket listener;
   private final Hash token;
   private final int workers;
   private final Progress progress;
+  private final Board board;
   private final Tasks threads = Tasks.unbounded();
-  private final Map<String, Topic> topics = new ConcurrentHashMap<>();
-  private final List<Channel> members = new ArrayList<>();
+  private final Map<String, Channel> members = new HashMap<>();
   private final List<Path> records = new ArrayList<>();
-  private final CompletableFuture<List<Path>> outcome = new CompletableFuture<>();
-  private volatile String lastTopic = "shares";
-  private int thanked;
+  private final CompletableFuture<Boolean> failed = new CompletableFuture<>();
 
   public Hub(InetSocketAddress address, Hash token, int workers, Progress progress) {
     this.token = token;
     this.workers = workers;
     this.progress = progress;
+    this.board = new Board(workers, progress::say);
     try {
       listener = new ServerSocket(address.getPort(), BACKLOG, address.getAddress());
     } catch (IOException e) {
@@ -67,16 +63,20 @@ public final class Hub implements AutoCloseable {
     return listener.getLocalPort();
   }
 
-  /** Serves until every worker has sent its record. Returns their files, in the directory. */
+  /** Serves until every worker has sent its record or is lost. Returns the files of the records. */
   public List<Path> serve(Path dir) {
     threads.start(() -> accept(dir));
     try {
-      progress.showing(this::status, outcome::join);
-      return outcome.join();
+      progress.showing(
+          () -> members().size() + " of " + workers + " workers joined" + board.status(),
+          CompletableFuture.anyOf(board.posts(FINISHED), failed)::join);
     } catch (CompletionException e) {
       String reason = String.valueOf(e.getCause() == null ? e : e.getCause().getMessage());
       Tasks.allAtOnce(members(), member -> send(member, new Message(Kind.FAILED, "", reason)));
       throw new BlindrelayException(reason, e);
+    }
+    synchronized (this) {
+      return List.copyOf(records);
     }
   }
 
@@ -95,113 +95,115 @@ public final class Hub implements AutoCloseable {
     try {
       while (true) {
         Socket socket = listener.accept();
-        threads.start(() -> talk(socket, dir));
+        threads.start(() -> greet(socket, dir));
       }
     } catch (IOException e) {
       fail("the hub cannot accept workers: " + e.getMessage());
     }
   }
 
-  private void talk(Socket socket, Path dir) {
-    boolean joined = false;
+  private void greet(Socket socket, Path dir) {
     try (Channel channel = new Channel(socket)) {
       if (!channel.isGreetedWith(token)) {
-        channel.send(new Message(Kind.FAILED, "", "the hub has another kit; copy its kit here"));
-      } else if (!join(channel)) {
-        channel.send(
-            new Message(Kind.FAILED, "", "the hub already has its " + workers + " workers"));
+        channel.refuse("the hub has another kit; copy its kit here");
+        return;
+      }
+      Message join = channel.receive();
+      Standing standing = Standing.valueOf(join.text());
+      String refusal = join(join.topic(), standing, channel);
+      if (refusal == null) {
+        talk(join.topic(), standing, channel, dir);
       } else {
-        joined = true;
-        keep(answerUntilRecord(channel), dir);
-        channel.send(new Message(Kind.RECORD, "", ""));
-        finishIfComplete();
+        channel.refuse(refusal);
       }
-    } catch (IOException | BlindrelayException e) {
-      if (joined) {
-        String host = socket.getInetAddress().getHostAddress();
-        fail("a worker on " + host + " stopped before its record was in (" + e + "); see its log");
-      }
+    } catch (IOException stranger) {
+      // It never joined, so nobody waits for it.
     }
   }
 
-  private ByteBuffer answerUntilRecord(Channel channel) throws IOException {
-    while (true) {
+  private synchronized @Nullable String join(String worker, Standing standing, Channel channel) {
+    Channel earlier = members.get(worker);
+    if (standing == Standing.RESUMING && (earlier == null || !hasStarted())) {
+      return "the hub has no run under way with " + worker + "; start a new one";
+    }
+    if (standing != Standing.RESUMING && (earlier != null || members.size() == workers)) {
+      return "the hub already has " + (earlier == null ? "its " + workers + " workers" : worker);
+    }
+    members.put(worker, channel);
+    if (earlier != null) {
+      progress.say(worker + " is back");
+      earlier.close();
+    }
+    return null;
+  }
+
+  private void talk(String worker, Standing standing, Channel channel, Path dir) {
+    try {
       Message message = channel.receive();
-      switch (message.kind()) {
-        case POST -> post(message.topic(), message.text());
-        case COLLECT -> answerOnceComplete(channel, message.topic());
-        case TIME -> channel.send(new Message(Kind.TIME, message.topic(), "" + Clock.now()));
-        case RECORD, FAILED -> {
-          return message.body();
-        }
+      for (; message.kind() != Kind.RECORD; message = channel.receive()) {
+        answer(worker, channel, message);
       }
+      keep(message, dir);
+      channel.send(new Message(Kind.RECORD, "", ""));
+      board.post(worker, FINISHED, "");
+    } catch (IOException e) {
+      lose(worker, standing, channel, e);
+    } catch (BlindrelayException e) {
+      fail(String.valueOf(e.getMessage()));
     }
   }
 
   @SuppressWarnings("FutureReturnValueIgnored") // A failed send shows in the channel's own thread.
-  private void answerOnceComplete(Channel channel, String name) {
-    topic(name).complete.thenAcceptAsync(all -> send(channel, all), threads::start);
+  private void answer(String worker, Channel channel, Message message) throws IOException {
+    String topic = message.topic();
+    if (message.kind() == Kind.TIME) {
+      channel.send(new Message(Kind.TIME, topic, String.valueOf(Clock.now())));
+    } else if (message.kind() == Kind.COLLECT) {
+      board
+          .posts(topic)
+          .thenAcceptAsync(
+              all -> send(channel, new Message(Kind.COLLECT, topic, all)), threads::start);
+    } else if (board.post(worker, topic, message.text()) && message.kind() == Kind.URGENT_POST) {
+      threads.start(
+          () -> {
+            Clock.sleepUntil(Clock.now() + URGENT_NANOS);
+            board.close(topic);
+          });
+    }
   }
 
-  private void post(String name, String json) {
-    Topic topic = topic(name);
-    lastTopic = name;
-    synchronized (topic) {
-      topic.posts.add(json);
-      if (topic.posts.size() == workers) {
-        progress.say(name);
-        List<String> values = topic.posts.stream().filter(post -> !post.isEmpty()).toList();
-        topic.complete.complete(new Message(Kind.COLLECT, name, values.toString()));
+  private void lose(String worker, Standing standing, Channel channel, IOException cause) {
+    String news = worker + " stopped before its record was in (" + cause + "); see its log";
+    if (!hasStarted()) {
+      fail(news);
+    } else if (isCurrent(worker, channel)) {
+      progress.say(news);
+      Clock.sleepUntil(Clock.now() + (standing == Standing.FINAL ? 0 : RESUME_NANOS));
+      if (isCurrent(worker, channel)) {
+        board.drop(worker);
       }
     }
   }
 
-  private synchronized boolean join(Channel channel) {
-    return members.size() < workers && members.add(channel);
+  private boolean hasStarted() {
+    return board.posts(Team.TIME_ZERO).isDone();
   }
 
-  private synchronized void keep(ByteBuffer record, Path dir) {
+  private synchronized boolean isCurrent(String worker, Channel channel) {
+    return channel.equals(members.get(worker));
+  }
+
+  private synchronized void keep(Message record, Path dir) {
     Path file = dir.resolve("record-" + records.size() + ".json.gz");
-    Disk.attempt(
-        "write",
-        file,
-        () -> {
-          try (FileChannel out = FileChannel.open(file, CREATE_NEW, WRITE)) {
-            while (record.hasRemaining()) {
-              out.write(record);
-            }
-            return true;
-          }
-        });
-    records.add(file);
-  }
-
-  private synchronized void finishIfComplete() {
-    if (++thanked == workers) {
-      outcome.complete(List.copyOf(records));
-    }
+    records.add(Disk.attempt("write", file, () -> Files.write(file, record.body())));
   }
 
   private synchronized List<Channel> members() {
-    return List.copyOf(members);
-  }
-
-  private String status() {
-    String name = lastTopic;
-    Topic topic = topic(name);
-    int joined = members().size();
-    synchronized (topic) {
-      return "%d of %d workers joined; %d at \"%s\""
-          .formatted(joined, workers, topic.posts.size(), name);
-    }
-  }
-
-  private Topic topic(String name) {
-    return topics.computeIfAbsent(name, unused -> new Topic());
+    return List.copyOf(members.values());
   }
 
   private void fail(String reason) {
-    outcome.completeExceptionally(new BlindrelayException(reason));
+    failed.completeExceptionally(new BlindrelayException(reason));
   }
 
   private static void send(Channel channel, Message message) {

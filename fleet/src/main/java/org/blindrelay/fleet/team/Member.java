@@ -5,7 +5,6 @@ import com.google.gson.reflect.TypeToken;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.Socket;
-import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -26,11 +25,18 @@ import org.jspecify.annotations.Nullable;
 
 /** A worker's place in a team that meets at a {@link Hub}. */
 public final class Member implements Team {
-  private static final long LAG_NANOS = 250_000_000;
+  static final long LAG_NANOS = 250_000_000;
   private static final long HEARTBEAT_NANOS = 5_000_000_000L;
   private static final long RETRY_NANOS = 500_000_000;
   private static final int JOIN_ATTEMPTS = 240;
   private static final int CLOCK_PROBES = 32;
+
+  /** Whether a worker can come back after it is lost. */
+  public enum Standing {
+    FINAL,
+    RESUMABLE,
+    RESUMING
+  }
 
   /** The hub's clock was this far ahead of ours, give or take the error. */
   private record Probe(long ahead, long error) {}
@@ -47,12 +53,13 @@ public final class Member implements Team {
     this.channel = channel;
   }
 
-  /** Waits up to two minutes for the hub to listen. */
-  public static Member join(InetSocketAddress hub, Hash token) {
+  /** Joins under a name that no other worker has. Waits up to two minutes for the hub. */
+  public static Member join(InetSocketAddress hub, Hash token, String name, Standing standing) {
     for (int attempt = 1; ; attempt++) {
       try {
         Member member = new Member(new Channel(new Socket(hub.getAddress(), hub.getPort())));
         member.channel.greet(token);
+        member.channel.send(new Message(Kind.JOIN, name, standing.name()));
         member.threads.start(member::listen);
         member.start();
         return member;
@@ -89,6 +96,11 @@ public final class Member implements Team {
   }
 
   @Override
+  public void postUrgently(String topic, Object value) {
+    send(new Message(Kind.URGENT_POST, topic, gson.toJson(value)));
+  }
+
+  @Override
   public <T> List<T> collect(String topic, Class<T> type) {
     String json = ask(new Message(Kind.COLLECT, topic, "")).text();
     return gson.fromJson(json, TypeToken.getParameterized(List.class, type).getType());
@@ -122,7 +134,7 @@ public final class Member implements Team {
   /** Hands the hub a copy of this worker's record, which ends its part in the run. */
   public void deliver(Path record) {
     byte[] bytes = Disk.attempt("read", record, () -> Files.readAllBytes(record));
-    ask(new Message(Kind.RECORD, "", ByteBuffer.wrap(bytes)));
+    ask(new Message(Kind.RECORD, "", bytes));
   }
 
   @Override

@@ -16,6 +16,11 @@ public final class Solo implements Team {
   }
 
   @Override
+  public void postUrgently(String topic, Object value) {
+    post(topic, value);
+  }
+
+  @Override
   public <T> List<T> collect(String topic, Class<T> type) {
     return List.of(type.cast(requireNonNull(posts.get(topic))));
   }

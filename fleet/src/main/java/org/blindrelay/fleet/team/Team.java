@@ -7,7 +7,13 @@ import java.util.List;
  * Thread-safe.
  */
 public interface Team extends AutoCloseable {
+  /** The topic on which the workers agree when the timed phase starts. */
+  String TIME_ZERO = "time 0";
+
   void post(String topic, Object value);
+
+  /** Posts on a topic that closes soon after its first post, whoever is still missing. */
+  void postUrgently(String topic, Object value);
 
   /** Waits until every worker has posted on the topic, and returns what they posted. */
   <T> List<T> collect(String topic, Class<T> type);

@@ -13,8 +13,10 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.blindrelay.fleet.host.Progress;
 import org.blindrelay.fleet.host.Tasks;
+import org.blindrelay.fleet.team.Member.Standing;
 import org.blindrelay.format.Hash;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -27,6 +29,7 @@ class HubTest {
   @TempDir Path dir;
   private final Progress silent = new Progress(new PrintStream(OutputStream.nullOutputStream()));
   private final Hub hub = new Hub(new InetSocketAddress(LOOPBACK, 0), Hash.ZERO, 2, silent);
+  private final AtomicInteger joined = new AtomicInteger();
   private CompletableFuture<List<Path>> records;
 
   @BeforeEach
@@ -59,12 +62,41 @@ class HubTest {
   }
 
   @Test
-  void aLostWorkerFailsTheRunForAll() {
+  void aWorkerLostDuringSetUpFailsTheRunForAll() {
     try (Member waiting = join(Hash.ZERO)) {
       join(Hash.ZERO).close();
       assertThatThrownBy(() -> waiting.meet("ready")).hasMessageContaining("stopped before");
     }
     assertThatThrownBy(records::join).hasMessageContaining("stopped before");
+  }
+
+  @Test
+  void theOthersFinishWithoutAWorkerLostAfterTimeZero() throws IOException {
+    try (Member survivor = join(Hash.ZERO)) {
+      try (Member lost = join(Hash.ZERO)) {
+        start(survivor, lost);
+      }
+      survivor.meet("done");
+      survivor.deliver(Files.writeString(dir.resolve("mine"), "a record"));
+    }
+    assertThat(records.join()).hasSize(1);
+  }
+
+  @Test
+  void aServerWorkerIsWaitedForAndResumes() {
+    try (Member devices = join(Hash.ZERO)) {
+      assertThatThrownBy(() -> join("servers", Standing.RESUMING)).hasMessageContaining("no run");
+      try (Member servers = join("servers", Standing.RESUMABLE)) {
+        start(devices, servers);
+      }
+      devices.postUrgently("fault", 1L);
+      assertThat(devices.collect("fault", Long.class)).containsExactly(1L);
+      devices.post("done", 2L);
+      try (Member servers = join("servers", Standing.RESUMING)) {
+        servers.post("done", 3L);
+        assertThat(devices.collect("done", Long.class)).containsExactlyInAnyOrder(2L, 3L);
+      }
+    }
   }
 
   @Test
@@ -80,6 +112,18 @@ class HubTest {
   }
 
   private Member join(Hash token) {
-    return Member.join(new InetSocketAddress(LOOPBACK, hub.port()), token);
+    return Member.join(address(), token, "worker " + joined.incrementAndGet(), Standing.FINAL);
+  }
+
+  private Member join(String name, Standing standing) {
+    return Member.join(address(), Hash.ZERO, name, standing);
+  }
+
+  private InetSocketAddress address() {
+    return new InetSocketAddress(LOOPBACK, hub.port());
+  }
+
+  private static void start(Member... members) {
+    Tasks.allAtOnce(List.of(members), member -> member.meet(Team.TIME_ZERO));
   }
 }
