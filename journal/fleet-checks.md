@@ -44,6 +44,12 @@ unknown. So workers meet at a hub that only collects posts by topic, and a singl
 same script with a team of one. The hub also gives the clocks' difference, which the checks must
 allow for: 0.22 ms between five processes on loopback.
 
+The first hub failed the whole run when any worker went away. That would throw away a thousand
+machines' records for one lost machine, and rule out cutting a server machine's power on purpose.
+Now only a loss during set-up does that, and a worker with only servers can resume from a
+checkpoint. On loopback, one of four such workers was killed 3 s into a 20 s storm and resumed 4 s
+later, with no violation. It has not yet met a real power cut.
+
 ## Can the checks fail?
 
 `RunCheckTest` feeds them a made-up record for each kind of breach. Bugs were also planted in the

@@ -89,7 +89,11 @@ public record WorkerRecord(
   public static WorkerRecord read(Path file) {
     try (Reader in =
         new InputStreamReader(new GZIPInputStream(Files.newInputStream(file)), UTF_8)) {
-      return new Gson().fromJson(in, WorkerRecord.class);
+      WorkerRecord record = new Gson().fromJson(in, WorkerRecord.class);
+      if (record == null || record.kit == null) {
+        throw new JsonParseException("it holds something else");
+      }
+      return record;
     } catch (IOException | JsonParseException e) {
       throw new BlindrelayException(
           "cannot read the record " + file + " (" + e + "); copy it from its worker again", e);
