@@ -14,6 +14,7 @@ import org.blindrelay.client.sync.Outbox.Entry;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.Item;
 import org.blindrelay.store.Batch;
+import org.blindrelay.store.Cursor;
 import org.blindrelay.store.Engine;
 import org.blindrelay.store.SpaceStore;
 import org.blindrelay.wire.Receipt;
@@ -22,6 +23,9 @@ import org.jspecify.annotations.Nullable;
 /** What one sync has learned of its outbox: what is acked, what is refused, what the host lost. */
 final class Acks {
   private static final int MAX_HINTS_PER_SPACE = 64;
+
+  /** Names a cursor into this device's own log. No source has this id. */
+  private static final Hash LAST_QUORUM_READ = Hash.ZERO;
 
   final List<Loss> losses = new ArrayList<>();
   final List<String> warnings = new ArrayList<>();
@@ -130,7 +134,7 @@ final class Acks {
     if (!receipts.isEmpty()) {
       losses.add(new Loss(entry.space(), entry.id(), receipts));
     }
-    boolean suspect = !receipts.isEmpty() || !cameInThisSync(entry);
+    boolean suspect = !receipts.isEmpty() || predatesLastQuorumRead(entry);
     if (suspect && entry.kind() != Outbox.Kind.NOTICE && warnedSpaces.add(entry.space())) {
       String warning =
           "the host lacks data of space "
@@ -144,11 +148,21 @@ final class Acks {
     return unsaved;
   }
 
-  /** Such an item may be on one replica only because its upload has just begun. */
-  private boolean cameInThisSync(Entry entry) {
-    Hash first = tally.firstStored(entry.space());
+  /** A later item may have come from one replica alone, such as one that is cut off. */
+  private boolean predatesLastQuorumRead(Entry entry) {
     SpaceStore stored = host.holdings().store().space(entry.space());
-    return first != null && stored.position(entry.id()) >= stored.position(first);
+    Cursor mark = stored.cursor(LAST_QUORUM_READ);
+    return mark != null && stored.position(entry.id()) <= mark.position();
+  }
+
+  /** Notes that a quorum of each space has just been read to its end. */
+  void markQuorumRead(Set<Hash> spaces) {
+    for (Hash space : spaces) {
+      SpaceStore stored = host.holdings().store().space(space);
+      if (!stored.end().equals(stored.cursor(LAST_QUORUM_READ))) {
+        stored.saveCursor(LAST_QUORUM_READ, stored.end());
+      }
+    }
   }
 
   /** A quorum has been read since these acks, so saved cursors now cover their items. */

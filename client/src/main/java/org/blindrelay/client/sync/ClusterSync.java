@@ -316,6 +316,7 @@ public final class ClusterSync {
       }
       if (leased && settled && complete && Repairs.damage(host, spaces).isEmpty()) {
         acks.retireConfirmed();
+        acks.markQuorumRead(spaces);
         tryToComplete();
         return;
       }
