@@ -47,8 +47,6 @@ final class RocksSettings implements AutoCloseable {
         .setMaxBackgroundJobs(4)
         // Large flushes reach the disk bit by bit, so that no fsync of the log waits behind one.
         .setBytesPerSync(1L << 20)
-        // Waiting writers sleep rather than spin.
-        .setEnableWriteThreadAdaptiveYield(false)
         .setAllowFAllocate(false)
         .setInfoLogLevel(InfoLogLevel.WARN_LEVEL)
         .setKeepLogFileNum(2)
