@@ -220,8 +220,10 @@ final class DocCommand {
       }
     } catch (BlindrelayException e) {
       String kept = applied == 0 ? "Nothing was changed" : "The lines before it were applied";
+      // The parser saw only this line, so its own line number would mislead.
+      String cause = String.valueOf(e.getMessage()).replace("at line 1 column", "at column");
       throw new BlindrelayException(
-          "line " + number + " of " + input.name() + ": " + e.getMessage() + "\n" + kept + ".", e);
+          "line " + number + " of " + input.name() + ": " + cause + "\n" + kept + ".", e);
     }
   }
 }

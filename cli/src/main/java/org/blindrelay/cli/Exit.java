@@ -64,7 +64,8 @@ final class Exit {
     CommandLine command = e.getCommandLine();
     complain(e.getMessage());
     if (!UnmatchedArgumentException.printSuggestions(e, Output.ERRORS)) {
-      Output.note(command.getHelp().fullSynopsis().stripTrailing());
+      CommandLine.Help help = command.getHelp();
+      Output.note((help.fullSynopsis() + help.commandList()).stripTrailing());
     }
     Output.note("Try '" + command.getCommandSpec().qualifiedName() + " --help'.");
     return USAGE;

@@ -16,7 +16,7 @@ record Checkout(Path dir) {
 
   private static Checkout shared;
 
-  static Checkout create(Path dir) throws IOException {
+  static Checkout create(Path dir, Path jar) throws IOException {
     Checkout checkout = new Checkout(dir);
     Files.createDirectories(checkout.bin());
     Files.createDirectories(dir.resolve("cli/src/main"));
@@ -34,7 +34,7 @@ record Checkout(Path dir) {
         echo built | tee -a builds
         test ! -e broken && ln -sf '%s' cli/target/blindrelay.jar
         """
-            .formatted(ROOT.resolve("cli/target/blindrelay.jar")));
+            .formatted(jar));
     if (!mvn.toFile().setExecutable(true)) {
       throw new IOException("cannot make " + mvn + " executable");
     }
@@ -47,7 +47,7 @@ record Checkout(Path dir) {
       try {
         Path dir = ROOT.resolve("cli/target/checkout");
         Disk.deleteTree(dir);
-        shared = create(dir);
+        shared = create(dir, ROOT.resolve("cli/target/blindrelay.jar"));
         new Shell(shared, dir).ok("blindrelay --version");
       } catch (IOException e) {
         throw new UncheckedIOException(e);
