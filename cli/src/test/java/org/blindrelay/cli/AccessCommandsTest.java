@@ -86,10 +86,10 @@ class AccessCommandsTest {
         as safe org revoke admin --erase
         as safe org promote t2
         as safe sync
-        as admin sync
         BLINDRELAY_NEW_PASSPHRASE=changed as t2 device passphrase
         """);
-    fails("as admin doc get aurora report", "no space called aurora");
+    assertThat(shell.run(AS + "as admin sync").err()).contains("from aurora, and erased it");
+fails("as admin doc get aurora report", "no space called aurora");
     fails("as t2 status", "Wrong passphrase");
     String devices =
         ok(

@@ -196,7 +196,9 @@ public final class Device implements AutoCloseable {
             syncOptions,
             connection != null && connection.isOpen() ? connection::sync : syncer()::sync);
     for (String name : core.with(parts -> parts.erasure().obeyRemovals())) {
-      syncOptions.listener().warning(name + " was erased from this device, as its removal asked.");
+      String warning = "This device was removed from " + name + ", and erased it as was asked.";
+      syncOptions.listener().warning(warning);
+      result = result.withWarning(warning);
     }
     return result;
   }

@@ -1,5 +1,6 @@
 package org.blindrelay.client;
 
+import java.util.ArrayList;
 import java.time.Instant;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -30,5 +31,11 @@ public record SyncResult(
    */
   public boolean upToDate() {
     return asOf != null;
+  }
+
+  SyncResult withWarning(String warning) {
+    List<String> more = new ArrayList<>(warnings);
+    more.add(warning);
+    return new SyncResult(asOf, completedNanos, changesSent, changesReceived, bytesSent, bytesReceived, problems, more, losses);
   }
 }

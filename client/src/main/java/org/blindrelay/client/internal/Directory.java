@@ -1,5 +1,7 @@
 package org.blindrelay.client.internal;
 
+import java.util.stream.Collectors;
+import java.util.Set;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.toList;
 import static org.blindrelay.store.Engine.Table.PRIVATE;
@@ -99,6 +101,10 @@ final class Directory {
     return administrators;
   }
 
+  Set<PublicKey> revoked() {
+    return Rows.REVOKED.values(engine).stream().map(PublicKey::fromBytes).collect(Collectors.toSet());
+  }
+
   /** Records an entry that this device made, with the rest of the batch. */
   Batch put(DirectoryEntry entry, Batch batch) {
     byte[] merged = merge(entry, batch).encode(new Encoder()).toBytes();
@@ -133,7 +139,7 @@ final class Directory {
     if (in.varint() != removals) {
       from = 0;
       Batch batch = new Batch().delete(PRIVATE, ABSORBED);
-      for (Rows rows : List.of(Rows.DEVICE, Rows.DEVICE_NAME, Rows.ADMINISTRATOR)) {
+      for (Rows rows : List.of(Rows.DEVICE, Rows.DEVICE_NAME, Rows.ADMINISTRATOR, Rows.REVOKED)) {
         rows.deleteAll(engine, batch);
       }
       engine.write(batch);
@@ -189,8 +195,8 @@ final class Directory {
     batch.put(PRIVATE, Rows.DEVICE_NAME.key(blind(merged.name()), id), id.toBytes());
     if (merged.administers()) {
       batch.put(PRIVATE, Rows.ADMINISTRATOR.key(id), id.toBytes());
-    } else if (merged.appointment() != null) {
-      batch.delete(PRIVATE, Rows.ADMINISTRATOR.key(id));
+    } else if (merged.revoked()) {
+      batch.delete(PRIVATE, Rows.ADMINISTRATOR.key(id)).put(PRIVATE, Rows.REVOKED.key(id), id.toBytes());
     }
     return merged;
   }

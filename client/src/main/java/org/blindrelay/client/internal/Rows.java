@@ -31,7 +31,9 @@ enum Rows {
   DEVICE_NAME('e'),
   /** A device that administers the organization. */
   ADMINISTRATOR('a'),
-  /** A device, to a directory entry that has not been shared yet. */
+  /** A device that was revoked. */
+ REVOKED('v'),
+ /** A device, to a directory entry that has not been shared yet. */
   UNSHARED('p');
 
   private final char tag;

@@ -1,5 +1,6 @@
 package org.blindrelay.client.internal;
 
+import org.blindrelay.access.SpaceAccess;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -23,9 +24,14 @@ public final class Standing {
   public DeviceStatus status() {
     List<String> notices = new ArrayList<>();
     List<SpaceState> spaces = workspace.spaces.list();
+    Set<PublicKey> revoked = workspace.directory.revoked();
     long held = 0;
     for (SpaceState space : spaces) {
       notices.addAll(missingKeys(space.id()));
+      if (space.role() != null) {
+        reportNamesake(space, notices);
+        reportRevokedMembers(space, revoked, notices);
+      }
       if (space.hasRemovals()) {
         held += reportRemovals(space, notices);
       }
@@ -53,6 +59,30 @@ public final class Standing {
       }
     }
     return messages;
+  }
+
+  /** Two administrators may choose one name, and a revoked one can still found a look-alike. */
+  private void reportNamesake(SpaceState space, List<String> notices) {
+    String base = Names.base(space.name());
+    if (!base.equals(space.name())) {
+      notices.add(
+          ("Two spaces are called " + base + ". The later one is " + space.name() + " here.")
+              + " Ask an administrator which is yours; 'space members' shows who is in each.");
+    }
+  }
+
+  /** A grant can race a revocation, in a space where there was nothing to remove yet. */
+  private void reportRevokedMembers(SpaceState space, Set<PublicKey> revoked, List<String> notices) {
+    if (!revoked.isEmpty()) {
+      SpaceAccess access = workspace.holdings.access(space.id());
+      for (PublicKey device : access.rights().everGranted()) {
+        if (revoked.contains(device) && access.isMember(device)) {
+          notices.add(
+              (workspace.keyring.deviceName(space.id(), device) + " was revoked, but is still in ")
+                  + (space.label() + ". Remove it with 'space remove'."));
+        }
+      }
+    }
   }
 
   /** Returns the number of held changes that concern this device. */

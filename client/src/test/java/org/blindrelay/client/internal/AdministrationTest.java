@@ -93,6 +93,18 @@ class AdministrationTest {
   }
 
   @Test
+  void aGrantThatRacesARevocationIsReported() {
+    office.enrol("tablet");
+    Core deputy = office.administrator("deputy");
+    assertThat(revoke(admin, "tablet")).isEmpty();
+    deputy.grant(office.space, Map.of("tablet", Role.WRITER));
+    office.carry(deputy, admin);
+    assertThat(admin.status().notices()).singleElement().asString().contains("still in aurora");
+    assertThat(revoke(admin, "tablet")).containsExactly("aurora");
+    assertThat(admin.status().notices()).isEmpty();
+  }
+
+  @Test
   void namesThatTwoAdministratorsGiveAtOnceAreNeverConfused() {
     Core deputy = office.administrator("deputy");
     Core twin = Core.request(new MemoryEngine(), office.fork(), 1, "tablet");
@@ -103,6 +115,7 @@ class AdministrationTest {
     office.carryDirectory(deputy, admin);
     Office.deliver(deputy, Office.items(deputy, other), admin);
     assertThat(admin.spaceId("borealis")).isEqualTo(own);
+assertThat(admin.status().notices()).singleElement().asString().contains("Two spaces");
     assertThat(admin.spaceId("borealis~" + other.brief())).isEqualTo(other);
     assertThatThrownBy(() -> admin.grant(own, Map.of("tablet", Role.READER)))
         .hasMessageContaining("Several devices");
