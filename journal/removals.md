@@ -48,7 +48,8 @@ any role.
   nothing.
 - **Seed 330** is in [key-delivery.md](key-delivery.md).
 
-SEEDS
+Both property tests then passed 5,000 seeds (`-Dseeds=5000`). CI runs 150 of the first and 25 of the
+second.
 
 ## Left open
 

@@ -16,7 +16,12 @@ import picocli.CommandLine.Option;
 @Command(
     name = "bench",
     description = "Measure one job, checking every value.",
-    subcommands = {BenchHistoryCommand.class, BenchFetchCommand.class, RestartCommand.class})
+    subcommands = {
+      BenchHistoryCommand.class,
+      BenchMembersCommand.class,
+      BenchFetchCommand.class,
+      RestartCommand.class
+    })
 final class BenchCommand {
   @Command(
       description = {

@@ -89,7 +89,7 @@ class AccessCommandsTest {
         BLINDRELAY_NEW_PASSPHRASE=changed as t2 device passphrase
         """);
     assertThat(shell.run(AS + "as admin sync").err()).contains("from aurora, and erased it");
-fails("as admin doc get aurora report", "no space called aurora");
+    fails("as admin doc get aurora report", "no space called aurora");
     fails("as t2 status", "Wrong passphrase");
     String devices =
         ok(

@@ -1,7 +1,7 @@
 package org.blindrelay.client;
 
-import java.util.ArrayList;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -36,6 +36,15 @@ public record SyncResult(
   SyncResult withWarning(String warning) {
     List<String> more = new ArrayList<>(warnings);
     more.add(warning);
-    return new SyncResult(asOf, completedNanos, changesSent, changesReceived, bytesSent, bytesReceived, problems, more, losses);
+    return new SyncResult(
+        asOf,
+        completedNanos,
+        changesSent,
+        changesReceived,
+        bytesSent,
+        bytesReceived,
+        problems,
+        more,
+        losses);
   }
 }

@@ -1,13 +1,13 @@
 package org.blindrelay.client.internal;
 
-import java.util.stream.Collectors;
-import java.util.Set;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.toList;
 import static org.blindrelay.store.Engine.Table.PRIVATE;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.blindrelay.access.AccessRecord;
 import org.blindrelay.access.Action;
 import org.blindrelay.access.Chunks;
@@ -102,7 +102,9 @@ final class Directory {
   }
 
   Set<PublicKey> revoked() {
-    return Rows.REVOKED.values(engine).stream().map(PublicKey::fromBytes).collect(Collectors.toSet());
+    return Rows.REVOKED.values(engine).stream()
+        .map(PublicKey::fromBytes)
+        .collect(Collectors.toSet());
   }
 
   /** Records an entry that this device made, with the rest of the batch. */
@@ -196,7 +198,9 @@ final class Directory {
     if (merged.administers()) {
       batch.put(PRIVATE, Rows.ADMINISTRATOR.key(id), id.toBytes());
     } else if (merged.revoked()) {
-      batch.delete(PRIVATE, Rows.ADMINISTRATOR.key(id)).put(PRIVATE, Rows.REVOKED.key(id), id.toBytes());
+      batch
+          .delete(PRIVATE, Rows.ADMINISTRATOR.key(id))
+          .put(PRIVATE, Rows.REVOKED.key(id), id.toBytes());
     }
     return merged;
   }

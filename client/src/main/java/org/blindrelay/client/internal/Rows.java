@@ -32,8 +32,8 @@ enum Rows {
   /** A device that administers the organization. */
   ADMINISTRATOR('a'),
   /** A device that was revoked. */
- REVOKED('v'),
- /** A device, to a directory entry that has not been shared yet. */
+  REVOKED('v'),
+  /** A device, to a directory entry that has not been shared yet. */
   UNSHARED('p');
 
   private final char tag;

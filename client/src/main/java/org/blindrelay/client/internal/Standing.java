@@ -1,6 +1,5 @@
 package org.blindrelay.client.internal;
 
-import org.blindrelay.access.SpaceAccess;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -8,6 +7,7 @@ import java.util.TreeSet;
 import org.blindrelay.access.AccessRecord;
 import org.blindrelay.access.Rights;
 import org.blindrelay.access.Role;
+import org.blindrelay.access.SpaceAccess;
 import org.blindrelay.client.DeviceStatus;
 import org.blindrelay.client.HeldEdits;
 import org.blindrelay.format.Hash;
@@ -72,7 +72,8 @@ public final class Standing {
   }
 
   /** A grant can race a revocation, in a space where there was nothing to remove yet. */
-  private void reportRevokedMembers(SpaceState space, Set<PublicKey> revoked, List<String> notices) {
+  private void reportRevokedMembers(
+      SpaceState space, Set<PublicKey> revoked, List<String> notices) {
     if (!revoked.isEmpty()) {
       SpaceAccess access = workspace.holdings.access(space.id());
       for (PublicKey device : access.rights().everGranted()) {

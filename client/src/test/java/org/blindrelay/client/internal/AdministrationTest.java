@@ -115,7 +115,7 @@ class AdministrationTest {
     office.carryDirectory(deputy, admin);
     Office.deliver(deputy, Office.items(deputy, other), admin);
     assertThat(admin.spaceId("borealis")).isEqualTo(own);
-assertThat(admin.status().notices()).singleElement().asString().contains("Two spaces");
+    assertThat(admin.status().notices()).singleElement().asString().contains("Two spaces");
     assertThat(admin.spaceId("borealis~" + other.brief())).isEqualTo(other);
     assertThatThrownBy(() -> admin.grant(own, Map.of("tablet", Role.READER)))
         .hasMessageContaining("Several devices");
