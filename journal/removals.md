@@ -46,6 +46,9 @@ any role.
 - **Seed 1124** of `AccessPropertyTest`: an admin overruled a removal, which revived a removal of
   itself, and then failed to start the new epoch. The next writer now starts it. A demotion overrules
   nothing.
+- **The simulation's rotting disks** found two more. Caches were keyed by the length of the log, which
+  a repair does not change, so kept bundles stayed held. And a damaged directory record made sealing
+  throw, so the sync that would have mended it never began.
 - **Seed 330** is in [key-delivery.md](key-delivery.md).
 
 Both property tests then passed 5,000 seeds (`-Dseeds=5000`). CI runs 150 of the first and 25 of the

@@ -31,6 +31,8 @@ public final class SpaceAccess {
   private final Rights rights = new Rights(graph);
   private final List<AccessRecord> epochs = new ArrayList<>();
 
+  private Object stamp = new Object();
+
   public SpaceAccess(Organization organization, Hash space) {
     this.organization = organization;
     this.space = space;
@@ -98,6 +100,7 @@ public final class SpaceAccess {
       AccessRecord record = new AccessRecord(statement);
       graph.add(record);
       rights.add(record);
+      stamp = new Object();
       if (record.action() instanceof Action.StartsEpoch) {
         epochs.add(record);
       }
@@ -138,6 +141,17 @@ public final class SpaceAccess {
 
   public Hash space() {
     return space;
+  }
+
+  /**
+   * Equal to an earlier stamp only if that came from this object, and no record was added since.
+   */
+  public Object stamp() {
+    return stamp;
+  }
+
+  public boolean has(Hash record) {
+    return graph.find(record) != null;
   }
 
   public Rights rights() {

@@ -22,8 +22,8 @@ import org.jspecify.annotations.Nullable;
 public final class DeviceKeyring implements Keyring {
   private static final int MAX_CACHED_SPACES = 256;
 
-  /** The context that follows from a space's first so many records. */
-  private record Choice(int records, ChangeContext context) {}
+  /** The context that follows from one state of a space's records. */
+  private record Choice(Object stamp, ChangeContext context) {}
 
   private final Holdings holdings;
   private final PublicKey self;
@@ -46,12 +46,12 @@ public final class DeviceKeyring implements Keyring {
   public ChangeContext writeContext(Hash space) {
     SpaceAccess access = holdings.access(space);
     Choice choice = choices.get(space);
-    if (choice == null || choice.records != access.records().size()) {
+    if (choice == null || !choice.stamp.equals(access.stamp())) {
       Hash grant = recorder.authority(access, Role.WRITER);
       Hash epoch = currentEpoch(access);
       ChangeContext context =
           ChangeContext.of(space, self, grant, epoch == null ? recorder.rotate(space) : epoch);
-      choice = new Choice(holdings.access(space).records().size(), context);
+      choice = new Choice(holdings.access(space).stamp(), context);
       choices.put(space, choice);
     }
     return choice.context;

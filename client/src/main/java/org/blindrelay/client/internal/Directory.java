@@ -116,7 +116,7 @@ final class Directory {
   /** Publishes the entries made here since the last call. */
   void share() {
     List<DirectoryEntry> unshared = decode(Rows.UNSHARED.values(engine));
-    if (unshared.isEmpty() || !isAdministrator()) {
+    if (unshared.isEmpty() || workspace.holdings.isAccessDamaged(space) || !isAdministrator()) {
       return;
     }
     Hash epoch = workspace.keyring.writeContext(space).epoch();

@@ -33,8 +33,8 @@ final class EpochKeys {
   private final DeviceSecrets device;
   private final Map<Hash, ContentKey> cache = new LruMap<>(MAX_CACHED_KEYS);
 
-  /** How many records each space had when its wraps were last tried. */
-  private final Map<Hash, Integer> tried = new LruMap<>(MAX_CACHED_KEYS);
+  /** The stamp of each space's records when their wraps were last tried. */
+  private final Map<Hash, Object> tried = new LruMap<>(MAX_CACHED_KEYS);
 
   EpochKeys(Holdings holdings, DeviceSecrets device) {
     this.holdings = holdings;
@@ -47,7 +47,7 @@ final class EpochKeys {
     ContentKey key = known(space, epoch);
     if (key == null) {
       SpaceAccess access = holdings.access(space);
-      if (tried.getOrDefault(space, 0) != access.records().size()) {
+      if (!access.stamp().equals(tried.get(space))) {
         learn(access);
         key = known(space, epoch);
       }
@@ -96,7 +96,7 @@ final class EpochKeys {
         }
       }
     }
-    tried.put(space, records.size());
+    tried.put(space, access.stamp());
   }
 
   void reload() {

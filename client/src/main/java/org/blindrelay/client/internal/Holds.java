@@ -38,13 +38,13 @@ final class Holds {
   private static final byte[] EMPTY = {};
 
   /**
-   * What follows from a space's first so many records.
+   * What follows from one state of a space's records.
    *
-   * @param awaitedAt the log's length when a kept head was found missing, or -1 if none is
+   * @param awaits whether a kept bundle is missing or damaged, so that any arrival may matter
    */
   @SuppressWarnings("ArrayRecordComponent") // Never compared.
   private record View(
-      int records, long awaitedAt, byte[] version, byte[] settled, Set<Hash> admitted) {}
+      Object stamp, boolean awaits, byte[] version, byte[] settled, Set<Hash> admitted) {}
 
   private final Holdings holdings;
   private final Engine engine;
@@ -53,13 +53,15 @@ final class Holds {
   Holds(Holdings holdings) {
     this.holdings = holdings;
     this.engine = holdings.store().engine();
+    holdings.observe(item -> views.computeIfPresent(item.space(), (id, v) -> v.awaits ? null : v));
   }
 
   boolean isHeld(Hash bundle, BundleHeader header) {
     ChangeContext context = header.context();
     SpaceAccess access = holdings.access(context.space());
     Rights rights = access.rights();
-    if (rights.isLive(context.author(), context.grant())
+    if (!access.has(context.grant()) // Damaged here; the version changes once it is mended.
+        || rights.isLive(context.author(), context.grant())
         || view(access).admitted.contains(bundle)) {
       return false;
     }
@@ -121,9 +123,7 @@ final class Holds {
   private View view(SpaceAccess access) {
     SpaceStore store = holdings.store().space(access.space());
     View view = views.get(access.space());
-    if (view == null
-        || view.records != access.records().size()
-        || (view.awaitedAt >= 0 && view.awaitedAt != store.end().position())) {
+    if (view == null || !view.stamp.equals(access.stamp())) {
       view = compute(access, store);
       views.put(access.space(), view);
     }
@@ -148,10 +148,12 @@ final class Holds {
         admitted.addAll(admit.bundles());
       }
     }
-    long awaitedAt = awaited.isEmpty() ? -1 : store.end().position();
+    if (holdings.isAccessDamaged(access.space())) {
+      access.records().forEach(record -> inEffect.add(record.id()));
+    }
     return new View(
-        access.records().size(),
-        awaitedAt,
+        access.stamp(),
+        !awaited.isEmpty(),
         digest(inEffect, awaited),
         digest(inEffect, Set.of()),
         admitted);

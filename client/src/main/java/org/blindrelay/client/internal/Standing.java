@@ -1,6 +1,7 @@
 package org.blindrelay.client.internal;
 
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
@@ -25,9 +26,16 @@ public final class Standing {
     List<String> notices = new ArrayList<>();
     List<SpaceState> spaces = workspace.spaces.list();
     Set<PublicKey> revoked = workspace.directory.revoked();
+    Set<Hash> damaged = new HashSet<>();
+    workspace.holdings.store().damage(Integer.MAX_VALUE).forEach(each -> damaged.add(each.space()));
     long held = 0;
     for (SpaceState space : spaces) {
       notices.addAll(missingKeys(space.id()));
+      if (damaged.contains(space.id()) && workspace.holdings.isAccessDamaged(space.id())) {
+        notices.add(
+            ("An access record of " + space.label() + " is damaged on this device.")
+                + " Until a sync mends it, held edits may show and nothing can be written.");
+      }
       if (space.role() != null) {
         reportNamesake(space, notices);
         reportRevokedMembers(space, revoked, notices);

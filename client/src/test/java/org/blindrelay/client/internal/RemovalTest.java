@@ -68,6 +68,41 @@ class RemovalTest {
   }
 
   @Test
+  void aDamagedKeptBundleCountsAgainOnceItIsMended() {
+    office.write(leaver, "first");
+    office.write(leaver, "second");
+    office.carry(leaver, admin);
+    office.carry(admin, mate);
+    List<Item> items = Office.items(mate, space);
+    mate.holdings().store().space(space).markDamaged(items.get(items.size() - 1).id());
+    admin.remove(space, "leaver");
+    Office.deliver(admin, Office.items(admin, space).stream().skip(items.size()).toList(), mate);
+    assertThat(office.held(mate)).hasSize(1);
+    office.carry(admin, mate);
+    assertThat(office.fields(mate)).containsExactlyInAnyOrder("first", "second");
+  }
+
+  @Test
+  void aDamagedAccessRecordStopsWritesButNotTheSyncThatMendsIt() {
+    office.write(leaver, "first");
+    office.carry(leaver, admin);
+    admin.remove(space, "leaver");
+    office.carry(admin, mate);
+    office.enrol("unshared");
+    Hash directory = admin.organization().directory();
+    admin.holdings().store().space(directory).markDamaged(directory);
+    admin.holdings().store().space(space).markDamaged(office.context(mate).grant());
+    admin.run(admin.workspace()::reload);
+    admin.seal();
+    admin.afterDownload();
+    assertThat(admin.status().notices()).anyMatch(notice -> notice.contains("damaged"));
+    assertThatThrownBy(() -> office.write(admin, "x")).hasMessageContaining("damaged");
+    office.carry(mate, admin);
+    office.write(admin, "second");
+    assertThat(office.fields(admin)).containsExactlyInAnyOrder("first", "second");
+  }
+
+  @Test
   void aRemovedDeviceThatGetsEveryItemStillLacksTheNewKey() {
     admin.remove(space, "leaver");
     office.settle(admin, mate, leaver);
