@@ -2,9 +2,9 @@ package org.blindrelay.fleet.bench.restart;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.function.Consumer;
 import org.blindrelay.client.Device;
 import org.blindrelay.client.DeviceOptions;
-import org.blindrelay.client.SyncListener;
 import org.blindrelay.format.Item;
 
 /** The archive's process. It prints a number after each step, for {@link DeviceRestart} to time. */
@@ -25,18 +25,20 @@ final class ArchiveMain {
         say(ScaledHistory.counter(device, ScaledHistory.BUSY_DOCUMENT));
         say(Stage.sync(device).changesReceived());
       } else {
-        Stage.sync(device, askingForKill(killAt));
+        device.core().holdings().observe(askingForKill(killAt));
+        Stage.sync(device);
       }
       System.in.read(); // Stays to be measured and killed.
     }
   }
 
-  private static SyncListener askingForKill(long killAt) {
-    return new SyncListener() {
+  /** Hears of items as they are written, before their fsync. */
+  private static Consumer<Item> askingForKill(long killAt) {
+    return new Consumer<>() {
       private long stored;
 
       @Override
-      public void stored(Item item) {
+      public void accept(Item item) {
         stored += item.changeCount();
         if (stored >= killAt) {
           say(stored);
