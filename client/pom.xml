@@ -32,5 +32,12 @@
       <artifactId>blindrelay-store-sqlite</artifactId>
       <version>${project.version}</version>
     </dependency>
+    <dependency>
+      <groupId>org.blindrelay</groupId>
+      <artifactId>blindrelay-format</artifactId>
+      <version>${project.version}</version>
+      <type>test-jar</type>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

@@ -21,4 +21,23 @@
       <artifactId>bcprov-jdk18on</artifactId>
     </dependency>
   </dependencies>
+  <build>
+    <plugins>
+      <!-- Other modules fuzz their parsers with Mutations. -->
+      <plugin>
+        <artifactId>maven-jar-plugin</artifactId>
+        <executions>
+          <execution>
+            <goals>
+              <goal>test-jar</goal>
+            </goals>
+            <configuration>
+              <!-- Even with maven.test.skip, since those modules must resolve it. -->
+              <skip>false</skip>
+            </configuration>
+          </execution>
+        </executions>
+      </plugin>
+    </plugins>
+  </build>
 </project>

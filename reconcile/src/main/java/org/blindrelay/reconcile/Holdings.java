@@ -170,6 +170,8 @@ public final class Holdings {
     } else {
       SpaceAccess access = access(item.space());
       access.check(item, verifier);
+      requireNoCache(
+          space, item instanceof Bundle bundle ? bundle.header().earlierBundles() : item.needs());
       boolean mends = space.knows(item.id());
       space.add(item, alsoWrite);
       if (item instanceof Statement record && record.isAccessRecord()) {
@@ -181,6 +183,11 @@ public final class Holdings {
       }
     }
     observers.forEach(observer -> observer.accept(item));
+  }
+
+  /** Devices do not relay caches, so what needed one might never be acked, nor work built on it. */
+  private static void requireNoCache(SpaceStore space, List<Hash> needs) {
+    FormatException.check(needs.stream().noneMatch(space::isCache), "an item needs a snapshot");
   }
 
   public List<Hash> missingNeeds(Item item) {

@@ -14,6 +14,8 @@ enum Row {
   LOG('L'),
   /** An item's id, to its position. */
   ID('I'),
+  /** The id of an item that is only a cache. */
+  CACHE('H'),
   /** A topic and a position. */
   TOPIC('T'),
   /** A part's id, to its children; in BODIES, to the part. */

@@ -145,6 +145,11 @@ public final class SpaceStore {
     return row != 0 && (row & 1) == 0;
   }
 
+  /** Whether an item is known, and only a cache. */
+  public boolean isCache(Hash item) {
+    return engine.get(INDEX, key(Row.CACHE, item)) != null;
+  }
+
   /** An item's bytes, or null if it is unknown or damaged. */
   public byte @Nullable [] body(Hash item) {
     long position = position(item);
@@ -170,6 +175,9 @@ public final class SpaceStore {
     }
     for (Topic topic : item.topics()) {
       batch.put(INDEX, topicKey(topic, position), EMPTY);
+    }
+    if (item.isCache()) {
+      batch.put(INDEX, key(Row.CACHE, item.id()), EMPTY);
     }
     putIdRow(batch, item.id(), position << 1);
     engine.write(batch.put(BODIES, logKey(position), item.encoded()));

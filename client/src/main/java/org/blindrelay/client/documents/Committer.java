@@ -75,7 +75,7 @@ final class Committer {
   }
 
   private boolean append(LoadedDocument document, Change change, List<Hash> parts) {
-    List<Hash> sources = document.replay().bundlesOf(change.dependencies());
+    List<Hash> sources = document.replay().sourcesOf(change.dependencies());
     return shared.backlog().append(change, sources, parts);
   }
 }

@@ -111,6 +111,7 @@ final class DocumentSource {
   }
 
   boolean isName(String name) {
-    return shared.keyring().topic(address.space(), name).equals(address.topic());
+    return StoredDocument.isFitName(name)
+        && shared.keyring().topic(address.space(), name).equals(address.topic());
   }
 }

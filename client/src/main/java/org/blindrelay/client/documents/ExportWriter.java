@@ -77,12 +77,14 @@ final class ExportWriter {
   private List<Encoder> entries(Bundle bundle) {
     List<Encoder> entries = new ArrayList<>();
     ChangeContext context = bundle.context();
-    if (epochs.add(context.epoch())) {
-      DocumentKey key = source.keys.key(context.epoch());
-      if (key == null) {
-        throw new BlindrelayException(
-            "part of the history waits for a key; sync, and export again");
+    DocumentKey key = source.keys.key(context.epoch());
+    if (key == null) {
+      if (host.missingKeys(address.space()).isEmpty()) {
+        return entries; // It is held, and no edit in effect waits for it.
       }
+      throw new BlindrelayException("part of the history waits for a key; sync, and export again");
+    }
+    if (epochs.add(context.epoch())) {
       entries.add(ExportEntry.KEY.begin().id(context.epoch()).bytes(key.exportSecretBytes()));
     }
     if (authors.add(context.author())) {

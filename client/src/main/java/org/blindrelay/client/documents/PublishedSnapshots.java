@@ -20,6 +20,7 @@ import org.blindrelay.format.Statement;
 import org.blindrelay.format.Topic;
 import org.blindrelay.merge.Document;
 import org.blindrelay.merge.Snapshot;
+import org.blindrelay.reconcile.Holdings;
 import org.blindrelay.reconcile.SnapshotIndex;
 import org.blindrelay.secrets.ContentKey;
 import org.blindrelay.store.Batch;
@@ -142,7 +143,7 @@ final class PublishedSnapshots {
 
   private Verdict check(Statement statement) {
     SnapshotHeader header = header(statement);
-    if (header == null) {
+    if (header == null || !isEpoch(header.epoch())) {
       return Verdict.FALSE;
     }
     Setting setting = setting(header.epoch());
@@ -235,6 +236,14 @@ final class PublishedSnapshots {
       return Verdict.OUTDATED;
     }
     return row == null ? Verdict.UNCHECKED : Verdict.TRUE;
+  }
+
+  /** While records are damaged, any id may be one. */
+  private boolean isEpoch(Hash id) {
+    Holdings holdings = source.shared.holdings();
+    Hash space = source.address.space();
+    return holdings.isAccessDamaged(space)
+        || holdings.access(space).epochs().stream().anyMatch(epoch -> epoch.id().equals(id));
   }
 
   private @Nullable Setting setting(Hash epoch) {

@@ -29,6 +29,9 @@ public final class Replay {
   /** Reading a bundle costs about as much as replaying this many changes. */
   private static final int BUNDLE_WORK = 8;
 
+  /** So many ids fit in a bundle beside the largest change. */
+  private static final int MAX_NAMED_FRONTIER = 1024;
+
   private final Document merged;
   private final DocumentKeys keys;
 
@@ -82,10 +85,13 @@ public final class Replay {
       if (i >= known) {
         apply(keys.decrypt(key, change, isHeld && !neverHeld.contains(change.id())));
       }
-      boolean isFollowed =
-          i + 1 < changes.size() && changes.get(i + 1).dependencies().contains(change.id());
-      if (!isFollowed || merged.hasWaiting()) {
-        bundleOf.put(change.id(), slice.bundle());
+    }
+    for (int i = 0; i < changes.size(); i++) {
+      Hash id = changes.get(i).id();
+      boolean isFollowed = i + 1 < changes.size() && changes.get(i + 1).dependencies().contains(id);
+      // A waiting change is read again from this bundle, so a copy in effect must win.
+      if ((!isFollowed || merged.hasWaiting()) && !(isHeld && bundleOf.containsKey(id))) {
+        bundleOf.put(id, slice.bundle());
       }
     }
     if (bundleOf.size() > trimAbove) {
@@ -127,6 +133,18 @@ public final class Replay {
       }
     }
     return bundles;
+  }
+
+  /**
+   * The bundles that a change with these dependencies must name. A hostile header may leave out
+   * what its changes depend on, so the frontier is named too: an ack then covers the whole past.
+   */
+  List<Hash> sourcesOf(List<Hash> dependencies) {
+    Set<Hash> sources = new TreeSet<>(bundlesOf(dependencies));
+    if (!sources.isEmpty()) {
+      frontier.stream().limit(MAX_NAMED_FRONTIER).forEach(sources::add);
+    }
+    return new ArrayList<>(sources);
   }
 
   /** The changes that lack a dependency. A snapshot leaves them out. */

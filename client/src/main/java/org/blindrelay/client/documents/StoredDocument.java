@@ -351,11 +351,15 @@ final class StoredDocument implements Document {
         cause);
   }
 
+  static boolean isFitName(String name) {
+    return !name.isEmpty()
+        && UTF_8.newEncoder().canEncode(name)
+        && name.getBytes(UTF_8).length <= MAX_NAME_BYTES
+        && name.chars().noneMatch(Character::isISOControl);
+  }
+
   private static String checkName(String what, String name) {
-    if (name.isEmpty()
-        || !UTF_8.newEncoder().canEncode(name)
-        || name.getBytes(UTF_8).length > MAX_NAME_BYTES
-        || name.chars().anyMatch(Character::isISOControl)) {
+    if (!isFitName(name)) {
       throw new BlindrelayException(
           what
               + " needs a name of 1 to "

@@ -69,6 +69,10 @@ final class Tablet {
   void pullFrom(Tablet other) {
     office.carry(office.admin, core);
     office.carry(other.core, core);
+    keepUp();
+  }
+
+  void keepUp() {
     boolean more = true;
     while (more) {
       more = core.transact(core.documents()::afterSync);

@@ -1,0 +1,182 @@
+package org.blindrelay.client.documents;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.gson.JsonObject;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.OutputStream;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.LongStream;
+import org.blindrelay.client.Document;
+import org.blindrelay.client.VerifiedHistory;
+import org.blindrelay.client.internal.Core;
+import org.blindrelay.client.internal.Office;
+import org.blindrelay.format.Bundle;
+import org.blindrelay.format.Change;
+import org.blindrelay.format.Hash;
+import org.blindrelay.format.Item;
+import org.blindrelay.format.Mutations;
+import org.blindrelay.format.Part;
+import org.blindrelay.format.Signer;
+import org.blindrelay.format.Statement;
+import org.blindrelay.format.Topic;
+import org.blindrelay.reconcile.SnapshotIndex;
+import org.blindrelay.secrets.ChunkCipher;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.MethodSource;
+
+class HostileMemberTest {
+  @ParameterizedTest
+  @EnumSource
+  void honestDevicesAgreeAndWorkOnWhenAWriter(Misdeed misdeed) {
+    Vandal vandal = new Vandal(1);
+    Jury jury = new Jury(vandal);
+
+    misdeed.commit(vandal);
+
+    JsonObject report = jury.deliberate().report().read();
+    if (misdeed != Misdeed.DOES_NOT_PARSE) {
+      assertThat(report.get("n").getAsLong()).isEqualTo(1000 + 1_000_000L * edits(misdeed));
+    }
+  }
+
+  /** How many of the vandal's tallies are valid edits, however oddly they were sent. */
+  private static int edits(Misdeed misdeed) {
+    return switch (misdeed) {
+      case FOLLOWS_A_CHANGE_WITH_A_DANGLING_ONE,
+          SEALS_A_CHANGE_THRICE,
+          FORKS_ITS_CHAIN,
+          NAMES_A_WRONG_EPOCH_OR_GRANT ->
+          1;
+      case DEPENDS_ON_A_BUNDLE_THAT_IT_DOES_NOT_NAME -> 2;
+      case MAKES_MANY_HEADS -> 1200;
+      default -> 0;
+    };
+  }
+
+  static LongStream seeds() {
+    return LongStream.range(0, 6L * Integer.getInteger("fuzz.scale", 1));
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void theyDoWhenMisdeedsHonestWorkAndARemovalAreMixed(long seed) {
+    Vandal vandal = new Vandal(seed);
+    Jury jury = new Jury(vandal);
+    Office office = vandal.office;
+    List<Misdeed> misdeeds = List.of(Misdeed.values());
+    int removalAt = vandal.random.nextInt(8);
+    for (int step = 0; step < 6; step++) {
+      misdeeds.get(vandal.random.nextInt(misdeeds.size())).commit(vandal);
+      Core target = vandal.random.nextBoolean() ? vandal.honest.core : office.admin;
+      for (Item item : vandal.signed) {
+        if (vandal.random.nextInt(4) > 0) {
+          vandal.offer(item, target);
+        }
+      }
+      if (step == removalAt) {
+        office.admin.remove(vandal.space, "vandal");
+      }
+      if (vandal.honest.report().exists()) {
+        vandal.honest.report().edit(Misdeed::touchEverything);
+      }
+      office.carry(vandal.honest.core, vandal.own.core);
+    }
+
+    jury.deliberate();
+  }
+
+  @Test
+  void aWaitingChangeThatWasSealedTwiceKeepsItsEffectAcrossASnapshot() {
+    Vandal vandal = new Vandal(1);
+    Change late = vandal.change(vandal.heads(), new byte[0]);
+    Change waiting = vandal.change(List.of(late.id()), vandal.tally());
+    Bundle kept = vandal.bundle(waiting);
+    vandal.office.carry(vandal.own.core, vandal.office.admin);
+    vandal.office.admin.remove(vandal.space, "vandal");
+    vandal.bundle(kept.id(), List.of(), waiting);
+    Tablet honest = vandal.honest;
+    honest.pullFrom(vandal.own);
+    honest.count(1100);
+    honest.restart();
+
+    vandal.offer(vandal.bundle(late), honest.core);
+
+    assertThat(honest.report().read().get("n").getAsLong()).isEqualTo(1_001_100);
+  }
+
+  @Test
+  void removingTheMakerOfAUselessKeyLetsTheHistoryBeExportedAgain() {
+    Vandal vandal = new Vandal(1);
+    Misdeed.WRITES_UNDER_A_KEY_THAT_NOBODY_HAS.commit(vandal);
+    vandal.honest.pullFrom(vandal.own);
+    Document report = vandal.honest.report();
+    assertThatThrownBy(() -> report.exportHistory(OutputStream.nullOutputStream()))
+        .hasMessageContaining("waits for a key");
+
+    vandal.office.carry(vandal.own.core, vandal.office.admin);
+    vandal.office.admin.remove(vandal.space, "vandal");
+    vandal.honest.pullFrom(vandal.own);
+    ByteArrayOutputStream out = new ByteArrayOutputStream();
+    report.exportHistory(out);
+
+    assertThat(VerifiedHistory.read(new ByteArrayInputStream(out.toByteArray())).value())
+        .isEqualTo(report.read());
+  }
+
+  @Test
+  void aSnapshotUnderARecordThatIsNoEpochIsCalledFalse() {
+    Vandal vandal = new Vandal(1);
+    SnapshotHeader truth = vandal.snapshot().header();
+    SnapshotHeader lie =
+        new SnapshotHeader(
+            truth.document(),
+            vandal.context.grant(),
+            truth.access(),
+            truth.frontier(),
+            truth.bundleCount(),
+            truth.changeCount(),
+            truth.manifestName(),
+            truth.manifest());
+    vandal.snapshotHeader(SnapshotIndex.topicOf(vandal.report), lie.needs(), lie.encode(Hash.ZERO));
+
+    vandal.honest.pullFrom(vandal.own);
+
+    assertThat(vandal.honest.report().warnings())
+        .singleElement()
+        .asString()
+        .contains("vandal published");
+  }
+
+  @Test
+  void mutatedSnapshotHeadersAndAttachmentReferencesAreRefusedClearly() {
+    Vandal vandal = new Vandal(1);
+    SnapshotHeader truth = vandal.snapshot().header();
+    Signer signer = vandal.own.core.signer();
+    Topic topic = SnapshotIndex.topicOf(vandal.report);
+    Mutations.fuzz(
+        truth.encode(Hash.ZERO),
+        500,
+        bytes ->
+            SnapshotHeader.of(
+                Statement.snapshot(vandal.space, signer, topic, truth.needs(), List.of(), bytes)));
+
+    Map<Hash, Part> parts = new HashMap<>();
+    ChunkCipher cipher = ChunkCipher.generate(vandal.random);
+    Blob file = Blob.write(vandal.noise(70_000), cipher, part -> parts.put(part.id(), part));
+    Preview holder = new Preview(null, parts, List.of(), List.of(), Hash.ZERO);
+    Mutations.fuzz(
+        new Attachment(cipher, file).encode(),
+        1000,
+        bytes -> {
+          Attachment attachment = Attachment.decode(bytes);
+          attachment.content().read(attachment.cipher(), holder::kept);
+        });
+  }
+}
