@@ -55,3 +55,11 @@ app that embeds the client must use the gRPC version that it was built with.
 so a fast sender could fill the heap. After each 512 KiB, a link asks gRPC for the next frame from a
 task on that same loop. A sender thus waits whenever the loop is behind, and the protocol classes
 need not know.
+
+## Server CPU for each connection
+
+After 6,000 connections a node still spent about 2.6 ms on each. In a profile, 37% was compiled Java,
+26% the kernel, 20% the JVM itself (mostly its compiler) and only 12% BoringSSL. Two helper pools
+took 18%, so the handshake and the closing of a link now stay on Netty's thread. Side by side, over
+four runs of 1,000, that gave 2.9 ms against 3.1 ms: less than the profile promised, and close to the
+noise.
