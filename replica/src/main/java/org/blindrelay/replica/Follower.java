@@ -30,7 +30,7 @@ final class Follower {
   static final int RETRY_MILLIS = 250;
   private static final int TIMEOUT_MILLIS = 2000;
   private static final int REPAIR_EVERY_MILLIS = 4000;
-  private static final int MAX_REPAIRS = 1024;
+  static final int MAX_REPAIRS = 1024;
 
   /** A reply to any of this many polls counts, so a peer slower than the timeout is still heard. */
   private static final int MAX_OPEN_POLLS = 16;
@@ -174,23 +174,32 @@ final class Follower {
     if (loop.nowMillis() >= repairAt) {
       repairAt = loop.nowMillis() + REPAIR_EVERY_MILLIS;
       replica.tidy();
-      repair();
+      repair(unused -> {});
     }
     poll();
   }
 
-  private void repair() {
+  /** Asks the peer for what is damaged here. {@code done} is told whether it answered in full. */
+  void repair(Consumer<Boolean> done) {
     Map<Hash, List<Store.Damage>> bySpace = new LinkedHashMap<>();
     for (Store.Damage damage : store.damage(MAX_REPAIRS)) {
       bySpace.computeIfAbsent(damage.space(), unused -> new ArrayList<>()).add(damage);
     }
+    List<Boolean> answers = new ArrayList<>();
+    Consumer<Boolean> answered =
+        complete -> {
+          answers.add(complete);
+          if (answers.size() > bySpace.size()) {
+            done.accept(!answers.contains(false));
+          }
+        };
     bySpace.forEach(
         (space, damage) -> {
           String what = damage.size() + " damaged objects in space " + space;
           replica.shard.host.events().log(what + ", such as " + damage.get(0).id());
-          replica.shard.pulls.add(
-              job(space, pull -> pull.repair(damage), () -> true, unused -> {}));
+          replica.shard.pulls.add(job(space, pull -> pull.repair(damage), () -> true, answered));
         });
+    answered.accept(true);
   }
 
   void pullNow(Hash space) {

@@ -42,6 +42,7 @@ final class Replica {
   private boolean started;
   private boolean waitingOutLeases;
   private boolean oldLeasesOver;
+  private boolean repairing;
   private boolean voting;
   private boolean tidyDue;
 
@@ -174,10 +175,15 @@ final class Replica {
             considerVoting();
           });
     }
-    if (!voting && oldLeasesOver && followers.stream().allMatch(Follower::isCaughtUp)) {
-      voting = true;
-      shard.host.votes().run();
+    if (!repairing && oldLeasesOver && followers.stream().allMatch(Follower::isCaughtUp)) {
+      repairing = true;
+      new LastRepairs(holdings.store(), shard.loop, followers, this::vote).start();
     }
+  }
+
+  private void vote() {
+    voting = true;
+    shard.host.votes().run();
   }
 
   private void added(Item item) {
