@@ -11,6 +11,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
+import org.blindrelay.format.Bundle;
 import org.blindrelay.format.FormatException;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.Item;
@@ -95,7 +96,7 @@ final class Fetcher {
     wants.forEach(want -> (want.isPart ? unaskedParts : unasked).add(want));
   }
 
-  /** Leaves the items' parts alone. */
+  /** Leaves records' parts alone. A bundle is never stored without its attachments. */
   Fetcher withoutParts() {
     withParts = false;
     return this;
@@ -261,7 +262,7 @@ final class Fetcher {
     List<Hash> missing =
         holdings.missingParts(
             space,
-            withParts ? intake.wantedParts(item) : List.of(),
+            withParts || item instanceof Bundle ? intake.wantedParts(item) : List.of(),
             (part, children) -> intake.wantedChildren(item, part, children));
     for (Hash part : missing) {
       if (triedParts.add(part)) {
