@@ -37,6 +37,7 @@ final class Acks {
   private final Tally tally;
   private final SyncListener listener;
   private final Map<Hash, Entry> confirmed = new LinkedHashMap<>();
+  private final List<Entry> untold = new ArrayList<>();
   private final Set<Hash> rejectedOnce = new HashSet<>();
   private final Set<Hash> neverSent = new HashSet<>();
   private final Set<Hash> warnedSpaces = new LinkedHashSet<>();
@@ -100,12 +101,10 @@ final class Acks {
         host.outbox().put(batch, entry.withSaved(true));
         tally.changesSent += entry.changes();
         tally.progress++;
-        Item item = item(entry);
-        if (item != null) {
-          listener.acked(item);
-        }
+        untold.add(entry);
       }
     }
+    tellListener();
     if (!ids.isEmpty()) {
       Receipts.put(batch, ids, pair);
       engine().write(batch);
@@ -167,8 +166,23 @@ final class Acks {
 
   /** A quorum has been read since these acks, so saved cursors now cover their items. */
   void retireConfirmed() {
+    tellListener();
     host.outbox().remove(new ArrayList<>(confirmed.values()));
     confirmed.clear();
+  }
+
+  /** An item whose copy here is damaged waits for its repair. */
+  private void tellListener() {
+    List<Entry> entries = List.copyOf(untold);
+    untold.clear();
+    for (Entry entry : entries) {
+      Item item = item(entry);
+      if (item != null) {
+        listener.acked(item);
+      } else {
+        untold.add(entry);
+      }
+    }
   }
 
   private Engine engine() {
