@@ -19,7 +19,6 @@ import org.blindrelay.client.Document;
 import org.blindrelay.client.SyncOptions;
 import org.blindrelay.client.SyncResult;
 import org.blindrelay.format.BlindrelayException;
-import org.blindrelay.format.Bundle;
 import org.blindrelay.format.Notice;
 import org.blindrelay.simulation.check.Edits;
 import org.blindrelay.simulation.check.Freshness;
@@ -49,14 +48,15 @@ final class Calm {
 
   void demandProgress() {
     world.note("calm", "");
-    if (!world.scenario.host().keepsAcks()) {
-      world.ledger.entries().stream().filter(this::isLostForGood).forEach(lostNotices::add);
-    }
+    noteLostNotices();
     await(() -> world.servers.stream().allMatch(Server::isVoting), () -> "a replica never votes");
     await(
         () -> world.tablets.stream().noneMatch(tablet -> tablet.run().syncing),
         () -> "a sync outlasts its timeout");
     syncEveryone();
+    if (world.scenario.host().lies()) {
+      noteLostNotices(); // Forged receipts may have been on their way.
+    }
     onEveryTablet(this::editOnce);
     int passes = 0;
     do {
@@ -73,6 +73,12 @@ final class Calm {
                     .map(Ledger.Entry::name)
                     .toList()
                 + " never gets three copies");
+  }
+
+  private void noteLostNotices() {
+    if (!world.scenario.host().keepsAcks()) {
+      world.ledger.entries().stream().filter(this::isLostForGood).forEach(lostNotices::add);
+    }
   }
 
   /**
@@ -137,7 +143,8 @@ final class Calm {
     List<Ledger.Entry> survivors = survivors();
     for (Tablet tablet : world.tablets) {
       Set<ByteString> onDisk = tablet.image().disk().bodies();
-      List<Ledger.Entry> due = Freshness.due(world.ledger, survivors, tablet.id, onDisk);
+      List<Ledger.Entry> due =
+          Freshness.due(world.ledger, survivors, tablet.id, tablet.image().disk().everFsynced());
       for (Ledger.Entry lost : lostNotices) {
         if (lost.item() instanceof Notice notice && notice.recipient().equals(tablet.id)) {
           world.note("known gap: a lost notice hides a space", tablet);
@@ -190,8 +197,7 @@ final class Calm {
       for (Ledger.Entry entry : world.ledger.entries()) {
         if (onDisk.contains(entry.body())
             && !entry.item().isCache()
-            && !(entry.item() instanceof Bundle
-                && world.edits.wasRemoved(entry.item().space(), tablet.id))) {
+            && !world.edits.wasRemoved(entry.item().space(), tablet.id)) {
           survivors.add(entry);
         }
       }

@@ -6,13 +6,16 @@ import static org.blindrelay.simulation.machine.Scheduler.SECOND;
 import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
+import java.util.function.Predicate;
 import org.blindrelay.simulation.machine.Disk;
 import org.blindrelay.simulation.machine.Scheduler;
+import org.blindrelay.wire.Frame;
 
 /** What befalls devices. */
 final class DeviceFaults {
   private static final int MAX_CLONES = 2;
+  private static final List<Predicate<Frame>> MOMENTS =
+      List.of(frame -> frame.getRead().getLeaseMs() > 0, Frame::hasPut);
 
   private final World world;
   private final Scheduler dice;
@@ -25,28 +28,27 @@ final class DeviceFaults {
   }
 
   List<Runnable> all() {
-    return Stream.<Consumer<Tablet>>of(
-            this::crash,
-            tablet -> duringFsync(tablet, this::crash),
-            this::sleep,
-            tablet -> duringFsync(tablet, this::sleep),
-            this::restore,
-            this::cloneIt,
-            this::fillDisk,
-            this::rot)
-        .<Runnable>map(fault -> () -> fault.accept(dice.pick(world.tablets)))
-        .toList();
+    return new Ambushes<>(world, world.tablets, tablet -> tablet.run().program, MOMENTS)
+        .arm(
+            List.of(
+                this::crash,
+                tablet -> duringFsync(tablet, this::crash),
+                this::sleep,
+                this::sleep,
+                tablet -> duringFsync(tablet, this::sleep),
+                this::restore,
+                this::cloneIt,
+                this::fillDisk,
+                this::rot));
   }
 
   private void duringFsync(Tablet tablet, Consumer<Tablet> fault) {
     Runnable strike =
         () -> {
-          if (world.isStormy()) {
-            world.note("device struck during an fsync", tablet);
-            fault.accept(tablet);
-          }
+          world.note("device struck during an fsync", tablet);
+          fault.accept(tablet);
         };
-    tablet.image().disk().duringNextFsync(strike);
+    tablet.image().disk().duringNextFsync(world.ifStormy(strike));
   }
 
   private void crash(Tablet tablet) {

@@ -94,7 +94,7 @@ final class Forger {
   }
 
   /** Another item, perhaps of another space; or a flipped bit, in the signature or anywhere. */
-  private ByteString body(ByteString truth) {
+  ByteString body(ByteString truth) {
     if (truth.isEmpty() || dice.chance(0.3)) {
       return anyItem().body();
     }

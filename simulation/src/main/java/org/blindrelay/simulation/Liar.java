@@ -21,6 +21,7 @@ import org.blindrelay.wire.Read;
 import org.blindrelay.wire.Receipt;
 import org.blindrelay.wire.Release;
 import org.blindrelay.wire.Stored;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A hostile host during the storm: it stands between devices and their gateways. As a lying cluster
@@ -33,6 +34,10 @@ final class Liar implements Network.Tap {
   private final double share;
   private final boolean hasAllKeys;
   private final Map<Socket, Map<Long, Read>> reads = new HashMap<>();
+
+  /** By the reader and its asks. */
+  private final Map<List<Object>, List<Frame>> answers = new HashMap<>();
+
   private final Map<Frame.BodyCase, List<Frame>> overheard = new HashMap<>();
 
   Liar(World world) {
@@ -54,6 +59,11 @@ final class Liar implements Network.Tap {
     }
     List<Frame> earlier = overheard.computeIfAbsent(frame.getBodyCase(), kind -> new ArrayList<>());
     earlier.add(frame);
+    Read read = reads.getOrDefault(from.other(), Map.of()).get(frame.getRequest());
+    if (read != null && frame.hasAnswer()) {
+      List<Object> question = List.of(from.other().program(), read.getAsksList());
+      answers.computeIfAbsent(question, unused -> new ArrayList<>()).add(frame);
+    }
     if (!dice.chance(share)) {
       return List.of(frame);
     } else if (dice.chance(0.2)) {
@@ -64,14 +74,23 @@ final class Liar implements Network.Tap {
       world.note("lie: withheld " + frame.getBodyCase(), receiver);
       return List.of();
     }
-    world.note("lie: altered " + frame.getBodyCase(), receiver);
-    return List.of(alter(from, receiver, frame).build());
+    Frame lie = alter(receiver, read, frame).build();
+    if (!lie.equals(frame)) {
+      world.note("lie: altered " + frame.getBodyCase(), receiver);
+    }
+    return List.of(lie);
   }
 
   private List<Frame> request(Socket from, Frame frame) {
     if (frame.hasRead()) {
       reads.computeIfAbsent(from, s -> new HashMap<>()).put(frame.getRequest(), frame.getRead());
-      if (dice.chance(share / 2)) {
+      List<Frame> stale = answers.get(List.of(from.program(), frame.getRead().getAsksList()));
+      if (stale != null && dice.chance(share)) {
+        world.note("lie: a whole quorum's stale answers", from.program().host());
+        stale.forEach(
+            old -> from.other().transmit(old.toBuilder().setRequest(frame.getRequest()).build()));
+        return List.of();
+      } else if (dice.chance(share / 2)) {
         world.note("lie: lease released early", from.program().host());
         Release.Builder release = Release.newBuilder().setNonce(frame.getRead().getNonce());
         return List.of(frame, Frame.newBuilder().setRelease(release).build());
@@ -99,17 +118,16 @@ final class Liar implements Network.Tap {
     }
   }
 
-  private Frame.Builder alter(Socket gateway, Tablet reader, Frame frame) {
+  private Frame.Builder alter(Tablet reader, @Nullable Read read, Frame frame) {
     Frame.Builder lie = frame.toBuilder();
     return switch (frame.getBodyCase()) {
       case OBJECTS -> lie.setObjects(forger.objects(frame.getObjects()));
       case LISTING -> lie.setListing(forger.listing(frame.getListing(), null));
       case TREE_NODES -> lie.setTreeNodes(forger.tree(frame.getTreeNodes()));
+      case PUSH ->
+          lie.setPush(frame.getPush().toBuilder().setItem(forger.body(frame.getPush().getItem())));
       case STORED -> lie.setStored(Stored.getDefaultInstance());
-      case ANSWER -> {
-        Read read = reads.getOrDefault(gateway.other(), Map.of()).get(frame.getRequest());
-        yield read == null ? lie : lie.setAnswer(answer(reader, read, frame));
-      }
+      case ANSWER -> read == null ? lie : lie.setAnswer(answer(reader, read, frame));
       case RECEIPT -> {
         Receipt.Builder receipt = frame.getReceipt().toBuilder();
         int node = dice.between(0, world.servers.size() - 1);

@@ -42,15 +42,17 @@ record Scenario(
     }
   }
 
+  /** Most runs are long enough for replicas to restart twice. Some are short and busy instead. */
   static Scenario draw(Scheduler dice) {
+    boolean busy = dice.chance(0.15);
     return new Scenario(
         dice.chance(0.76) ? Host.HONEST : Host.values()[dice.between(1, 3)],
         dice.between(3, 5),
         dice.between(1, 3),
         dice.between(1, 2),
         dice.between(3, 4),
-        dice.span(900 * MILLI, 3 * SECOND),
+        busy ? dice.span(150 * MILLI, 500 * MILLI) : dice.span(900 * MILLI, 3 * SECOND),
         dice.span(150 * MILLI, 2 * SECOND),
-        dice.span(8 * SECOND, 20 * SECOND));
+        busy ? dice.span(2 * SECOND, 6 * SECOND) : dice.span(8 * SECOND, 20 * SECOND));
   }
 }

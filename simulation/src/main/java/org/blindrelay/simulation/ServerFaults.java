@@ -6,7 +6,7 @@ import static org.blindrelay.simulation.machine.Scheduler.SECOND;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Consumer;
+import java.util.function.BiPredicate;
 import java.util.function.Predicate;
 import org.blindrelay.simulation.machine.Disk;
 import org.blindrelay.simulation.machine.Program;
@@ -19,65 +19,33 @@ final class ServerFaults {
   private static final List<Predicate<Frame>> MOMENTS =
       List.of(Frame::hasReceipt, Frame::hasReceipt, Frame::hasAnswer, Frame::hasFeed);
 
-  /** A fault that waits for a server to send some frame. */
-  private record Ambush(Predicate<Frame> moment, Consumer<Server> fault) {}
-
   private final World world;
   private final Scheduler dice;
-  private final List<Ambush> ambushes = new ArrayList<>();
+  private final Workload workload;
 
-  ServerFaults(World world) {
+  ServerFaults(World world, Workload workload) {
+    this.workload = workload;
     this.world = world;
     this.dice = world.scheduler;
   }
 
   List<Runnable> all() {
-    world.network.tap(
-        (socket, frame) -> {
-          spring(socket.program(), frame);
-          return List.of(frame);
-        });
-    List<Consumer<Server>> faults =
-        List.of(
-            this::kill,
-            this::cutPower,
-            this::cutPowerDuringFsync,
-            this::pause,
-            this::loseDisk,
-            this::loseDisk,
-            this::leaveGhost,
-            this::leaveGhost,
-            this::fillDisk,
-            this::rot,
-            unused -> restartAll());
-    List<Runnable> all = new ArrayList<>();
-    faults.forEach(fault -> all.add(() -> strike(fault)));
-    return all;
-  }
-
-  private void strike(Consumer<Server> fault) {
-    if (dice.chance(0.5)) {
-      fault.accept(dice.pick(world.servers));
-    } else {
-      ambushes.add(new Ambush(dice.pick(MOMENTS), fault));
-    }
-  }
-
-  private void spring(Program sender, Frame frame) {
-    if (!ambushes.isEmpty() && ambushes.get(0).moment.test(frame)) {
-      for (Server server : world.servers) {
-        if (server.program().equals(sender)) {
-          Consumer<Server> fault = ambushes.remove(0).fault;
-          dice.after(dice.span(1, 5 * MILLI), () -> ifStormy(() -> fault.accept(server)));
-        }
-      }
-    }
-  }
-
-  private void ifStormy(Runnable fault) {
-    if (world.isStormy()) {
-      fault.run();
-    }
+    return new Ambushes<>(world, world.servers, Server::program, MOMENTS)
+        .arm(
+            List.of(
+                this::kill,
+                this::cutPower,
+                this::cutPowerDuringFsync,
+                this::pause,
+                this::loseDisk,
+                this::loseDisk,
+                this::loseDiskWhileAnotherLags,
+                unused -> restartUnderLeases(),
+                this::leaveGhost,
+                this::leaveGhost,
+                this::fillDisk,
+                this::rot,
+                unused -> restartAll()));
   }
 
   private long outage() {
@@ -95,15 +63,12 @@ final class ServerFaults {
   }
 
   private void cutPowerDuringFsync(Server server) {
-    server
-        .disk()
-        .duringNextFsync(
-            () ->
-                ifStormy(
-                    () -> {
-                      world.note("server loses power during an fsync", server);
-                      server.cutPower(outage());
-                    }));
+    Runnable fault =
+        () -> {
+          world.note("server loses power during an fsync", server);
+          server.cutPower(outage());
+        };
+    server.disk().duringNextFsync(world.ifStormy(fault));
   }
 
   private void restartAll() {
@@ -122,7 +87,52 @@ final class ServerFaults {
       world.note(wiped ? "server disk wiped" : "server disk rolled back", server);
       server.replaceDisk(wiped ? world.newDisk() : server.oldDisk(), outage());
       world.checkAckedItemsSurvive();
+      if (dice.chance(0.3)) {
+        slowCatchUp(server);
+      }
     }
+  }
+
+  /** A small store is rebuilt within the wait for old leases, which would hide an early vote. */
+  private void slowCatchUp(Server server) {
+    List<Server> sources = dice.chance(0.5) ? world.servers : List.of(dice.pick(world.servers));
+    List<String> hosts = sources.stream().map(Server::toString).toList();
+    world.network.add(
+        new Weather(
+            Weather.Effect.LOSE,
+            (from, to) -> hosts.contains(from.host()) && to.host().equals(server.toString()),
+            Frame::hasObjects,
+            1,
+            world.endOfFault(4 * SECOND, 12 * SECOND)));
+  }
+
+  /** New acks then rest on two copies, and one of them goes. */
+  private void loseDiskWhileAnotherLags(Server server) {
+    Predicate<Frame> data = frame -> frame.hasPut() || frame.hasObjects();
+    long until = world.endOfFault(6 * SECOND, 14 * SECOND);
+    world.network.add(new Weather(Weather.Effect.LOSE, toAnother(server), data, 1, until));
+    dice.after(dice.span(100 * MILLI, 3 * SECOND), world.ifStormy(() -> loseDisk(server)));
+  }
+
+  /** Every replica forgets its leases while their answers are on the way, and writers rush in. */
+  private void restartUnderLeases() {
+    long until = world.endOfFault(150 * MILLI, 500 * MILLI);
+    BiPredicate<Program, Program> toDevices = (from, to) -> world.tabletOf(to) != null;
+    world.network.add(new Weather(Weather.Effect.HOLD, toDevices, Frame::hasAnswer, 1, until));
+    Runnable restart =
+        () -> {
+          world.note("whole cluster restarts under leases", "");
+          world.servers.forEach(server -> server.cutPower(dice.now()));
+          dice.after(dice.span(20 * MILLI, 100 * MILLI), world.ifStormy(workload::rush));
+        };
+    dice.after(dice.span(5 * MILLI, 50 * MILLI), world.ifStormy(restart));
+  }
+
+  private BiPredicate<Program, Program> toAnother(Server server) {
+    List<Server> others = new ArrayList<>(world.servers);
+    others.remove(server);
+    String host = dice.pick(others).toString();
+    return (from, to) -> to.host().equals(host);
   }
 
   /** The old process lasts longest if it sleeps, or hears nothing from other replicas. */

@@ -13,7 +13,8 @@ final class Storm {
 
   static void start(World world, Workload workload) {
     List<Runnable> all = new ArrayList<>(new NetworkFaults(world).all());
-    all.addAll(new ServerFaults(world).all());
+    ServerFaults serverFaults = new ServerFaults(world, workload);
+    all.addAll(serverFaults.all());
     all.addAll(new DeviceFaults(world, workload).all());
     Scheduler dice = world.scheduler;
     double share = dice.pick(List.of(0.15, 0.3, 0.6, 1.0));
@@ -24,7 +25,7 @@ final class Storm {
       world.network.tap(new Liar(world));
     } else if (world.scenario.host() == Scenario.Host.FORGETFUL) {
       long storm = world.scenario.storm();
-      dice.at(dice.span(storm / 3, storm), new ServerFaults(world)::restoreAll);
+      dice.at(dice.span(storm / 3, storm), serverFaults::restoreAll);
     }
   }
 

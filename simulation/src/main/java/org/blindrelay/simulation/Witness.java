@@ -76,7 +76,8 @@ final class Witness implements SyncListener {
       acked.subList(run.acksBeforeLastRead, acked.size()).clear();
     }
     Set<ByteString> onDisk = run.image.disk().bodies();
-    List<Ledger.Entry> due = Freshness.due(world.ledger, acked, tablet.id, onDisk);
+    List<Ledger.Entry> due =
+        Freshness.due(world.ledger, acked, tablet.id, run.image.disk().everFsynced());
     due.removeIf(entry -> accessOnly && entry.item() instanceof Bundle);
     List<Ledger.Entry> missing = Freshness.missing(due, onDisk);
     if (!missing.isEmpty()) {

@@ -18,6 +18,7 @@ import org.blindrelay.store.StoreException;
 /** What users do during the storm. A device may refuse any of it. */
 final class Workload {
   private static final int MAX_SPACES = 3;
+  private static final int BURST_BUNDLES = 70;
 
   private final World world;
   private final Scheduler dice;
@@ -25,6 +26,7 @@ final class Workload {
   private final double attachmentShare;
   private final double removalShare;
   private final double subscriberShare;
+  private int bursts;
 
   Workload(World world) {
     this.world = world;
@@ -32,6 +34,7 @@ final class Workload {
     this.peerShare = dice.pick(List.of(0.0, 0.1, 0.3));
     this.attachmentShare = dice.pick(List.of(0.0, 0.05, 0.2));
     this.subscriberShare = dice.pick(List.of(0.0, 0.0, 0.3));
+    this.bursts = dice.chance(0.05) ? 1 : 0;
     this.removalShare = dice.pick(List.of(0.0, 0.0, 0.5));
   }
 
@@ -52,6 +55,11 @@ final class Workload {
         });
   }
 
+  /** Everyone acts at once. */
+  void rush() {
+    world.tablets.forEach(tablet -> tablet.run().act(this::visit));
+  }
+
   private void visit(Tablet.Run run) {
     if (run.tablet().id.equals(world.tablets.get(0).id) && dice.chance(0.35)) {
       attempt(run, () -> administer(run));
@@ -63,6 +71,10 @@ final class Workload {
       boolean attaches = dice.chance(attachmentShare);
       attempt(run, attaches ? () -> Writer.attach(run, place) : () -> Writer.edit(run, place));
     }
+    if (!places.isEmpty() && bursts > 0 && dice.chance(0.2)) {
+      bursts--;
+      attempt(run, () -> burst(run, dice.pick(places)));
+    }
     Tablet shipmate = dice.pick(world.tablets);
     if (dice.chance(peerShare) && !shipmate.id.equals(run.tablet().id)) {
       new Meeting(run).dial(shipmate);
@@ -73,6 +85,15 @@ final class Workload {
         Uplink.subscribe(run);
       }
       Uplink.sync(run, options.withAccessOnly(dice.chance(0.04)), result -> {});
+    }
+  }
+
+  /** Enough bundles for the Merkle tree to branch, and for a new reader to prefer it to a log. */
+  private void burst(Tablet.Run run, Edits.Place place) {
+    world.note("burst of bundles", run.tablet());
+    for (int left = BURST_BUNDLES; left > 0; left--) {
+      Writer.edit(run, place);
+      run.core.seal();
     }
   }
 

@@ -94,6 +94,15 @@ final class World {
     return scheduler.now() < scenario.storm();
   }
 
+  /** A fault that does nothing if its moment comes after the storm. */
+  Runnable ifStormy(Runnable fault) {
+    return () -> {
+      if (isStormy()) {
+        fault.run();
+      }
+    };
+  }
+
   /** When a fault that starts now ends. None outlasts the storm. */
   long endOfFault(long min, long max) {
     return Math.min(scenario.storm(), scheduler.now() + scheduler.span(min, max));

@@ -20,10 +20,10 @@ public final class Freshness {
 
   /**
    * Those of the items that are in the device's inbox, or in a space that one of them grants to it.
-   * A space is left out only if the device's disk holds its removal from there.
+   * A space is left out only if the device's disk has held its removal from there.
    */
   public static List<Ledger.Entry> due(
-      Ledger ledger, List<Ledger.Entry> items, PublicKey device, Set<ByteString> onDisk) {
+      Ledger ledger, List<Ledger.Entry> items, PublicKey device, Set<ByteString> everOnDisk) {
     Set<Hash> spaces = new HashSet<>(Set.of(Notice.inboxOf(device)));
     for (Ledger.Entry entry : items) {
       if (entry.item() instanceof Statement record
@@ -32,7 +32,7 @@ public final class Freshness {
       }
     }
     for (Ledger.Entry entry : ledger.entries()) {
-      if (onDisk.contains(entry.body()) && removes(entry, device)) {
+      if (everOnDisk.contains(entry.body()) && removes(entry, device)) {
         spaces.remove(entry.item().space());
       }
     }

@@ -53,7 +53,7 @@ final class FrameText {
     return "ask "
         + listing.getIndex()
         + " "
-        + listing.getStatus()
+        + listing.getStatus().name()
         + listing.getIncarnationsList()
         + ids(listing.getIds());
   }
