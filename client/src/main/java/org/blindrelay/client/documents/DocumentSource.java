@@ -86,8 +86,13 @@ final class DocumentSource {
     return shared.keyring().isHeld(slice.bundle(), slice.header());
   }
 
+  /** Whatever is merged while a record is damaged gets a version of its own, and is redone. */
   byte[] accessVersion() {
-    return shared.keyring().accessVersion(address.space());
+    return isAccessDamaged() ? new byte[1] : shared.keyring().accessVersion(address.space());
+  }
+
+  boolean isAccessDamaged() {
+    return shared.holdings().isAccessDamaged(address.space());
   }
 
   /** Whether a published snapshot is by a member, and knows of the removals that we do. */

@@ -108,6 +108,10 @@ final class LoadedDocument {
 
   /** Throws rather than let a reader take a state that lacks stored changes for the whole. */
   Document undamaged() {
+    if (source.isAccessDamaged()) {
+      throw new BlindrelayException(
+          "an access record of this space is damaged on this device; sync to repair it");
+    }
     unread.forEach(
         (bundle, epoch) -> {
           if (epoch.equals(Hash.ZERO)) {

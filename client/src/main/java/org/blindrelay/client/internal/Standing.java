@@ -34,7 +34,7 @@ public final class Standing {
       if (damaged.contains(space.id()) && workspace.holdings.isAccessDamaged(space.id())) {
         notices.add(
             ("An access record of " + space.label() + " is damaged on this device.")
-                + " Until a sync mends it, held edits may show and nothing can be written.");
+                + " Until a sync mends it, nothing in it can be read or written.");
       }
       if (space.role() != null) {
         reportNamesake(space, notices);

@@ -129,6 +129,21 @@ class LoadingTest {
   }
 
   @Test
+  void aDamagedGrantFailsTheReadAndLeavesNoWrongSnapshotBehind() {
+    Tablet late = Tablet.join(office, "late");
+    late.count(1500);
+    Hash grant = office.context(late.core).grant();
+    office.carry(late.core, reader.core);
+    reader.core.run(() -> reader.core.holdings().store().space(office.space).markDamaged(grant));
+    reader.restart();
+
+    assertThatThrownBy(reader.report()::read).hasMessageContaining("access record", "damaged");
+    reader.pullFrom(late);
+    reader.restart();
+    assertThat(reader.report().json()).isEqualTo("{\"n\":1500}");
+  }
+
+  @Test
   void aChangeSealedTwiceCountsOnceIfEitherBundleIsKeptInWhateverOrderTheyCome() {
     author.count(0);
     author.core.seal();
