@@ -35,6 +35,6 @@ frames, and the gateway itself says which replicas it cannot reach.
    whether an object is damaged or unknown, and unknown only fails the pull.
 
 **A departure from the design.** It has the reader copy a bundle that only one replica listed to a
-second. Here the replicas' own following does that, within about 250 ms. If the first replica loses
+second. Here the replicas' own following does that, within about a second. If the first replica loses
 its disk sooner, the reader's cursor for it fails, and the reader uploads the bundle itself. Such a
 bundle was never acked, so no promise rests on it.

@@ -35,7 +35,7 @@ public final class Bundle implements Item {
 
   /** Whether a stored item is a bundle, without parsing it. */
   public static boolean isBundle(byte[] encoded) {
-    return encoded[0] == TAG;
+    return encoded.length > 0 && encoded[0] == TAG;
   }
 
   public BundleHeader header() {

@@ -5,9 +5,9 @@ import static org.blindrelay.format.FormatException.check;
 import java.util.List;
 import java.util.function.Consumer;
 import org.blindrelay.format.Bundle;
+import org.blindrelay.format.BundleHeader;
 import org.blindrelay.format.FormatException;
 import org.blindrelay.format.Hash;
-import org.blindrelay.format.Item;
 import org.blindrelay.format.Part;
 import org.blindrelay.store.LogEntry;
 import org.blindrelay.store.SpaceStore;
@@ -43,11 +43,11 @@ final class Shipment {
 
   /** The most that fetching an item can move. */
   static int weight(LogEntry entry) {
-    return entry.bytes() + (rides(entry) ? entry.partCount() * Part.MAX_BYTES : 0);
+    return entry.bytes() + (rides(entry.partCount()) ? entry.partCount() * Part.MAX_BYTES : 0);
   }
 
-  private static boolean rides(LogEntry entry) {
-    return entry.partCount() > 0 && entry.partCount() <= MAX_RIDING_PARTS;
+  private static boolean rides(int partCount) {
+    return partCount <= MAX_RIDING_PARTS;
   }
 
   void send() {
@@ -70,18 +70,28 @@ final class Shipment {
         || (request.getRecheck() && holdings.recheckedItem(space.id(), position) == null)) {
       return null;
     }
-    if (request.getWithParts() && rides(space.entry(position))) {
-      Item item = holdings.item(space.id(), position);
-      for (Hash part : item instanceof Bundle ? item.parts() : List.<Hash>of()) {
+    byte[] encoded = space.body(position);
+    if (encoded != null && request.getWithParts()) {
+      for (Hash part : ridingParts(encoded)) {
         byte[] body = space.part(part);
         if (body != null) {
           makeRoom(body.length);
           frame.addParts(Wire.bytes(body));
         }
       }
-      return item == null ? null : item.encoded();
     }
-    return space.body(position);
+    return encoded;
+  }
+
+  /** Reads only the header: the reader verifies the rest. */
+  private List<Hash> ridingParts(byte[] encoded) {
+    try {
+      List<Hash> parts =
+          Bundle.isBundle(encoded) ? BundleHeader.ofStored(space.id(), encoded).parts() : List.of();
+      return rides(parts.size()) ? parts : List.of();
+    } catch (FormatException e) {
+      return List.of(); // The reader will reject it, and ask for a recheck.
+    }
   }
 
   private byte @Nullable [] part(Hash id) {

@@ -8,9 +8,11 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.blindrelay.format.Decoder;
 import org.blindrelay.format.Encoder;
+import org.blindrelay.format.Hash;
 import org.blindrelay.reconcile.Loop;
 import org.blindrelay.reconcile.Wire;
 import org.blindrelay.store.Batch;
+import org.blindrelay.store.SpaceStore;
 import org.blindrelay.store.Store;
 import org.blindrelay.wire.Feed;
 import org.blindrelay.wire.Follow;
@@ -29,9 +31,10 @@ final class FeedServer {
   static final int MAX_HOLD_MILLIS = 5000;
 
   /** Lets the gateway's own copies land first, and gathers several writes into one reply. */
-  private static final int GATHER_MILLIS = 250;
+  private static final int GATHER_MILLIS = 1000;
 
-  private static final int MAX_ENTRIES = 1024;
+  private static final int MAX_ENTRIES = 512;
+  private static final int TAIL_IDS = 24;
   private static final int MAX_REMEMBERED_PROCESSES = 16;
   private static final String PROCESSES = "processes";
 
@@ -101,12 +104,19 @@ final class FeedServer {
     Feed.Builder feed = Feed.newBuilder().setMore(entries.size() == MAX_ENTRIES);
     feed.setPosition(feed.getMore() ? entries.get(MAX_ENTRIES - 1).position() : store.feedEnd());
     for (Store.FeedEntry entry : entries) {
-      feed.addEntries(
-          Feed.Entry.newBuilder()
-              .setSpace(Wire.bytes(entry.space()))
-              .setEnd(Wire.place(store.space(entry.space()).end())));
+      feed.addEntries(describe(store.space(entry.space())));
     }
     reply.accept(Frame.newBuilder().setFeed(feed));
+  }
+
+  private static Feed.Entry.Builder describe(SpaceStore space) {
+    List<Hash> tail = new ArrayList<>();
+    long from = Math.max(0, space.end().position() - TAIL_IDS);
+    space.log(from, TAIL_IDS).forEach(entry -> tail.add(entry.id()));
+    return Feed.Entry.newBuilder()
+        .setSpace(Wire.bytes(space.id()))
+        .setEnd(Wire.place(space.end()))
+        .setTail(Wire.bytes(tail));
   }
 
   private long position(Follow follow) {

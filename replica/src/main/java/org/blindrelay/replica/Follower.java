@@ -15,6 +15,8 @@ import org.blindrelay.reconcile.Loop;
 import org.blindrelay.reconcile.Pull;
 import org.blindrelay.reconcile.Wire;
 import org.blindrelay.store.Batch;
+import org.blindrelay.store.Cursor;
+import org.blindrelay.store.SpaceStore;
 import org.blindrelay.store.Store;
 import org.blindrelay.wire.Feed;
 import org.blindrelay.wire.Follow;
@@ -154,11 +156,31 @@ final class Follower {
     List<Hash> spaces = new ArrayList<>();
     for (Feed.Entry entry : feed.getEntriesList()) {
       Hash space = Wire.hash(entry.getSpace());
-      if (!Wire.cursor(entry.getEnd()).equals(store.space(space).cursor(peer))) {
+      if (!advance(store.space(space), Wire.cursor(entry.getEnd()), Wire.hashes(entry.getTail()))) {
         spaces.add(space);
       }
     }
     return spaces;
+  }
+
+  /** Moves the cursor to the peer's end if the tail shows that all before it is here already. */
+  private boolean advance(SpaceStore space, Cursor end, List<Hash> tail) {
+    Cursor saved = space.cursor(peer);
+    Cursor reached = saved == null ? Cursor.START : saved;
+    long behindBy = end.position() - reached.position();
+    if (behindBy <= 0 || behindBy > tail.size()) {
+      return reached.equals(end);
+    }
+    for (Hash id : tail.subList(tail.size() - (int) behindBy, tail.size())) {
+      if (!space.holds(id)) {
+        return false;
+      }
+      reached = reached.then(id);
+    }
+    if (reached.equals(end)) {
+      space.saveCursor(peer, end);
+    }
+    return reached.equals(end);
   }
 
   private void pageDone(Follow asked, Frame reply) {
