@@ -1,6 +1,7 @@
 package org.blindrelay.server;
 
 import java.io.File;
+import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -17,6 +18,7 @@ final class NodeCommand {
   static final String OWNED_PROPERTY = "blindrelay.owned";
 
   private static final String MAIN = "org.blindrelay.server.ServerMain";
+  private static final String JIT_DIRECTIVES = "jit-directives.json";
   private static final List<String> JVM_FLAGS =
       List.of(
           // Little survives a request, so young collections are short, and cheaper than G1's.
@@ -48,6 +50,8 @@ final class NodeCommand {
     List<String> command = new ArrayList<>(JVM_FLAGS);
     // Half for the heap; the rest is RocksDB's, Netty's and the page cache's.
     command.add("-Xmx" + options.memoryMib() / 2 + "m");
+    command.add("-XX:+UnlockDiagnosticVMOptions");
+    command.add("-XX:CompilerDirectivesFile=" + writeJitDirectives(node));
     command.addAll(options.jvmOptions());
     command.addAll(properties);
     command.addAll(List.of(MAIN, node.path().toString()));
@@ -56,6 +60,19 @@ final class NodeCommand {
     return builder
         .redirectErrorStream(true)
         .redirectOutput(ProcessBuilder.Redirect.appendTo(node.log().toFile()));
+  }
+
+  /** The JVM reads them only from a file. */
+  private static Path writeJitDirectives(NodeDirectory node) {
+    Path file = node.path().resolve(JIT_DIRECTIVES).toAbsolutePath();
+    return Disk.attempt(
+        "write",
+        file,
+        () -> {
+          try (InputStream directives = NodeCommand.class.getResourceAsStream(JIT_DIRECTIVES)) {
+            return Files.write(file, directives.readAllBytes());
+          }
+        });
   }
 
   private static boolean isInstalled(String program) {
