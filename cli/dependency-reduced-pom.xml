@@ -70,6 +70,13 @@
   </build>
   <dependencies>
     <dependency>
+      <groupId>org.blindrelay</groupId>
+      <artifactId>blindrelay-format</artifactId>
+      <version>0.1.0</version>
+      <type>test-jar</type>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
       <groupId>org.junit.jupiter</groupId>
       <artifactId>junit-jupiter</artifactId>
       <version>5.14.5</version>

@@ -1,10 +1,12 @@
 package org.blindrelay.cli;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
 import java.util.Map;
+import org.blindrelay.format.Mutations;
 import org.junit.jupiter.api.Test;
 
 class RosterTest {
@@ -46,5 +48,13 @@ class RosterTest {
         .forEach(
             (file, error) ->
                 assertThatThrownBy(() -> Roster.parse(file)).hasMessageContaining(error));
+  }
+
+  @Test
+  void aMutatedRosterIsReadOrClearlyRefused() {
+    byte[] file =
+        "sep=;\rCrew;;\r\rRole;Note;Device;Space\rwriter;\"x\ry\";t1;a\rreader;;t2;b"
+            .getBytes(UTF_8);
+    Mutations.fuzz(file, 3000, bytes -> Roster.parse(new String(bytes, UTF_8)));
   }
 }

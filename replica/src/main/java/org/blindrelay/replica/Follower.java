@@ -8,6 +8,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.blindrelay.format.Decoder;
 import org.blindrelay.format.Encoder;
+import org.blindrelay.format.FormatException;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.PublicKey;
 import org.blindrelay.reconcile.Calls;
@@ -125,6 +126,13 @@ final class Follower {
     if (!reply.hasFeed()) {
       return;
     }
+    List<Hash> spaces;
+    try {
+      spaces = grownSpaces(reply.getFeed());
+    } catch (FormatException e) {
+      replica.shard.host.events().log("node " + node + " sent a bad feed: " + e.getMessage());
+      return; // As if it were lost: the timer asks again.
+    }
     forgetPolls();
     cancelTimer();
     peerProcess = reply.getReplica().getProcess();
@@ -144,7 +152,6 @@ final class Follower {
             pageDone(asked, reply);
           }
         };
-    List<Hash> spaces = grownSpaces(reply.getFeed());
     pullsLeft = spaces.size() + 1;
     for (Hash space : spaces) {
       replica.shard.pulls.add(job(space, Pull::start, current, pulled));

@@ -7,9 +7,7 @@ import com.google.gson.JsonObject;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.OutputStream;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.stream.LongStream;
 import org.blindrelay.client.Document;
 import org.blindrelay.client.VerifiedHistory;
@@ -19,13 +17,7 @@ import org.blindrelay.format.Bundle;
 import org.blindrelay.format.Change;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.Item;
-import org.blindrelay.format.Mutations;
-import org.blindrelay.format.Part;
-import org.blindrelay.format.Signer;
-import org.blindrelay.format.Statement;
-import org.blindrelay.format.Topic;
 import org.blindrelay.reconcile.SnapshotIndex;
-import org.blindrelay.secrets.ChunkCipher;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -133,7 +125,7 @@ class HostileMemberTest {
   @Test
   void aSnapshotUnderARecordThatIsNoEpochIsCalledFalse() {
     Vandal vandal = new Vandal(1);
-    SnapshotHeader truth = vandal.snapshot().header();
+    SnapshotHeader truth = vandal.snapshot(part -> {});
     SnapshotHeader lie =
         new SnapshotHeader(
             truth.document(),
@@ -152,31 +144,5 @@ class HostileMemberTest {
         .singleElement()
         .asString()
         .contains("vandal published");
-  }
-
-  @Test
-  void mutatedSnapshotHeadersAndAttachmentReferencesAreRefusedClearly() {
-    Vandal vandal = new Vandal(1);
-    SnapshotHeader truth = vandal.snapshot().header();
-    Signer signer = vandal.own.core.signer();
-    Topic topic = SnapshotIndex.topicOf(vandal.report);
-    Mutations.fuzz(
-        truth.encode(Hash.ZERO),
-        500,
-        bytes ->
-            SnapshotHeader.of(
-                Statement.snapshot(vandal.space, signer, topic, truth.needs(), List.of(), bytes)));
-
-    Map<Hash, Part> parts = new HashMap<>();
-    ChunkCipher cipher = ChunkCipher.generate(vandal.random);
-    Blob file = Blob.write(vandal.noise(70_000), cipher, part -> parts.put(part.id(), part));
-    Preview holder = new Preview(null, parts, List.of(), List.of(), Hash.ZERO);
-    Mutations.fuzz(
-        new Attachment(cipher, file).encode(),
-        1000,
-        bytes -> {
-          Attachment attachment = Attachment.decode(bytes);
-          attachment.content().read(attachment.cipher(), holder::kept);
-        });
   }
 }

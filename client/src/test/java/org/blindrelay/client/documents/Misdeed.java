@@ -165,7 +165,7 @@ enum Misdeed {
         v.bundle(v.change(heads, v.plaintext(edit -> edit.attach("junk", v.noise(9)))));
       }
       case PUBLISHES_A_FALSE_SNAPSHOT -> {
-        SnapshotHeader truth = v.snapshot().header();
+        SnapshotHeader truth = v.snapshot(part -> {});
         for (long count : new long[] {0, Integer.MAX_VALUE}) {
           SnapshotHeader lie =
               new SnapshotHeader(
@@ -181,7 +181,7 @@ enum Misdeed {
         }
       }
       case PUBLISHES_MALFORMED_SNAPSHOTS -> {
-        SnapshotHeader truth = v.snapshot().header();
+        SnapshotHeader truth = v.snapshot(part -> {});
         for (Topic topic : List.of(v.report, SnapshotIndex.topicOf(v.report))) {
           v.snapshotHeader(topic, truth.needs(), new byte[0]);
           v.snapshotHeader(topic, truth.needs(), Mutations.of(truth.encode(Hash.ZERO), v.random));

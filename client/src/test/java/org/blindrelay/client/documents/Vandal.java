@@ -23,6 +23,7 @@ import org.blindrelay.format.ChangeContext;
 import org.blindrelay.format.FormatException;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.Item;
+import org.blindrelay.format.Part;
 import org.blindrelay.format.Statement;
 import org.blindrelay.format.Topic;
 import org.blindrelay.merge.Draft;
@@ -134,8 +135,8 @@ final class Vandal {
         AccessRecord.sign(space, own.core.signer(), context.grant(), parents, action, wraps));
   }
 
-  /** A true snapshot of what it holds, yet to be signed. */
-  SnapshotBody snapshot() {
+  /** The header of a true snapshot of what it holds, yet to be signed. */
+  SnapshotHeader snapshot(Consumer<Part> parts) {
     Address address = new Address(space, report);
     SnapshotBody.Setting setting =
         new SnapshotBody.Setting(
@@ -152,7 +153,8 @@ final class Vandal {
                     address,
                     loaded ->
                         SnapshotBody.write(
-                            loaded.replay(), loaded.merged().snapshot(), setting, part -> {})));
+                                loaded.replay(), loaded.merged().snapshot(), setting, parts)
+                            .header()));
   }
 
   Statement snapshotHeader(Topic topic, List<Hash> needs, byte[] payload) {

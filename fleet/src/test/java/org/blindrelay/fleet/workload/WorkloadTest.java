@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.blindrelay.fleet.Workloads;
 import org.blindrelay.format.BlindrelayException;
+import org.blindrelay.format.Mutations;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -89,5 +90,12 @@ class WorkloadTest {
         .hasMessageContaining("invalid workload");
     assertThatThrownBy(() -> Workload.parse("[]")).hasMessageContaining("invalid workload");
     assertThatThrownBy(() -> Workload.read(Path.of("absent.json"))).hasMessageContaining("absent");
+  }
+
+  @Test
+  void aMutatedWorkloadIsReadOrClearlyRefused() {
+    for (String name : List.of("smoke.json", "port-call.json")) {
+      Mutations.fuzz(Workload.text(Workloads.DIRECTORY.resolve(name)), 1500, Workload::parse);
+    }
   }
 }
