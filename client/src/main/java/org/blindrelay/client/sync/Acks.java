@@ -37,7 +37,6 @@ final class Acks {
   private final Tally tally;
   private final SyncListener listener;
   private final Map<Hash, Entry> confirmed = new LinkedHashMap<>();
-  private final List<Entry> untold = new ArrayList<>();
   private final Set<Hash> rejectedOnce = new HashSet<>();
   private final Set<Hash> neverSent = new HashSet<>();
   private final Set<Hash> warnedSpaces = new LinkedHashSet<>();
@@ -95,16 +94,21 @@ final class Acks {
     Batch batch = new Batch();
     List<Hash> ids = new ArrayList<>();
     for (Entry entry : entries) {
+      Item item = entry.saved() ? null : item(entry);
+      if (item == null && !entry.saved() && Following.spaces(host).contains(entry.space())) {
+        continue; // The listener needs a sound copy. The next round repairs it, and offers again.
+      }
       confirmed.put(entry.id(), entry);
       if (!entry.saved()) {
         ids.add(entry.id());
         host.outbox().put(batch, entry.withSaved(true));
         tally.changesSent += entry.changes();
         tally.progress++;
-        untold.add(entry);
+        if (item != null) {
+          listener.acked(item);
+        }
       }
     }
-    tellListener();
     if (!ids.isEmpty()) {
       Receipts.put(batch, ids, pair);
       engine().write(batch);
@@ -166,23 +170,8 @@ final class Acks {
 
   /** A quorum has been read since these acks, so saved cursors now cover their items. */
   void retireConfirmed() {
-    tellListener();
     host.outbox().remove(new ArrayList<>(confirmed.values()));
     confirmed.clear();
-  }
-
-  /** An item whose copy here is damaged waits for its repair. */
-  private void tellListener() {
-    List<Entry> entries = List.copyOf(untold);
-    untold.clear();
-    for (Entry entry : entries) {
-      Item item = item(entry);
-      if (item != null) {
-        listener.acked(item);
-      } else {
-        untold.add(entry);
-      }
-    }
   }
 
   private Engine engine() {
