@@ -193,14 +193,12 @@ final class Calm {
       survivors.addAll(world.ledger.acked());
     }
     for (Tablet tablet : world.tablets) {
-      Set<ByteString> onDisk = tablet.image().disk().bodies();
-      for (Ledger.Entry entry : world.ledger.entries()) {
-        if (onDisk.contains(entry.body())
-            && !entry.item().isCache()
-            && !world.edits.wasRemoved(entry.item().space(), tablet.id)) {
-          survivors.add(entry);
-        }
-      }
+      Disk disk = tablet.image().disk();
+      List<Ledger.Entry> held = new ArrayList<>(world.ledger.entries());
+      held.removeIf(
+          entry -> !isOn(disk, entry) || world.edits.wasRemoved(entry.item().space(), tablet.id));
+      survivors.addAll(Freshness.due(world.ledger, held, tablet.id, disk.everFsynced()));
+      held.stream().filter(entry -> entry.item() instanceof Notice).forEach(survivors::add);
     }
     survivors.removeAll(lostNotices);
     return new ArrayList<>(survivors);

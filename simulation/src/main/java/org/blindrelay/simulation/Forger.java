@@ -48,7 +48,7 @@ final class Forger {
     }
     Collections.shuffle(bodies, dice.random);
     Objects.Builder lie = Objects.newBuilder().addAllBodies(bodies);
-    truth.getPartsList().forEach(part -> lie.addParts(dice.chance(0.5) ? body(part) : part));
+    truth.getPartsList().forEach(part -> lie.addParts(dice.chance(0.5) ? flip(part) : part));
     return lie.build();
   }
 
@@ -93,11 +93,13 @@ final class Forger {
     return Wire.bytes(ids);
   }
 
-  /** Another item, perhaps of another space; or a flipped bit, in the signature or anywhere. */
+  /** An altered copy, or another item, perhaps of another space. */
   ByteString body(ByteString truth) {
-    if (truth.isEmpty() || dice.chance(0.3)) {
-      return anyItem().body();
-    }
+    return truth.isEmpty() || dice.chance(0.3) ? anyItem().body() : flip(truth);
+  }
+
+  /** Flips a bit, in the signature or anywhere. */
+  private ByteString flip(ByteString truth) {
     byte[] bytes = truth.toByteArray();
     int from = dice.chance(0.5) ? Math.max(0, bytes.length - PublicKey.SIGNATURE_BYTES) : 0;
     bytes[dice.between(from, bytes.length - 1)] ^= (byte) (1 << dice.between(0, 7));
