@@ -1,0 +1,60 @@
+# Bugs found with real processes
+
+The fault test and the mishap tests (`docs/promises.md`) were written apart from the product. This is
+what they found, and what was wrong with the tests themselves.
+
+## Why a warning counts as a violation
+
+Devices upload again whatever the host loses. A final audit of the replicas would therefore pass even
+if acked data had vanished in between. So the checker treats every "the host lacks data" warning as a
+breach of P1, and audits the replicas before the devices settle. That rule found no loss, but it found
+two ways in which an innocent host was accused.
+
+## 1. A removed device accused the host, with real receipts
+
+Found in the very first run, of 6 faults. A device offers its acked items again until one of its syncs
+completes. A replica told any non-member that everything offered was missing, so that a stranger would
+learn nothing. A device removed between its ack and its completion got that answer from two replicas,
+warned of a restored backup, and counted saved work as unsaved.
+
+Fixed in 6a03b2f: a former member is told the truth. It could learn the same by sending the body.
+
+## 2. An item from one replica was taken for one that the host had saved
+
+It showed in three of five runs with planted bugs, where it had nothing to do with the plant. A replica that is
+cut off, or is the first to vote again, stores an upload unacked and hands it to readers. Such a reader then
+moves to another gateway, and compares trees with a replica that was wiped earlier. That replica lacks
+the item, so does the third, and the device warns.
+
+- First guess: the item had been fetched moments before, in the same sync. Leaving those out (cef049b)
+  matched the one record that had been read. The next record had the fetch in the sync before.
+- Considered: warning only with receipts. Then a device that holds the last copy of a departed
+  shipmate's work would mend a restored host in silence.
+- Considered: a row for each item saying how many replicas have listed it. It is exact, but costs a
+  write for every item downloaded.
+- Chosen (3b465fc): one mark for each space, where the device's log stood when it last read a quorum
+  to its end. Without receipts, only older items cause a warning. All are uploaded again.
+
+A gap remains. If an unacked item's only server copy is on a disk that is then wiped, a device that had
+downloaded it may warn. What it says is true, but P1 is not broken, and the checker would report it.
+
+## 3. A connection hung at its start
+
+Once in a run of 60 faults with about 4,600 syncs, a sync with a shipmate got no answer, and gRPC
+logged "Pending streams detected during transport start". The dialler opens its stream a round trip
+early, and raced with a check that the transport queues as it starts. Fixed in dc23692.
+
+## 4. A disk stayed full for 20 ms after it had room
+
+The free-space answer was cached either way, so the edit that followed a clean-up was refused. Since
+848abb2 only "yes" is cached.
+
+## What was wrong with the tests
+
+- The oversized frame only claimed 2 MiB and sent 1,000 bytes. The server counts bytes that arrive,
+  so it waited, and hung up after 20 s because no hello had come. The test passed, and only its
+  duration gave it away. It now sends a hello and then the whole frame.
+- The first planted "read from one replica" went uncaught in 12 faults. The plant was half a bug: the
+  device still gave up as soon as its gateway called two replicas unreachable. With that removed too,
+  P4 caught it. Since every replica takes the lease, one answer is enough unless that replica is cut
+  off or behind, so this check depends on isolation faults.
