@@ -30,7 +30,7 @@ final class FeedServer {
   /** A quiet partition answers this often, which is how followers know that it is still there. */
   static final int MAX_HOLD_MILLIS = 5000;
 
-  /** Lets the gateway's own copies land first, and gathers several writes into one reply. */
+  /** Gathers writes into one reply. By then the gateway's own copies have mostly landed. */
   private static final int GATHER_MILLIS = 1000;
 
   private static final int MAX_ENTRIES = 512;
@@ -70,7 +70,7 @@ final class FeedServer {
       reply.accept(Frame.newBuilder().setFeed(Feed.getDefaultInstance()));
     } else if (follow.getWait()) {
       answerHeld(slot);
-      held.put(slot, new Held(follow, reply, loop.after(MAX_HOLD_MILLIS, () -> answerHeld(slot))));
+      held.put(slot, new Held(follow, reply, onNextBeat(MAX_HOLD_MILLIS, () -> answerHeld(slot))));
       if (position(follow) < store.feedEnd()) {
         grew();
       }
@@ -82,13 +82,18 @@ final class FeedServer {
   void grew() {
     if (!gathering && !held.isEmpty()) {
       gathering = true;
-      loop.after(
+      onNextBeat(
           GATHER_MILLIS,
           () -> {
             gathering = false;
             new ArrayList<>(held.keySet()).forEach(this::answerHeld);
           });
     }
+  }
+
+  /** All partitions keep the same beat, so that their frames share wake-ups and system calls. */
+  private Loop.Timer onNextBeat(int periodMillis, Runnable task) {
+    return loop.after(periodMillis - Math.floorMod(loop.nowMillis(), periodMillis), task);
   }
 
   private void answerHeld(int slot) {
