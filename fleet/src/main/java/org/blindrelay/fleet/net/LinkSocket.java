@@ -168,14 +168,15 @@ final class LinkSocket extends Socket {
 
   /** Drops the connection with a TCP reset. What is on its way is lost. */
   void reset() {
-    if (pipes != null) {
-      pipes.up.sever(RESET);
-      pipes.down.sever(RESET);
-    }
+    // First, since severing wakes a pump that closes the socket.
     try {
       setSoLinger(true, 0);
     } catch (SocketException alreadyClosed) {
       // Then there is nothing to reset.
+    }
+    if (pipes != null) {
+      pipes.up.sever(RESET);
+      pipes.down.sever(RESET);
     }
     release();
   }
