@@ -17,6 +17,7 @@ import org.blindrelay.chaos.record.RecordFile;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.ClusterMap;
 import org.blindrelay.server.ClusterLayout;
+import org.blindrelay.server.Disk;
 import org.blindrelay.server.LocalCluster;
 import org.blindrelay.transport.ClusterMapJson;
 
@@ -55,6 +56,7 @@ public final class Chaos {
       faults.backUpAll();
       load.during(random.nextLong(), () -> new Schedule(faults, random, progress).run(faultCount));
       finish(load, audit);
+      faults.noticeLoggedBugs();
     } finally {
       cluster.down();
     }
@@ -114,9 +116,16 @@ public final class Chaos {
         throw new BlindrelayException(dir + " is not empty; choose a new directory");
       }
     }
-    Homes homes = Homes.create(devicesDir(), host);
+    try {
+      Homes.create(devicesDir(), host);
+    } catch (BlindrelayException refused) {
+      // The directory was empty, and must be so for the next try.
+      Disk.deleteTree(devicesDir());
+      Disk.deleteTree(clusterDir());
+      throw refused;
+    }
     try (RecordFile record = new RecordFile(recordFile());
-        Load load = new Load(homes, record)) {
+        Load load = new Load(homes(), record)) {
       load.found(map());
     }
   }

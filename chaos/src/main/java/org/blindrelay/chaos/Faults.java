@@ -1,5 +1,7 @@
 package org.blindrelay.chaos;
 
+import java.io.IOException;
+import java.nio.file.Files;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -135,6 +137,15 @@ final class Faults {
       cluster.restore(node);
     } else if (node != lostData && random.nextBoolean()) {
       cluster.backup(node);
+    }
+  }
+
+  /** A node starts afresh after a bug with no exit, so only its log tells. */
+  void noticeLoggedBugs() throws IOException {
+    for (int node : all) {
+      Files.readAllLines(cluster.logFile(node)).stream()
+          .filter(line -> line.contains("hit a bug"))
+          .forEach(line -> record.add(new Failed(record.now(), "node " + node, line)));
     }
   }
 

@@ -1,9 +1,11 @@
 package org.blindrelay.chaos;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import org.blindrelay.chaos.check.Promise;
 import org.blindrelay.chaos.check.Verdict;
 import org.junit.jupiter.api.Test;
@@ -11,6 +13,14 @@ import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 
 class ChaosTest {
+  @Test
+  void aRefusedLayoutLeavesItsDirectoryEmpty(@TempDir Path dir) {
+    Chaos chaos = new Chaos(dir, System.out::println);
+    assertThatThrownBy(() -> chaos.layOut(List.of("127.0.0.1:1", "127.0.0.1:2")))
+        .hasMessageContaining("not 2");
+    assertThat(dir).isEmptyDirectory();
+  }
+
   @Test
   void promisesHoldUnderEachKindOfFault(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path dir)
       throws IOException {

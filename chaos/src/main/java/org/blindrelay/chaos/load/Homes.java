@@ -40,7 +40,7 @@ public final class Homes {
    *
    * @param host given the organization's public file, lays out its cluster and returns the map
    */
-  public static Homes create(Path dir, UnaryOperator<String> host) throws IOException {
+  public static void create(Path dir, UnaryOperator<String> host) throws IOException {
     byte[] key = new byte[32];
     new SecureRandom().nextBytes(key);
     Files.write(Files.createDirectories(dir).resolve(KEY_FILE), key);
@@ -57,7 +57,6 @@ public final class Homes {
         }
       }
     }
-    return homes;
   }
 
   Device open(String name) {
