@@ -40,6 +40,7 @@ public final class Holdings {
   private final Verifier verifier = new Verifier();
   private final Map<Hash, Rights> rights = new LruMap<>(MAX_CACHED_SPACES);
   private final List<Consumer<Item>> observers = new ArrayList<>();
+  private long accessVersion;
 
   public Holdings(Store store, Organization organization) {
     this.store = store;
@@ -67,6 +68,12 @@ public final class Holdings {
   public void reload() {
     store.reload();
     rights.clear();
+    accessVersion++;
+  }
+
+  /** Rises whenever a notice or an access record may have been added, or found damaged. */
+  public long accessVersion() {
+    return accessVersion;
   }
 
   /** The rights that the space's stored access records give. Do not keep it. */
@@ -89,7 +96,9 @@ public final class Holdings {
         loaded.add(record.id());
       }
     }
-    return new Rights(access, loaded.size() == positions.size());
+    boolean whole = loaded.size() == positions.size();
+    accessVersion += whole ? 0 : 1;
+    return new Rights(access, whole);
   }
 
   /** The stored item at a position, or null after marking it damaged if it is not what it was. */
@@ -166,6 +175,7 @@ public final class Holdings {
       return;
     }
     if (item instanceof Notice) {
+      accessVersion++;
       space.add(item, alsoWrite);
     } else {
       SpaceAccess access = access(item.space());
@@ -175,6 +185,7 @@ public final class Holdings {
       boolean mends = space.knows(item.id());
       space.add(item, alsoWrite);
       if (item instanceof Statement record && record.isAccessRecord()) {
+        accessVersion++;
         if (mends) {
           rights.remove(item.space());
         } else {

@@ -12,6 +12,7 @@ import org.blindrelay.access.Organization;
 import org.blindrelay.access.Role;
 import org.blindrelay.client.DeviceStatus;
 import org.blindrelay.client.documents.Documents;
+import org.blindrelay.client.sync.Following;
 import org.blindrelay.client.sync.Outbox;
 import org.blindrelay.client.sync.SyncHost;
 import org.blindrelay.format.BlindrelayException;
@@ -223,6 +224,11 @@ public final class Core implements SyncHost {
   @Override
   public Outbox outbox() {
     return with(parts -> parts.outbox);
+  }
+
+  @Override
+  public Following following() {
+    return with(parts -> parts.following);
   }
 
   @Override

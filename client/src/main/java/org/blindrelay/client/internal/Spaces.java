@@ -102,15 +102,26 @@ public final class Spaces {
 
   /** A space's state as of its latest record here, or null if it is an inbox or unknown. */
   public @Nullable SpaceState current(Hash space) {
-    SpaceStore store = workspace.holdings.store().space(space);
     SpaceState state = stored(space);
     boolean stale =
         state == null
-            ? store.holds(space) && !workspace.erasure().hides(space)
-            : !store.positions(Topic.ACCESS, state.examined(), 1).isEmpty();
+            ? workspace.holdings.store().space(space).holds(space)
+                && !workspace.erasure().hides(space)
+            : hasNewRecords(state);
     return stale && !workspace.holdings.isAccessDamaged(space)
         ? examine(space, state == null ? "" : state.name())
         : state;
+  }
+
+  /** Whether this device was found to be a member, and no access record has come since. */
+  boolean isKnownMember(Hash space) {
+    SpaceState state = stored(space);
+    return state != null && state.role() != null && !hasNewRecords(state);
+  }
+
+  private boolean hasNewRecords(SpaceState state) {
+    SpaceStore store = workspace.holdings.store().space(state.id());
+    return !store.positions(Topic.ACCESS, state.examined(), 1).isEmpty();
   }
 
   @Nullable SpaceState stored(Hash space) {

@@ -5,6 +5,7 @@ import java.util.Random;
 import java.util.function.Consumer;
 import org.blindrelay.access.Organization;
 import org.blindrelay.client.documents.Documents;
+import org.blindrelay.client.sync.Following;
 import org.blindrelay.client.sync.Outbox;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.Bundle;
@@ -27,6 +28,7 @@ public final class Workspace {
   final DeviceKeyring keyring;
   final Documents documents;
   final Spaces spaces;
+  final Following following;
   final Directory directory;
   final Administration administration;
 
@@ -43,6 +45,7 @@ public final class Workspace {
     keyring = new DeviceKeyring(holdings, identity.id(), keys, recorder);
     documents = new Documents(holdings, outbox, keyring, identity.signer(), random, bundleLimit);
     spaces = new Spaces(this);
+    following = new Following(holdings, identity.id(), spaces::isKnownMember);
     directory = new Directory(this);
     administration = new Administration(this);
   }

@@ -95,7 +95,7 @@ final class Acks {
     List<Hash> ids = new ArrayList<>();
     for (Entry entry : entries) {
       Item item = entry.saved() ? null : item(entry);
-      if (item == null && !entry.saved() && Following.spaces(host).contains(entry.space())) {
+      if (item == null && !entry.saved() && host.following().spaces().contains(entry.space())) {
         continue; // The listener needs a sound copy. The next round repairs it, and offers again.
       }
       confirmed.put(entry.id(), entry);

@@ -48,6 +48,9 @@ final class Audits {
    * @param lacksSome whether its log is shorter than that even now
    */
   boolean review(Hash space, long surplus, boolean lacksSome) {
+    if (surplus <= 0 && !lacksSome && !isDue(space)) {
+      return false;
+    }
     byte[] key = new Encoder().u8(PREFIX).u8(STRAY_CACHES).id(space).toBytes();
     byte[] row = engine.get(PRIVATE, key);
     long known = row == null ? 0 : new Decoder(row).varint();

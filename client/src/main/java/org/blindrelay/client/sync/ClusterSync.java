@@ -37,6 +37,7 @@ import org.jspecify.annotations.Nullable;
 public final class ClusterSync {
   private static final int MIN_LEASE_MILLIS = 250;
   private static final int LEASE_ROUND_TRIPS = 4;
+  private static final int LEASE_MILLIS_PER_SPACE = 1;
 
   /** Allows for clocks whose rates differ, and for the resolution of ours. */
   private static final double LEASE_USABLE_SHARE = 0.9;
@@ -202,7 +203,7 @@ public final class ClusterSync {
   }
 
   private Set<Hash> spaces() {
-    Set<Hash> spaces = Following.spaces(host);
+    Set<Hash> spaces = host.following().spaces();
     spaces.add(Notice.inboxOf(host.signer().publicKey()));
     return spaces;
   }
@@ -270,6 +271,7 @@ public final class ClusterSync {
       download = new Download(current, intake, spaces, topic, acks.hints(), this);
       upload = new Upload(current, acks, pending, receiptWaitMillis(current), this::done);
       long lease = MIN_LEASE_MILLIS + LEASE_ROUND_TRIPS * current.roundTripMillis;
+      lease += (long) LEASE_MILLIS_PER_SPACE * spaces.size();
       lease = Math.min(Vouching.LEASE_CAP_MILLIS, lease << Math.min(lateRounds, MAX_DOUBLINGS));
       leaseMillis = pending.isEmpty() && damage.isEmpty() ? (int) lease : 0;
     }
@@ -316,7 +318,6 @@ public final class ClusterSync {
       }
       if (leased && settled && complete && Repairs.damage(host, spaces).isEmpty()) {
         acks.retireConfirmed();
-        acks.markQuorumRead(spaces);
         tryToComplete();
         return;
       }
@@ -348,6 +349,7 @@ public final class ClusterSync {
         completed = environment.lastReading.get();
       }
       release();
+      acks.markQuorumRead(spaces);
       if (!problems.isEmpty()) {
         giveUp(problems);
       } else if (!inTime) {
@@ -364,9 +366,12 @@ public final class ClusterSync {
     /** What no further round can mend. */
     private List<String> lastingProblems() {
       List<String> problems = new ArrayList<>(acks.refused.values());
-      spaces.stream()
-          .filter(space -> Following.isMember(host, space))
-          .forEach(space -> problems.addAll(host.missingKeys(space)));
+      for (Hash space : spaces) {
+        List<String> missing = host.missingKeys(space);
+        if (!missing.isEmpty() && host.following().isMember(space)) {
+          problems.addAll(missing);
+        }
+      }
       return problems;
     }
 

@@ -2,35 +2,56 @@ package org.blindrelay.client.sync;
 
 import java.util.LinkedHashSet;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.Notice;
 import org.blindrelay.format.PublicKey;
 import org.blindrelay.reconcile.Holdings;
 
-/** Which spaces a device syncs, as its inbox and the access records that it holds say. */
-final class Following {
-  private Following() {}
+/**
+ * Which spaces a device syncs, as its inbox and the access records that it holds say. The list is
+ * worked out again only when one of those has changed.
+ */
+public final class Following {
+  private final Holdings holdings;
+  private final PublicKey self;
+  private final Predicate<Hash> knownMember;
+  private Set<Hash> spaces = Set.of();
+  private long listedAtVersion = -1;
+
+  /** {@code knownMember} may say no when it cannot tell without loading the access records. */
+  public Following(Holdings holdings, PublicKey self, Predicate<Hash> knownMember) {
+    this.holdings = holdings;
+    this.self = self;
+    this.knownMember = knownMember;
+  }
 
   /** Those it is a member of, or may be: the grant has yet to come, or a record is damaged. */
-  static Set<Hash> spaces(SyncHost host) {
-    Holdings holdings = host.holdings();
-    PublicKey self = host.signer().publicKey();
+  Set<Hash> spaces() {
+    if (listedAtVersion != holdings.accessVersion()) {
+      spaces = list();
+      listedAtVersion = holdings.accessVersion();
+    }
+    return new LinkedHashSet<>(spaces);
+  }
+
+  private Set<Hash> list() {
     Hash inbox = Notice.inboxOf(self);
-    Set<Hash> spaces = new LinkedHashSet<>();
+    Set<Hash> listed = new LinkedHashSet<>();
     for (long position = holdings.store().space(inbox).end().position(); position > 0; position--) {
       if (holdings.item(inbox, position) instanceof Notice notice) {
         Hash space = notice.grantedSpace();
-        if (!holdings.store().space(space).holds(notice.grant())
-            || isMember(host, space)
+        if (isMember(space)
+            || !holdings.store().space(space).holds(notice.grant())
             || holdings.isAccessDamaged(space)) {
-          spaces.add(space);
+          listed.add(space);
         }
       }
     }
-    return spaces;
+    return listed;
   }
 
-  static boolean isMember(SyncHost host, Hash space) {
-    return host.holdings().access(space).isMember(host.signer().publicKey());
+  boolean isMember(Hash space) {
+    return knownMember.test(space) || holdings.access(space).isMember(self);
   }
 }

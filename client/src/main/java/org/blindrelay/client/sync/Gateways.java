@@ -19,7 +19,7 @@ final class Gateways {
     Hash busiest = Notice.inboxOf(host.signer().publicKey());
     long mostUnsent = -1;
     long largest = -1;
-    for (Hash space : Following.spaces(host)) {
+    for (Hash space : host.following().spaces()) {
       long changes = unsent.getOrDefault(space, 0L);
       long size = host.holdings().store().space(space).end().position();
       if (changes > mostUnsent || (changes == mostUnsent && size > largest)) {

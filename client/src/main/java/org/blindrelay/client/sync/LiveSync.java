@@ -154,7 +154,8 @@ public final class LiveSync {
       }
       item = holdings.verifier().verify(space, push.getItem().toByteArray());
       FormatException.check(
-          item instanceof Bundle && Following.isMember(host, space), "only a sync takes this item");
+          item instanceof Bundle && host.following().isMember(space),
+          "only a sync takes this item");
       holdings.add(item, new Batch());
     } catch (FormatException e) {
       fellBehind();

@@ -142,7 +142,7 @@ public final class PeerSync implements Link.Listener {
   private void share(PublicKey with) {
     tally.makeDurable();
     List<Hash> spaces = new ArrayList<>();
-    for (Hash space : ++turnsSent < TURNS ? Following.spaces(host) : Set.<Hash>of()) {
+    for (Hash space : ++turnsSent < TURNS ? host.following().spaces() : Set.<Hash>of()) {
       SpaceAccess access = holdings.access(space);
       if ((access.isMember(with) || !access.removalEvidence(with).isEmpty()) && shared.add(space)) {
         spaces.add(space);
@@ -168,7 +168,7 @@ public final class PeerSync implements Link.Listener {
       if (space != null) {
         pulling = true;
         // Only access records are taken until they show that this device belongs in the space.
-        pull(from, space, Following.isMember(host, space) ? null : Topic.ACCESS);
+        pull(from, space, host.following().isMember(space) ? null : Topic.ACCESS);
         return;
       }
       offered.remove();
@@ -187,7 +187,7 @@ public final class PeerSync implements Link.Listener {
           if (ended.outcome() == Pull.Outcome.FAILED) {
             problems.add("space " + host.describe(space) + ": " + ended.failure());
           }
-          if (topic != null && Following.isMember(host, space)) {
+          if (topic != null && host.following().isMember(space)) {
             pull(from, space, null);
           } else {
             loop.execute(() -> pullNext(from));

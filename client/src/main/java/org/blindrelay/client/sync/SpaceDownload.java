@@ -155,7 +155,7 @@ final class SpaceDownload {
 
   private boolean belongs() {
     return space.equals(Notice.inboxOf(round.host.signer().publicKey()))
-        || Following.isMember(round.host, space);
+        || round.host.following().isMember(space);
   }
 
   private boolean isAwaited(int slot) {

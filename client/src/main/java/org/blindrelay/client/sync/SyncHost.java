@@ -20,6 +20,8 @@ public interface SyncHost {
 
   Outbox outbox();
 
+  Following following();
+
   Signer signer();
 
   /** The proof that the organization enrolled this device. */
