@@ -49,22 +49,12 @@ the link cannot edit that report until the next sync.
   would have taken every snapshot in a space with removals for outdated. Headers now name only the records. If a fetch meets a former
   member's bundles, it syncs everything rather than guess.
 
-## First figures
+## A run that flattered us
 
-A one-off program that became `bench fetch`, at 9641091: one writer, three server processes, no fsync on
-devices, a 32-core VM at a load of about 50. A fetch is the median of nine new devices, each from its
-invite to the value, and its bytes are the last one's, which include everyone's grants.
-
-| Changes | History | Fetch | Fetch with 900 later changes | Load on a device with the history |
-| --: | --: | --- | --- | --- |
-| 100,000 | 5.0 MB | 144 ms, 44 KB (0.9%) | 114 ms, 83 KB (1.7%) | 3.0 ms, no change decrypted |
-| 1,000,000 | 50 MB | 73 ms, 73 KB (0.1%) | 87 ms, 112 KB (0.2%) | 1.8 ms, no change decrypted |
-
-A snapshot is replaced some time after 1,000 changes, so at 100,000 a fetch just before that can pass 2%.
-
-Our first `bench history` run, set against the peers' figures in MEASUREMENTS.md rather than against our
-own slower run of them, misses the aim of 0.5 in three columns: applying fields (254 against 452 ms),
-applying text (128 against 242) and the late merge of text (4.8 against 3.8).
+Our first `bench history` missed the aim in only one column, with applying at 0.44 and 0.39 of Yjs's
+time. But the peers had run minutes earlier on a busier machine, where Yjs took 578 and 329 ms. Side by
+side on an idle one it took about 360 and 210, and three columns miss. Those are the runs in
+[docs/snapshots.md](../docs/snapshots.md). We have profiled the misses, and not yet tried to close them.
 
 ## Where the time goes
 
