@@ -5,7 +5,6 @@ import static java.util.stream.Collectors.toList;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Set;
 import org.blindrelay.format.Bundle;
@@ -50,11 +49,7 @@ public final class SpaceAccess {
       requireGrant(context.grant(), context.author(), Role.WRITER);
       requireEpoch(context.epoch());
     } else if (item instanceof Statement statement && statement.isAccessRecord()) {
-      AccessRecord record = new AccessRecord(statement);
-      checkRecord(record, verifier);
-      require(
-          statement.parts().isEmpty() || outgrowsInlineWraps(record),
-          "an access record has parts, though its wraps would fit inside it");
+      checkRecord(new AccessRecord(statement), verifier);
     } else if (item instanceof Statement snapshot) {
       require(
           snapshot.needs().stream().anyMatch(id -> gives(id, snapshot.author(), Role.WRITER)),
@@ -86,20 +81,6 @@ public final class SpaceAccess {
         !(action instanceof Action.Remove remove && remove.device().equals(recovery))
             && record.indexOf(recovery) < 0,
         "the recovery key's role cannot be changed");
-  }
-
-  /**
-   * Whether the record and its past name more devices than a record has room to wrap keys to. A
-   * device relays a record without its parts, and no replica takes it if those do not exist.
-   */
-  private boolean outgrowsInlineWraps(AccessRecord record) {
-    Set<PublicKey> devices = new HashSet<>();
-    record.grants().forEach(grant -> devices.add(grant.device().id()));
-    Iterator<Hash> past = graph.withPast(record.needs()).iterator();
-    while (devices.size() <= Wraps.MAX_INLINE_WRAPS && past.hasNext()) {
-      graph.get(past.next()).grants().forEach(grant -> devices.add(grant.device().id()));
-    }
-    return devices.size() > Wraps.MAX_INLINE_WRAPS;
   }
 
   private void checkFounding(AccessRecord record, Action.Found found, Verifier verifier) {

@@ -16,6 +16,7 @@ import org.blindrelay.format.FormatException;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.Item;
 import org.blindrelay.format.Part;
+import org.blindrelay.format.Statement;
 import org.blindrelay.store.SpaceStore;
 import org.blindrelay.wire.Frame;
 import org.blindrelay.wire.Get;
@@ -277,6 +278,8 @@ final class Fetcher {
     }
     if (intake.mayLackParts(item)) {
       missing.clear();
+    } else if (item instanceof Statement) {
+      missing.removeIf(unknown::contains); // A relayed record may have come without its sheets.
     }
     if (!Collections.disjoint(unknown, missing)) {
       unknown.add(item.id());

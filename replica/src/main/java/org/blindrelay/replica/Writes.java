@@ -11,6 +11,7 @@ import org.blindrelay.format.Hash;
 import org.blindrelay.format.Item;
 import org.blindrelay.format.Part;
 import org.blindrelay.format.PublicKey;
+import org.blindrelay.format.Statement;
 import org.blindrelay.format.Topic;
 import org.blindrelay.reconcile.Holdings;
 import org.blindrelay.reconcile.Refused;
@@ -138,7 +139,13 @@ final class Writes {
     return true;
   }
 
+  /** Whoever relays another's access record may have no way to get its sheets of keys. */
   private boolean lacksParts(Item item) {
+    if (item instanceof Statement record
+        && record.isAccessRecord()
+        && !record.author().equals(uploader)) {
+      return false;
+    }
     List<Hash> missing = holdings.missingParts(item);
     missingParts.addAll(missing);
     return !missing.isEmpty();

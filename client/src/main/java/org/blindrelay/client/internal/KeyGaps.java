@@ -20,6 +20,9 @@ import org.blindrelay.store.SpaceStore;
 
 /** The keys that this device lacks in a space, and the bundles that wait for them. */
 final class KeyGaps {
+  /** The epoch that a change waits for, and the bundles that hold the change. */
+  private record Wait(Hash epoch, Set<Hash> bundles) {}
+
   private final Workspace workspace;
   private final SpaceAccess access;
   private final List<AccessRecord> epochs;
@@ -65,28 +68,37 @@ final class KeyGaps {
     return waiting;
   }
 
-  /** Follows changes, not headers: an honest change depends only on what its author could read. */
+  /**
+   * Follows changes, since an honest one depends only on what its author could read; but only into
+   * bundles that the header names, since those are all that a remover is sure to have seen.
+   */
   private void visitWaiting(BiConsumer<Bundle, Set<Hash>> visitor) {
     if (epochs.isEmpty()) {
       return;
     }
     SpaceStore store = workspace.holdings.store().space(access.space());
     Set<Hash> lacking = new HashSet<>(epochs());
-    Map<Hash, Hash> epochAwaitedBy = new HashMap<>();
+    Map<Hash, Wait> waits = new HashMap<>();
     StoredBundles.forEachItem(
         store,
         store.position(epochs.get(epochs.size() - 1).id()),
         (id, body) -> {
           if (Item.parseStored(store.id(), body) instanceof Bundle bundle) {
             Hash epoch = bundle.context().epoch();
+            Set<Hash> named = new HashSet<>(bundle.header().earlierBundles());
+            named.add(id);
             Set<Hash> waitsFor = new HashSet<>();
             for (Change change : bundle.changes()) {
               Hash awaited = lacking.contains(epoch) ? epoch : null;
               for (Hash dependency : change.dependencies()) {
-                awaited = awaited != null ? awaited : epochAwaitedBy.get(dependency);
+                Wait wait = waits.get(dependency);
+                if (awaited == null && wait != null && !Collections.disjoint(named, wait.bundles)) {
+                  awaited = wait.epoch;
+                }
               }
               if (awaited != null) {
-                epochAwaitedBy.put(change.id(), awaited);
+                waits.putIfAbsent(change.id(), new Wait(awaited, new HashSet<>()));
+                waits.get(change.id()).bundles.add(id);
                 waitsFor.add(awaited);
               }
             }

@@ -9,7 +9,7 @@ import org.blindrelay.format.Statement;
 import org.blindrelay.reconcile.Holdings;
 import org.blindrelay.reconcile.Intake;
 
-/** What a device wants from any source: attachments, its own wrapped keys, no snapshot bodies. */
+/** What a device wants at least: attachments and its own wrapped keys, but no snapshot bodies. */
 abstract class DeviceIntake implements Intake {
   private static final int WINDOW_BYTES = 4 * 1024 * 1024;
 

@@ -217,6 +217,17 @@ public final class PeerSync implements Link.Listener {
       tally.stored(item);
     }
 
+    /** This device may be the one to upload a record, so it takes everyone's sheets of keys. */
+    @Override
+    public List<Hash> wantedParts(Item item) {
+      return item.isCache() ? List.of() : item.parts();
+    }
+
+    @Override
+    public List<Hash> wantedChildren(Item item, Hash part, List<Hash> children) {
+      return children;
+    }
+
     /** The cluster could never ack it, so it must not enter the outbox. */
     @Override
     public boolean giveUpOnPart(Item item, Hash part) {

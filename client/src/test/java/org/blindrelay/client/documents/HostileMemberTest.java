@@ -44,6 +44,7 @@ class HostileMemberTest {
       case FOLLOWS_A_CHANGE_WITH_A_DANGLING_ONE,
           SEALS_A_CHANGE_THRICE,
           FORKS_ITS_CHAIN,
+          NAMES_WRAPS_THAT_NOBODY_HAS,
           NAMES_A_WRONG_EPOCH_OR_GRANT ->
           1;
       case DEPENDS_ON_A_BUNDLE_THAT_IT_DOES_NOT_NAME -> 2;
@@ -144,5 +145,20 @@ class HostileMemberTest {
         .singleElement()
         .asString()
         .contains("vandal published");
+  }
+
+  @Test
+  void aKeptChangeThatSecretlyFollowsAUselessKeyKeepsNobodyFromBeingUpToDate() {
+    Vandal vandal = new Vandal(1);
+    Misdeed.WRITES_UNDER_A_KEY_THAT_NOBODY_HAS.commit(vandal);
+    Change locked = ((Bundle) vandal.signed.get(1)).changes().get(0);
+    Bundle bait = vandal.bundle(vandal.change(List.of(locked.id()), vandal.tally()));
+    vandal.offer(bait, vandal.office.admin);
+    vandal.office.admin.remove(vandal.space, "vandal");
+
+    vandal.office.carry(vandal.own.core, vandal.honest.core);
+    vandal.office.carry(vandal.office.admin, vandal.honest.core);
+
+    assertThat(vandal.honest.core.missingKeys(vandal.space)).isEmpty();
   }
 }

@@ -129,7 +129,10 @@ final class Jury {
       }
     }
     Holdings replica = new Holdings(new Store(new MemoryEngine(), 0), office.admin.organization());
-    upload.forEach(item -> replica.add(item, new Batch()));
+    for (Item item : upload) {
+      assertThat(replica.missingNeeds(item)).isEmpty();
+      replica.admit(item, new Batch());
+    }
     assertThat(hear(List.copyOf(upload), 0).report().read().keySet()).contains("verdict");
   }
 }
