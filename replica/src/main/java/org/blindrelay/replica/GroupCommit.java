@@ -5,21 +5,20 @@ import java.util.Deque;
 import org.blindrelay.reconcile.Loop;
 import org.blindrelay.store.Batch;
 import org.blindrelay.store.Engine;
-import org.jspecify.annotations.Nullable;
+import org.blindrelay.store.ForwardingEngine;
 
 /**
  * A shard's view of the disk. Writes go through at once, and every reply made after one waits for
  * an fsync, so nothing is shown that a power cut could take back. The fsync queues behind the
  * requests that have already arrived, and they share it.
  */
-final class GroupCommit implements Engine {
-  private final Engine engine;
+final class GroupCommit extends ForwardingEngine {
   private final Loop loop;
   private final Deque<Runnable> waiting = new ArrayDeque<>();
   private boolean dirty;
 
   GroupCommit(Engine engine, Loop loop) {
-    this.engine = engine;
+    super(engine);
     this.loop = loop;
   }
 
@@ -34,7 +33,7 @@ final class GroupCommit implements Engine {
 
   @Override
   public void write(Batch batch) {
-    engine.write(batch);
+    super.write(batch);
     if (!dirty && !batch.isRecomputable()) {
       dirty = true;
       loop.execute(this::sync);
@@ -43,28 +42,14 @@ final class GroupCommit implements Engine {
 
   @Override
   public void sync() {
-    engine.sync();
+    super.sync();
     dirty = false;
     while (!dirty && !waiting.isEmpty()) {
       waiting.remove().run();
     }
   }
 
-  @Override
-  public byte @Nullable [] get(Table table, byte[] key) {
-    return engine.get(table, key);
-  }
-
-  @Override
-  public void scan(Table table, byte[] from, byte[] to, Visitor visitor) {
-    engine.scan(table, from, to, visitor);
-  }
-
-  @Override
-  public boolean hasRoom() {
-    return engine.hasRoom();
-  }
-
+  /** The engine is shared, and its owner closes it. */
   @Override
   public void close() {}
 }

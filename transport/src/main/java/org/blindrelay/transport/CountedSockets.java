@@ -9,7 +9,7 @@ import javax.net.SocketFactory;
 import org.jspecify.annotations.Nullable;
 
 /** Opens one link's socket, and ties it to the link's {@link Traffic}. */
-final class CountedSockets extends SocketFactory {
+final class CountedSockets extends DialSockets {
   private final @Nullable SocketFactory custom;
   private final Traffic traffic;
   private volatile @Nullable Thread asker;
@@ -32,20 +32,5 @@ final class CountedSockets extends SocketFactory {
       socket.connect(new InetSocketAddress(host, port));
     }
     return new CountedSocket(socket, traffic);
-  }
-
-  @Override
-  public Socket createSocket(String host, int port) {
-    throw new UnsupportedOperationException();
-  }
-
-  @Override
-  public Socket createSocket(String host, int port, InetAddress local, int localPort) {
-    throw new UnsupportedOperationException();
-  }
-
-  @Override
-  public Socket createSocket(InetAddress host, int port, InetAddress local, int localPort) {
-    throw new UnsupportedOperationException();
   }
 }

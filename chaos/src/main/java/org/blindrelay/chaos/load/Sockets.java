@@ -5,10 +5,10 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.net.InetAddress;
 import java.net.Socket;
-import javax.net.SocketFactory;
+import org.blindrelay.transport.DialSockets;
 
 /** A device's sockets, with a say in every read and write. Subclasses make bad links of it. */
-public abstract class Sockets extends SocketFactory {
+public abstract class Sockets extends DialSockets {
   /** Wraps what a new connection reads. */
   protected InputStream incoming(Socket socket, InputStream real) {
     return real;
@@ -34,22 +34,5 @@ public abstract class Sockets extends SocketFactory {
         return outgoing(this, super.getOutputStream());
       }
     };
-  }
-
-  @Override
-  public Socket createSocket(String host, int port) throws IOException {
-    return createSocket(InetAddress.getByName(host), port);
-  }
-
-  @Override
-  public Socket createSocket(String host, int port, InetAddress local, int localPort)
-      throws IOException {
-    return createSocket(host, port);
-  }
-
-  @Override
-  public Socket createSocket(InetAddress host, int port, InetAddress local, int localPort)
-      throws IOException {
-    return createSocket(host, port);
   }
 }

@@ -5,12 +5,12 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.net.InetAddress;
 import java.net.Socket;
-import javax.net.SocketFactory;
 import org.blindrelay.server.LocalCluster;
 import org.blindrelay.transport.Addresses;
+import org.blindrelay.transport.DialSockets;
 
 /** A tablet's sockets, which kill the first server that a megabyte is sent to. */
-final class Saboteur extends SocketFactory {
+final class Saboteur extends DialSockets {
   private static final int FATAL_BYTES = 1_000_000;
 
   private final LocalCluster cluster;
@@ -59,20 +59,5 @@ final class Saboteur extends SocketFactory {
         };
       }
     };
-  }
-
-  @Override
-  public Socket createSocket(String host, int port) throws IOException {
-    return createSocket(InetAddress.getByName(host), port);
-  }
-
-  @Override
-  public Socket createSocket(String host, int port, InetAddress local, int localPort) {
-    throw new UnsupportedOperationException();
-  }
-
-  @Override
-  public Socket createSocket(InetAddress host, int port, InetAddress local, int localPort) {
-    throw new UnsupportedOperationException();
   }
 }

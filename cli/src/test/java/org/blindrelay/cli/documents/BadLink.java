@@ -7,10 +7,10 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.util.concurrent.atomic.AtomicLong;
-import javax.net.SocketFactory;
+import org.blindrelay.transport.DialSockets;
 
 /** A link whose connections soon break, once it has carried a first allowance, until mended. */
-final class BadLink extends SocketFactory {
+final class BadLink extends DialSockets {
   private final AtomicLong allowance;
   private final long bytesPerConnection;
 
@@ -50,20 +50,5 @@ final class BadLink extends SocketFactory {
     Socket socket = createSocket();
     socket.connect(new InetSocketAddress(host, port));
     return socket;
-  }
-
-  @Override
-  public Socket createSocket(String host, int port) throws IOException {
-    return createSocket(InetAddress.getByName(host), port);
-  }
-
-  @Override
-  public Socket createSocket(String host, int port, InetAddress local, int localPort) {
-    throw new UnsupportedOperationException();
-  }
-
-  @Override
-  public Socket createSocket(InetAddress host, int port, InetAddress local, int localPort) {
-    throw new UnsupportedOperationException();
   }
 }

@@ -8,6 +8,7 @@ import org.blindrelay.secrets.SecretBox;
 import org.blindrelay.store.Batch;
 import org.blindrelay.store.DamagedException;
 import org.blindrelay.store.Engine;
+import org.blindrelay.store.ForwardingEngine;
 import org.jspecify.annotations.Nullable;
 
 /**

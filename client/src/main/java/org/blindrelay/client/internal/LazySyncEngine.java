@@ -2,6 +2,7 @@ package org.blindrelay.client.internal;
 
 import org.blindrelay.store.Batch;
 import org.blindrelay.store.Engine;
+import org.blindrelay.store.ForwardingEngine;
 
 /** Skips a sync when nothing that must be durable was written since the last. */
 final class LazySyncEngine extends ForwardingEngine {

@@ -8,16 +8,16 @@ import java.net.Socket;
 import java.net.SocketException;
 import java.util.ArrayList;
 import java.util.List;
-import javax.net.SocketFactory;
 import org.blindrelay.fleet.workload.Draws;
 import org.blindrelay.fleet.workload.Workload;
+import org.blindrelay.transport.DialSockets;
 import org.jspecify.annotations.Nullable;
 
 /**
  * All of one device's connections to servers. It counts their bytes, TLS included, and resets them
  * all each time the device has moved its drawn number of bytes.
  */
-public final class DeviceNetwork extends SocketFactory {
+public final class DeviceNetwork extends DialSockets {
   /** Hands over the bytes that got through. */
   interface Delivery {
     void deliver(int bytes) throws IOException;
@@ -114,22 +114,5 @@ public final class DeviceNetwork extends SocketFactory {
     Socket socket = createSocket();
     socket.connect(new InetSocketAddress(host, port));
     return socket;
-  }
-
-  @Override
-  public Socket createSocket(String host, int port) throws IOException {
-    return createSocket(InetAddress.getByName(host), port);
-  }
-
-  @Override
-  public Socket createSocket(InetAddress host, int port, InetAddress localHost, int localPort)
-      throws IOException {
-    throw new SocketException("a simulated device cannot choose its local address");
-  }
-
-  @Override
-  public Socket createSocket(String host, int port, InetAddress localHost, int localPort)
-      throws IOException {
-    return createSocket(InetAddress.getByName(host), port, localHost, localPort);
   }
 }

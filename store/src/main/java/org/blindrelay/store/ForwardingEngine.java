@@ -1,7 +1,5 @@
-package org.blindrelay.client.internal;
+package org.blindrelay.store;
 
-import org.blindrelay.store.Batch;
-import org.blindrelay.store.Engine;
 import org.jspecify.annotations.Nullable;
 
 /** An engine that passes every call on, for decorators to extend. */
