@@ -1,0 +1,59 @@
+# Bugs that the simulation found
+
+Each seed is the first that showed the bug. The simulation changed between sweeps, and any change to
+it or to the protocol reshuffles every run, so these seeds do not replay on today's code.
+
+No seed faulted the quorum, incarnation or lease rules themselves. The bugs were in what lies
+around them: damage, the inbox, and what a cursor does not say.
+
+| Seed | Broke | What happened | Fix |
+| --- | --- | --- | --- |
+| 224 | P4 | A grant and its inbox notice were two writes. A crash kept only the grant, which was then acked. The grantee was "up to date" without the space, for good. | Notices are written first. |
+| 162, 397 | P4 | A damaged access record made a device think that it was no member. The space dropped out of its syncs, and so was never repaired. | A space with damaged records stays in the sync. |
+| 281, 227 | Progress | Sealing refused a bundle that needed a damaged item. Every sync starts by sealing, so nothing could repair it. | `Holdings.addOwn` accepts damaged needs. |
+| 754, 2432 | Progress | The same trap, when sharing the organization's directory. | Sharing waits for the repair. |
+| 43, 284 | Progress | A queued notice was damaged. Only its recipient may fetch it, and its grant waits for its ack. | It is made again from the grant. |
+| 20 | P1 | A replica with a damaged access record passed over a bundle, stored the next, and signed a receipt for that. The ack covered a bundle that one disk held. | `Gaps`: no receipt for what follows an item that the replica never had. |
+| 977 | Progress | Two such replicas told a member that it was none, which it took as final. | They answer "not ready". |
+| 1141 | P1 | One peer's founding record was damaged, so a wiped replica passed over all that the peer sent, and voted. Acked bundles were left on one disk until the next repair. | `LastRepairs`: ask both peers again before voting. |
+| 607 | P3 | A device cached which of a removed author's bundles were held until its log grew. A repair does not lengthen the log, so two members showed different documents. | The cache is dropped on repairs too. |
+| 146, 198, 301 | Convergence | A lying host left a device and the cluster with different sets while the device's cursors still held, as by signing receipts for an upload that it dropped. Nothing compared the two again. | `Audits`, below. |
+| 1523 | Convergence | A false "you are removed" answer listed a bundle. Such listings are fetched without parts, so the member stored it without its attachment, for good. | Bundles always bring their parts. |
+| 5196, 6706, 6238, 12931 | Listener | An item that was acked while damaged on the device was never reported to the application as acked. | The ack counts only once the copy is sound. |
+MORE
+Seeds 1141 and 1523 ran with a planted fault (no wait for old leases). They failed in ways that the
+plant could not explain: the 4 s wait had been hiding the first, and the second was only rare. A
+planted fault that is caught for the wrong reason is worth reading.
+
+## Noticing a dropped upload
+
+The design promises to detect the loss of anything that a device saw acked. It relies on a cursor
+that no longer matches, but a host that never logs the item keeps every cursor valid. Options, weighed
+on paper:
+
+- Put the tree's root in every answer. Exact, but each read would fold the tree.
+- Keep an item in the outbox until some listing names it. That needs a write for each listed item,
+  and does not find what a host hid.
+- Compare the lengths of the two logs, which both sides already know. If they differ, compare trees.
+
+The third is free, and was built. It does not notice a host that drops exactly as many items as it
+hides, until the counts part.
+
+## A gap that remains
+
+Only its recipient reads an inbox. If a host loses a notice and keeps its grant, by lying or by
+restoring partitions to different ages, no device is placed to notice (seeds 408, 459, 486). The
+grantee does not learn of the space. Offering every notice again in every sync would cost the
+administrator of a large space 40,000 items each time. The calm excuses exactly this case and counts
+it as "known gap". It cannot happen inside the fault model.
+
+## Wrong guesses
+
+- The first fix for the unreported ack told the listener late, just before completion. That read the
+  item after the last check for damage (12931), and forgot it if the sync ended first (6238).
+- The first fix for the damaged notice offered its id instead of its bytes. Replicas tell anyone but
+  an inbox's owner that everything is missing, so that could never be acked.
+- Four failures were the checker's. It expected a removed device (6087), and one that held no grant
+  (10718), to bring back what a restored host had lost. It forgot a removal once the device's copy of
+  it was damaged (9141). It took an item's bytes, sent by the liar as an attachment, for the item
+  (10370).
