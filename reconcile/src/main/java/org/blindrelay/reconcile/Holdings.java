@@ -156,8 +156,21 @@ public final class Holdings {
         missingNeeds(item).stream().allMatch(space::isDamaged)
             && missingParts(item).stream().allMatch(space::isDamaged),
         "an item needs an item or a part that is not stored");
-    if (item instanceof Bundle && !space.holds(item.id()) && isAccessDamaged(item.space())) {
+    admitTrusted(item, alsoWrite);
+  }
+
+  /**
+   * As {@link #admit}, for an item that this device made or a fellow replica admitted. While damage
+   * keeps the space's rights from being known here, their word is taken.
+   */
+  public void admitTrusted(Item item, Batch alsoWrite) {
+    SpaceStore space = store.space(item.space());
+    if (!space.holds(item.id()) && isAccessDamaged(item.space())) {
       space.add(item, alsoWrite);
+      if (item instanceof Statement record && record.isAccessRecord()) {
+        accessVersion++;
+        rights.remove(item.space());
+      }
       observers.forEach(observer -> observer.accept(item));
     } else {
       admit(item, alsoWrite);

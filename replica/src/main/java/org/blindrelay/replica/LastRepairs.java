@@ -5,9 +5,9 @@ import org.blindrelay.reconcile.Loop;
 import org.blindrelay.store.Store;
 
 /**
- * The end of a catch-up. One damaged access record at one peer makes a replica pass over all that
- * rests on it, though that peer may hold the only other copy. So it asks both again for whatever is
- * damaged here, until a whole turn mends nothing: what is left then, nobody has.
+ * The end of a catch-up, which passes over whatever a peer cannot supply. Before it votes, a
+ * replica asks both again for all that is damaged here, until a whole turn mends nothing: what is
+ * left then, nobody has.
  */
 final class LastRepairs {
   private final Store store;

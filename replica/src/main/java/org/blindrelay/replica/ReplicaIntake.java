@@ -15,7 +15,7 @@ record ReplicaIntake(Holdings holdings) implements Intake {
 
   @Override
   public void store(Item item) {
-    holdings.admit(item, new Batch());
+    holdings.admitTrusted(item, new Batch());
   }
 
   @Override
