@@ -95,7 +95,7 @@ final class Acks {
     List<Hash> ids = new ArrayList<>();
     for (Entry entry : entries) {
       Item item = entry.saved() ? null : item(entry);
-      if (item == null && !entry.saved() && host.following().spaces().contains(entry.space())) {
+      if (item == null && !entry.saved() && isRepairable(entry)) {
         continue; // The listener needs a sound copy. The next round repairs it, and offers again.
       }
       confirmed.put(entry.id(), entry);
@@ -172,6 +172,14 @@ final class Acks {
   void retireConfirmed() {
     host.outbox().remove(new ArrayList<>(confirmed.values()));
     confirmed.clear();
+  }
+
+  private boolean isRepairable(Entry entry) {
+    return (entry.kind() == Outbox.Kind.BUNDLE || entry.kind() == Outbox.Kind.ACCESS)
+        && host.holdings()
+            .access(entry.space())
+            .removalEvidence(host.signer().publicKey())
+            .isEmpty();
   }
 
   private Engine engine() {

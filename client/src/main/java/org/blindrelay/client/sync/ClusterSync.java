@@ -75,6 +75,7 @@ public final class ClusterSync {
   private final long bytesReceivedBefore;
   private final Connector connector;
   private final Deadline deadline;
+  private final Set<Hash> closedSpaces = new LinkedHashSet<>();
   private final Set<String> troubles = new LinkedHashSet<>();
   private @Nullable Round round;
   private @Nullable Moment completed;
@@ -208,6 +209,13 @@ public final class ClusterSync {
     return spaces;
   }
 
+  /** A removed device cannot fetch what is damaged, and is up to date without it. */
+  private List<Store.Damage> damageIn(Set<Hash> spaces) {
+    Set<Hash> open = new LinkedHashSet<>(spaces);
+    open.removeAll(closedSpaces);
+    return Repairs.damage(host, open);
+  }
+
   private Round newRound() {
     endRound();
     Round next = new Round(host, loop, tally, connector);
@@ -254,7 +262,7 @@ public final class ClusterSync {
   private final class Pass implements Download.Events {
     private final Round current;
     private final Set<Hash> spaces = spaces();
-    private final List<Store.Damage> damage = Repairs.damage(host, spaces);
+    private final List<Store.Damage> damage = damageIn(spaces);
     private final ClusterIntake intake = new ClusterIntake(host, tally, audits, connections > 1);
     private final long progressBefore = tally.progress;
     private final Download download;
@@ -308,6 +316,10 @@ public final class ClusterSync {
 
     private void decide() {
       host.afterDownload();
+      closedSpaces.clear();
+      download.spaces().stream()
+          .filter(SpaceDownload::isTurnedAway)
+          .forEach(each -> closedSpaces.add(each.space()));
       boolean settled =
           upload.allAcked() && spaces.containsAll(spaces()) && acks.pending(false).isEmpty();
       boolean complete = download.spaces().stream().allMatch(SpaceDownload::isComplete);
@@ -316,7 +328,7 @@ public final class ClusterSync {
         startRound();
         return;
       }
-      if (leased && settled && complete && Repairs.damage(host, spaces).isEmpty()) {
+      if (leased && settled && complete && damageIn(spaces).isEmpty()) {
         acks.retireConfirmed();
         tryToComplete();
         return;
@@ -381,7 +393,7 @@ public final class ClusterSync {
     private boolean giveUpOnDamage() {
       Set<Hash> lacking = new LinkedHashSet<>(intake.unobtained().keySet());
       List<String> problems = new ArrayList<>(intake.unobtained().values());
-      for (Store.Damage one : Repairs.damage(host, spaces)) {
+      for (Store.Damage one : damageIn(spaces)) {
         if (lacking.add(one.id())) {
           String what = (one.isPart() ? "part " : "item ") + one.id();
           problems.add(what + " of space " + host.describe(one.space()) + " is damaged everywhere");

@@ -149,7 +149,7 @@ final class SpaceDownload {
     return intake.holdings().store().space(space).end().position();
   }
 
-  private boolean isTurnedAway() {
+  boolean isTurnedAway() {
     return outcomes.equals(List.of(Outcome.TURNED_AWAY, Outcome.TURNED_AWAY));
   }
 
