@@ -39,7 +39,9 @@ final class Reader {
     for (Edits.Place place : places(world)) {
       JsonObject value = read(run, place);
       Set<String> unshown = world.edits.unshown(due, place, value);
-      if (!unshown.isEmpty() && !run.image.disk().hasRot()) {
+      boolean justRemoved =
+          world.edits.wasRemoved(place.space(), run.tablet().id) && !isMember(run, place.space());
+      if (!unshown.isEmpty() && !run.image.disk().hasRot() && !justRemoved) {
         throw new Violation("P4: " + run.tablet() + " is up to date but does not show " + unshown);
       }
     }
