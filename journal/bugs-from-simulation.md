@@ -19,8 +19,10 @@ around them: damage, the inbox, and what a cursor does not say.
 | 607 | P3 | A device cached which of a removed author's bundles were held until its log grew. A repair does not lengthen the log, so two members showed different documents. | The cache is dropped on repairs too. |
 | 146, 198, 301 | Convergence | A lying host left a device and the cluster with different sets while the device's cursors still held, as by signing receipts for an upload that it dropped. Nothing compared the two again. | `Audits`, below. |
 | 1523 | Convergence | A false "you are removed" answer listed a bundle. Such listings are fetched without parts, so the member stored it without its attachment, for good. | Bundles always bring their parts. |
-| 5196, 6706, 6238, 12931 | Listener | An item that was acked while damaged on the device was never reported to the application as acked. | The ack counts only once the copy is sound. |
-MORE
+| 5196, 6238, 18699 | Listener | An item that was acked while damaged on the device was never reported to the application as acked. | The ack counts only once the copy is sound. |
+| 33384, 60895 | Progress | A replica with a damaged access record could not judge a sound bundle from its peer, and logged it as damaged. The peer's only copy was then lost, and the entry failed every reader. | While its own records are damaged, a replica takes its peer's word. |
+| 11228 | Progress | A removed device could not fetch a record that was damaged on it, and was never up to date again. | Damage in a space that turns it away does not count. |
+
 Seeds 1141 and 1523 ran with a planted fault (no wait for old leases). They failed in ways that the
 plant could not explain: the 4 s wait had been hiding the first, and the second was only rare. A
 planted fault that is caught for the wrong reason is worth reading.
@@ -53,7 +55,9 @@ it as "known gap". It cannot happen inside the fault model.
   item after the last check for damage (12931), and forgot it if the sync ended first (6238).
 - The first fix for the damaged notice offered its id instead of its bytes. Replicas tell anyone but
   an inbox's owner that everything is missing, so that could never be acked.
-- Four failures were the checker's. It expected a removed device (6087), and one that held no grant
+- `Gaps` and `LastRepairs` treated two symptoms of one cause, a replica that marks sound items as
+  damaged. It took seed 33384 to reach the cause. Both stay, for items that are damaged at the peer.
+- Five failures were the checker's. It expected a removed device (6087), and one that held no grant
   (10718), to bring back what a restored host had lost. It forgot a removal once the device's copy of
-  it was damaged (9141). It took an item's bytes, sent by the liar as an attachment, for the item
-  (10370).
+  it was damaged (9141). It demanded edits of a device whose removal had just arrived (4041). It took
+  an item's bytes, sent by the liar as an attachment, for the item (10370).
