@@ -58,3 +58,8 @@ The free-space answer was cached either way, so the edit that followed a clean-u
   device still gave up as soon as its gateway called two replicas unreachable. With that removed too,
   P4 caught it. Since every replica takes the lease, one answer is enough unless that replica is cut
   off or behind, so this check depends on isolation faults.
+- The first run on separate machines reported one violation: a subscribed guest's edit was refused.
+  The record shows it removed from a space at 206.086 s, holding that removal at 206.297 s, and
+  refusing at 206.306 s; it does not say for which space. The load had checked the role and then
+  edited, while the subscription could store a removal in between. Such a refusal is now an event
+  with its space, and passes only if the device then held its removal and no later grant.

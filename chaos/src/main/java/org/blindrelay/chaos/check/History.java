@@ -85,6 +85,17 @@ final class History {
         .reduce((earlier, later) -> later);
   }
 
+  /** Whether, at some time in between, the latest word on itself that it held was a removal. */
+  boolean knewItWasRemoved(Seat seat, long from, long to) {
+    boolean removed = false;
+    for (Access one : access.getOrDefault(seat, List.of())) {
+      // The first record is the grant or the removal. A new key may follow it.
+      long learnt = heldAt(seat.device(), one.records().get(0));
+      removed = one.member() ? removed && learnt >= from : removed || learnt <= to;
+    }
+    return removed;
+  }
+
   boolean wasRemovedBefore(Seat seat, long at) {
     return access.getOrDefault(seat, List.of()).stream()
         .anyMatch(one -> !one.member() && one.at() < at);

@@ -3,8 +3,10 @@ package org.blindrelay.chaos.check;
 import static org.blindrelay.chaos.check.Findings.seconds;
 
 import java.util.List;
+import org.blindrelay.chaos.check.History.Seat;
 import org.blindrelay.chaos.record.Event.Failed;
 import org.blindrelay.chaos.record.Event.Held;
+import org.blindrelay.chaos.record.Event.Refused;
 import org.blindrelay.chaos.record.Event.Settled;
 
 /** Nothing fails for good: once the faults are lifted, every device saves all its work. */
@@ -20,6 +22,16 @@ final class Progress {
           seconds(failure.at()),
           failure.who(),
           failure.what());
+    }
+    for (Refused refusal : history.all(Refused.class)) {
+      Seat seat = new Seat(refusal.device(), refusal.space());
+      findings.require(
+          Promise.PROGRESS,
+          history.knewItWasRemoved(seat, refusal.since(), refusal.at()),
+          "at %.3f s, %s refused a change to %s, of which it was a member",
+          seconds(refusal.at()),
+          refusal.device(),
+          refusal.space());
     }
     List<Settled> ends = history.all(Settled.class);
     for (String device : history.all(Held.class).stream().map(Held::device).distinct().toList()) {

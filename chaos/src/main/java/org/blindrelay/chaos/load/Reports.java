@@ -13,6 +13,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.blindrelay.chaos.record.Event.Read;
+import org.blindrelay.chaos.record.Event.Refused;
 import org.blindrelay.chaos.record.Event.Wrote;
 import org.blindrelay.chaos.record.RecordFile;
 import org.blindrelay.client.Document;
@@ -42,7 +43,9 @@ final class Reports {
 
   Reports(RecordFile record) {
     this.record = record;
-    this.tokens = new AtomicLong(record.events(Wrote.class).size());
+    this.tokens =
+        new AtomicLong(
+            record.events(Wrote.class).size() + (long) record.events(Refused.class).size());
   }
 
   void create(Copy copy) {

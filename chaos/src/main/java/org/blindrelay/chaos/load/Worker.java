@@ -6,7 +6,9 @@ import java.util.List;
 import java.util.Random;
 import java.util.function.Consumer;
 import org.blindrelay.chaos.load.Reports.Copy;
+import org.blindrelay.chaos.record.Event.Refused;
 import org.blindrelay.client.Space;
+import org.blindrelay.format.BlindrelayException;
 
 /** One device's random working day. It runs on one thread. */
 final class Worker {
@@ -66,10 +68,10 @@ final class Worker {
     int percent = random.nextInt(100);
     if (percent < 40) {
       for (int edits = 1 + random.nextInt(3); edits > 0; edits--) {
-        withReport(true, copy -> reports.edit(copy, random));
+        write(copy -> reports.edit(copy, random));
       }
     } else if (percent < 43) {
-      withReport(true, copy -> reports.attach(copy, random));
+      write(copy -> reports.attach(copy, random));
     } else if (percent < 45) {
       tablet.restart();
     } else if (percent < 55) {
@@ -78,6 +80,24 @@ final class Worker {
       tablet.sync(pick(SYNC_LIMITS));
       withReport(false, this::read);
     }
+  }
+
+  /** A subscription may bring a removal at any moment. The checker decides whether one had come. */
+  private void write(Consumer<Copy> change) {
+    withReport(
+        true,
+        copy -> {
+          long since = tablet.record.now();
+          try {
+            change.accept(copy);
+          } catch (BlindrelayException e) {
+            if (!String.valueOf(e.getMessage()).contains("no longer a member")) {
+              throw e;
+            }
+            tablet.takeStock();
+            tablet.record.add(new Refused(tablet.record.now(), since, tablet.name, copy.space()));
+          }
+        });
   }
 
   private void read(Copy copy) {

@@ -32,6 +32,13 @@ public sealed interface Event {
       long at, String device, String space, String document, String change, String token, int tally)
       implements Event {}
 
+  /**
+   * A device refused a change, saying that it is no longer a member.
+   *
+   * @param since just before the call
+   */
+  record Refused(long at, long since, String device, String space) implements Event {}
+
   /** A change inside a bundle. */
   record Change(String id, List<String> dependencies) {}
 

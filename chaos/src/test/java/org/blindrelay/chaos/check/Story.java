@@ -13,6 +13,7 @@ import org.blindrelay.chaos.record.Event.Described.Kind;
 import org.blindrelay.chaos.record.Event.Founded;
 import org.blindrelay.chaos.record.Event.Held;
 import org.blindrelay.chaos.record.Event.Read;
+import org.blindrelay.chaos.record.Event.Refused;
 import org.blindrelay.chaos.record.Event.Settled;
 import org.blindrelay.chaos.record.Event.Synced;
 import org.blindrelay.chaos.record.Event.Wrote;
@@ -82,6 +83,10 @@ final class Story {
   Story read(String device, long tally, String digest, boolean last, String... tokens) {
     return add(
         at -> new Read(at, device, SPACE, "report", List.of(tokens), tally, digest, false, last));
+  }
+
+  Story refuse(String device) {
+    return add(at -> new Refused(at, at, device, SPACE));
   }
 
   Story audit(int node, boolean restarted, String... missing) {

@@ -157,6 +157,19 @@ class VerdictTest {
   }
 
   @Test
+  void catchesARefusalBeforeTheRemovalHadArrived() {
+    story.access("removal", "bob", false).refuse("bob").hold("bob", "removal");
+    assertThat(story.broken()).containsExactly(PROGRESS);
+  }
+
+  @Test
+  void letsARemovedDeviceRefuseOnlyUntilItHoldsANewGrant() {
+    story.access("removal", "bob", false).hold("bob", "removal").access("again", "bob", true);
+    assertThat(story.refuse("bob").broken()).isEmpty();
+    assertThat(story.hold("bob", "again").refuse("bob").broken()).containsExactly(PROGRESS);
+  }
+
+  @Test
   void catchesACrash() {
     story.add(at -> new Failed(at, "node 1", "it exited"));
     assertThat(story.broken()).containsExactly(PROGRESS);
