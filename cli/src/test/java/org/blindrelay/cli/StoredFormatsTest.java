@@ -1,0 +1,94 @@
+package org.blindrelay.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.regex.Pattern;
+import java.util.zip.ZipEntry;
+import java.util.zip.ZipInputStream;
+import org.blindrelay.client.Device;
+import org.blindrelay.client.DeviceOptions;
+import org.blindrelay.client.Document;
+import org.blindrelay.client.SyncOptions;
+import org.blindrelay.client.Unlock;
+import org.blindrelay.server.LocalCluster;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What each release wrote must open whole. The archives come from resources/stored/make. */
+class StoredFormatsTest {
+  private static final Pattern STORED_PORT = Pattern.compile(":1740(\\d)\"");
+
+  @TempDir Path dir;
+
+  @ParameterizedTest
+  @ValueSource(strings = "0.1.0")
+  void aReleasesDevicesAndServersStillWork(String release) throws IOException {
+    unpack(release, LocalCluster.freeBasePort());
+    LocalCluster cluster =
+        LocalCluster.open(dir.resolve("c"), LocalCluster.Options.defaults().withOwned(true));
+    try (Device writer = open("writer");
+        Device newcomer = open("newcomer")) {
+      assertHasTheSurvey(writer);
+      assertThat(writer.status().unackedChanges()).isEqualTo(1);
+
+      cluster.up();
+      sync(newcomer, cluster);
+      assertHasTheSurvey(newcomer);
+      assertThat(newcomer.space("aurora").documents()).containsExactly("survey");
+
+      sync(writer, cluster);
+      sync(newcomer, cluster);
+      assertThat(newcomer.space("aurora").document("draft").read().toString())
+          .isEqualTo("{\"unsaved\":true}");
+    } finally {
+      cluster.down();
+    }
+  }
+
+  private static void assertHasTheSurvey(Device device) {
+    Document survey = device.space("aurora").document("survey");
+    assertThat(survey.read().toString())
+        .isEqualTo("{\"findings\":[1.50],\"hours\":3000,\"notes\":\"rust\"}");
+    assertThat(survey.warnings()).isEmpty();
+    ByteArrayOutputStream photo = new ByteArrayOutputStream();
+    survey.attachment("photo", photo);
+    assertThat(photo.toString(StandardCharsets.UTF_8)).isEqualTo("photo bytes");
+  }
+
+  private static void sync(Device device, LocalCluster cluster) {
+    device.connect(cluster.clusterJson());
+    assertThat(device.sync(SyncOptions.defaults()).problems()).isEmpty();
+  }
+
+  private Device open(String name) {
+    Unlock unlock = Unlock.passphrase("stored formats".toCharArray());
+    return Device.open(dir.resolve(name), unlock, DeviceOptions.defaults());
+  }
+
+  /** Changes nothing but the servers' ports. */
+  private void unpack(String release, int basePort) throws IOException {
+    try (ZipInputStream zip =
+        new ZipInputStream(getClass().getResourceAsStream("/stored/" + release + ".zip"))) {
+      for (ZipEntry entry = zip.getNextEntry(); entry != null; entry = zip.getNextEntry()) {
+        Path file = dir.resolve(entry.getName());
+        if (entry.isDirectory()) {
+          Files.createDirectories(file);
+        } else if (entry.getName().endsWith(".json")) {
+          Files.writeString(
+              file,
+              STORED_PORT
+                  .matcher(new String(zip.readAllBytes(), StandardCharsets.UTF_8))
+                  .replaceAll(port -> ":" + (basePort + Integer.parseInt(port.group(1))) + "\""));
+        } else {
+          Files.copy(zip, file);
+        }
+      }
+    }
+  }
+}
