@@ -75,6 +75,7 @@ final class BundleCodec {
     List<Topic> documents = new ArrayList<>();
     Set<Topic> seen = new HashSet<>();
     List<List<Hash>> latest = new ArrayList<>();
+    Encoder scratch = new Encoder();
     byte[] nextNonce = null;
     for (int i = 0; i < header.changeCount(); i++) {
       int lead = in.varint(Integer.MAX_VALUE);
@@ -106,7 +107,8 @@ final class BundleCodec {
       check(
           first || !lists || !dependencies.equals(latest.get(place)),
           "a dependency is not in its short form");
-      Change change = new Change(header.context(), document, dependencies, nonce, in.bytes());
+      Change change =
+          new Change(header.context(), document, dependencies, nonce, in.bytes(), scratch);
       latest.set(place, List.of(change.id()));
       changes.add(change);
     }

@@ -26,6 +26,17 @@ public final class Change {
       List<Hash> dependencies,
       byte[] nonce,
       byte[] ciphertext) {
+    this(context, document, dependencies, nonce, ciphertext, new Encoder(256 + ciphertext.length));
+  }
+
+  /** Hashes in a buffer that a whole bundle's changes can share. */
+  Change(
+      ChangeContext context,
+      Topic document,
+      List<Hash> dependencies,
+      byte[] nonce,
+      byte[] ciphertext,
+      Encoder scratch) {
     check(!document.equals(Topic.ACCESS), "a change names a reserved document id");
     check(dependencies.size() <= MAX_DEPENDENCIES, "a change has more than 64 dependencies");
     for (int i = 1; i < dependencies.size(); i++) {
@@ -41,7 +52,7 @@ public final class Change {
     this.nonce = nonce;
     this.ciphertext = ciphertext;
     this.id =
-        header(context, document, dependencies, NONCE_BYTES + ciphertext.length)
+        header(scratch.truncate(0), context, document, dependencies)
             .raw(nonce)
             .raw(ciphertext)
             .hash();
@@ -50,16 +61,12 @@ public final class Change {
   /** The bytes that a change's encryption must authenticate. */
   public static byte[] associatedData(
       ChangeContext context, Topic document, List<Hash> dependencies) {
-    return header(context, document, dependencies, 0).toBytes();
+    return header(new Encoder(), context, document, dependencies).toBytes();
   }
 
   private static Encoder header(
-      ChangeContext context, Topic document, List<Hash> dependencies, int room) {
-    return new Encoder(64 + Hash.BYTES * dependencies.size() + room)
-        .u8(Domain.CHANGE.tag)
-        .id(context.digest())
-        .id(document)
-        .ids(dependencies);
+      Encoder out, ChangeContext context, Topic document, List<Hash> dependencies) {
+    return out.u8(Domain.CHANGE.tag).id(context.digest()).id(document).ids(dependencies);
   }
 
   public Hash id() {

@@ -38,11 +38,12 @@ final class ChangeTree {
     FormatException.check(index < count, "a change's place is outside its bundle");
     Hash hash = leaf;
     int used = 0;
+    Encoder scratch = new Encoder();
     for (int at = index, size = count; size > 1; at /= 2, size = (size + 1) / 2) {
       if ((at ^ 1) < size) {
         FormatException.check(used < path.size(), "a Merkle path is too short");
         Hash sibling = path.get(used++);
-        hash = at % 2 == 0 ? join(hash, sibling) : join(sibling, hash);
+        hash = at % 2 == 0 ? join(scratch, hash, sibling) : join(scratch, sibling, hash);
       }
     }
     FormatException.check(used == path.size(), "a Merkle path is too long");
@@ -57,13 +58,15 @@ final class ChangeTree {
 
   private static List<Hash> parents(List<Hash> level) {
     List<Hash> parents = new ArrayList<>((level.size() + 1) / 2);
+    Encoder scratch = new Encoder();
     for (int i = 0; i < level.size(); i += 2) {
-      parents.add(i + 1 < level.size() ? join(level.get(i), level.get(i + 1)) : level.get(i));
+      parents.add(
+          i + 1 < level.size() ? join(scratch, level.get(i), level.get(i + 1)) : level.get(i));
     }
     return parents;
   }
 
-  private static Hash join(Hash left, Hash right) {
-    return Domain.CHANGE_TREE.begin().id(left).id(right).hash();
+  private static Hash join(Encoder scratch, Hash left, Hash right) {
+    return scratch.truncate(0).u8(Domain.CHANGE_TREE.tag).id(left).id(right).hash();
   }
 }
