@@ -22,8 +22,9 @@ final class DeviceLoop implements Loop {
   private static final class Scheduled implements Timer {
     final long dueMillis;
     final long order;
-    final Runnable task;
-    boolean cancelled;
+
+    /** Dropped when cancelled, since it may hold a whole round until it would have been due. */
+    @Nullable Runnable task;
 
     Scheduled(long dueMillis, long order, Runnable task) {
       this.dueMillis = dueMillis;
@@ -33,7 +34,13 @@ final class DeviceLoop implements Loop {
 
     @Override
     public void cancel() {
-      cancelled = true;
+      task = null;
+    }
+
+    void run() {
+      if (task != null) {
+        task.run();
+      }
     }
   }
 
@@ -100,13 +107,8 @@ final class DeviceLoop implements Loop {
     long now = nowMillis();
     while (!timers.isEmpty() && timers.element().dueMillis <= now) {
       Scheduled timer = timers.remove();
-      if (!timer.cancelled) {
-        tasks.add(
-            () -> {
-              if (!timer.cancelled) {
-                timer.task.run();
-              }
-            });
+      if (timer.task != null) {
+        tasks.add(timer::run);
       }
     }
   }

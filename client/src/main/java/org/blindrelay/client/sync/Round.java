@@ -37,6 +37,7 @@ final class Round {
   private final Loop loop;
   private final Set<Integer> unreachable = new LinkedHashSet<>();
   private final List<IntConsumer> unreachableListeners = new ArrayList<>();
+  private final List<Loop.Timer> timers = new ArrayList<>();
   private Runnable onEnd = () -> {};
   private boolean ended;
 
@@ -58,6 +59,7 @@ final class Round {
   void end() {
     ended = true;
     calls.forget();
+    timers.forEach(Loop.Timer::cancel);
     onEnd.run();
   }
 
@@ -67,7 +69,9 @@ final class Round {
 
   /** Runs a task later, unless the round has ended by then. */
   Loop.Timer after(long millis, Runnable task) {
-    return loop.after(millis, () -> ifRunning(task));
+    Loop.Timer timer = loop.after(millis, () -> ifRunning(task));
+    timers.add(timer);
+    return timer;
   }
 
   /** Runs a task once the current one is over, unless the round has ended by then. */
