@@ -1,6 +1,7 @@
 package org.blindrelay.client.sync;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -23,6 +24,7 @@ import org.jspecify.annotations.Nullable;
 /** What one sync has learned of its outbox: what is acked, what is refused, what the host lost. */
 final class Acks {
   private static final int MAX_HINTS_PER_SPACE = 64;
+  private static final int MAX_KEPT_BYTES = 2 * 1024 * 1024;
 
   /** Names a cursor into this device's own log. No source has this id. */
   private static final Hash LAST_QUORUM_READ = Hash.ZERO;
@@ -40,6 +42,8 @@ final class Acks {
   private final Set<Hash> rejectedOnce = new HashSet<>();
   private final Set<Hash> neverSent = new HashSet<>();
   private final Set<Hash> warnedSpaces = new LinkedHashSet<>();
+  private final Map<Hash, Item> kept = new HashMap<>();
+  private long keptBytes;
 
   Acks(SyncHost host, Tally tally, SyncListener listener) {
     this.host = host;
@@ -75,6 +79,11 @@ final class Acks {
   /** The host may have lost what it acked, as when every server is restored between two links. */
   void doubtConfirmed() {
     confirmed.clear();
+    forgetRejections();
+  }
+
+  /** A rejection counts only if a download has had the chance to find its cause. */
+  void forgetRejections() {
     rejectedOnce.clear();
   }
 
@@ -94,7 +103,7 @@ final class Acks {
     Batch batch = new Batch();
     List<Hash> ids = new ArrayList<>();
     for (Entry entry : entries) {
-      Item item = entry.saved() ? null : item(entry);
+      Item item = entry.saved() ? null : itemAsSent(entry);
       if (item == null && !entry.saved() && isRepairable(entry)) {
         continue; // The listener needs a sound copy. The next round repairs it, and offers again.
       }
@@ -125,7 +134,30 @@ final class Acks {
     }
   }
 
-  @Nullable Item item(Entry entry) {
+  /** Reads an item in order to send it, and keeps it for the listener while there is room. */
+  @Nullable Item itemToSend(Entry entry) {
+    Item item = item(entry);
+    if (item != null
+        && !entry.saved()
+        && keptBytes < MAX_KEPT_BYTES
+        && kept.putIfAbsent(entry.id(), item) == null) {
+      keptBytes += item.encoded().length;
+    }
+    return item;
+  }
+
+  /** A stored copy that still equals the one that was sent need not be parsed and hashed again. */
+  private @Nullable Item itemAsSent(Entry entry) {
+    Item sent = kept.remove(entry.id());
+    if (sent == null) {
+      return item(entry);
+    }
+    keptBytes -= sent.encoded().length;
+    byte[] stored = host.holdings().store().space(entry.space()).body(entry.id());
+    return Arrays.equals(stored, sent.encoded()) ? sent : item(entry);
+  }
+
+  private @Nullable Item item(Entry entry) {
     long position = host.holdings().store().space(entry.space()).position(entry.id());
     Item item = position == 0 ? null : host.holdings().item(entry.space(), position);
     return item == null && entry.kind() == Outbox.Kind.NOTICE ? host.outbox().remake(entry) : item;

@@ -50,6 +50,7 @@ public final class ClusterSync {
   private static final int SLOWEST_LINK_BYTES_PER_MILLI = 8;
   private static final int MIN_LINGER_MILLIS = 20;
   private static final int MAX_DOUBLINGS = 4;
+  private static final String CUT_OFF = "it cannot reach the other replicas";
 
   /** A moment by both of the device's clocks. */
   public record Moment(Instant time, long nanos) {}
@@ -69,6 +70,7 @@ public final class ClusterSync {
   private final Tally tally;
   private final Acks acks;
   private final Audits audits;
+  private final Pushes pushes;
   private final Connector.Events events = new LinkEvents();
   private final boolean staysOnline;
   private final long bytesSentBefore;
@@ -92,7 +94,7 @@ public final class ClusterSync {
   /** Seals the device's changes, and connects. {@code done} is called once. */
   public static ClusterSync start(
       SyncHost host, Environment environment, SyncOptions options, Consumer<SyncResult> done) {
-    ClusterSync sync = new ClusterSync(null, host, environment, options, done);
+    ClusterSync sync = new ClusterSync(null, new Pushes(), host, environment, options, done);
     sync.connector.start(sync.events);
     return sync;
   }
@@ -100,11 +102,12 @@ public final class ClusterSync {
   /** Starts on a connection that outlives the sync, whose owner passes on its events. */
   static ClusterSync over(
       Connector connector,
+      Pushes pushes,
       SyncHost host,
       Environment environment,
       SyncOptions options,
       Consumer<SyncResult> done) {
-    ClusterSync sync = new ClusterSync(connector, host, environment, options, done);
+    ClusterSync sync = new ClusterSync(connector, pushes, host, environment, options, done);
     if (connector.isConnected()) {
       sync.events.connected();
     }
@@ -113,10 +116,12 @@ public final class ClusterSync {
 
   private ClusterSync(
       @Nullable Connector lasting,
+      Pushes pushes,
       SyncHost host,
       Environment environment,
       SyncOptions options,
       Consumer<SyncResult> done) {
+    this.pushes = pushes;
     this.host = host;
     this.environment = environment;
     this.loop = environment.loop;
@@ -165,6 +170,8 @@ public final class ClusterSync {
       acks.doubtConfirmed();
       if (onlyCaches) {
         sendCaches();
+      } else if (pushes.keptUp) {
+        uploadFirst();
       } else {
         startRound();
       }
@@ -234,6 +241,32 @@ public final class ClusterSync {
     new Pass(newRound()).start();
   }
 
+  /** A read beside the upload would take no lease, and find little that has not been pushed. */
+  private void uploadFirst() {
+    List<Entry> pending = acks.pending(false);
+    if (pending.isEmpty()) {
+      startRound();
+      return;
+    }
+    Round first = newRound();
+    Runnable next =
+        () -> {
+          acks.forgetRejections();
+          if (first.gatewayCutOff) {
+            connector.drop(CUT_OFF);
+          } else {
+            startRound();
+          }
+        };
+    send(first, pending, () -> first.soon(next));
+  }
+
+  private void send(Round current, List<Entry> entries, Runnable next) {
+    Upload upload = new Upload(current, acks, entries, receiptWaitMillis(current), next);
+    upload.start();
+    watchForStall(current, upload);
+  }
+
   private long receiptWaitMillis(Round current) {
     long base = MIN_RECEIPT_WAIT_MILLIS + 2L * LEASE_ROUND_TRIPS * current.roundTripMillis;
     return base << Math.min(failedRounds, MAX_DOUBLINGS);
@@ -276,7 +309,9 @@ public final class ClusterSync {
       this.current = current;
       List<Entry> pending = acks.pending(false);
       Topic topic = options.accessOnly() ? Topic.ACCESS : null;
-      download = new Download(current, intake, spaces, topic, acks.hints(), this);
+      Map<Hash, List<Hash>> held = acks.hints();
+      pushes.addTo(held);
+      download = new Download(current, intake, spaces, topic, held, this);
       upload = new Upload(current, acks, pending, receiptWaitMillis(current), this::done);
       long lease = MIN_LEASE_MILLIS + LEASE_ROUND_TRIPS * current.roundTripMillis;
       lease += (long) LEASE_MILLIS_PER_SPACE * spaces.size();
@@ -418,7 +453,7 @@ public final class ClusterSync {
       if (current.troubles.isEmpty()) {
         startRound();
       } else if (current.gatewayCutOff) {
-        connector.drop("it cannot reach the other replicas");
+        connector.drop(CUT_OFF);
       } else {
         long backoff = (long) MIN_BACKOFF_MILLIS << Math.min(failedRounds++, MAX_DOUBLINGS + 1);
         long delay = Math.max(Math.min(backoff, MAX_BACKOFF_MILLIS), current.retryAfterMillis);
@@ -434,10 +469,7 @@ public final class ClusterSync {
       finish();
       return;
     }
-    Round last = newRound();
-    Upload upload = new Upload(last, acks, caches, receiptWaitMillis(last), this::cachesSent);
-    upload.start();
-    watchForStall(last, upload);
+    send(newRound(), caches, this::cachesSent);
   }
 
   private void cachesSent() {

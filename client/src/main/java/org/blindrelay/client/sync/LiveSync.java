@@ -38,6 +38,7 @@ public final class LiveSync {
   private final ClusterSync.Environment environment;
   private final SyncListener listener;
   private final Connector connector;
+  private final Pushes pushes = new Pushes();
   private final Deque<Request> requests = new ArrayDeque<>();
   private @Nullable ClusterSync running;
   private Loop.@Nullable Timer next;
@@ -82,11 +83,14 @@ public final class LiveSync {
     cancelNext();
     connector.setIdle(false);
     SyncOptions options = started.options.withListener(both(started.options.listener()));
-    running = ClusterSync.over(connector, host, environment, options, r -> ended(started, r));
+    pushes.syncStarts();
+    running =
+        ClusterSync.over(connector, pushes, host, environment, options, r -> ended(started, r));
   }
 
   private void ended(Request request, SyncResult result) {
     running = null;
+    pushes.keptUp = result.upToDate() && !request.options.accessOnly() && !behind;
     request.done.accept(result);
     if (!requests.isEmpty()) {
       environment.loop().execute(this::startNext);
@@ -102,6 +106,7 @@ public final class LiveSync {
       startAfter(GATHER_MILLIS);
     }
     behind = true;
+    pushes.keptUp = false;
   }
 
   private void startAfter(long millis) {
@@ -118,6 +123,7 @@ public final class LiveSync {
   private final class LinkEvents implements Connector.Events {
     @Override
     public void connected() {
+      pushes.keptUp = false;
       if (running != null) {
         running.events().connected();
       } else {
@@ -162,6 +168,7 @@ public final class LiveSync {
       return;
     }
     holdings.store().engine().sync();
+    pushes.stored(item.space(), item.id());
     listener.stored(item);
   }
 

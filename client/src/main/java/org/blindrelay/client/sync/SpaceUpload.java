@@ -88,7 +88,7 @@ final class SpaceUpload {
     for (Entry entry : unacked.values()) {
       long position = positions.getOrDefault(entry.id(), 0L);
       if (position != 0 && stored.entry(position).partCount() > 0) {
-        Item item = upload.acks.item(entry);
+        Item item = upload.acks.itemToSend(entry);
         parts.addAll(item == null ? List.of() : holdings.reachableParts(item));
       }
     }
@@ -110,7 +110,7 @@ final class SpaceUpload {
       if (lacking >= QUORUM && entry.saved()) {
         unacked.put(entry.id(), upload.acks.lost(entry));
       }
-      Item item = lacking == 0 ? null : upload.acks.item(entry);
+      Item item = lacking == 0 ? null : upload.acks.itemToSend(entry);
       if (item != null) {
         List<Hash> parts = holdings.reachableParts(item);
         parts.removeIf(
