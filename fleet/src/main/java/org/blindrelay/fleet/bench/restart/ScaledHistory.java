@@ -43,7 +43,7 @@ import org.blindrelay.store.SpaceStore;
  * organization is real, and lives in memory.
  */
 final class ScaledHistory {
-  /** An ordinary ship's home space, with no long document. */
+  /** A ship's home space. From 60 million changes on, its busy document is a long one. */
   static final int READ_SPACE = 1;
 
   /** Its most edited document, and an everyday one. */

@@ -1,0 +1,52 @@
+# Measuring a restart
+
+## The problem
+
+A store of 300 million changes should give its first right answer within 3 s and 512 MB of a kill,
+with no work merely put off, and take at most 130 bytes a change. MEASUREMENTS.md shows the failure
+to avoid: MindooDB opens 300,000 entries in 74 s. [docs/storage.md](../docs/storage.md) has the
+results. This page has how the benchmark came to be what it is, and what it found.
+
+## Choices
+
+- **The kill lands in a real sync.** Killing a bulk loader would leave the log at whatever size it
+  happened to have. Instead the last 17 ships' history is held back and uploaded by a device, and the
+  node dies at 90% of it, with its log nearly full. The other 10% is what it must catch up on.
+- **Three stores in the room of one.** Catch-up needs two peers, and three stores of 36 GB did not
+  fit. The peers get hard links to the first node's table and blob files.
+- **Only that store goes cold.** `dd iflag=nocache` drops one file's pages, needs no root, and leaves
+  the rest of a shared machine alone.
+- **Answers are checked against the draws.** The expected counter is summed from the workload's
+  edits, without the merge code.
+
+## What it found
+
+- **Put-off work grows with spaces, not changes.** The archive opened at once at every size, but its
+  first sync took 1.5, 2.6 and 16.3 s at 70, 700 and 7,000 spaces, with a peak of 608 MB (commit
+  2a7ba2f). A store of only 10 million changes in 7,000 spaces took 15.4 s, which cleared the size of
+  the store. [device-sync-cost.md](device-sync-cost.md) has the cause and the fix, b335b6b. The
+  machine was also less busy for the run after it.
+- **RocksDB's writers slept when they should have spun, and SQLite's pages were too small.** See
+  [storage-engines.md](storage-engines.md). The server's rows at 30 and 300 million changes were
+  measured before the first of those fixes, 71b1f06.
+- **Starting the JVM and replaying the log are the whole of a server's wait.** On an empty store, a
+  node listened after 1.20 s, and after 0.84 s from an archive of its classes (medians of five,
+  alternating). Nodes now inherit the launcher's archive. A nearly full log adds about as much again.
+
+## My mistakes
+
+- The first version killed the archive when its sync reported 90% as stored. That report comes after
+  the fsync, which by then covered everything: the next sync had nothing to fetch, and so the kill
+  had not been in mid-write. It now counts items as they are written.
+- The first read grew from 0.4 s to 2.6 s at 300 million changes, and I looked for a scan. At that
+  size the history has ten long documents, and the one that is read is among them.
+
+## Misses
+
+- The server's store of 3 million changes takes 132.7 bytes a change, since its log holds a quarter
+  of them.
+- The server of 300 million changes answered at 208 MB, but reached 523 MB after catching up and
+  serving a whole space.
+- One-change bundles ran at 10 million, for want of time. About 100 million would have fitted.
+- The device's margin under 130 bytes is 2%. Snapshots, and spaces that grow side by side, would
+  probably use it up. Neither was measured.
