@@ -54,8 +54,9 @@ class StoredFormatsTest {
   private static void assertHasTheSurvey(Device device) {
     Document survey = device.space("aurora").document("survey");
     assertThat(survey.read().toString())
-        .isEqualTo("{\"findings\":[1.50],\"hours\":3000,\"notes\":\"rust\"}");
+        .isEqualTo("{\"findings\":[1.50],\"hours\":10500,\"notes\":\"rust\"}");
     assertThat(survey.warnings()).isEmpty();
+    assertThat(survey.snapshots()).hasSize(1);
     ByteArrayOutputStream photo = new ByteArrayOutputStream();
     survey.attachment("photo", photo);
     assertThat(photo.toString(StandardCharsets.UTF_8)).isEqualTo("photo bytes");
