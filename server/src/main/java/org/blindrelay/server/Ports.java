@@ -11,8 +11,11 @@ import org.blindrelay.format.BlindrelayException;
 /** Finds free ports on loopback, below the range from which the system numbers outgoing ones. */
 final class Ports {
   static final String LOOPBACK = "127.0.0.1";
-  private static final int FIRST = 10_000;
-  private static final int END = 32_000;
+  private static final int FIRST = 8_000;
+
+  /** Linux usually starts that range at 32,768, but some systems start it here. */
+  private static final int END = 16_384;
+
   private static final int LAST = 65_535;
   private static final int MAX_TRIES = 200;
 
