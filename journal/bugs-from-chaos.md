@@ -32,11 +32,14 @@ the item, so does the third, and the device warns.
   shipmate's work would mend a restored host in silence.
 - Considered: a row for each item saying how many replicas have listed it. It is exact, but costs a
   write for every item downloaded.
-- Chosen (3b465fc): one mark for each space, where the device's log stood when it last read a quorum
+- Next (3b465fc): one mark for each space, where the device's log stood when it last read a quorum
   to its end. Without receipts, only older items cause a warning. All are uploaded again.
 
-A gap remains. If an unacked item's only server copy is on a disk that is then wiped, a device that had
-downloaded it may warn. What it says is true, but P1 is not broken, and the checker would report it.
+- That was not enough either (`--faults 130 --seed 23`). A subscribed device stored an item 120 ms
+  before two replicas said that they lacked it, and a sync that completed in between moved the mark
+  past it. Reading a quorum says that the device has all that they have, and not the reverse.
+- Now the mark moves only when both replicas' logs are exactly as long as the device's. Everything
+  before it has then been on two disks, so within the fault model the warning cannot be false.
 
 ## 3. A connection hung at its start
 
@@ -48,6 +51,12 @@ early, and raced with a check that the transport queues as it starts. Fixed in d
 
 The free-space answer was cached either way, so the edit that followed a clean-up was refused. Since
 848abb2 only "yes" is cached.
+
+## 5. A restarted node found its port taken
+
+On a machine that numbers outgoing connections from 16,384, a node could not listen again after its
+99th fault (`--faults 130 --seed 20`). Throw-away clusters had picked ports up to 32,000, so an
+outgoing connection could take one while its node was down. They now stay below 16,384.
 
 ## What was wrong with the tests
 

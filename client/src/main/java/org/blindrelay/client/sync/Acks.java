@@ -27,7 +27,7 @@ final class Acks {
   private static final int MAX_KEPT_BYTES = 2 * 1024 * 1024;
 
   /** Names a cursor into this device's own log. No source has this id. */
-  private static final Hash LAST_QUORUM_READ = Hash.ZERO;
+  private static final Hash ON_TWO_REPLICAS = Hash.ZERO;
 
   final List<Loss> losses = new ArrayList<>();
   final List<String> warnings = new ArrayList<>();
@@ -169,7 +169,7 @@ final class Acks {
     if (!receipts.isEmpty()) {
       losses.add(new Loss(entry.space(), entry.id(), receipts));
     }
-    boolean suspect = !receipts.isEmpty() || predatesLastQuorumRead(entry);
+    boolean suspect = !receipts.isEmpty() || wasOnTwoReplicas(entry);
     if (suspect && entry.kind() != Outbox.Kind.NOTICE && warnedSpaces.add(entry.space())) {
       String warning =
           "the host lacks data of space "
@@ -184,19 +184,17 @@ final class Acks {
   }
 
   /** A later item may have come from one replica alone, such as one that is cut off. */
-  private boolean predatesLastQuorumRead(Entry entry) {
+  private boolean wasOnTwoReplicas(Entry entry) {
     SpaceStore stored = host.holdings().store().space(entry.space());
-    Cursor mark = stored.cursor(LAST_QUORUM_READ);
+    Cursor mark = stored.cursor(ON_TWO_REPLICAS);
     return mark != null && stored.position(entry.id()) <= mark.position();
   }
 
-  /** Notes that a quorum of each space has just been read to its end. */
-  void markQuorumRead(Set<Hash> spaces) {
-    for (Hash space : spaces) {
-      SpaceStore stored = host.holdings().store().space(space);
-      if (!stored.end().equals(stored.cursor(LAST_QUORUM_READ))) {
-        stored.saveCursor(LAST_QUORUM_READ, stored.end());
-      }
+  /** Notes that two replicas have just listed all that the device has of a space. */
+  void markOnTwoReplicas(Hash space) {
+    SpaceStore stored = host.holdings().store().space(space);
+    if (!stored.end().equals(stored.cursor(ON_TWO_REPLICAS))) {
+      stored.saveCursor(ON_TWO_REPLICAS, stored.end());
     }
   }
 

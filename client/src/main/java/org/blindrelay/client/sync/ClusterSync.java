@@ -396,7 +396,9 @@ public final class ClusterSync {
         completed = environment.lastReading.get();
       }
       release();
-      acks.markQuorumRead(spaces);
+      download.spaces().stream()
+          .filter(SpaceDownload::isAllOnTwoReplicas)
+          .forEach(each -> acks.markOnTwoReplicas(each.space()));
       if (!problems.isEmpty()) {
         giveUp(problems);
       } else if (!inTime) {

@@ -59,6 +59,7 @@ final class SpaceDownload {
   private List<Heard> chosen = List.of();
   private @Nullable Pull pull;
   private long quorumLength;
+  private long shortestLength = Long.MAX_VALUE;
   private int pullSlot = -1;
   private boolean decided;
   private boolean hasQuorum;
@@ -143,6 +144,14 @@ final class SpaceDownload {
         && !isTurnedAway()
         && intake.audits.review(
             space, lengthWhenAsked - unsent - quorumLength, length() < quorumLength);
+  }
+
+  /**
+   * Once it is complete, whether both replicas have all that the device has. It holds all that they
+   * listed, so equal lengths mean equal sets.
+   */
+  boolean isAllOnTwoReplicas() {
+    return ask.getTopic().isEmpty() && !isTurnedAway() && shortestLength == length();
   }
 
   private long length() {
@@ -258,6 +267,7 @@ final class SpaceDownload {
   private void pulled(Pull ended) {
     Outcome outcome = ended.outcome();
     quorumLength = Math.max(quorumLength, ended.sourceLength());
+    shortestLength = Math.min(shortestLength, ended.sourceLength());
     outcomes.add(outcome == null ? Outcome.FAILED : outcome);
     if (outcome == Outcome.FAILED) {
       String from = round.host.describe(space) + " from node " + replicas.get(pullSlot);
