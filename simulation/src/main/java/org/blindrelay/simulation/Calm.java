@@ -94,6 +94,18 @@ final class Calm {
             || world.ledger.entries().stream().noneMatch(grant -> goesUpAgain(notice, grant)));
   }
 
+  /** Any other notice of the same space does as well as a lost one. */
+  private boolean hides(Notice lost, Tablet tablet) {
+    return lost.recipient().equals(tablet.id)
+        && world.ledger.entries().stream()
+            .noneMatch(
+                entry ->
+                    entry.item() instanceof Notice other
+                        && other.space().equals(lost.space())
+                        && other.grantedSpace().equals(lost.grantedSpace())
+                        && isOn(tablet.image().disk(), entry));
+  }
+
   private boolean goesUpAgain(Notice notice, Ledger.Entry grant) {
     return grant.item().id().equals(notice.grant())
         && !isOnAServer(grant)
@@ -146,7 +158,7 @@ final class Calm {
       List<Ledger.Entry> due =
           Freshness.due(world.ledger, survivors, tablet.id, tablet.image().disk().everFsynced());
       for (Ledger.Entry lost : lostNotices) {
-        if (lost.item() instanceof Notice notice && notice.recipient().equals(tablet.id)) {
+        if (lost.item() instanceof Notice notice && hides(notice, tablet)) {
           world.note("known gap: a lost notice hides a space", tablet);
           due.removeIf(entry -> entry.item().space().equals(notice.grantedSpace()));
         }

@@ -1,0 +1,45 @@
+# Showing that the simulation's checks can fail
+
+**Problem.** A clean run says little unless a broken protocol would have failed it.
+
+**Method.** Each fault is a small patch in `simulation/planted/`. `simulation/plant` compiles it into a
+scratch copy, runs seeds from 1 until one fails, and confirms that this seed passes without the
+patch. Switches in the production classes would not go stale as patches do, but would ship a way to
+turn safety off. The script reports a patch that no longer applies.
+
+At commit b1cd5f5, all 13 were caught within the 600 seeds that CI runs:
+
+| Planted fault | First seed | Caught as |
+| --- | --- | --- |
+| An ack before fsync | 4 | P1: acked after one fsync |
+| An ack from one replica | 1 | P1: acked after one fsync |
+| A read from one replica | 4 | P4 |
+| Voting before catch-up | 10 | P1: two caught-up replicas lack an acked item |
+| Incarnations ignored | 1 | P1: two caught-up replicas lack an acked item |
+| No lease | 41 | P4 |
+| No signature check | 22 | P2: stored an item whose signature fails |
+| A change applied before its dependency | 20 | P2: shows an edit without one that it follows |
+| Catching up from one peer only | 10 | P1: two caught-up replicas lack an acked item |
+| A reader completes after its lease | 115 | P4 |
+| A restarted replica does not wait out old leases | 588 | P4 |
+| Receipts' signatures unchecked | 13 | P1: acked after no fsync |
+| The nonce left out of an answer's signature | 67 | P4 |
+
+**What had to be strengthened.** The first eight were caught from the start, but not all easily, and
+three of the others were not caught in the first 600 seeds.
+
+- *Voting before catch-up* took 510 seeds. A small store is rebuilt during the 4 s wait for old leases,
+  which hid the fault. Now catch-up is sometimes starved, and a disk is lost while another replica
+  lags.
+- *A reader that completes late* needs a device to sleep inside its last round. Device faults now
+  wait for a leased read half of the time.
+- *The unsigned nonce* needs two stale answers at once. Replaying single frames did not do it; the
+  liar now replays a whole quorum's answers to the same question.
+- *Old leases* survived 8,000 seeds of a fault built for it, which restarted one replica and kept
+  reads from another. All three replicas grant a lease, a lease is short, and writers were too rare.
+  What works is restarting the whole cluster while answers are on their way, and making every device
+  write at once. It is still the weakest catch.
+
+**Checking copies, not losses.** Waiting for an acked item to vanish would need a second lost disk at
+just the right time. The checker instead fails as soon as two replicas that claim to have caught up
+lack it. That is why ignoring incarnations shows in the first few seeds.
