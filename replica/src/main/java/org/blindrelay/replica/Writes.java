@@ -100,10 +100,14 @@ final class Writes {
 
   /**
    * A stranger is told that everything is missing, and so learns nothing. A removed member is told
-   * the truth, or it would take the answer to mean that the host has lost its acked work.
+   * the truth, or it would take the answer to mean that the host has lost its acked work. So is
+   * anyone whom a damaged record might make a member.
    */
   private void answerOffers() {
-    boolean member = isMember() || !holdings.access(space.id()).removalEvidence(uploader).isEmpty();
+    boolean member =
+        isMember()
+            || !holdings.access(space.id()).removalEvidence(uploader).isEmpty()
+            || holdings.isAccessDamaged(space.id());
     for (Hash id : Wire.hashes(put.getOfferedItems())) {
       if (!member || !space.holds(id) || !noteHeld(id)) {
         missingItems.add(id);
