@@ -59,16 +59,22 @@ final class Calm {
     }
     onEveryTablet(this::editOnce);
     int passes = 0;
+    List<Ledger.Entry> survivors;
     do {
       if (++passes > MAX_PASSES) {
         throw new Violation("progress: devices do not converge: " + troubles);
       }
       syncEveryone();
-    } while (!isSettled());
+      survivors = survivors();
+    } while (!isSettled(survivors));
+    demandThreeCopies(survivors);
+  }
+
+  private void demandThreeCopies(List<Ledger.Entry> survivors) {
     await(
-        () -> survivors().stream().allMatch(world.durability::hasThreeCopies),
+        () -> survivors.stream().allMatch(world.durability::hasThreeCopies),
         () ->
-            survivors().stream()
+            survivors.stream()
                     .filter(entry -> !world.durability.hasThreeCopies(entry))
                     .map(Ledger.Entry::name)
                     .toList()
@@ -150,9 +156,11 @@ final class Calm {
     done.run();
   }
 
-  private boolean isSettled() {
+  private boolean isSettled(List<Ledger.Entry> survivors) {
     values.clear();
-    List<Ledger.Entry> survivors = survivors();
+    survivors.stream()
+        .filter(entry -> !isOnAServer(entry))
+        .forEach(entry -> troubles.add("no server has " + entry.name()));
     for (Tablet tablet : world.tablets) {
       Set<ByteString> onDisk = tablet.image().disk().bodies();
       List<Ledger.Entry> due =

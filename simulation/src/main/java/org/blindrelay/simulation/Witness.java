@@ -50,8 +50,12 @@ final class Witness implements SyncListener {
     world.acked(tablet, item);
   }
 
+  /** Inside the fault model, only rot can leave two voting replicas without an acked item. */
   @Override
   public void warning(String message) {
+    if (world.scenario.host() == Scenario.Host.HONEST && !world.durability.hasSeenRot()) {
+      throw new Violation("false alarm: " + tablet + " warns that " + message);
+    }
     world.note("device warns of a loss, host " + world.scenario.host(), tablet + " " + message);
   }
 

@@ -34,6 +34,10 @@ public final class Durability {
     rotted.add(body);
   }
 
+  public boolean hasSeenRot() {
+    return !rotted.isEmpty();
+  }
+
   /** Two replicas must have fsynced an item and its parts before its ack. */
   public void checkAck(Ledger.Entry entry) {
     for (ByteString body : entry.bodies()) {
