@@ -20,8 +20,9 @@ around them: damage, the inbox, and what a cursor does not say.
 | 146, 198, 301 | Convergence | A lying host left a device and the cluster with different sets while the device's cursors still held, as by signing receipts for an upload that it dropped. Nothing compared the two again. | `Audits`, below. |
 | 1523 | Convergence | A false "you are removed" answer listed a bundle. Such listings are fetched without parts, so the member stored it without its attachment, for good. | Bundles always bring their parts. |
 | 5196, 6238, 18699 | Listener | An item that was acked while damaged on the device was never reported to the application as acked. | The ack counts only once the copy is sound. |
-| 33384, 60895 | Progress | A replica with a damaged access record could not judge a sound bundle from its peer, and logged it as damaged. The peer's only copy was then lost, and the entry failed every reader. | While its own records are damaged, a replica takes its peer's word. |
+| 33384, 60895, 75638 | Progress | A replica with a damaged access record could not judge a sound bundle from its peer, and logged it as damaged. The peer's only copy was then lost, and the entry failed every reader. | While its own records are damaged, a replica takes its peer's word. |
 | 11228 | Progress | A removed device could not fetch a record that was damaged on it, and was never up to date again. | Damage in a space that turns it away does not count. |
+| 4317, 5622 | False alarm | Replicas with a damaged access record answered a member's offer as a stranger's, with "all missing". The device warned that the host had lost its data. | They answer truly. |
 
 Seeds 1141 and 1523 ran with a planted fault (no wait for old leases). They failed in ways that the
 plant could not explain: the 4 s wait had been hiding the first, and the second was only rare. A
@@ -49,6 +50,11 @@ grantee does not learn of the space. Offering every notice again in every sync w
 administrator of a large space 40,000 items each time. The calm excuses exactly this case and counts
 it as "known gap". It cannot happen inside the fault model.
 
+One more way into it is found and not fixed (120046, once in 150,000 seeds). A sync that ends with a
+grant refused still retires that grant's notices. If every server is then restored from a backup, the
+grant goes up later without them. The calm does not excuse this. The fix is to keep notices in the
+outbox for as long as any access record is.
+
 ## Wrong guesses
 
 - The first fix for the unreported ack told the listener late, just before completion. That read the
@@ -57,7 +63,8 @@ it as "known gap". It cannot happen inside the fault model.
   an inbox's owner that everything is missing, so that could never be acked.
 - `Gaps` and `LastRepairs` treated two symptoms of one cause, a replica that marks sound items as
   damaged. It took seed 33384 to reach the cause. Both stay, for items that are damaged at the peer.
-- Five failures were the checker's. It expected a removed device (6087), and one that held no grant
+- Six failures were the checker's. It expected a removed device (6087), and one that held no grant
   (10718), to bring back what a restored host had lost. It forgot a removal once the device's copy of
   it was damaged (9141). It demanded edits of a device whose removal had just arrived (4041). It took
-  an item's bytes, sent by the liar as an attachment, for the item (10370).
+  an item's bytes, sent by the liar as an attachment, for the item (10370). It stopped syncing while
+  a device still had a shipmate's bundle to relay (2625).
