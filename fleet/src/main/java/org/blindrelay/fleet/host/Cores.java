@@ -98,12 +98,14 @@ public final class Cores {
             .redirectOutput(ProcessBuilder.Redirect.DISCARD);
     String advice = "; install util-linux, or set server_cores to 0";
     try {
-      for (int attempt = 0; attempt < 5; attempt++) {
+      for (int attempt = 0; attempt < 100; attempt++) {
         if (taskset.start().waitFor() == 0) {
           return;
         }
+        Thread.sleep(100); // When many devices disconnect, threads go on ending for a while.
       }
-      throw new BlindrelayException("taskset cannot confine the devices to cores " + list + advice);
+      throw new BlindrelayException(
+          "taskset cannot confine the devices to cores " + list + "; set server_cores to 0");
     } catch (IOException e) {
       throw new BlindrelayException("cannot run taskset (" + e.getMessage() + ")" + advice, e);
     } catch (InterruptedException e) {
