@@ -58,6 +58,13 @@ On a machine that numbers outgoing connections from 16,384, a node could not lis
 99th fault (`--faults 130 --seed 20`). Throw-away clusters had picked ports up to 32,000, so an
 outgoing connection could take one while its node was down. They now stay below 16,384.
 
+## 6. A removal in mid-pull failed a sync between two devices
+
+A guest was refused as "not a member" part-way through a shipmate's space (`--faults 130 --seed 23`).
+The shipmate checks rights at every request, so it must have learnt of a removal between its listing
+and the fetch. A moment earlier, the guest would have been shown its removal and the sync would have
+ended well. A failed pull from a peer is now tried once more, which gives that outcome.
+
 ## What was wrong with the tests
 
 - The oversized frame only claimed 2 MiB and sent 1,000 bytes. The server counts bytes that arrive,

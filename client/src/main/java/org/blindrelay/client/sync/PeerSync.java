@@ -60,6 +60,7 @@ public final class PeerSync implements Link.Listener {
   private final Calls calls = new Calls();
   private final Calls.Group requests = calls.group(this::send);
   private final Set<Hash> shared = new HashSet<>();
+  private final Set<Hash> retried = new HashSet<>();
   private final Deque<Deque<Hash>> offered = new ArrayDeque<>();
   private final List<String> problems = new ArrayList<>();
   private @Nullable Link link;
@@ -185,6 +186,11 @@ public final class PeerSync implements Link.Listener {
         ended -> {
           requests.forget();
           if (ended.outcome() == Pull.Outcome.FAILED) {
+            if (retried.add(space)) {
+              // The other may have just learnt of this device's removal, which a listing will show.
+              pull(from, space, topic);
+              return;
+            }
             problems.add("space " + host.describe(space) + ": " + ended.failure());
           }
           if (topic != null && host.following().isMember(space)) {
