@@ -73,7 +73,7 @@ final class Writes {
     if (refused != null && holdings.isAccessDamaged(space.id())) {
       refused = Refused.accessDamaged(); // Its verdict on anyone's rights may be wrong.
     }
-    Stored.Builder stored = Stored.newBuilder();
+    Stored.Builder stored = Stored.newBuilder().addAllIncarnations(replica.incarnations());
     stored.setMissingItems(reported(missingItems)).setMissingParts(reported(missingParts));
     reply.accept(refused != null ? refused.frame() : Frame.newBuilder().setStored(stored));
     if (!held.isEmpty()) {

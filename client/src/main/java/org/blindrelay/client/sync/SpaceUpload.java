@@ -54,6 +54,10 @@ final class SpaceUpload {
   private final Set<String> refusals = new LinkedHashSet<>();
   private final PutPlan plan;
   private boolean offering;
+
+  /** If not, one may be a replaced process, and what it lacks says nothing about the host. */
+  private boolean repliersAgree = true;
+
   private boolean finished;
 
   SpaceUpload(Upload upload, List<Entry> entries, boolean inbox) {
@@ -107,7 +111,7 @@ final class SpaceUpload {
     Set<Hash> plannedParts = new HashSet<>();
     for (Entry entry : new ArrayList<>(unacked.values())) {
       int lacking = everything ? 1 : lackedBy.getOrDefault(entry.id(), 0);
-      if (lacking >= QUORUM && entry.saved()) {
+      if (lacking >= QUORUM && repliersAgree && entry.saved()) {
         unacked.put(entry.id(), upload.acks.lost(entry));
       }
       Item item = lacking == 0 ? null : upload.acks.itemToSend(entry);
@@ -154,6 +158,7 @@ final class SpaceUpload {
     final int bytes;
     final boolean isOffer;
     final Set<Integer> replied = new HashSet<>();
+    final List<Vote> votes = new ArrayList<>();
 
     Sent(int bytes, boolean isOffer) {
       this.isOffer = isOffer;
@@ -178,6 +183,9 @@ final class SpaceUpload {
       if (!replied.add(node)) {
         return;
       }
+      Vote vote = new Vote(replicas.indexOf(node), stored.getIncarnationsList());
+      repliersAgree &= votes.stream().allMatch(vote::formsQuorumWith);
+      votes.add(vote);
       List<Hash> missing = Wire.hashes(stored.getMissingItems());
       missing.addAll(Wire.hashes(stored.getMissingParts()));
       new LinkedHashSet<>(missing).forEach(id -> lackedBy.merge(id, 1, Integer::sum));
