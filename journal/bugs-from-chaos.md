@@ -60,8 +60,8 @@ outgoing connection could take one while its node was down. They now stay below 
 
 ## 6. A removal in mid-pull failed a sync between two devices
 
-A guest was refused as "not a member" part-way through a shipmate's space (`--faults 130 --seed 23`).
-The shipmate checks rights at every request, so it must have learnt of a removal between its listing
+A guest was refused as "not a member" part-way through a shipmate's space (`--faults 130 --seed 23`,
+and again `--faults 204 --seed 4`). Both records show its removal shortly before. The shipmate checks rights at every request, so it must have learnt of a removal between its listing
 and the fetch. A moment earlier, the guest would have been shown its removal and the sync would have
 ended well. A failed pull from a peer is now tried once more, which gives that outcome.
 
