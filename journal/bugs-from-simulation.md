@@ -23,6 +23,7 @@ around them: damage, the inbox, and what a cursor does not say.
 | 33384, 60895, 75638 | Progress | A replica with a damaged access record could not judge a sound bundle from its peer, and logged it as damaged. The peer's only copy was then lost, and the entry failed every reader. | While its own records are damaged, a replica takes its peer's word. |
 | 11228 | Progress | A removed device could not fetch a record that was damaged on it, and was never up to date again. | Damage in a space that turns it away does not count. |
 | 4317, 5622 | False alarm | Replicas with a damaged access record answered a member's offer as a stranger's, with "all missing". The device warned that the host had lost its data. | They answer truly. |
+| 21730 | False alarm | An old process that outlived its replacement and one lagging replica both lacked an item, which the device took for a loss. | The two replies must name matching incarnations. |
 
 Seeds 1141 and 1523 ran with a planted fault (no wait for old leases). They failed in ways that the
 plant could not explain: the 4 s wait had been hiding the first, and the second was only rare. A

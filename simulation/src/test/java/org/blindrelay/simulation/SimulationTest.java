@@ -61,6 +61,13 @@ class SimulationTest {
             "lie: receipts for a dropped upload");
   }
 
+  /** In these, an old process and a lagging replica once set off a false warning of loss. */
+  @ParameterizedTest
+  @ValueSource(longs = {21730, 54418, 65693, 67386, 89673})
+  void seedsThatOnceFailedPass(long seed) {
+    assertThat(Simulation.run(seed, null).violation()).isNull();
+  }
+
   @ParameterizedTest
   @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15, 16, 17, 18, 19, 20})
   void aSeedReplaysExactly(long seed) {
