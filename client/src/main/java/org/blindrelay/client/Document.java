@@ -85,6 +85,19 @@ public interface Document {
    */
   Hash edit(Consumer<Transaction> edit);
 
+  /**
+   * As {@link #edit}, but of the version that a user saw: its {@link #heads} then, or the id that
+   * the user's previous edit returned. Positions count in that version, and the change merges with
+   * whatever has arrived since. If something has, this reads the whole history.
+   */
+  Hash editAt(List<Hash> seen, Consumer<Transaction> edit);
+
+  /**
+   * Repeats an {@link #editAt} whose outcome is unknown, as after a crash. If this device has made
+   * the same edit of the same version, this returns that change and writes nothing.
+   */
+  Hash repeatEditAt(List<Hash> seen, Consumer<Transaction> edit);
+
   /** Hides the document. This wins over concurrent edits, which {@link #restore} brings back. */
   Hash delete();
 

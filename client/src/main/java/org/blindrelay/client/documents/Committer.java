@@ -2,6 +2,8 @@ package org.blindrelay.client.documents;
 
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.Change;
@@ -11,6 +13,7 @@ import org.blindrelay.merge.Draft;
 import org.blindrelay.merge.SnapshotException;
 import org.blindrelay.merge.Transaction;
 import org.blindrelay.secrets.DocumentKey;
+import org.jspecify.annotations.Nullable;
 
 /** Turns an edit into a stored change. Every reason to refuse comes before the write. */
 final class Committer {
@@ -19,9 +22,14 @@ final class Committer {
    *
    * @param parts the stored parts of the attachment that it adds
    * @param evenIfEmpty whether to make a change though nothing differs
+   * @param base the version that it edits, if not whatever is there now
    */
   record Request(
-      Address address, Consumer<Transaction> edit, List<Hash> parts, boolean evenIfEmpty) {}
+      Address address,
+      Consumer<Transaction> edit,
+      List<Hash> parts,
+      boolean evenIfEmpty,
+      SeenVersion.@Nullable Base base) {}
 
   private final DocumentSource.Shared shared;
   private final DocumentCache cache;
@@ -46,7 +54,18 @@ final class Committer {
   }
 
   private Hash commit(Request request, ChangeContext context, LoadedDocument document) {
-    Draft draft = document.merged().edit(request.edit());
+    SeenVersion.Base base = request.base();
+    SeenVersion seen =
+        base == null || Set.copyOf(base.changes()).equals(Set.copyOf(document.merged().heads()))
+            ? null
+            : new SeenVersion(document.source, base.changes());
+    Draft draft = (seen == null ? document.merged() : seen.merged).edit(request.edit());
+    if (seen != null && base != null && base.repeated()) {
+      Optional<Hash> made = seen.made(draft, context.author());
+      if (made.isPresent()) {
+        return made.get();
+      }
+    }
     if (draft.isEmpty() && !request.evenIfEmpty()) {
       return document.merged().heads().get(0);
     }
@@ -56,10 +75,10 @@ final class Committer {
     for (int i = 0; i < edit.changes().size(); i++) {
       Change change = edit.changes().get(i);
       List<Hash> parts = change.id().equals(edit.id()) ? request.parts() : List.of();
-      if (!append(current, change, parts)) {
+      if (!append(current, change, parts, seen)) {
         shared.backlog().seal(context.space());
         current = cache.with(request.address(), refreshed -> refreshed);
-        if (!append(current, change, parts)) {
+        if (!append(current, change, parts, seen)) {
           throw new IllegalStateException("a change does not fit in an empty bundle");
         }
       }
@@ -74,8 +93,12 @@ final class Committer {
     return edit.id();
   }
 
-  private boolean append(LoadedDocument document, Change change, List<Hash> parts) {
-    List<Hash> sources = document.replay().sourcesOf(change.dependencies());
+  private boolean append(
+      LoadedDocument document, Change change, List<Hash> parts, @Nullable SeenVersion seen) {
+    List<Hash> sources =
+        seen == null
+            ? document.replay().sourcesOf(change.dependencies())
+            : seen.sourcesOf(change.dependencies(), document.replay());
     return shared.backlog().append(change, sources, parts);
   }
 }

@@ -140,7 +140,11 @@ public final class Replay {
    * what its changes depend on, so the frontier is named too: an ack then covers the whole past.
    */
   List<Hash> sourcesOf(List<Hash> dependencies) {
-    Set<Hash> sources = new TreeSet<>(bundlesOf(dependencies));
+    return withFrontier(bundlesOf(dependencies));
+  }
+
+  List<Hash> withFrontier(List<Hash> bundles) {
+    Set<Hash> sources = new TreeSet<>(bundles);
     if (!sources.isEmpty()) {
       frontier.stream().limit(MAX_NAMED_FRONTIER).forEach(sources::add);
     }

@@ -89,6 +89,20 @@ final class StoredDocument implements Document {
   }
 
   @Override
+  public Hash editAt(List<Hash> seen, Consumer<Transaction> edit) {
+    return editAt(new SeenVersion.Base(seen, false), edit);
+  }
+
+  @Override
+  public Hash repeatEditAt(List<Hash> seen, Consumer<Transaction> edit) {
+    return editAt(new SeenVersion.Base(seen, true), edit);
+  }
+
+  private Hash editAt(SeenVersion.Base base, Consumer<Transaction> edit) {
+    return locked(() -> commit(unlessDeleted(edit), List.of(), true, base));
+  }
+
+  @Override
   public Hash delete() {
     return locked(
         () -> {
@@ -246,6 +260,14 @@ final class StoredDocument implements Document {
   }
 
   private Hash commit(Consumer<Transaction> edit, List<Hash> parts, boolean evenIfEmpty) {
+    return commit(edit, parts, evenIfEmpty, null);
+  }
+
+  private Hash commit(
+      Consumer<Transaction> edit,
+      List<Hash> parts,
+      boolean evenIfEmpty,
+      SeenVersion.@Nullable Base base) {
     requireHistory();
     Consumer<Transaction> named =
         transaction -> {
@@ -257,7 +279,8 @@ final class StoredDocument implements Document {
             documents.editing = false;
           }
         };
-    return documents.committer.commit(new Committer.Request(address(), named, parts, evenIfEmpty));
+    return documents.committer.commit(
+        new Committer.Request(address(), named, parts, evenIfEmpty, base));
   }
 
   private Consumer<Transaction> unlessDeleted(Consumer<Transaction> edit) {

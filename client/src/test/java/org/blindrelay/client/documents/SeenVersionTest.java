@@ -1,0 +1,99 @@
+package org.blindrelay.client.documents;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.List;
+import java.util.Random;
+import org.blindrelay.client.Conflict;
+import org.blindrelay.client.internal.Office;
+import org.blindrelay.format.Bundle;
+import org.blindrelay.format.Hash;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class SeenVersionTest {
+  private final Office office = new Office(1);
+  private final Tablet ours = Tablet.join(office, "ours");
+  private final Tablet theirs = Tablet.join(office, "theirs");
+  private List<Hash> seen;
+
+  @BeforeEach
+  void shareAReport() {
+    seen = List.of(theirs.report().put("{\"notes\": \"hull sound\", \"bow\": \"?\", \"n\": 0}"));
+    ours.pullFrom(theirs);
+  }
+
+  @Test
+  void positionsCountInTheVersionThatWasSeen() {
+    theirs.report().edit(edit -> edit.splice("/notes", 0, 0, "The "));
+    ours.pullFrom(theirs);
+
+    Hash first = ours.report().editAt(seen, edit -> edit.splice("/notes", 5, 0, "is "));
+    ours.report().editAt(List.of(first), edit -> edit.splice("/notes", 8, 0, "un"));
+
+    ours.crash();
+    theirs.pullFrom(ours);
+    assertThat(theirs.report().json())
+        .contains("The hull is unsound")
+        .isEqualTo(ours.report().json());
+  }
+
+  @Test
+  void aValueThatWasNotSeenIsKeptAsAConflict() {
+    theirs.report().edit(edit -> edit.set("/bow", "pitted"));
+    ours.pullFrom(theirs);
+    ours.report().editAt(seen, edit -> edit.set("/bow", "sound"));
+    assertThat(ours.report().conflicts().get(0).values())
+        .extracting(Conflict.Value::author)
+        .containsExactlyInAnyOrder("ours", "theirs");
+  }
+
+  @Test
+  void theBundleNamesTheOneThatHoldsTheSeenVersion() {
+    Hash holder = theirs.bundles().get(0).id();
+    theirs.count(1);
+    ours.pullFrom(theirs);
+    ours.report().editAt(seen, edit -> edit.increment("/n", 1));
+    List<Bundle> bundles = ours.bundles();
+    assertThat(bundles.get(bundles.size() - 1).needs()).contains(holder);
+  }
+
+  @Test
+  void aRepeatedEditIsMadeOnceEvenAcrossACrash() {
+    Hash made = ours.report().repeatEditAt(seen, edit -> edit.increment("/n", 1));
+    ours.crash();
+    assertThat(ours.report().repeatEditAt(seen, edit -> edit.increment("/n", 1))).isEqualTo(made);
+    ours.report().repeatEditAt(seen, edit -> edit.increment("/n", 10));
+    ours.report().editAt(seen, edit -> edit.increment("/n", 1));
+    assertThat(ours.report().json()).contains("\"n\":12");
+  }
+
+  @Test
+  void anUnknownVersionIsRefused() {
+    assertThatThrownBy(() -> ours.report().editAt(List.of(Hash.ZERO), edit -> edit.remove("/n")))
+        .hasMessageContaining("has no change");
+    assertThat(ours.report().heads()).isEqualTo(seen);
+  }
+
+  @Test
+  void editsOfRandomVersionsConvergeThroughSnapshots() {
+    Random random = new Random(1);
+    theirs.count(1200);
+    for (int step = 0; step < 60; step++) {
+      Tablet writer = random.nextBoolean() ? ours : theirs;
+      var history = writer.report().history();
+      Hash version = history.get(random.nextInt(history.size())).id();
+      int at = random.nextInt(10);
+      writer.report().editAt(List.of(version), edit -> edit.splice("/notes", at, 0, "#"));
+      if (step % 7 == 0) {
+        writer.pullFrom(writer == ours ? theirs : ours);
+        writer.restart();
+      }
+    }
+    ours.pullFrom(theirs);
+    theirs.pullFrom(ours);
+    assertThat(ours.report().json()).isEqualTo(theirs.report().json());
+    assertThat(ours.report().json().chars().filter(c -> c == '#')).hasSize(60);
+  }
+}
