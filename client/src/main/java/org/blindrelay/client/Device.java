@@ -9,7 +9,9 @@ import java.util.List;
 import java.util.Random;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiFunction;
+import java.util.function.Function;
 import java.util.function.Supplier;
+import org.blindrelay.client.background.Scheduler;
 import org.blindrelay.client.documents.Housekeeper;
 import org.blindrelay.client.internal.Core;
 import org.blindrelay.client.internal.DeviceHome;
@@ -40,6 +42,7 @@ public final class Device implements AutoCloseable {
   private final DeviceHome home;
   private final Core core;
   private final AtomicReference<@Nullable Online> online = new AtomicReference<>();
+  private final AtomicReference<@Nullable BackgroundSync> background = new AtomicReference<>();
   private final DeviceOptions options;
   private final Housekeeper housekeeper;
 
@@ -191,10 +194,12 @@ public final class Device implements AutoCloseable {
   /** Syncs with the cluster until this device is up to date or the time is up. */
   public SyncResult sync(SyncOptions syncOptions) {
     Online connection = online.get();
-    SyncResult result =
-        housekeeper.sync(
-            syncOptions,
-            connection != null && connection.isOpen() ? connection::sync : syncer()::sync);
+    return sync(
+        syncOptions, connection != null && connection.isOpen() ? connection::sync : syncer()::sync);
+  }
+
+  private SyncResult sync(SyncOptions syncOptions, Function<SyncOptions, SyncResult> clusterSync) {
+    SyncResult result = housekeeper.sync(syncOptions, clusterSync);
     for (String name : core.with(parts -> parts.erasure().obeyRemovals())) {
       String warning = "This device was removed from " + name + ", and erased it as was asked.";
       syncOptions.listener().warning(warning);
@@ -208,9 +213,36 @@ public final class Device implements AutoCloseable {
    * reach the cluster, and {@link #sync} uses the open connection. It reconnects by itself.
    */
   public Subscription subscribe(SyncListener listener) {
+    replaceBackground(null);
+    return stayOnline(listener);
+  }
+
+  /**
+   * Keeps this device in sync until the result or the device is closed. It takes the place of an
+   * earlier background sync or subscription.
+   */
+  public BackgroundSync syncInBackground(BackgroundOptions backgroundOptions) {
+    core.organization(); // Refuses now if the device has not joined.
+    replaceBackground(null);
+    replaceSubscription(null);
+    BackgroundSync started =
+        new Scheduler(
+            core, this::stayOnline, (link, each) -> sync(each, link::sync), backgroundOptions);
+    replaceBackground(started);
+    return started;
+  }
+
+  private Online stayOnline(SyncListener listener) {
     Online connection = syncer().stayOnline(listener);
     replaceSubscription(connection);
     return connection;
+  }
+
+  private void replaceBackground(@Nullable BackgroundSync next) {
+    BackgroundSync earlier = background.getAndSet(next);
+    if (earlier != null) {
+      earlier.close();
+    }
   }
 
   private void replaceSubscription(@Nullable Online next) {
@@ -284,6 +316,7 @@ public final class Device implements AutoCloseable {
    */
   @Override
   public void close() {
+    replaceBackground(null);
     replaceSubscription(null);
     housekeeper.close();
     if (core.close()) {

@@ -12,4 +12,10 @@ public interface SyncListener {
 
   /** Something is wrong with the host, though the sync goes on. */
   default void warning(String message) {}
+
+  /** A subscription has reached a gateway. */
+  default void connected() {}
+
+  /** A subscription has lost its gateway, or failed to reach one. It tries the next. */
+  default void disconnected(String reason) {}
 }

@@ -40,7 +40,7 @@ public final class Core implements SyncHost {
   private static final String FOUNDER_NAME = "admin";
 
   private final ReentrantLock lock = new ReentrantLock(true);
-  private final Engine engine;
+  private final LazySyncEngine engine;
   private final Identity identity;
   private final Random random;
   private final int bundleLimit;
@@ -52,7 +52,7 @@ public final class Core implements SyncHost {
 
   private boolean closed;
 
-  private Core(Engine engine, Identity identity, Random random, int bundleLimit) {
+  private Core(LazySyncEngine engine, Identity identity, Random random, int bundleLimit) {
     this.engine = engine;
     this.identity = identity;
     this.random = random;
@@ -61,7 +61,7 @@ public final class Core implements SyncHost {
 
   /** Opens the device that the engine holds. */
   public static Core open(Engine store, Random random, int bundleLimit) {
-    Engine engine = new LazySyncEngine(store);
+    LazySyncEngine engine = new LazySyncEngine(store);
     Identity identity = Identity.load(engine);
     if (identity == null) {
       throw new BlindrelayException(
@@ -106,7 +106,7 @@ public final class Core implements SyncHost {
       throw new BlindrelayException(
           "That directory already holds the device " + earlier.name() + ". Use an empty one.");
     }
-    Engine engine = new LazySyncEngine(store);
+    LazySyncEngine engine = new LazySyncEngine(store);
     Identity identity = new Identity(engine, new DeviceSecrets(seed), name);
     return new Core(engine, identity, random, bundleLimit);
   }
@@ -129,6 +129,11 @@ public final class Core implements SyncHost {
 
   public Identity identity() {
     return identity;
+  }
+
+  /** Each is run, under the lock, when writes have become durable. The list is thread-safe. */
+  public List<Runnable> writeListeners() {
+    return engine.listeners;
   }
 
   public String enrolmentRequest() {

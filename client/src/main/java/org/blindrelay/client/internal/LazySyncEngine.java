@@ -1,11 +1,16 @@
 package org.blindrelay.client.internal;
 
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 import org.blindrelay.store.Batch;
 import org.blindrelay.store.Engine;
 import org.blindrelay.store.ForwardingEngine;
 
 /** Skips a sync when nothing that must be durable was written since the last. */
 final class LazySyncEngine extends ForwardingEngine {
+  /** Run after each sync that was not skipped. Thread-safe. */
+  final List<Runnable> listeners = new CopyOnWriteArrayList<>();
+
   private boolean dirty;
 
   LazySyncEngine(Engine engine) {
@@ -23,6 +28,7 @@ final class LazySyncEngine extends ForwardingEngine {
     if (dirty) {
       super.sync();
       dirty = false;
+      listeners.forEach(Runnable::run);
     }
   }
 }

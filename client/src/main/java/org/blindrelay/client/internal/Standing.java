@@ -45,11 +45,16 @@ public final class Standing {
       }
     }
     return new DeviceStatus(
-        workspace.outbox.unackedChanges() + workspace.documents.unsealedChanges(),
-        workspace.outbox.unackedItems(),
-        spaces.size(),
-        held,
-        notices);
+        unackedChanges(), workspace.outbox.unackedItems(), spaces.size(), held, notices);
+  }
+
+  public long unackedChanges() {
+    return workspace.outbox.unackedChanges() + workspace.documents.unsealedChanges();
+  }
+
+  /** Whether an edit, a grant or a shipmate's work waits for an ack. */
+  public boolean hasUnsent() {
+    return workspace.documents.unsealedChanges() > 0 || workspace.outbox.unackedItems() > 0;
   }
 
   /** One message for each key that this device needs and lacks. */

@@ -123,6 +123,7 @@ public final class LiveSync {
   private final class LinkEvents implements Connector.Events {
     @Override
     public void connected() {
+      listener.connected();
       pushes.keptUp = false;
       if (running != null) {
         running.events().connected();
@@ -144,6 +145,7 @@ public final class LiveSync {
 
     @Override
     public void lost(String reason, boolean notEnrolled) {
+      listener.disconnected(reason);
       if (running != null) {
         running.events().lost(reason, notEnrolled);
       }

@@ -1,0 +1,111 @@
+package org.blindrelay.cli.port;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.blindrelay.cli.port.Port.sync;
+
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.function.Predicate;
+import org.blindrelay.client.BackgroundOptions;
+import org.blindrelay.client.BackgroundSync;
+import org.blindrelay.client.Device;
+import org.blindrelay.client.Document;
+import org.blindrelay.client.SyncState;
+import org.blindrelay.client.SyncState.Phase;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class BackgroundSyncTest {
+  /** Under the time after which a background sync runs anyway. */
+  private static final int PATIENCE_SECONDS = 20;
+
+  private static Port port;
+
+  @BeforeAll
+  static void start(@TempDir Path dir) {
+    port = new Port(dir);
+  }
+
+  @AfterAll
+  static void stop() {
+    port.close();
+  }
+
+  private static final class Watched {
+    final BlockingQueue<SyncState> states = new LinkedBlockingQueue<>();
+    final BackgroundSync sync;
+
+    Watched(Device device, BackgroundOptions options) {
+      sync = device.syncInBackground(options.withStateListener(states::add));
+    }
+
+    SyncState until(Predicate<SyncState> wanted) throws InterruptedException {
+      while (true) {
+        SyncState state = states.poll(PATIENCE_SECONDS, SECONDS);
+        assertThat(state).isNotNull();
+        if (wanted.test(state)) {
+          return state;
+        }
+      }
+    }
+
+    void untilSaved(long changes) throws InterruptedException {
+      until(state -> state.phase() == Phase.UP_TO_DATE && state.changesSent() == changes);
+    }
+  }
+
+  @Test
+  void editsTravelUnaskedExceptWhileOffline() throws Exception {
+    Device author = port.writer("live");
+    Device reader = port.writer("live");
+    Watched sending = new Watched(author, BackgroundOptions.defaults());
+    Watched receiving = new Watched(reader, BackgroundOptions.defaults());
+    sending.untilSaved(0);
+    Document log = author.space("live").document("log");
+    log.put("{\"n\": 1}");
+    sending.untilSaved(1);
+    receiving.until(state -> state.changesReceived() == 1);
+
+    sending.sync.setOnline(false);
+    log.put("{\"n\": 2}");
+    assertThat(sending.until(state -> state.unackedChanges() == 1).summary())
+        .isEqualTo("Offline. 1 change is not saved yet.");
+    sync(reader);
+    assertThat(reader.space("live").document("log").json()).isEqualTo("{\"n\":1}");
+
+    sending.sync.setOnline(true);
+    sending.untilSaved(2);
+    receiving.until(state -> state.changesReceived() == 2);
+    author.close();
+    sending.until(state -> state.phase() == Phase.CLOSED);
+    reader.close();
+  }
+
+  @Test
+  void withTheClusterDownItSaysWhyAndWaitsUntilItCanSave() throws Exception {
+    Device author = port.writer("storm");
+    Watched watched =
+        new Watched(
+            author,
+            BackgroundOptions.defaults().withBackOff(Duration.ofMillis(50), Duration.ofSeconds(1)));
+    watched.untilSaved(0);
+    port.cluster.down();
+    try {
+      SyncState waiting = watched.until(state -> state.phase() == Phase.WAITING);
+      assertThat(waiting.problems()).isNotEmpty();
+      assertThat(waiting.nextAttempt()).isNotNull();
+      author.space("storm").document("log").put("{\"n\": 1}");
+      assertThat(watched.sync.state().unackedChanges()).isEqualTo(1);
+    } finally {
+      port.cluster.up();
+    }
+    watched.untilSaved(1);
+    assertThat(watched.sync.state().problems()).isEmpty();
+    author.close();
+  }
+}

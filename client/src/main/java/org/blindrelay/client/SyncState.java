@@ -1,0 +1,54 @@
+package org.blindrelay.client;
+
+import java.time.Instant;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Where a {@link BackgroundSync} stands.
+ *
+ * @param upToDateAsOf when its latest complete sync ended, or null if none has
+ * @param unackedChanges edits held here, this device's or a shipmate's, that are not yet saved
+ * @param changesSent changes acked since it was started
+ * @param changesReceived changes stored since it was started
+ * @param nextAttempt when it tries again, while it is {@link Phase#WAITING}
+ * @param problems why the latest sync failed, until one completes
+ */
+public record SyncState(
+    Phase phase,
+    @Nullable Instant upToDateAsOf,
+    long unackedChanges,
+    long changesSent,
+    long changesReceived,
+    @Nullable Instant nextAttempt,
+    List<String> problems) {
+
+  /** What it is doing. */
+  public enum Phase {
+    /** The application has switched it off. */
+    OFFLINE,
+    SYNCING,
+    /** The latest sync completed, everything is saved, and others' changes are being pushed. */
+    UP_TO_DATE,
+    /** The latest sync failed. */
+    WAITING,
+    CLOSED
+  }
+
+  /** A sentence or two for the user. */
+  public String summary() {
+    String doing =
+        switch (phase) {
+          case OFFLINE -> "Offline.";
+          case SYNCING -> "Syncing.";
+          case UP_TO_DATE -> "Up to date.";
+          case WAITING -> "Could not sync, and will try again.";
+          case CLOSED -> "Not syncing.";
+        };
+    if (unackedChanges == 0) {
+      return doing;
+    }
+    String count = unackedChanges == 1 ? "1 change is" : unackedChanges + " changes are";
+    return doing + " " + count + " not saved yet.";
+  }
+}

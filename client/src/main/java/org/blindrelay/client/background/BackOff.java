@@ -1,0 +1,29 @@
+package org.blindrelay.client.background;
+
+import java.time.Duration;
+import java.util.Random;
+
+/** Waits that double, each drawn from the upper half so that a fleet does not return in step. */
+final class BackOff {
+  private final long firstMillis;
+  private final long longestMillis;
+  private final Random random;
+  private long ceilingMillis;
+
+  BackOff(Duration first, Duration longest, Random random) {
+    this.firstMillis = first.toMillis();
+    this.longestMillis = longest.toMillis();
+    this.random = random;
+    this.ceilingMillis = firstMillis;
+  }
+
+  long nextMillis() {
+    long wait = ceilingMillis - (long) (random.nextDouble() * ceilingMillis / 2);
+    ceilingMillis = ceilingMillis > longestMillis / 2 ? longestMillis : ceilingMillis * 2;
+    return wait;
+  }
+
+  void reset() {
+    ceilingMillis = firstMillis;
+  }
+}
