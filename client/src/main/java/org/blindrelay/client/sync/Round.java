@@ -11,6 +11,7 @@ import org.blindrelay.format.Hash;
 import org.blindrelay.reconcile.Calls;
 import org.blindrelay.reconcile.Loop;
 import org.blindrelay.reconcile.Wire;
+import org.blindrelay.wire.Frame;
 import org.blindrelay.wire.Refusal;
 
 /**
@@ -35,6 +36,7 @@ final class Round {
   long retryAfterMillis;
 
   private final Loop loop;
+  private final Connector connector;
   private final Set<Integer> unreachable = new LinkedHashSet<>();
   private final List<IntConsumer> unreachableListeners = new ArrayList<>();
   private final List<Loop.Timer> timers = new ArrayList<>();
@@ -45,6 +47,7 @@ final class Round {
     this.host = host;
     this.loop = loop;
     this.tally = tally;
+    this.connector = connector;
     this.calls = connector.calls.group(connector::send);
     this.gateway = connector.gateway();
     this.roundTripMillis = connector.roundTripMillis();
@@ -61,6 +64,15 @@ final class Round {
     calls.forget();
     timers.forEach(Loop.Timer::cancel);
     onEnd.run();
+  }
+
+  long nowMillis() {
+    return loop.nowMillis();
+  }
+
+  /** Sends a frame that gets no reply. */
+  void tell(Frame.Builder frame) {
+    connector.send(frame);
   }
 
   void onEnd(Runnable task) {

@@ -1,0 +1,44 @@
+package org.blindrelay.client.sync;
+
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import org.blindrelay.client.SyncListener;
+import org.blindrelay.format.Hash;
+import org.blindrelay.store.Store;
+
+/** What one sync's rounds hand on to each other. All else they take from the disk. */
+final class Findings {
+  final Tally tally;
+  final Acks acks;
+  final Audits audits;
+  final Pushes pushes;
+
+  /** The spaces that turned the device away in the last round. */
+  final Set<Hash> closedSpaces = new LinkedHashSet<>();
+
+  private final SyncHost host;
+  private Set<Hash> lacking = Set.of();
+
+  Findings(SyncHost host, SyncListener listener, Pushes pushes) {
+    this.host = host;
+    this.tally = new Tally(host.holdings().store().engine(), listener);
+    this.acks = new Acks(host, tally, listener);
+    this.audits = new Audits(host.holdings().store().engine());
+    this.pushes = pushes;
+  }
+
+  /** A removed device cannot fetch what is damaged, and is up to date without it. */
+  List<Store.Damage> damageIn(Set<Hash> spaces) {
+    Set<Hash> open = new LinkedHashSet<>(spaces);
+    open.removeAll(closedSpaces);
+    return Repairs.damage(host, open);
+  }
+
+  /** Notes what a round could not get, and returns whether the one before lacked just the same. */
+  boolean lacksAgain(Set<Hash> objects) {
+    boolean again = !objects.isEmpty() && objects.equals(lacking);
+    lacking = objects;
+    return again;
+  }
+}

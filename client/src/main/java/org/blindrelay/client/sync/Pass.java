@@ -1,0 +1,208 @@
+package org.blindrelay.client.sync;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.blindrelay.client.sync.Outbox.Entry;
+import org.blindrelay.format.Hash;
+import org.blindrelay.format.Notice;
+import org.blindrelay.format.Topic;
+import org.blindrelay.store.Store;
+import org.blindrelay.wire.Frame;
+import org.blindrelay.wire.Release;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One round of upload, download and repair, from its requests to the decision of what comes next.
+ *
+ * <p>A round with nothing to upload takes read leases. The sync completes only if that round's
+ * signed answers named nothing that is not now on disk, and the leases still stand after the fsync.
+ * A round gives its leases up as soon as it has to fetch, so no bulk transfer holds one, and no
+ * round both holds leases and waits for receipts.
+ */
+final class Pass implements Download.Events {
+  /** Hears how the round ended. */
+  interface Events {
+    /** The sync is up to date at this very moment. {@link #completed} follows. */
+    void completing();
+
+    /** {@code linger} says whether a third replica's answer is worth a short wait. */
+    void completed(Round round, boolean linger);
+
+    /** The answers were all it took, but the leases may have run out. */
+    void late();
+
+    /** Another round is needed. */
+    void unfinished(Round round, boolean progressed);
+
+    /** No further round can mend these. */
+    void failed(List<String> problems);
+  }
+
+  private final Rounds rounds;
+  private final Round round;
+  private final SyncHost host;
+  private final Findings findings;
+  private final Acks acks;
+  private final Events events;
+  private final Set<Hash> spaces;
+  private final List<Store.Damage> damage;
+  private final ClusterIntake intake;
+  private final long progressBefore;
+  private final Download download;
+  private final Upload upload;
+  private final int leaseMillis;
+  private long sentAt;
+  private boolean leased;
+  private int jobsLeft = 3;
+
+  /** Begins the next round. {@code topic} limits what is read. */
+  Pass(Rounds rounds, Findings findings, @Nullable Topic topic, Events events) {
+    this.rounds = rounds;
+    this.round = rounds.next();
+    this.host = round.host;
+    this.findings = findings;
+    this.acks = findings.acks;
+    this.events = events;
+    this.spaces = followed();
+    this.damage = findings.damageIn(spaces);
+    this.intake = new ClusterIntake(host, round.tally, findings.audits, rounds.linkHasDropped());
+    this.progressBefore = round.tally.progress;
+    List<Entry> pending = acks.pending(false);
+    Map<Hash, List<Hash>> held = acks.hints();
+    findings.pushes.addTo(held);
+    download = new Download(round, intake, spaces, topic, held, this);
+    upload = new Upload(round, acks, pending, rounds.pacing.receiptWaitMillis(round), this::done);
+    boolean mayBeLast = pending.isEmpty() && damage.isEmpty();
+    leaseMillis = mayBeLast ? rounds.pacing.leaseMillis(round, spaces.size()) : 0;
+  }
+
+  private Set<Hash> followed() {
+    Set<Hash> all = host.following().spaces();
+    all.add(Notice.inboxOf(host.signer().publicKey()));
+    return all;
+  }
+
+  /** {@code watch} asks the replicas to push what comes later. */
+  void start(boolean watch) {
+    leased = leaseMillis > 0;
+    sentAt = round.nowMillis();
+    round.onEnd(this::release);
+    download.start(leaseMillis, watch);
+    upload.start();
+    new Repairs(round, intake, this::done).start(damage);
+    rounds.watchForStall(round, upload);
+  }
+
+  @Override
+  public void fetching() {
+    release();
+  }
+
+  private void release() {
+    if (leased) {
+      leased = false;
+      round.tell(Frame.newBuilder().setRelease(Release.newBuilder().setNonce(download.nonce())));
+    }
+  }
+
+  @Override
+  public void done() {
+    if (--jobsLeft == 0) {
+      round.soon(this::decide);
+    }
+  }
+
+  private void decide() {
+    host.afterDownload();
+    findings.closedSpaces.clear();
+    download.spaces().stream()
+        .filter(SpaceDownload::isTurnedAway)
+        .forEach(each -> findings.closedSpaces.add(each.space()));
+    boolean settled =
+        upload.allAcked() && spaces.containsAll(followed()) && acks.pending(false).isEmpty();
+    boolean complete = download.spaces().stream().allMatch(SpaceDownload::isComplete);
+    if (settled && complete && leaseMillis > 0 && needsAudit()) {
+      acks.doubtConfirmed();
+      events.unfinished(round, false);
+    } else if (leased && settled && complete && findings.damageIn(spaces).isEmpty()) {
+      acks.retireConfirmed();
+      tryToComplete();
+    } else {
+      release();
+      round.tally.makeDurable();
+      List<String> problems = settled ? lastingDamage() : List.of();
+      if (problems.isEmpty()) {
+        events.unfinished(round, round.tally.progress != progressBefore);
+      } else {
+        events.failed(problems);
+      }
+    }
+  }
+
+  private boolean needsAudit() {
+    Map<Hash, Long> unsent = new HashMap<>();
+    acks.pending(true).forEach(cache -> unsent.merge(cache.space(), 1L, Long::sum));
+    boolean any = false;
+    for (SpaceDownload each : download.spaces()) {
+      any |=
+          !acks.refused.containsKey(each.space())
+              && each.needsAudit(unsent.getOrDefault(each.space(), 0L));
+    }
+    return any;
+  }
+
+  private void tryToComplete() {
+    List<String> problems = lastingProblems();
+    round.tally.makeDurable();
+    boolean inTime = Pacing.stands(leaseMillis, round.nowMillis() - sentAt);
+    if (inTime && problems.isEmpty()) {
+      events.completing();
+    }
+    release();
+    download.spaces().stream()
+        .filter(SpaceDownload::isAllOnTwoReplicas)
+        .forEach(each -> acks.markOnTwoReplicas(each.space()));
+    if (!problems.isEmpty()) {
+      events.failed(problems);
+    } else if (inTime) {
+      events.completed(
+          round, download.spaces().stream().anyMatch(SpaceDownload::awaitsStaleReplica));
+    } else {
+      events.late();
+    }
+  }
+
+  /** Refused work and missing keys. */
+  private List<String> lastingProblems() {
+    List<String> problems = new ArrayList<>(acks.refused.values());
+    for (Hash space : spaces) {
+      List<String> missing = host.missingKeys(space);
+      if (!missing.isEmpty() && host.following().isMember(space)) {
+        problems.addAll(missing);
+      }
+    }
+    return problems;
+  }
+
+  /** Nothing, unless all else is done and two rounds in a row could not get the same objects. */
+  private List<String> lastingDamage() {
+    Set<Hash> lacking = new LinkedHashSet<>(intake.unobtained().keySet());
+    List<String> problems = new ArrayList<>(intake.unobtained().values());
+    for (Store.Damage one : findings.damageIn(spaces)) {
+      if (lacking.add(one.id())) {
+        String what = (one.isPart() ? "part " : "item ") + one.id();
+        problems.add(what + " of space " + host.describe(one.space()) + " is damaged everywhere");
+      }
+    }
+    if (!findings.lacksAgain(lacking)
+        || !download.spaces().stream().allMatch(SpaceDownload::isExhausted)) {
+      return List.of();
+    }
+    problems.addAll(lastingProblems());
+    return problems;
+  }
+}

@@ -1,0 +1,112 @@
+package org.blindrelay.client.sync;
+
+import org.blindrelay.format.FormatException;
+import org.blindrelay.reconcile.Loop;
+import org.blindrelay.wire.Frame;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One sync's use of its link. At most one round runs at a time: it gets the link's frames, and ends
+ * with the link.
+ */
+final class Rounds implements Connector.Events {
+  private static final int MIN_PROGRESS_BYTES = 4096;
+
+  interface Events {
+    void connected();
+
+    void lost(String reason, boolean notEnrolled);
+  }
+
+  final Pacing pacing = new Pacing();
+  private final SyncHost host;
+  private final Loop loop;
+  private final Tally tally;
+  private final Connector connector;
+  private final Events events;
+  private @Nullable Round current;
+  private int connections;
+  private long usefulFrames;
+
+  Rounds(SyncHost host, Loop loop, Tally tally, Connector connector, Events events) {
+    this.host = host;
+    this.loop = loop;
+    this.tally = tally;
+    this.connector = connector;
+    this.events = events;
+  }
+
+  @Nullable Round current() {
+    return current;
+  }
+
+  boolean linkHasDropped() {
+    return connections > 1;
+  }
+
+  /** Ends the running round, and begins another. */
+  Round next() {
+    end();
+    Round next = new Round(host, loop, tally, connector);
+    current = next;
+    return next;
+  }
+
+  void end() {
+    if (current != null) {
+      current.end();
+      current = null;
+    }
+  }
+
+  @Override
+  public void connected() {
+    connections++;
+    events.connected();
+  }
+
+  @Override
+  public void received(Frame frame) {
+    Round round = current;
+    if (round == null) {
+      return;
+    }
+    try {
+      if (frame.hasPulse()) {
+        usefulFrames += frame.getPulse().getHolding() ? 1 : 0;
+        frame.getPulse().getUnreachableList().forEach(round::unreachable);
+      } else if (connector.calls.deliver(frame)) {
+        usefulFrames++;
+        // Parts count too, or a long attachment would look like no progress.
+        tally.progress +=
+            frame.hasObjects() && frame.getSerializedSize() > MIN_PROGRESS_BYTES ? 1 : 0;
+      }
+    } catch (FormatException e) {
+      connector.drop("it sent a malformed reply: " + e.getMessage());
+    }
+  }
+
+  @Override
+  public void lost(String reason, boolean notEnrolled) {
+    end();
+    events.lost(reason, notEnrolled);
+  }
+
+  /** Drops a gateway that keeps pulsing while a request goes unanswered. */
+  void watchForStall(Round round, Upload upload) {
+    long frames = usefulFrames;
+    long bytes = connector.bytesReceived();
+    long millis = pacing.stallMillis(upload.bytesInFlight());
+    round.after(
+        millis,
+        () -> {
+          // Pulses alone stay under a byte a millisecond.
+          if (usefulFrames != frames || connector.bytesReceived() - bytes > millis) {
+            watchForStall(round, upload);
+          } else {
+            pacing.stalled();
+            connector.drop("requests go unanswered");
+          }
+        });
+  }
+}
