@@ -45,12 +45,14 @@ final class DeviceSession implements Link.Listener {
   private Loop.@Nullable Timer pulseTimer;
   private long number;
   private long heldBytes;
+  private long syncingSince;
   private boolean inLine;
   private boolean admitted;
   private boolean throttled;
   private boolean busy;
   private boolean idle = true;
   private boolean sentSincePulse;
+  private boolean sentOn;
   private boolean closed;
 
   DeviceSession(Gateway gateway, PublicKey device, Link link) {
@@ -63,12 +65,23 @@ final class DeviceSession implements Link.Listener {
   @Override
   public void opened(Link opened, Hash tlsPin) {
     number = gateway.register(this);
+    leaveUnlessSyncing();
+  }
+
+  /** If the node is stopping, sends the device on, unless that would break off its sync. */
+  void leaveUnlessSyncing() {
+    if (gateway.reception.isLeaving() && !sentOn && (idle || !admitted)) {
+      sentOn = true;
+      gateway.admission.leave(admit);
+      gateway.sendOn(link);
+    }
   }
 
   @Override
   public void closed(Link ended, String reason) {
     // Its leases stay until they expire: the device may still be about to complete.
     closed = true;
+    setIdle(true);
     held.clear();
     gateway.unregister(number, this);
     gateway.admission.leave(admit);
@@ -80,10 +93,14 @@ final class DeviceSession implements Link.Listener {
 
   @Override
   public void received(Link from, Frame frame) {
+    if (sentOn) {
+      return;
+    }
     setIdle(frame.getRelease().getIdle());
     if (!admitted && !inLine) {
       inLine = gateway.admission.join(admit);
       if (!inLine) {
+        gateway.events.measured(Measure.DEVICES_DEFERRED, 1);
         send(Wire.busy("too many devices are waiting", LINE_FULL_RETRY_MILLIS));
         link.finish();
         return;
@@ -95,11 +112,13 @@ final class DeviceSession implements Link.Listener {
     } else {
       held.add(frame);
       drain();
+      leaveUnlessSyncing();
     }
   }
 
   private void admit() {
     admitted = true;
+    gateway.events.took(Measure.ADMISSION_WAIT, loop.nowMillis() - syncingSince);
     drain();
   }
 
@@ -187,8 +206,12 @@ final class DeviceSession implements Link.Listener {
 
   private void setIdle(boolean now) {
     boolean wakes = idle && !now;
+    if (!idle && now && admitted) {
+      gateway.events.took(Measure.SYNC, loop.nowMillis() - syncingSince);
+    }
     idle = now;
     if (wakes) {
+      syncingSince = loop.nowMillis();
       pulseLater();
     }
   }

@@ -24,11 +24,14 @@ final class Gateway {
   final int self;
   final Loop loop;
   final Admission admission = new Admission();
+  final Reception reception;
+  final Node.Events events;
   private final Shards shards;
   private final Peers peers;
   private final Map<Long, DeviceSession> sessions = new LinkedHashMap<>();
   private final Map<PublicKey, List<DeviceSession>> byDevice = new HashMap<>();
   private final Map<PublicKey, Allowance> allowances = new LruMap<>(MAX_REMEMBERED_DEVICES);
+  private Runnable whenEmpty = () -> {};
   private long lastSession;
 
   Gateway(Node.Config config, Node.Environment environment, Shards shards) {
@@ -36,6 +39,8 @@ final class Gateway {
     this.self = config.self();
     this.loop = environment.gateway();
     this.shards = shards;
+    this.events = environment.events();
+    this.reception = new Reception(loop, shards::votesEverywhere);
     this.peers = new Peers(config, environment, this::fromReplica, this::lost);
   }
 
@@ -47,6 +52,29 @@ final class Gateway {
   /** Returns the listener for an authenticated device, to be called on the gateway's loop. */
   Link.Listener session(PublicKey device, Link link) {
     return new DeviceSession(this, device, link);
+  }
+
+  /** Sends devices on, each once its running sync is over. May be called from any thread. */
+  void leave(Runnable done) {
+    reception.leave();
+    loop.execute(
+        () -> {
+          whenEmpty = done;
+          new ArrayList<>(sessions.values()).forEach(DeviceSession::leaveUnlessSyncing);
+          noteIfEmpty();
+        });
+  }
+
+  /** Tells a device to take another gateway. May be called from any thread. */
+  void sendOn(Link link) {
+    events.measured(Measure.DEVICES_SENT_ON, 1);
+    reception.sendOn(link);
+  }
+
+  private void noteIfEmpty() {
+    if (sessions.isEmpty()) {
+      whenEmpty.run();
+    }
   }
 
   /** Returns the new session's number. */
@@ -66,6 +94,7 @@ final class Gateway {
     if (same != null && same.remove(session) && same.isEmpty()) {
       byDevice.remove(session.device);
     }
+    noteIfEmpty();
   }
 
   /** What a device may still ask of this gateway, over all its connections. */

@@ -44,6 +44,9 @@ final class Inbound implements Link.Listener {
       link.send(Frame.newBuilder().setPulse(Pulse.getDefaultInstance()).build());
     } else if (fromNode) {
       shards.dispatch(frame, link::send);
+    } else if (!turnedAway && gateway.reception.sendsOn(frame.getHello())) {
+      turnedAway = true;
+      gateway.sendOn(link);
     } else if (!turnedAway) {
       authenticate(link, frame);
     }

@@ -27,6 +27,7 @@ final class Leases {
   private static final int MAX_REMEMBERED_DEVICES = 1 << 14;
 
   private final Loop loop;
+  private final Node.Events events;
   private final Map<Hash, Set<Lease>> bySpace = new HashMap<>();
   private final Map<ByteString, Set<Lease>> byNonce = new HashMap<>();
   private final Map<PublicKey, Allowance> allowances = new LruMap<>(MAX_REMEMBERED_DEVICES);
@@ -49,8 +50,9 @@ final class Leases {
     }
   }
 
-  Leases(Loop loop) {
+  Leases(Loop loop, Node.Events events) {
     this.loop = loop;
+    this.events = events;
   }
 
   /** How long a device must wait before it may have another lease. */
@@ -97,6 +99,7 @@ final class Leases {
           .computeIfAbsent(
               lease.reader, unused -> new Allowance(STALLING_SHARE, STALLING_BURST_MILLIS, now))
           .spend((double) (now - lease.stallingSince), now);
+      events.took(Measure.LEASE_STALL, now - lease.stallingSince);
       lease.onEnd.forEach(Runnable::run);
     }
   }

@@ -41,6 +41,13 @@ public final class Node {
 
     /** Another process has taken over this node's identity, so this one must exit. */
     void superseded();
+
+    /** Called on the hot path. */
+    default void measured(Measure what, long amount) {}
+
+    default void took(Measure what, long millis) {
+      measured(what, 1000 * millis);
+    }
   }
 
   private final Config config;
@@ -59,6 +66,19 @@ public final class Node {
   /** Starts catching up. Links may be accepted before or after. */
   public void start() {
     shards.start();
+  }
+
+  /**
+   * Stops being a gateway, and goes on as a replica. {@code done} is called, perhaps more than
+   * once, when the last running sync has ended. May be called from any thread.
+   */
+  public void leave(Runnable done) {
+    gateway.leave(done);
+  }
+
+  /** Whether it counts toward the quorums of all its partitions. May be called from any thread. */
+  public boolean votesEverywhere() {
+    return shards.votesEverywhere();
   }
 
   /** Returns the listener for one incoming link. */

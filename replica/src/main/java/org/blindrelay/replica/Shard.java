@@ -55,7 +55,7 @@ final class Shard {
     this.host = host;
     this.loop = loop;
     this.disk = new GroupCommit(engine, loop);
-    this.leases = new Leases(loop);
+    this.leases = new Leases(loop, host.events);
     this.watchers = new Watchers(loop);
     this.pulls = new PullQueue(loop);
     this.mailbox = new Mailbox(loop, MAX_QUEUED_BYTES);
@@ -70,7 +70,9 @@ final class Shard {
   }
 
   /** Queues a frame for one of this shard's partitions. May be called from any thread. */
-  void offer(Frame frame, Consumer<Frame.Builder> reply) {
+  void offer(Frame frame, Consumer<Frame.Builder> back) {
+    Consumer<Frame.Builder> reply =
+        frame.hasReplica() ? back : new MeasuredReplies(host.events, loop, frame, back);
     if (!mailbox.offer(frame, () -> handle(frame, reply)) && !frame.hasReplica()) {
       reply.accept(Wire.busy("the server is overloaded", BUSY_RETRY_MILLIS));
     }

@@ -86,6 +86,11 @@ final class Shards {
     }
   }
 
+  boolean votesEverywhere() {
+    NodeStatus status = status();
+    return status.getVoting() == status.getPartitions();
+  }
+
   private NodeStatus status() {
     return NodeStatus.newBuilder().setPartitions(owners.size()).setVoting(voting.get()).build();
   }

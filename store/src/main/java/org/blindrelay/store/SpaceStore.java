@@ -168,10 +168,14 @@ public final class SpaceStore {
   /** Appends an item, or mends a damaged one, in one write with the rest of the batch. */
   public void add(Item item, Batch batch) {
     long position = position(item.id());
+    boolean mends = position != 0 && isDamaged(item.id());
     if (position == 0) {
       position = append(batch, item.id(), item.encoded().length, item.parts().size());
     } else {
-      batch.delete(INDEX, damageKey(item.id()));
+      // One that was given its place while missing had no size, and seemed to have no parts.
+      Hash running = entry(position).after().hash();
+      byte[] entry = encodeEntry(item.id(), running, item.encoded().length, item.parts().size());
+      batch.put(INDEX, logKey(position), entry);
     }
     for (Topic topic : item.topics()) {
       batch.put(INDEX, topicKey(topic, position), EMPTY);
@@ -180,7 +184,7 @@ public final class SpaceStore {
       batch.put(INDEX, key(Row.CACHE, item.id()), EMPTY);
     }
     putIdRow(batch, item.id(), position << 1);
-    engine.write(batch.put(BODIES, logKey(position), item.encoded()));
+    writeSound(batch.put(BODIES, logKey(position), item.encoded()), item.id(), mends);
   }
 
   /** Records that an item belongs here but is unreadable, giving it a place if it has none. */
@@ -190,8 +194,7 @@ public final class SpaceStore {
       Batch batch = new Batch();
       long position = row == 0 ? append(batch, item, 0, 0) : row >> 1;
       putIdRow(batch, item, position << 1 | 1);
-      batch.delete(BODIES, logKey(position));
-      engine.write(batch.put(INDEX, damageKey(item), new byte[] {0}));
+      writeDamaged(batch.delete(BODIES, logKey(position)), item, false);
     }
   }
 
@@ -218,20 +221,31 @@ public final class SpaceStore {
     Batch batch = numbered(new Batch());
     byte[] key = key(Row.PART, part.id());
     batch.put(INDEX, key, new Encoder().ids(part.children()).toBytes());
-    engine.write(batch.put(BODIES, key, part.encoded()).delete(INDEX, damageKey(part.id())));
+    writeSound(batch.put(BODIES, key, part.encoded()), part.id(), isDamaged(part.id()));
   }
 
   /** Records that a part belongs here but is unreadable. */
   public void markPartDamaged(Hash part) {
     Batch batch = numbered(new Batch());
     byte[] key = key(Row.PART, part);
-    batch.delete(INDEX, key).delete(BODIES, key);
-    engine.write(batch.put(INDEX, damageKey(part), new byte[] {1}));
+    writeDamaged(batch.delete(INDEX, key).delete(BODIES, key), part, true);
+  }
+
+  private void writeDamaged(Batch batch, Hash object, boolean isPart) {
+    boolean wasDamaged = isDamaged(object);
+    engine.write(batch.put(INDEX, damageKey(object), new byte[] {(byte) (isPart ? 1 : 0)}));
+    store.countDamage(wasDamaged ? 0 : 1);
+  }
+
+  /** Writes a batch after which the object need not be fetched again. */
+  void writeSound(Batch batch, Hash object, boolean wasDamaged) {
+    engine.write(wasDamaged ? batch.delete(INDEX, damageKey(object)) : batch);
+    store.countDamage(wasDamaged ? -1 : 0);
   }
 
   /** Whether an item or part belongs here but is unreadable. */
   public boolean isDamaged(Hash object) {
-    return engine.get(INDEX, damageKey(object)) != null;
+    return store.damageCount() > 0 && engine.get(INDEX, damageKey(object)) != null;
   }
 
   /** How far another store's log has been read, or null if it never was. */
@@ -278,9 +292,13 @@ public final class SpaceStore {
     end = end.then(item);
     feedPosition = store.advanceFeed(batch, id, feedPosition);
     grewSinceTidy = true;
-    byte[] entry = new Encoder().id(item).id(end.hash()).varint(bytes).varint(partCount).toBytes();
+    byte[] entry = encodeEntry(item, end.hash(), bytes, partCount);
     putHead(batch.put(INDEX, logKey(end.position()), entry));
     return end.position();
+  }
+
+  private static byte[] encodeEntry(Hash item, Hash running, int bytes, int partCount) {
+    return new Encoder().id(item).id(running).varint(bytes).varint(partCount).toBytes();
   }
 
   private static LogEntry decodeEntry(long position, byte[] value) {

@@ -37,6 +37,9 @@ public final class Store {
   private int spaceCount;
   private long feedEnd;
 
+  /** Negative until it is first asked for. */
+  private int damageCount;
+
   /** Whether a reader may have seen the feed's last entry, which then cannot stand for more. */
   private boolean feedEndSeen;
 
@@ -50,6 +53,7 @@ public final class Store {
   /** Forgets everything that is cached in memory. */
   public void reload() {
     cache.clear();
+    damageCount = -1;
     byte[] counters = meta(COUNTERS);
     Decoder in = new Decoder(counters == null ? new byte[2] : counters);
     spaceCount = in.varint(Integer.MAX_VALUE);
@@ -100,6 +104,9 @@ public final class Store {
   /** Lists what was found unreadable and has not been stored again. */
   public List<Damage> damage(int limit) {
     List<Damage> damage = new ArrayList<>();
+    if (damageCount() == 0) {
+      return damage;
+    }
     byte[] prefix = key(Row.DAMAGED).toBytes();
     engine.scan(
         INDEX,
@@ -110,6 +117,23 @@ public final class Store {
           return damage.size() < limit;
         });
     return damage;
+  }
+
+  /** How many objects {@link #damage} would list. Only the first call reads their rows. */
+  public int damageCount() {
+    if (damageCount < 0) {
+      int[] rows = {0};
+      engine.scan(INDEX, key(Row.DAMAGED).toBytes(), (key, value) -> ++rows[0] > 0);
+      damageCount = rows[0];
+    }
+    return damageCount;
+  }
+
+  /** Call it once a write has marked one more object as damaged, or one fewer. */
+  void countDamage(int change) {
+    if (damageCount >= 0) {
+      damageCount += change;
+    }
   }
 
   public byte @Nullable [] meta(String name) {
@@ -132,6 +156,7 @@ public final class Store {
     batch.deleteAll(engine, INDEX, key(Row.DAMAGED).id(id).toBytes());
     engine.write(batch.delete(INDEX, key(Row.SPACE).id(id).toBytes()));
     cache.remove(id);
+    damageCount = -1;
   }
 
   /** Does put-off work: brings lagging Merkle trees up to date, and trims the cache. */

@@ -122,6 +122,8 @@ class StoreTest {
     assertThat(space.part(part.id())).isNull();
     assertThat(space.holds(item.id())).isFalse();
     assertThat(space.knows(item.id())).isTrue();
+    assertThat(store.damageCount()).isEqualTo(2);
+    assertThat(new Store(engine, 7).damageCount()).isEqualTo(2);
     assertThat(store.damage(10))
         .containsExactlyInAnyOrder(
             new Store.Damage(SPACE, item.id(), false), new Store.Damage(SPACE, part.id(), true));

@@ -54,6 +54,7 @@ final class Connector implements Link.Listener {
   private final Loop loop;
   private final Dialer dialer;
   private final Map<Link, Attempt> attempts = new LinkedHashMap<>();
+  private final Referrals referrals = new Referrals();
   private @Nullable Events events;
   private List<Integer> candidates = List.of();
   private @Nullable Link link;
@@ -131,11 +132,14 @@ final class Connector implements Link.Listener {
       oldest.abort();
       retire(oldest);
     }
-    int node = candidates.get(dialled++ % candidates.size());
+    int insistOn = referrals.nextInsistence();
+    int node = insistOn >= 0 ? insistOn : candidates.get(dialled++ % candidates.size());
     ClusterMap.Node target = host.map().nodes().get(node);
     Link attempt = dialer.dial(target.address(), target.tlsPin(), new LoopListener(loop, this));
     attempts.put(attempt, new Attempt(node, loop.nowMillis()));
-    attempt.send(Hellos.ofDevice(host.credential(), host.signer(), target.tlsPin()));
+    Frame hello = Hellos.ofDevice(host.credential(), host.signer(), target.tlsPin());
+    attempt.send(
+        hello.toBuilder().setHello(hello.getHello().toBuilder().setInsist(insistOn >= 0)).build());
     after(
         (long) HEDGE_MILLIS << Math.min(hedges, MAX_PATIENCE),
         () -> {
@@ -169,6 +173,7 @@ final class Connector implements Link.Listener {
   /** The sync got somewhere, so the next failure is retried at once. */
   void madeProgress() {
     failuresInARow = 0;
+    referrals.forget();
   }
 
   void stop() {
@@ -205,6 +210,9 @@ final class Connector implements Link.Listener {
     }
     if (frame.hasRefusal() && frame.getRefusal().getReason() == Refusal.Reason.UNAUTHENTICATED) {
       drop(Wire.detail(frame.getRefusal()), true);
+    } else if (frame.getRefusal().getReason() == Refusal.Reason.GO_ELSEWHERE) {
+      referrals.sentOnBy(gateway);
+      drop(Wire.detail(frame.getRefusal()));
     } else if (frame.hasRefusal() && frame.getRequest() == 0) {
       drop(Wire.detail(frame.getRefusal()));
       after(Round.retryDelay(frame.getRefusal().getRetryAfterMs(), host.random()), this::connect);

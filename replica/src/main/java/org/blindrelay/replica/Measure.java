@@ -1,0 +1,36 @@
+package org.blindrelay.replica;
+
+/** What a node counts and times for its operator. None of it names a device or a space. */
+public enum Measure {
+  SYNC(Kind.MICROS, "A sync through this gateway, from its first request to its end."),
+  ADMISSION_WAIT(Kind.MICROS, "How long a connection waited for its turn at this gateway."),
+  DEVICES_SENT_ON(Kind.COUNT, "Devices told to take another gateway."),
+  DEVICES_DEFERRED(Kind.COUNT, "Devices told to come back later, since the line was full."),
+  RECEIPT(Kind.MICROS, "From a Put's arrival to its receipt, with the fsync and any leases."),
+  RECEIPTED_ITEMS(Kind.COUNT, "Items that this node's receipts covered. Two receipts make an ack."),
+  ANSWER(Kind.MICROS, "From a Read's arrival to its signed answer."),
+  LEASES(Kind.COUNT, "Answers given under a read lease."),
+  LEASE_STALL(Kind.MICROS, "How long a lease held up receipts, for each one that did."),
+  REFUSALS(Kind.COUNT, "Requests that this node's replicas refused."),
+  FSYNC(Kind.MICROS, "A shard's wait for the disk to sync."),
+  STORE_REOPENINGS(Kind.COUNT, "Times that the node started afresh after a disk failure or a bug."),
+  SCRUBBED_BYTES(Kind.COUNT, "Bytes that the scrub has checked."),
+  SCRUB_FINDS(Kind.COUNT, "Damaged items and parts that the scrub has found."),
+  RECLAIMED_PARTS(Kind.COUNT, "Parts deleted because nothing needed them.");
+
+  /** What a measure's amounts are. */
+  public enum Kind {
+    /** To be added up. */
+    COUNT,
+    /** Each is one duration, in microseconds. */
+    MICROS
+  }
+
+  public final Kind kind;
+  public final String meaning;
+
+  Measure(Kind kind, String meaning) {
+    this.kind = kind;
+    this.meaning = meaning;
+  }
+}

@@ -1,0 +1,37 @@
+package org.blindrelay.replica;
+
+import java.util.function.Consumer;
+import org.blindrelay.format.Hash;
+import org.blindrelay.reconcile.Loop;
+import org.blindrelay.wire.Frame;
+
+/** Counts and times the replies to one request of a device, and passes them on. */
+final class MeasuredReplies implements Consumer<Frame.Builder> {
+  private final Node.Events events;
+  private final Loop loop;
+  private final Consumer<Frame.Builder> reply;
+  private final long arrivedAt;
+  private final boolean leased;
+
+  MeasuredReplies(Node.Events events, Loop loop, Frame request, Consumer<Frame.Builder> reply) {
+    this.events = events;
+    this.loop = loop;
+    this.reply = reply;
+    this.arrivedAt = loop.nowMillis();
+    this.leased = request.getRead().getLeaseMs() > 0;
+  }
+
+  @Override
+  public void accept(Frame.Builder frame) {
+    if (frame.hasReceipt()) {
+      events.took(Measure.RECEIPT, loop.nowMillis() - arrivedAt);
+      events.measured(Measure.RECEIPTED_ITEMS, frame.getReceipt().getIds().size() / Hash.BYTES);
+    } else if (frame.hasAnswer()) {
+      events.took(Measure.ANSWER, loop.nowMillis() - arrivedAt);
+      events.measured(Measure.LEASES, leased ? 1 : 0);
+    } else if (frame.hasRefusal()) {
+      events.measured(Measure.REFUSALS, 1);
+    }
+    reply.accept(frame);
+  }
+}
