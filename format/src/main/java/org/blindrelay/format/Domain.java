@@ -22,7 +22,9 @@ public enum Domain {
   KEY_COMMITMENT(18),
   SNAPSHOT(19),
   ACCESS_VERSION(20),
-  EXPORT(21);
+  EXPORT(21),
+  NODE(40),
+  MAP(41);
 
   final int tag;
 

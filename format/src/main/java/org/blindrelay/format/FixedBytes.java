@@ -17,6 +17,10 @@ public abstract class FixedBytes<T extends FixedBytes<T>> implements Comparable<
     this.bytes = bytes;
   }
 
+  public static String hex(byte[] bytes) {
+    return Hex.toHexString(bytes);
+  }
+
   /** Decodes hexadecimal text. */
   public static byte[] unhex(String hex) {
     try {

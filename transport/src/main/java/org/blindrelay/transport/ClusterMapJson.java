@@ -7,8 +7,10 @@ import com.google.gson.JsonParseException;
 import com.google.gson.Strictness;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.ClusterMap;
+import org.blindrelay.format.FixedBytes;
 import org.blindrelay.format.FormatException;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.PublicKey;
@@ -22,25 +24,61 @@ public final class ClusterMapJson {
           .setFieldNamingPolicy(FieldNamingPolicy.LOWER_CASE_WITH_UNDERSCORES)
           .create();
 
-  private record MapText(String cluster, List<NodeText> nodes, List<PartitionText> partitions) {}
+  /** What is null is left out, and has the value that it has in a new cluster's map. */
+  private record MapText(
+      String cluster,
+      @Nullable Long version,
+      List<NodeText> nodes,
+      List<PartitionText> partitions,
+      @Nullable List<String> seeds) {}
 
-  private record NodeText(String address, String zone, String key, String tlsPin) {}
+  private record NodeText(
+      String address,
+      String zone,
+      String key,
+      String tlsPin,
+      @Nullable Long serial,
+      @Nullable String endorsement,
+      @Nullable String state,
+      @Nullable Long changed) {}
 
-  private record PartitionText(Long epoch, List<Integer> replicas) {}
+  private record PartitionText(
+      Long epoch, List<Integer> replicas, @Nullable Integer from, @Nullable Integer to) {}
 
   private ClusterMapJson() {}
 
   public static String print(ClusterMap map) {
-    MapText text = new MapText(map.cluster().toString(), new ArrayList<>(), new ArrayList<>());
-    for (ClusterMap.Node node : map.nodes()) {
-      text.nodes.add(
-          new NodeText(
-              node.address(), node.zone(), node.key().toString(), node.tlsPin().toString()));
-    }
+    MapText text =
+        new MapText(
+            map.cluster().toString(),
+            map.version(),
+            new ArrayList<>(),
+            new ArrayList<>(),
+            map.seeds().isEmpty() ? null : map.seeds());
+    map.nodes().forEach(node -> text.nodes.add(text(node)));
     for (ClusterMap.Partition partition : map.partitions()) {
-      text.partitions.add(new PartitionText(partition.epoch(), partition.replicas()));
+      ClusterMap.Move move = partition.move();
+      text.partitions.add(
+          new PartitionText(
+              partition.epoch(),
+              partition.replicas(),
+              move == null ? null : move.from(),
+              move == null ? null : move.to()));
     }
     return GSON.toJson(text) + "\n";
+  }
+
+  private static NodeText text(ClusterMap.Node node) {
+    ClusterMap.Endorsement endorsement = node.endorsement();
+    return new NodeText(
+        node.address(),
+        node.zone(),
+        node.key().toString(),
+        node.tlsPin().toString(),
+        endorsement == null ? null : endorsement.serial(),
+        endorsement == null ? null : endorsement.signature(),
+        node.state() == ClusterMap.State.ACTIVE ? null : name(node.state()),
+        node.changed() == 1 ? null : node.changed());
   }
 
   /** Throws {@link FormatException} unless the text is a whole and consistent map. */
@@ -51,16 +89,29 @@ public final class ClusterMapJson {
       present(text.nodes, "nodes").forEach(node -> nodes.add(node(present(node, "node"))));
       List<ClusterMap.Partition> partitions = new ArrayList<>();
       for (PartitionText partition : present(text.partitions, "partitions")) {
-        List<Integer> replicas = present(present(partition, "partition").replicas, "replicas");
-        replicas.forEach(replica -> present(replica, "replica"));
-        partitions.add(new ClusterMap.Partition(present(partition.epoch, "epoch"), replicas));
+        partitions.add(partition(present(partition, "partition")));
       }
-      return new ClusterMap(PublicKey.fromHex(present(text.cluster, "cluster")), nodes, partitions);
+      List<String> seeds = text.seeds == null ? List.of() : text.seeds;
+      seeds.forEach(seed -> Addresses.parse(present(seed, "seed")));
+      PublicKey cluster = PublicKey.fromHex(present(text.cluster, "cluster"));
+      return new ClusterMap(
+          cluster, text.version == null ? 1 : text.version, nodes, partitions, seeds);
     } catch (JsonParseException e) {
       throw refusal("it is not JSON of that shape", e);
     } catch (BlindrelayException e) {
       throw refusal(e.getMessage(), e);
     }
+  }
+
+  private static ClusterMap.Partition partition(PartitionText partition) {
+    List<Integer> replicas = present(partition.replicas, "replicas");
+    replicas.forEach(replica -> present(replica, "replica"));
+    return new ClusterMap.Partition(
+        present(partition.epoch, "epoch"),
+        replicas,
+        partition.from == null && partition.to == null
+            ? null
+            : new ClusterMap.Move(present(partition.from, "from"), present(partition.to, "to")));
   }
 
   private static ClusterMap.Node node(NodeText node) {
@@ -69,7 +120,26 @@ public final class ClusterMapJson {
         node.address,
         present(node.zone, "zone"),
         PublicKey.fromHex(present(node.key, "key")),
-        Hash.fromHex(present(node.tlsPin, "tls_pin")));
+        Hash.fromHex(present(node.tlsPin, "tls_pin")),
+        node.endorsement == null
+            ? null
+            : new ClusterMap.Endorsement(
+                present(node.serial, "serial"), FixedBytes.hex(FixedBytes.unhex(node.endorsement))),
+        node.state == null ? ClusterMap.State.ACTIVE : state(node.state),
+        node.changed == null ? 1 : node.changed);
+  }
+
+  private static ClusterMap.State state(String name) {
+    for (ClusterMap.State state : ClusterMap.State.values()) {
+      if (name(state).equals(name)) {
+        return state;
+      }
+    }
+    throw new FormatException("a node's state is unknown");
+  }
+
+  private static String name(ClusterMap.State state) {
+    return state.name().toLowerCase(Locale.ROOT);
   }
 
   private static <T> T present(@Nullable T value, String name) {

@@ -14,14 +14,34 @@ import org.blindrelay.format.Signer;
 import org.junit.jupiter.api.Test;
 
 class ClusterMapJsonTest {
-  private static final PublicKey KEY = Signer.generate(new Random(1)).publicKey();
+  private static final Random RANDOM = new Random(1);
+  private static final Signer OPERATOR = Signer.generate(RANDOM);
+  private static final PublicKey KEY = OPERATOR.publicKey();
   private static final ClusterMap MAP =
       new ClusterMap(
           KEY,
+          7,
           Stream.of("a.example:7400", "192.0.2.1:1", "[2001:db8::1]:65535")
-              .map(address -> new ClusterMap.Node(address, "north", KEY, Hash.ZERO))
+              .map(ClusterMapJsonTest::node)
               .toList(),
-          List.of(new ClusterMap.Partition(7, List.of(2, 0, 1))));
+          List.of(new ClusterMap.Partition(7, List.of(2, 0, 1))),
+          List.of());
+
+  private static ClusterMap.Node node(String address) {
+    return new ClusterMap.Node(address, "north", Signer.generate(RANDOM).publicKey(), Hash.ZERO);
+  }
+
+  @Test
+  void aMapInTheMiddleOfAMoveSurvivesPrinting() {
+    ClusterMap moving =
+        MAP.edit()
+            .putNode(3, node("d.example:1").endorsed(OPERATOR, 3, 1))
+            .setState(0, ClusterMap.State.LOST)
+            .startMove(0, 0, 3)
+            .setSeeds(List.of("any.example:7400"))
+            .build();
+    assertThat(ClusterMapJson.parse(ClusterMapJson.print(moving))).isEqualTo(moving);
+  }
 
   @Test
   void aMapSurvivesPrinting() {

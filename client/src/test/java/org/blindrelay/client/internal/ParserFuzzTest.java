@@ -3,8 +3,10 @@ package org.blindrelay.client.internal;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Random;
 import org.blindrelay.access.Action;
 import org.blindrelay.access.Credential;
 import org.blindrelay.access.Organization;
@@ -14,7 +16,10 @@ import org.blindrelay.format.Decoder;
 import org.blindrelay.format.Encoder;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.Item;
+import org.blindrelay.format.MapCodec;
 import org.blindrelay.format.Mutations;
+import org.blindrelay.format.PublicKey;
+import org.blindrelay.format.Signer;
 import org.blindrelay.format.Statement;
 import org.blindrelay.format.Verifier;
 import org.blindrelay.merge.Json;
@@ -49,13 +54,18 @@ class ParserFuzzTest {
 
   @Test
   void theClusterMap() {
-    ClusterMap.Node node = new ClusterMap.Node("sea.example:7", "a", admin.identity().id(), space);
+    Random random = new Random(1);
+    Signer operator = Signer.generate(random);
+    List<ClusterMap.Node> nodes = new ArrayList<>();
+    for (int node = 0; node < 4; node++) {
+      PublicKey key = Signer.generate(random).publicKey();
+      nodes.add(new ClusterMap.Node("sea.example:7", "a", key, space).endorsed(operator, node, 1));
+    }
+    List<ClusterMap.Partition> partitions = List.of(new ClusterMap.Partition(1, List.of(0, 1, 2)));
     ClusterMap map =
-        new ClusterMap(
-            node.key(),
-            List.of(node, node, node),
-            List.of(new ClusterMap.Partition(1, List.of(0, 1, 2))));
+        new ClusterMap(operator.publicKey(), nodes, partitions).edit().startMove(0, 1, 3).build();
 
+    Mutations.fuzz(MapCodec.encode(map), ROUNDS, bytes -> MapCodec.apply(map, bytes));
     Mutations.fuzz(
         ClusterMapJson.print(map), ROUNDS, json -> ClusterMapJson.parse(json).partitionOf(space));
   }

@@ -1,0 +1,107 @@
+package org.blindrelay.format;
+
+import static org.blindrelay.format.FormatException.check;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.blindrelay.format.ClusterMap.Move;
+import org.blindrelay.format.ClusterMap.Node;
+import org.blindrelay.format.ClusterMap.Partition;
+import org.blindrelay.format.ClusterMap.State;
+
+/**
+ * The changes that make a map's next version. These are the only steps that the replicas' rules are
+ * safe for, and each throws {@link FormatException} where it does not apply.
+ */
+public final class MapEdit {
+  private final ClusterMap base;
+  private final long version;
+  private final List<Node> nodes;
+  private final List<Partition> partitions;
+  private List<String> seeds;
+
+  MapEdit(ClusterMap base) {
+    this.base = base;
+    this.version = base.version() + 1;
+    this.nodes = new ArrayList<>(base.nodes());
+    this.partitions = new ArrayList<>(base.partitions());
+    this.seeds = base.seeds();
+  }
+
+  /**
+   * Adds a node under the next free number, or gives a node a new address, zone or keys. The
+   * operator must have endorsed the entry for that number, with a higher serial than the last.
+   */
+  public MapEdit putNode(int number, Node entry) {
+    check(number >= 0 && number <= nodes.size(), "node numbers are given out in order");
+    if (number == nodes.size()) {
+      nodes.add(stamped(entry, State.ACTIVE));
+    } else {
+      nodes.set(number, stamped(entry, present(number).state()));
+    }
+    return this;
+  }
+
+  /** Declaring a node lost also starts a new epoch of each partition that it is a member of. */
+  public MapEdit setState(int number, State state) {
+    nodes.set(number, stamped(present(number), state));
+    if (state == State.LOST) {
+      partitions.replaceAll(
+          old ->
+              old.members().contains(number)
+                  ? new Partition(version, old.replicas(), old.move())
+                  : old);
+    }
+    return this;
+  }
+
+  /** Starts the joint epoch. The two replicas that stay must both be up, or lost, for it to end. */
+  public MapEdit startMove(int partition, int from, int to) {
+    Partition old = partitions.get(partition);
+    check(old.move() == null, "the partition is moving already");
+    present(to);
+    partitions.set(partition, new Partition(version, old.replicas(), new Move(from, to)));
+    return this;
+  }
+
+  /** Ends a move. Safe only once its newcomer has reported that it votes in exactly that epoch. */
+  public MapEdit finishMove(int partition, long epoch) {
+    Partition old = partitions.get(partition);
+    check(
+        old.move() != null && old.epoch() == epoch && epoch < version,
+        "the partition is not moving in that epoch");
+    partitions.set(partition, new Partition(version, old.next()));
+    return this;
+  }
+
+  /** Calls a move off, which is always safe. */
+  public MapEdit abortMove(int partition) {
+    Partition old = partitions.get(partition);
+    check(old.move() != null, "the partition is not moving");
+    partitions.set(partition, new Partition(version, old.replicas()));
+    return this;
+  }
+
+  public MapEdit setSeeds(List<String> addresses) {
+    seeds = List.copyOf(addresses);
+    return this;
+  }
+
+  public ClusterMap build() {
+    ClusterMap next =
+        new ClusterMap(base.cluster(), version, List.copyOf(nodes), List.copyOf(partitions), seeds);
+    base.checkVouchesFor(next);
+    return next;
+  }
+
+  private Node present(int number) {
+    check(number >= 0 && number < nodes.size(), "there is no node " + number);
+    check(!nodes.get(number).state().isGone(), "node " + number + " has left the cluster");
+    return nodes.get(number);
+  }
+
+  private Node stamped(Node node, State state) {
+    return new Node(
+        node.address(), node.zone(), node.key(), node.tlsPin(), node.endorsement(), state, version);
+  }
+}

@@ -1,0 +1,32 @@
+package org.blindrelay.replica;
+
+import java.util.List;
+import org.blindrelay.format.ClusterMap;
+
+/**
+ * Where one node stands in one partition.
+ *
+ * @param epoch the epoch that it has durably adopted
+ * @param waitsFor the nodes that it must still hear from, or copy from
+ */
+public record PartitionReport(int partition, long epoch, Phase phase, List<Integer> waitsFor) {
+  /** The steps of a replica that starts, or that joins a partition, in order. */
+  public enum Phase {
+    /** Its peers have yet to record its incarnation. */
+    ANNOUNCING,
+    /** It is reading what its peers hold. A newcomer also needs them to be voting. */
+    COPYING,
+    /** It has copied, and waits out the lease cap. */
+    SETTLING,
+    VOTING,
+    /** It is no member any more, and keeps its copy until all the replicas vote. */
+    LEAVING
+  }
+
+  /** Whether this report, from that node, allows the partition's move in that map to finish. */
+  public boolean allowsFinish(int node, ClusterMap map) {
+    ClusterMap.Partition placement = map.partitions().get(partition);
+    ClusterMap.Move move = placement.move();
+    return move != null && move.to() == node && placement.epoch() == epoch && phase == Phase.VOTING;
+  }
+}
