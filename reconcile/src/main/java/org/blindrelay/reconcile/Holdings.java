@@ -118,7 +118,7 @@ public final class Holdings {
   }
 
   /** As {@link #item}, but also checks the signature, which the id does not cover. */
-  @Nullable Item recheckedItem(Hash space, long position) {
+  public @Nullable Item recheckedItem(Hash space, long position) {
     Item item = item(space, position);
     if (item != null) {
       try {

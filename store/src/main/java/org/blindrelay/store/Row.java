@@ -20,6 +20,10 @@ enum Row {
   TOPIC('T'),
   /** A part's id, to its children; in BODIES, to the part. */
   PART('P'),
+  /**
+   * A part's id, to when a server's scrub last saw that it was needed, or first that it was not.
+   */
+  USE('U'),
   /** Another store's id, to how far its log has been read. */
   CURSOR('C'),
   /** A path, to a branch of the Merkle tree. */

@@ -78,6 +78,18 @@ public final class Store {
     return spaces;
   }
 
+  /** The first space, or the first whose id follows the given one. Null if there is none. */
+  public @Nullable Hash spaceAfter(@Nullable Hash last) {
+    List<Hash> next = new ArrayList<>();
+    byte[] prefix = key(Row.SPACE).toBytes();
+    engine.scan(
+        INDEX,
+        last == null ? prefix : Keys.after(key(Row.SPACE).id(last).toBytes()),
+        Keys.after(prefix),
+        (key, value) -> !next.add(rest(key, prefix).hash()));
+    return next.isEmpty() ? null : next.get(0);
+  }
+
   /** The spaces that grew after a place in the feed, each once, oldest first. */
   public List<FeedEntry> feed(long after, int limit) {
     feedEndSeen = true;

@@ -1,0 +1,67 @@
+package org.blindrelay.store;
+
+import static org.blindrelay.store.Engine.Table.BODIES;
+import static org.blindrelay.store.Engine.Table.INDEX;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.blindrelay.format.Decoder;
+import org.blindrelay.format.Encoder;
+import org.blindrelay.format.Hash;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Lists a space's parts, remembers which were last seen to be needed, and deletes the others. No
+ * reply needs to wait for these writes. Only servers use it.
+ */
+public final class PartUses {
+  /** That a part was needed in the pass that began at this time, or has been idle since it. */
+  public record Use(boolean needed, long time) {}
+
+  private final SpaceStore space;
+  private final Engine engine;
+
+  public PartUses(Store store, Hash space) {
+    this.space = store.space(space);
+    this.engine = store.engine();
+  }
+
+  /** The ids of held parts, in order, from the first or after the given one. */
+  public List<Hash> partsAfter(@Nullable Hash last, int limit) {
+    List<Hash> parts = new ArrayList<>();
+    byte[] prefix = space.key(Row.PART).toBytes();
+    engine.scan(
+        INDEX,
+        last == null ? prefix : Keys.after(key(Row.PART, last)),
+        Keys.after(prefix),
+        (key, value) -> parts.add(Store.rest(key, prefix).hash()) && parts.size() < limit);
+    return parts;
+  }
+
+  public @Nullable Use of(Hash part) {
+    byte[] row = engine.get(INDEX, key(Row.USE, part));
+    if (row == null) {
+      return null;
+    }
+    Decoder in = new Decoder(row);
+    return new Use(in.u8() == 1, in.varint());
+  }
+
+  public void record(List<Hash> parts, Use use) {
+    byte[] row = new Encoder().u8(use.needed ? 1 : 0).varint(use.time).toBytes();
+    Batch batch = Batch.recomputable();
+    parts.forEach(part -> batch.put(INDEX, key(Row.USE, part), row));
+    engine.write(batch);
+  }
+
+  /** Deletes a part, sound or damaged, as if it had never been here. */
+  public void drop(Hash part) {
+    byte[] key = key(Row.PART, part);
+    Batch batch = Batch.recomputable().delete(INDEX, key).delete(BODIES, key);
+    space.writeSound(batch.delete(INDEX, key(Row.USE, part)), part, space.isDamaged(part));
+  }
+
+  private byte[] key(Row row, Hash part) {
+    return space.key(row).id(part).toBytes();
+  }
+}
