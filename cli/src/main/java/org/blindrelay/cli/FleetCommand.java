@@ -13,6 +13,7 @@ import org.blindrelay.fleet.FleetRun;
 import org.blindrelay.fleet.SpreadRun;
 import org.blindrelay.fleet.kit.Kit;
 import org.blindrelay.fleet.report.FleetReport;
+import org.blindrelay.fleet.report.LatencyChart;
 import org.blindrelay.fleet.run.Share;
 import org.blindrelay.fleet.run.Worker;
 import org.blindrelay.format.BlindrelayException;
@@ -198,6 +199,15 @@ final class FleetCommand {
       @Mixin Results results)
       throws IOException {
     return results.publish(() -> SpreadRun.merge(kit.path, records));
+  }
+
+  @Command(description = "Draw a report's waits over time, with its faults, as SVG.")
+  void chart(
+      @Parameters(paramLabel = "REPORT", description = "What --out wrote.") Path report,
+      @Option(names = "--out", required = true, paramLabel = "FILE", description = "The picture.")
+          Path out)
+      throws IOException {
+    Files.writeString(out, Input.parse(report, LatencyChart::draw));
   }
 
   /** Better to learn this before a long run than after it. */

@@ -10,7 +10,9 @@ import org.blindrelay.secrets.ContentKey;
 public interface SpaceKeys {
   ContentKey contentKey();
 
-  Topic topic(String documentName);
+  default Topic topic(String documentName) {
+    return contentKey().blind(documentName);
+  }
 
   ChangeContext context(int author);
 

@@ -16,7 +16,6 @@ import org.blindrelay.format.FixedBytes;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.PublicKey;
 import org.blindrelay.format.Signer;
-import org.blindrelay.format.Topic;
 import org.blindrelay.secrets.ContentKey;
 
 /**
@@ -88,11 +87,6 @@ public record Roster(
     @Override
     public ContentKey contentKey() {
       return key;
-    }
-
-    @Override
-    public Topic topic(String documentName) {
-      return key.blind(documentName);
     }
 
     @Override

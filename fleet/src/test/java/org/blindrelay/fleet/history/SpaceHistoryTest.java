@@ -105,11 +105,6 @@ class SpaceHistoryTest {
     }
 
     @Override
-    public Topic topic(String documentName) {
-      return key.blind(documentName);
-    }
-
-    @Override
     public ChangeContext context(int author) {
       return ChangeContext.of(Hash.ZERO, signer(author).publicKey(), Hash.ZERO, Hash.ZERO);
     }

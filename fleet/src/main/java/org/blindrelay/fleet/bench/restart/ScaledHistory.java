@@ -32,7 +32,6 @@ import org.blindrelay.format.Hash;
 import org.blindrelay.format.Item;
 import org.blindrelay.format.Part;
 import org.blindrelay.format.Signer;
-import org.blindrelay.format.Topic;
 import org.blindrelay.reconcile.Holdings;
 import org.blindrelay.secrets.ContentKey;
 import org.blindrelay.store.MemoryEngine;
@@ -215,11 +214,6 @@ final class ScaledHistory {
     @Override
     public ContentKey contentKey() {
       return key;
-    }
-
-    @Override
-    public Topic topic(String documentName) {
-      return key.blind(documentName);
     }
 
     @Override
