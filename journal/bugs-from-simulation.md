@@ -24,6 +24,8 @@ around them: damage, the inbox, and what a cursor does not say.
 | 11228 | Progress | A removed device could not fetch a record that was damaged on it, and was never up to date again. | Damage in a space that turns it away does not count. |
 | 4317, 5622 | False alarm | Replicas with a damaged access record answered a member's offer as a stranger's, with "all missing". The device warned that the host had lost its data. | They answer truly. |
 | 21730 | False alarm | An old process that outlived its replacement and one lagging replica both lacked an item, which the device took for a loss. | The two replies must name matching incarnations. |
+| 59739 | False alarm | A device relayed a founding record, but its own grant had not arrived. Replicas told it, as any stranger, that everything was missing. | `Stored` says "will not tell", below. |
+| 120046 | Convergence | A sync that ended with a grant refused retired that grant's notices. After a restore the grant went up without them. | Notices stay in the outbox while an access record does. |
 
 Seeds 1141 and 1523 ran with a planted fault (no wait for old leases). They failed in ways that the
 plant could not explain: the 4 s wait had been hiding the first, and the second was only rare. A
@@ -43,18 +45,30 @@ on paper:
 The third is free, and was built. It does not notice a host that drops exactly as many items as it
 hides, until the counts part.
 
-## A gap that remains
+## "Missing" and "will not tell"
 
-Only its recipient reads an inbox. If a host loses a notice and keeps its grant, by lying or by
-restoring partitions to different ages, no device is placed to notice (seeds 408, 459, 486). The
-grantee does not learn of the space. Offering every notice again in every sync would cost the
-administrator of a large space 40,000 items each time. The calm excuses exactly this case and counts
-it as "known gap". It cannot happen inside the fault model.
+A replica answered a stranger's offer with "all missing", so that it would learn nothing. The device
+took that for a loss. Two special cases, for removed members and for damaged records, had told more
+devices the truth, and 59739 was a third way in. Telling everyone the truth is the least code, but
+then an id alone would buy a fact about a space that one cannot read. Now a stranger's offer is marked
+as withheld, and the reply to bodies says which of them were new, at a byte each. Both special cases
+are gone. A device whose grant was lost still warns, since that grant is new to two replicas. A removed
+device no longer warns: its upload is refused, which it reports.
 
-One more way into it is found and not fixed (120046, once in 150,000 seeds). A sync that ends with a
-grant refused still retires that grant's notices. If every server is then restored from a backup, the
-grant goes up later without them. The calm does not excuse this. The fix is to keep notices in the
-outbox for as long as any access record is.
+## A notice lost without its grant
+
+Only its recipient reads an inbox. If a host lost a notice and kept its grant, by lying or by
+restoring partitions to different ages, no device was placed to notice (seeds 408, 459, 486). The
+options were weighed on paper.
+
+| Option | Why not |
+| --- | --- |
+| Offer every notice in every sync | 40,000 items a sync for the administrator of a large space |
+| Replicas make notices again from the grants they hold | A new path between partitions, and nothing says when: the partition that lost them cannot know whom to ask |
+| **Whoever made a notice sends it again, a page an hour** | Chosen. It runs after completion, and all other syncs cost what they did. |
+
+So 40,000 notices take about 160 syncs an hour or more apart, and none heals if every device that
+held it is gone. The calm now excuses only that. `GrantStoriesTest` tells these bugs as scripts.
 
 ## Wrong guesses
 

@@ -45,6 +45,7 @@ final class Writes {
   private final Set<Hash> held = new LinkedHashSet<>();
   private final Set<Hash> missingItems = new LinkedHashSet<>();
   private final Set<Hash> missingParts = new LinkedHashSet<>();
+  private final Stored.Builder stored = Stored.newBuilder();
   private long lastPosition;
   private @Nullable Refused refused;
 
@@ -66,14 +67,16 @@ final class Writes {
     for (ByteString part : put.getPartsList()) {
       attempt(() -> takePart(Part.decode(part.toByteArray())));
     }
-    for (ByteString item : put.getItemsList()) {
-      attempt(() -> takeItem(Item.parseStored(space.id(), item.toByteArray())));
+    for (int i = 0; i < put.getItemsCount(); i++) {
+      int index = i;
+      attempt(
+          () -> takeItem(Item.parseStored(space.id(), put.getItems(index).toByteArray()), index));
     }
     quota.save();
     if (refused != null && holdings.isAccessDamaged(space.id())) {
       refused = Refused.accessDamaged(); // Its verdict on anyone's rights may be wrong.
     }
-    Stored.Builder stored = Stored.newBuilder().addAllIncarnations(replica.incarnations());
+    stored.addAllIncarnations(replica.incarnations());
     stored.setMissingItems(reported(missingItems)).setMissingParts(reported(missingParts));
     reply.accept(refused != null ? refused.frame() : Frame.newBuilder().setStored(stored));
     if (!held.isEmpty()) {
@@ -98,23 +101,21 @@ final class Writes {
     }
   }
 
-  /**
-   * A stranger is told that everything is missing, and so learns nothing. A removed member is told
-   * the truth, or it would take the answer to mean that the host has lost its acked work. So is
-   * anyone whom a damaged record might make a member.
-   */
+  /** Whoever is no member learns nothing from an id. It has to show the item itself. */
   private void answerOffers() {
-    boolean member =
-        isMember()
-            || !holdings.access(space.id()).removalEvidence(uploader).isEmpty()
-            || holdings.isAccessDamaged(space.id());
+    if (put.getOfferedItems().isEmpty() && put.getOfferedParts().isEmpty()) {
+      return;
+    } else if (!isMember()) {
+      stored.setWithheld(true);
+      return;
+    }
     for (Hash id : Wire.hashes(put.getOfferedItems())) {
-      if (!member || !space.holds(id) || !noteHeld(id)) {
+      if (!space.holds(id) || !noteHeld(id)) {
         missingItems.add(id);
       }
     }
     for (Hash id : Wire.hashes(put.getOfferedParts())) {
-      if (!member || !space.holdsPart(id)) {
+      if (!space.holdsPart(id)) {
         missingParts.add(id);
       }
     }
@@ -156,14 +157,14 @@ final class Writes {
   }
 
   private void takePart(Part part) {
-    requireMember();
     if (!space.holdsPart(part.id())) {
+      requireMember();
       makeRoom(part.encoded());
       space.addPart(part);
     }
   }
 
-  private void takeItem(Item item) {
+  private void takeItem(Item item, int index) {
     if (space.holds(item.id())) {
       if (!noteHeld(item.id())) {
         missingItems.add(item.id());
@@ -185,6 +186,7 @@ final class Writes {
     }
     makeRoom(item.encoded());
     holdings.admit(item, new Batch());
+    stored.addAdded(index);
     if (!addToReceipt(item.id(), space.position(item.id()))) {
       missingItems.add(item.id());
     }

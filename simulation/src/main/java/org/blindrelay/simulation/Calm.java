@@ -87,15 +87,11 @@ final class Calm {
     }
   }
 
-  /**
-   * A known gap, past the fault model: a notice is sent again only with its grant. If the host
-   * loses it but keeps the grant, nobody can tell, and its recipient never hears of the space.
-   */
+  /** Past the fault model: a notice that the host has lost is sent again by those who hold it. */
   private boolean isLostForGood(Ledger.Entry entry) {
     return entry.item() instanceof Notice notice
         && !isOnAServer(entry)
-        && world.tablets.stream()
-            .noneMatch(t -> t.id.equals(notice.recipient()) && isOn(t.image().disk(), entry))
+        && world.tablets.stream().noneMatch(tablet -> isOn(tablet.image().disk(), entry))
         && ((world.scenario.host().lies() && world.ledger.acked().contains(entry))
             || world.ledger.entries().stream().noneMatch(grant -> goesUpAgain(notice, grant)));
   }
@@ -128,6 +124,9 @@ final class Calm {
 
   private void syncEveryone() {
     troubles.clear();
+    if (!world.scenario.host().keepsAcks()) {
+      world.date = world.date.plus(Duration.ofDays(1));
+    }
     SyncOptions options = SyncOptions.defaults().withTimeout(Duration.ofSeconds(30));
     onEveryTablet((run, done) -> Uplink.sync(run, options, result -> synced(run, result, done)));
   }
@@ -167,7 +166,7 @@ final class Calm {
           Freshness.due(world.ledger, survivors, tablet.id, tablet.image().disk().everFsynced());
       for (Ledger.Entry lost : lostNotices) {
         if (lost.item() instanceof Notice notice && hides(notice, tablet)) {
-          world.note("known gap: a lost notice hides a space", tablet);
+          world.note("a notice that nobody holds hides a space", tablet);
           due.removeIf(entry -> entry.item().space().equals(notice.grantedSpace()));
         }
       }

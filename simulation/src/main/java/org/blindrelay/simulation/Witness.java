@@ -1,7 +1,6 @@
 package org.blindrelay.simulation;
 
 import com.google.protobuf.ByteString;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -64,7 +63,7 @@ final class Witness implements SyncListener {
     world.note("sync completed", tablet);
     Set<Edits.Edit> due = world.scenario.host().keepsAcks() ? checkDisk() : Set.of();
     run.act(unused -> Reader.readAll(run, due));
-    return new ClusterSync.Moment(Instant.EPOCH, world.scheduler.now() * 1000);
+    return new ClusterSync.Moment(world.date, world.scheduler.now() * 1000);
   }
 
   /** Returns the edits that the device must now show. */

@@ -2,6 +2,7 @@ package org.blindrelay.simulation;
 
 import static org.blindrelay.simulation.machine.Scheduler.MILLI;
 
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -43,6 +44,9 @@ final class World {
 
   /** How often each thing of note happened. */
   final Map<String, Long> counts = new TreeMap<>();
+
+  /** What the devices' calendars say. No duration is measured by it. */
+  Instant date = Instant.EPOCH;
 
   /** Told of a breach of P4. Only the measurement of life without leases carries on after one. */
   Consumer<String> staleSync =

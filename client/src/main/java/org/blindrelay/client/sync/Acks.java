@@ -198,10 +198,19 @@ final class Acks {
     }
   }
 
-  /** A quorum has been read since these acks, so saved cursors now cover their items. */
+  /**
+   * A quorum has been read since these acks, so saved cursors now cover their items. No cursor
+   * covers a notice, so those stay while a grant may yet go up.
+   */
   void retireConfirmed() {
-    host.outbox().remove(new ArrayList<>(confirmed.values()));
-    confirmed.clear();
+    List<Entry> retired = new ArrayList<>(confirmed.values());
+    if (retired.stream().anyMatch(entry -> entry.kind() == Outbox.Kind.NOTICE)
+        && host.outbox().entries().stream()
+            .anyMatch(e -> e.kind() == Outbox.Kind.ACCESS && !confirmed.containsKey(e.id()))) {
+      retired.removeIf(entry -> entry.kind() == Outbox.Kind.NOTICE);
+    }
+    host.outbox().remove(retired);
+    retired.forEach(entry -> confirmed.remove(entry.id()));
   }
 
   private boolean isRepairable(Entry entry) {

@@ -225,14 +225,19 @@ public final class ClusterSync {
     rounds.watchForStall(round, upload);
   }
 
-  /** Snapshots go up after completion, since nobody waits for them. One try is enough. */
+  /**
+   * Snapshots and reminders go up after completion, since nobody waits for them. One try is enough.
+   */
   private void sendCaches() {
-    List<Entry> caches = acks.pending(true);
-    if (caches.isEmpty()) {
+    List<Entry> entries = acks.pending(true);
+    if (completed != null) {
+      entries.addAll(new Reminders(host).takeDue(completed.time));
+    }
+    if (entries.isEmpty()) {
       finish();
       return;
     }
-    send(rounds.next(), caches, this::cachesSent);
+    send(rounds.next(), entries, this::cachesSent);
   }
 
   private void cachesSent() {

@@ -44,8 +44,11 @@ final class PutPlan {
     return plain.isEmpty() && withAttachments.isEmpty();
   }
 
-  /** Fills the next frame, and returns whether there was anything to put in it. */
-  boolean next(Put.Builder put, boolean attachmentsToo) {
+  /**
+   * Fills the next frame, and returns whether there was anything to put in it. Its items' ids are
+   * added to {@code items}.
+   */
+  boolean next(Put.Builder put, List<Hash> items, boolean attachmentsToo) {
     Deque<Step> steps = plain.isEmpty() && attachmentsToo ? withAttachments : plain;
     SpaceStore stored = holdings.store().space(space);
     boolean any = !steps.isEmpty();
@@ -62,6 +65,7 @@ final class PutPlan {
           put.addParts(Wire.bytes(body));
         } else {
           put.addItems(Wire.bytes(body));
+          items.add(step.id);
         }
       }
     }

@@ -14,6 +14,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import org.blindrelay.client.sync.Outbox.Entry;
 import org.blindrelay.format.ClusterMap;
+import org.blindrelay.format.FormatException;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.Item;
 import org.blindrelay.reconcile.Holdings;
@@ -47,7 +48,7 @@ final class SpaceUpload {
   private final Map<Hash, Entry> unacked = new LinkedHashMap<>();
   private final Map<Hash, List<Signed>> receipts = new HashMap<>();
   private final Deque<Put.Builder> offers = new ArrayDeque<>();
-  private final Map<Hash, Integer> lackedBy = new LinkedHashMap<>();
+  private final Set<Hash> lacked = new LinkedHashSet<>();
   private final List<Sent> open = new ArrayList<>();
   private final Set<Integer> failedNodes = new HashSet<>();
   private final Set<Integer> rejectingNodes = new HashSet<>();
@@ -55,9 +56,7 @@ final class SpaceUpload {
   private final PutPlan plan;
   private boolean offering;
 
-  /** If not, one may be a replaced process, and what it lacks says nothing about the host. */
-  private boolean repliersAgree = true;
-
+  private boolean withheld;
   private boolean finished;
 
   SpaceUpload(Upload upload, List<Entry> entries, boolean inbox) {
@@ -110,21 +109,17 @@ final class SpaceUpload {
   private void planBodies(boolean everything) {
     Set<Hash> plannedParts = new HashSet<>();
     for (Entry entry : new ArrayList<>(unacked.values())) {
-      int lacking = everything ? 1 : lackedBy.getOrDefault(entry.id(), 0);
-      if (lacking >= QUORUM && repliersAgree && entry.saved()) {
-        unacked.put(entry.id(), upload.acks.lost(entry));
-      }
-      Item item = lacking == 0 ? null : upload.acks.itemToSend(entry);
+      boolean lacking = everything || lacked.contains(entry.id());
+      Item item = lacking ? upload.acks.itemToSend(entry) : null;
       if (item != null) {
         List<Hash> parts = holdings.reachableParts(item);
-        parts.removeIf(
-            part -> !(everything || lackedBy.containsKey(part)) || !plannedParts.add(part));
+        parts.removeIf(part -> !(everything || lacked.contains(part)) || !plannedParts.add(part));
         plan.add(item, parts);
-      } else if (lacking > 0) {
+      } else if (lacking) {
         refusals.add("this device's copy of item " + entry.id() + " is damaged");
       }
     }
-    lackedBy.clear();
+    lacked.clear();
     awaitReceiptsIfAllSent();
   }
 
@@ -142,11 +137,12 @@ final class SpaceUpload {
       return false;
     }
     Put.Builder put = offering ? offers.remove() : newPut();
-    if (!offering && !plan.next(put, attachmentsToo)) {
+    List<Hash> items = new ArrayList<>();
+    if (!offering && !plan.next(put, items, attachmentsToo)) {
       return false;
     }
     Put built = put.build();
-    Sent sent = new Sent(built.getSerializedSize(), offering);
+    Sent sent = new Sent(built.getSerializedSize(), offering, items);
     open.add(sent);
     upload.inFlight(sent.bytes);
     round.calls.ask(Frame.newBuilder().setPut(built), sent::replied);
@@ -158,9 +154,13 @@ final class SpaceUpload {
     final int bytes;
     final boolean isOffer;
     final Set<Integer> replied = new HashSet<>();
-    final List<Vote> votes = new ArrayList<>();
+    final List<Hash> items;
 
-    Sent(int bytes, boolean isOffer) {
+    /** What each replica has said that it did not have. */
+    final Map<Vote, Set<Hash>> absences = new LinkedHashMap<>();
+
+    Sent(int bytes, boolean isOffer, List<Hash> items) {
+      this.items = items;
       this.isOffer = isOffer;
       this.bytes = bytes;
     }
@@ -184,11 +184,11 @@ final class SpaceUpload {
         return;
       }
       Vote vote = new Vote(replicas.indexOf(node), stored.getIncarnationsList());
-      repliersAgree &= votes.stream().allMatch(vote::formsQuorumWith);
-      votes.add(vote);
+      withheld |= stored.getWithheld();
       List<Hash> missing = Wire.hashes(stored.getMissingItems());
+      noteAbsent(vote, isOffer ? missing : added(stored));
       missing.addAll(Wire.hashes(stored.getMissingParts()));
-      new LinkedHashSet<>(missing).forEach(id -> lackedBy.merge(id, 1, Integer::sum));
+      lacked.addAll(missing);
       if (!isOffer && !missing.isEmpty()) {
         refusals.add("node " + node + " lacks what an item needs");
         failed(node);
@@ -199,12 +199,35 @@ final class SpaceUpload {
         settled();
       }
     }
+
+    private List<Hash> added(Stored stored) {
+      List<Hash> added = new ArrayList<>();
+      for (int index : stored.getAddedList()) {
+        FormatException.check(index >= 0 && index < items.size(), "it added what was not sent");
+        added.add(items.get(index));
+      }
+      return added;
+    }
+
+    /** It takes a quorum: one of two others may be a replaced process, whose word says nothing. */
+    private void noteAbsent(Vote vote, List<Hash> absent) {
+      for (Hash id : absent) {
+        Entry entry = unacked.get(id);
+        if (entry != null
+            && entry.saved()
+            && absences.entrySet().stream()
+                .anyMatch(e -> e.getKey().formsQuorumWith(vote) && e.getValue().contains(id))) {
+          unacked.put(id, upload.acks.lost(entry));
+        }
+      }
+      absences.put(vote, new HashSet<>(absent));
+    }
   }
 
   private void settled() {
     if (offering && offers.isEmpty() && open.isEmpty()) {
       offering = false;
-      planBodies(false);
+      planBodies(withheld);
     } else {
       awaitReceiptsIfAllSent();
     }
@@ -282,7 +305,7 @@ final class SpaceUpload {
     }
     if (!offering) {
       // What the replicas said that they need, this device may hold: it goes up next round.
-      lackedBy.keySet().forEach(id -> round.host.outbox().doubt(space, id));
+      lacked.forEach(id -> round.host.outbox().doubt(space, id));
     }
     if (rejectingNodes.size() >= QUORUM) {
       upload.acks.rejected(space, String.join("; ", refusals));

@@ -1,0 +1,135 @@
+package org.blindrelay.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.blindrelay.simulation.Quay.core;
+import static org.blindrelay.simulation.Quay.isMember;
+import static org.blindrelay.simulation.Quay.sends;
+import static org.blindrelay.simulation.Scenario.Host.FORGETFUL;
+import static org.blindrelay.simulation.Scenario.Host.HONEST;
+
+import com.google.protobuf.ByteString;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.blindrelay.format.Hash;
+import org.blindrelay.format.Notice;
+import org.blindrelay.reconcile.Wire;
+import org.blindrelay.wire.Frame;
+import org.blindrelay.wire.Put;
+import org.blindrelay.wire.Refusal;
+import org.junit.jupiter.api.Test;
+
+/** What becomes of grants, their notices and removals when things happen at the worst moment. */
+class GrantStoriesTest {
+  @Test
+  void aDeviceWhoseGrantHasNotReachedTheHostDoesNotAccuseIt() {
+    Quay quay = new Quay(HONEST);
+    Hash space = quay.found();
+    quay.upToDate(quay.admin);
+    quay.grant(space, quay.anna);
+    quay.meet(quay.admin, quay.anna);
+
+    // Anna relays both records. The founding one is acked, and the grant never arrives.
+    boolean[] stripping = {true};
+    quay.world.network.tap(
+        (from, frame) ->
+            stripping[0] && sends(quay.anna, from) && isPut(frame, space)
+                ? List.of(withoutLastItem(frame))
+                : List.of(frame));
+    assertThat(quay.sync(quay.anna).upToDate()).isFalse();
+    stripping[0] = false;
+
+    assertThat(quay.upToDate(quay.anna).warnings()).isEmpty();
+  }
+
+  @Test
+  void aDeviceWhoseGrantTheHostHasLostAccusesIt() {
+    Quay quay = new Quay(FORGETFUL);
+    Hash space = quay.found();
+    quay.upToDate(quay.admin);
+    Runnable restore = quay.backUp();
+    quay.grant(space, quay.anna);
+    quay.upToDate(quay.admin);
+    quay.upToDate(quay.anna);
+    restore.run();
+
+    assertThat(quay.upToDate(quay.anna).warnings()).singleElement().asString().contains("vessel0");
+  }
+
+  @Test
+  void aGrantThatWasRefusedTakesItsNoticeAlongAfterARestore() {
+    Quay quay = new Quay(FORGETFUL);
+    Hash space = quay.found();
+    quay.upToDate(quay.admin);
+    Runnable restore = quay.backUp();
+    quay.grant(space, quay.anna);
+    boolean[] refusing = {true};
+    quay.world.network.tap(
+        (from, frame) -> {
+          if (!refusing[0] || !sends(quay.admin, from) || !isPut(frame, space)) {
+            return List.of(frame);
+          }
+          Frame.Builder refusal = Wire.refusal(Refusal.Reason.OVER_QUOTA, "over quota");
+          for (int node = 0; node < 2; node++) {
+            from.other().transmit(refusal.setRequest(frame.getRequest()).setNode(node).build());
+          }
+          return List.of();
+        });
+    assertThat(quay.sync(quay.admin).problems()).singleElement().asString().contains("quota");
+    refusing[0] = false;
+    restore.run();
+
+    quay.upToDate(quay.admin);
+    quay.upToDate(quay.anna);
+    assertThat(isMember(quay.anna, space)).isTrue();
+  }
+
+  @Test
+  void aNoticeThatTheHostLostWithoutItsGrantIsSentAgainWithinHours() {
+    Quay quay = new Quay(FORGETFUL);
+    Hash space = quay.found(quay.anna);
+    quay.upToDate(quay.admin);
+    quay.eraseFromHost(Notice.inboxOf(quay.anna.id));
+    quay.upToDate(quay.admin);
+    quay.upToDate(quay.anna);
+    assertThat(isMember(quay.anna, space)).isFalse();
+
+    quay.world.date = quay.world.date.plus(Duration.ofHours(1));
+    quay.upToDate(quay.admin);
+    quay.upToDate(quay.anna);
+    assertThat(isMember(quay.anna, space)).isTrue();
+  }
+
+  @Test
+  void aShipmateThatLearnsOfARemovalInMidPullShowsIt() {
+    Quay quay = new Quay(HONEST);
+    Hash space = quay.found(quay.anna);
+    quay.meet(quay.admin, quay.anna);
+    quay.edit(quay.admin, space, 1);
+    List<Frame> gets = new ArrayList<>();
+    quay.loses =
+        (from, frame) -> {
+          if (sends(quay.anna, from) && frame.hasGet() && gets.isEmpty()) {
+            gets.add(frame);
+            quay.admin.run().act(run -> core(quay.admin).remove(space, quay.anna.name));
+          }
+          return false;
+        };
+    quay.meet(quay.admin, quay.anna);
+
+    assertThat(gets).isNotEmpty();
+    assertThat(quay.world.counts).doesNotContainKey("peer sync failed");
+    assertThat(isMember(quay.anna, space)).isFalse();
+  }
+
+  private static boolean isPut(Frame frame, Hash space) {
+    return frame.getPut().getSpace().equals(Wire.bytes(space))
+        && frame.getPut().getItemsCount() > 0;
+  }
+
+  private static Frame withoutLastItem(Frame frame) {
+    List<ByteString> items = frame.getPut().getItemsList();
+    Put.Builder put = frame.getPut().toBuilder().clearItems();
+    return frame.toBuilder().setPut(put.addAllItems(items.subList(0, items.size() - 1))).build();
+  }
+}

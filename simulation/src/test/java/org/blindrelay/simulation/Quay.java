@@ -1,0 +1,129 @@
+package org.blindrelay.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.blindrelay.simulation.machine.Scheduler.MILLI;
+import static org.blindrelay.simulation.machine.Scheduler.SECOND;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BiPredicate;
+import org.blindrelay.access.Role;
+import org.blindrelay.client.SyncOptions;
+import org.blindrelay.client.SyncResult;
+import org.blindrelay.client.internal.Core;
+import org.blindrelay.format.Hash;
+import org.blindrelay.simulation.check.Edits;
+import org.blindrelay.simulation.machine.Program;
+import org.blindrelay.simulation.machine.Scheduler;
+import org.blindrelay.simulation.machine.Socket;
+import org.blindrelay.store.Batch;
+import org.blindrelay.store.Engine;
+import org.blindrelay.store.Store;
+import org.blindrelay.wire.Frame;
+
+/** A simulated world in which nothing happens but what a test's script says. */
+final class Quay {
+  /** Between a tablet and a server, before up to a quarter more of jitter. */
+  static final long ROUND_TRIP = 200 * MILLI;
+
+  final Scheduler scheduler = new Scheduler(1, null);
+  final World world;
+  final Tablet admin;
+  final Tablet anna;
+  final Tablet ben;
+
+  /** The frames that the network loses. */
+  BiPredicate<Socket, Frame> loses = (from, frame) -> false;
+
+  Quay(Scenario.Host host) {
+    world = new World(scheduler, new Scenario(host, 3, 1, 1, 3, 0, 0, 0));
+    Founding.populate(world, image -> new Tablet(world, image, ROUND_TRIP / 2, false));
+    admin = world.tablets.get(0);
+    anna = world.tablets.get(1);
+    ben = world.tablets.get(2);
+    world.network.tap((from, frame) -> loses.test(from, frame) ? List.of() : List.of(frame));
+    awaitVoting();
+    upToDate(admin);
+  }
+
+  static Core core(Tablet tablet) {
+    return tablet.run().core;
+  }
+
+  static boolean isMember(Tablet tablet, Hash space) {
+    return Reader.isMember(tablet.run(), space);
+  }
+
+  static boolean sends(Tablet tablet, Socket from) {
+    return from.program().equals(tablet.run().program);
+  }
+
+  Hash found(Tablet... crew) {
+    Hash space = core(admin).createSpace("vessel" + world.spaces.size());
+    world.spaces.add(space);
+    for (Tablet tablet : crew) {
+      grant(space, tablet);
+    }
+    return space;
+  }
+
+  void grant(Hash space, Tablet tablet) {
+    core(admin).grant(space, Map.of(tablet.name, Role.WRITER));
+  }
+
+  /** Makes that many bundles of one edit. */
+  void edit(Tablet tablet, Hash space, int bundles) {
+    for (int i = 0; i < bundles; i++) {
+      Writer.edit(tablet.run(), new Edits.Place(space, "report"));
+      core(tablet).seal();
+    }
+  }
+
+  SyncResult sync(Tablet tablet) {
+    List<SyncResult> results = new ArrayList<>();
+    Uplink.sync(
+        tablet.run(), SyncOptions.defaults().withTimeout(Duration.ofSeconds(20)), results::add);
+    assertThat(scheduler.await(60 * SECOND, () -> !results.isEmpty())).isTrue();
+    return results.get(0);
+  }
+
+  SyncResult upToDate(Tablet tablet) {
+    SyncResult result = sync(tablet);
+    assertThat(result.problems()).isEmpty();
+    return result;
+  }
+
+  void meet(Tablet one, Tablet other) {
+    new Meeting(one.run()).dial(other);
+    scheduler.sleep(15 * SECOND);
+  }
+
+  /** Returns what takes every server back to this moment. */
+  Runnable backUp() {
+    var disks = world.servers.stream().map(server -> server.disk().backUp()).toList();
+    return () -> {
+      world.servers.forEach(
+          server -> server.replaceDisk(disks.get(server.node()), scheduler.now()));
+      awaitVoting();
+    };
+  }
+
+  /** Restarts every server without one space. */
+  void eraseFromHost(Hash space) {
+    for (Server server : world.servers) {
+      server.kill(scheduler.now() + SECOND);
+      Engine engine = server.disk().open(new Program(scheduler, "bench", 1));
+      new Store(engine, 0).erase(space, new Batch());
+      engine.sync();
+    }
+    awaitVoting();
+  }
+
+  private void awaitVoting() {
+    assertThat(
+            scheduler.await(60 * SECOND, () -> world.servers.stream().allMatch(Server::isVoting)))
+        .isTrue();
+  }
+}
