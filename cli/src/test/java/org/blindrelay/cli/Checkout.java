@@ -41,12 +41,13 @@ record Checkout(Path dir) {
     return checkout;
   }
 
-  /** One checkout, already built, for all the tests that only run commands. */
+  /** One checkout, already built, for all the tests in this JVM that only run commands. */
   static synchronized Checkout shared() {
     if (shared == null) {
       try {
-        Path dir = ROOT.resolve("cli/target/checkout");
+        Path dir = ROOT.resolve("cli/target/checkout-" + ProcessHandle.current().pid());
         Disk.deleteTree(dir);
+        Runtime.getRuntime().addShutdownHook(new Thread(() -> Disk.deleteTree(dir)));
         shared = create(dir, ROOT.resolve("cli/target/blindrelay.jar"));
         new Shell(shared, dir).ok("blindrelay --version");
       } catch (IOException e) {

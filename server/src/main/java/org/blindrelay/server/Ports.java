@@ -1,9 +1,15 @@
 package org.blindrelay.server;
 
 import java.io.IOException;
+import java.net.DatagramSocket;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
+import java.net.SocketException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.IntStream;
 import org.blindrelay.format.BlindrelayException;
@@ -18,14 +24,18 @@ final class Ports {
 
   private static final int LAST = 65_535;
   private static final int MAX_TRIES = 200;
+  private static final Queue<DatagramSocket> RESERVED = new ConcurrentLinkedQueue<>();
 
   private Ports() {}
 
-  /** The first of so many consecutive ports that are free now. */
+  /**
+   * The first of so many consecutive ports that are free now. No other caller, in any process, is
+   * given one of them while this process lives, even when the node that uses it is down.
+   */
   static int freeRange(int count) {
     for (int i = 0; i < MAX_TRIES; i++) {
       int first = ThreadLocalRandom.current().nextInt(FIRST, END - count);
-      if (IntStream.range(first, first + count).allMatch(Ports::isFree)) {
+      if (IntStream.range(first, first + count).allMatch(Ports::isFree) && reserve(first, count)) {
         return first;
       }
     }
@@ -44,6 +54,21 @@ final class Ports {
             "port " + port + " is in use or not allowed; free it, or choose another base port");
       }
     }
+  }
+
+  /** Holds the UDP ports of the same numbers, which only other callers will try. */
+  private static boolean reserve(int first, int count) {
+    List<DatagramSocket> held = new ArrayList<>();
+    try {
+      for (int port = first; port < first + count; port++) {
+        held.add(new DatagramSocket(port, InetAddress.getLoopbackAddress()));
+      }
+    } catch (SocketException taken) {
+      held.forEach(DatagramSocket::close);
+      return false;
+    }
+    RESERVED.addAll(held);
+    return true;
   }
 
   private static boolean isFree(int port) {
