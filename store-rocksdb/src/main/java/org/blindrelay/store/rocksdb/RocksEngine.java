@@ -14,6 +14,7 @@ import org.blindrelay.store.Engine;
 import org.blindrelay.store.NativeLibraries;
 import org.blindrelay.store.StoreException;
 import org.jspecify.annotations.Nullable;
+import org.rocksdb.Checkpoint;
 import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
@@ -54,6 +55,7 @@ public final class RocksEngine implements Engine {
   private final WriteOptions unsynced = new WriteOptions();
   private final RocksDB db;
   private final DiskRoom room;
+  private final BlobSweep sweep;
   private final AtomicLong batchesWritten = new AtomicLong();
   private final Object syncLock = new Object();
   private volatile long batchesSynced;
@@ -70,7 +72,11 @@ public final class RocksEngine implements Engine {
       settings.close();
       throw failure(dir, e);
     }
+    sweep = new BlobSweep(db, family(Table.BODIES));
   }
+
+  /** Calling it runs this class's initializer. */
+  static void loadLibrary() {}
 
   /** Opens the directory, or creates it. */
   public static RocksEngine open(Path dir) {
@@ -151,6 +157,31 @@ public final class RocksEngine implements Engine {
     }
   }
 
+  /** Makes a new directory on the same disk, of hard links, that holds the store as it is now. */
+  public void checkpoint(Path to) {
+    checkUsable();
+    try (Checkpoint checkpoint = Checkpoint.create(db)) {
+      checkpoint.createCheckpoint(to.toAbsolutePath().toString());
+    } catch (RocksDBException e) {
+      throw failure(dir, e);
+    }
+  }
+
+  /** Frees the room of deleted bodies, if it is much. This may rewrite all the others. */
+  public void releaseRoom() {
+    checkUsable();
+    try {
+      sweep.run(dir.toFile()::getUsableSpace);
+    } catch (RocksDBException e) {
+      throw failure(dir, e);
+    }
+  }
+
+  /** Makes {@link #releaseRoom} return soon, now and from now on. */
+  public void stopReleasingRoom() {
+    sweep.cancel();
+  }
+
   @Override
   public boolean hasRoom() {
     return room.hasRoom();
@@ -162,6 +193,7 @@ public final class RocksEngine implements Engine {
       closed = true;
       families.forEach(ColumnFamilyHandle::close);
       db.close();
+      sweep.close();
       unsynced.close();
       settings.close();
     }

@@ -1,0 +1,47 @@
+# Prometheus rules for a job called blindrelay. docs/monitoring.md explains the metrics.
+groups:
+  - name: blindrelay
+    rules:
+      - alert: NodeDown
+        expr: up{job="blindrelay"} == 0 or blindrelay_healthy == 0
+        for: 5m
+        annotations:
+          summary: Its partitions have no spare replica. Restart no other node until it is back.
+      - alert: NodeNotVoting
+        expr: blindrelay_partitions_voting < blindrelay_partitions
+        for: 30m
+        annotations:
+          summary: Run 'blindrelay cluster status' to see what it waits for.
+      - alert: ReplicaLags
+        expr: blindrelay_lag_seconds > 120
+        for: 5m
+        annotations:
+          summary: A peer is down or cut off, or this node's disk is full or slow.
+      - alert: DiskFilling
+        expr: blindrelay_disk_free_bytes / blindrelay_disk_size_bytes < 0.2
+        for: 15m
+        annotations:
+          summary: Add room or nodes. A node with 1 GiB left refuses uploads.
+      - alert: DamageNotRepaired
+        expr: blindrelay_damaged_objects > 0
+        for: 15m
+        annotations:
+          summary: No peer has supplied a sound copy. The node's log names the object.
+      - alert: DiskFailing
+        expr: increase(blindrelay_scrub_finds_total[1d]) > 0 or increase(blindrelay_store_reopenings_total[1d]) > 0
+        annotations:
+          summary: Read the node's log, and check its disk.
+      - alert: ScrubOverdue
+        expr: blindrelay_scrub_age_seconds > 14 * 86400
+        annotations:
+          summary: Raise scrub_mib_per_second in node.json.
+      - alert: SlowFsync
+        expr: histogram_quantile(0.99, rate(blindrelay_fsync_seconds_bucket[10m])) > 0.25
+        for: 15m
+        annotations:
+          summary: Every ack waits for this disk or for both its peers'.
+      - alert: Overloaded
+        expr: histogram_quantile(0.99, rate(blindrelay_admission_wait_seconds_bucket[10m])) > 2.5
+        for: 15m
+        annotations:
+          summary: Devices queue at this gateway. Add nodes or cores.
