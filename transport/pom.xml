@@ -7,7 +7,7 @@
     <version>0.1.0</version>
   </parent>
   <artifactId>blindrelay-transport</artifactId>
-  <description>Frames over gRPC and TLS.</description>
+  <description>Frames over TLS.</description>
   <properties>
     <android.skip>false</android.skip>
   </properties>
@@ -16,18 +16,6 @@
       <groupId>org.blindrelay</groupId>
       <artifactId>blindrelay-reconcile</artifactId>
       <version>${project.version}</version>
-    </dependency>
-    <dependency>
-      <groupId>io.grpc</groupId>
-      <artifactId>grpc-core</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>io.grpc</groupId>
-      <artifactId>grpc-protobuf-lite</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>io.grpc</groupId>
-      <artifactId>grpc-okhttp</artifactId>
     </dependency>
     <dependency>
       <groupId>org.bouncycastle</groupId>

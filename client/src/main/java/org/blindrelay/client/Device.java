@@ -21,8 +21,8 @@ import org.blindrelay.client.sync.Syncer;
 import org.blindrelay.format.PublicKey;
 import org.blindrelay.reconcile.Link;
 import org.blindrelay.store.Engine;
-import org.blindrelay.transport.GrpcDialer;
 import org.blindrelay.transport.PeerListener;
+import org.blindrelay.transport.TlsDialer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -325,6 +325,6 @@ public final class Device implements AutoCloseable {
   }
 
   Syncer syncer() {
-    return new Syncer(core, new GrpcDialer(options.sockets));
+    return new Syncer(core, new TlsDialer(options.sockets));
   }
 }

@@ -14,7 +14,7 @@ import org.blindrelay.format.Hash;
 import org.blindrelay.format.Signer;
 import org.blindrelay.reconcile.Hellos;
 import org.blindrelay.reconcile.Link;
-import org.blindrelay.transport.GrpcDialer;
+import org.blindrelay.transport.TlsDialer;
 import org.blindrelay.wire.Frame;
 import org.blindrelay.wire.Inspect;
 import org.blindrelay.wire.NodeStatus;
@@ -100,7 +100,7 @@ public final class Inspector implements AutoCloseable {
     volatile boolean ended;
 
     Connection() {
-      link = new GrpcDialer(null).dial(node.address(), node.tlsPin(), this);
+      link = new TlsDialer(null).dial(node.address(), node.tlsPin(), this);
       link.send(Hellos.ofNode(number, signer, node.tlsPin()));
     }
 

@@ -3,32 +3,32 @@ package org.blindrelay.server;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.Future;
-import java.util.concurrent.ScheduledThreadPoolExecutor;
-import java.util.concurrent.ThreadPoolExecutor;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.blindrelay.reconcile.Loop;
 
 /**
- * One node's loops, a thread each. They stand or fall together: once a task has thrown, no loop
- * starts another, so nothing is acked from state that a failed disk or a bug has left behind.
+ * One node's loops. They stand or fall together: once a task has thrown, no loop starts another, so
+ * nothing is acked from state that a failed disk or a bug has left behind.
  */
 final class Loops {
   private final Consumer<Throwable> onFailure;
-  private final List<ScheduledThreadPoolExecutor> threads = new ArrayList<>();
+  private final List<ThreadLoop> threads = new ArrayList<>();
   private volatile boolean stopped;
 
   Loops(Consumer<Throwable> onFailure) {
     this.onFailure = onFailure;
   }
 
+  /** Adds a loop with a thread of its own. */
   Loop add(String name) {
-    ScheduledThreadPoolExecutor thread =
-        new ScheduledThreadPoolExecutor(
-            1, task -> new Thread(task, name), new ThreadPoolExecutor.DiscardPolicy());
-    thread.setRemoveOnCancelPolicy(true);
+    ThreadLoop thread = new ThreadLoop(name, onFailure);
     threads.add(thread);
+    thread.start();
+    return share(thread);
+  }
+
+  /** Adds a loop on a thread that outlives the node. Its tasks must not use the store. */
+  Loop share(Loop thread) {
     return new Loop() {
       @Override
       public void execute(Runnable task) {
@@ -37,24 +37,22 @@ final class Loops {
 
       @Override
       public Timer after(long delayMillis, Runnable task) {
-        Future<?> timer = thread.schedule(() -> run(task), delayMillis, TimeUnit.MILLISECONDS);
-        return () -> timer.cancel(false);
+        return thread.after(delayMillis, () -> run(task));
       }
 
-      /** If the machine sleeps this runs slow, which on a server only makes leases last longer. */
       @Override
       public long nowMillis() {
-        return TimeUnit.NANOSECONDS.toMillis(System.nanoTime());
+        return thread.nowMillis();
       }
     };
   }
 
-  /** Drops the queued tasks, and waits for the running ones. */
+  /** Drops the queued tasks, and waits for those that run on threads of their own. */
   void stop() {
     stopped = true;
-    threads.forEach(ScheduledThreadPoolExecutor::shutdownNow);
-    for (ScheduledThreadPoolExecutor thread : threads) {
-      Polling.until(Duration.ofDays(365), thread::isTerminated);
+    threads.forEach(ThreadLoop::stop);
+    for (ThreadLoop thread : threads) {
+      Polling.until(Duration.ofDays(365), thread::hasEnded);
     }
   }
 

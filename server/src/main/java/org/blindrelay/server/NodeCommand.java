@@ -48,7 +48,7 @@ final class NodeCommand {
       wrappers.addAll(List.of("taskset", "-c", options.cpuSets().get(number)));
     }
     List<String> command = new ArrayList<>(JVM_FLAGS);
-    // Half for the heap; the rest is RocksDB's, Netty's and the page cache's.
+    // Half for the heap; the rest is RocksDB's and the page cache's.
     command.add("-Xmx" + options.memoryMib() / 2 + "m");
     command.add("-XX:+UnlockDiagnosticVMOptions");
     command.add("-XX:CompilerDirectivesFile=" + writeJitDirectives(node));

@@ -24,10 +24,11 @@ final class NodeRun {
       Node.Config config,
       Engine engine,
       Dialer dialer,
+      Loop network,
       Node.Events events,
       Consumer<Throwable> onFailure) {
     loops = new Loops(onFailure);
-    gateway = loops.add("gateway");
+    gateway = loops.share(network);
     List<Loop> shards =
         IntStream.range(0, Math.min(MAX_SHARDS, Runtime.getRuntime().availableProcessors()))
             .mapToObj(i -> loops.add("shard-" + i))

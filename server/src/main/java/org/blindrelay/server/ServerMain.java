@@ -9,26 +9,18 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.logging.Level;
-import java.util.logging.Logger;
 import org.blindrelay.access.Organization;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.ClusterMap;
 import org.blindrelay.format.Signer;
 import org.blindrelay.reconcile.Dialer;
 import org.blindrelay.replica.Node;
-import org.blindrelay.transport.Acceptor;
 import org.blindrelay.transport.Addresses;
 import org.blindrelay.transport.ClusterMapJson;
 import org.blindrelay.transport.TlsIdentity;
 
 /** Runs one node from its directory, until the process is told to end. */
 public final class ServerMain {
-  /** gRPC logs a stack trace for each client that misbehaves. Held so that its level is kept. */
-  private static final Logger GRPC_LOG = Logger.getLogger("io.grpc");
-
-  private static final String NETTY = "io.grpc.netty.shaded.io.netty.";
-
   private ServerMain() {}
 
   /** Takes the node's directory. */
@@ -50,17 +42,15 @@ public final class ServerMain {
 
   /** Blocks until SIGTERM or SIGINT. Throws if the node cannot start, or has been superseded. */
   public static void run(Path path) {
-    GRPC_LOG.setLevel(Level.SEVERE);
-    // Netty's flight recorder events slow the start, and its hunt for leaks takes stack traces.
-    System.setProperty(NETTY + "jfr.enabled", "false");
-    System.setProperty(NETTY + "leakDetection.level", "disabled");
     NodeDirectory directory = new NodeDirectory(path);
     Node.Config config = config(directory);
     CompletableFuture<Void> stopped = new CompletableFuture<>();
-    try (FileChannel unusedLock = directory.tryLock().orElseThrow(() -> inUse(path))) {
-      Supervisor supervisor = new Supervisor(config, directory.data(), dialer(config.map()));
+    try (FileChannel unusedLock = directory.tryLock().orElseThrow(() -> inUse(path));
+        Network network = new Network()) {
+      Supervisor supervisor =
+          new Supervisor(config, directory.data(), dialer(config.map(), network), network.loop());
       stopWithThisProcess(supervisor, stopped);
-      serve(directory, config, supervisor);
+      serve(directory, config, supervisor, network);
       Log.line("stopped");
     } catch (IOException e) {
       throw new UncheckedIOException(e);
@@ -69,8 +59,9 @@ public final class ServerMain {
     }
   }
 
-  /** Opens the store and prepares the network side by side, since each takes a while. */
-  private static void serve(NodeDirectory directory, Node.Config config, Supervisor supervisor)
+  /** Listens once the store has been opened, or has failed to. */
+  private static void serve(
+      NodeDirectory directory, Node.Config config, Supervisor supervisor, Network network)
       throws IOException {
     TlsIdentity tls = directory.tls();
     if (!tls.pin().equals(config.map().nodes().get(config.self()).tlsPin())) {
@@ -79,12 +70,12 @@ public final class ServerMain {
     InetSocketAddress address = Addresses.resolve(directory.listenAddress());
     CompletableFuture<Void> running =
         CompletableFuture.runAsync(supervisor, task -> new Thread(task, "supervisor").start());
-    try (Acceptor acceptor = NettyNetwork.acceptor(address, tls, supervisor.handlers())) {
+    try {
       Polling.result(CompletableFuture.anyOf(supervisor.firstAttempt(), running));
-      acceptor.start(address);
+      network.listen(address, tls, supervisor::accept, supervisor::behindGateway);
       Disk.write(directory.pid(), ProcessHandle.current().pid() + "\n");
       Log.line("node " + config.self() + " listens on " + directory.listenAddress());
-      Polling.result(running);
+      Polling.result(CompletableFuture.anyOf(running, network.broken()));
     } finally {
       supervisor.stop();
       running.exceptionally(unused -> null).join();
@@ -105,11 +96,10 @@ public final class ServerMain {
         map, self, signer, Organization.fromJson(organization), directory.deviceQuotaBytes());
   }
 
-  private static Dialer dialer(ClusterMap map) {
+  private static Dialer dialer(ClusterMap map, Dialer network) {
     String routes = System.getProperty(NodeCommand.ROUTES_PROPERTY);
     List<String> addresses = map.nodes().stream().map(ClusterMap.Node::address).toList();
     List<String> detours = routes == null ? addresses : List.of(routes.split(",", -1));
-    Dialer network = new NettyNetwork();
     return (address, pin, listener) ->
         network.dial(detours.get(addresses.indexOf(address)), pin, listener);
   }

@@ -7,11 +7,11 @@ import java.util.concurrent.TimeUnit;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.reconcile.Dialer;
 import org.blindrelay.reconcile.Link;
+import org.blindrelay.reconcile.Loop;
 import org.blindrelay.replica.Node;
 import org.blindrelay.store.Engine;
 import org.blindrelay.store.StoreException;
 import org.blindrelay.store.rocksdb.RocksEngine;
-import org.blindrelay.transport.Acceptor;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,21 +28,18 @@ final class Supervisor implements Runnable, Node.Events {
   private final Node.Config config;
   private final Path data;
   private final Dialer dialer;
+  private final Loop network;
   private final CompletableFuture<Void> firstAttempt = new CompletableFuture<>();
   private volatile CompletableFuture<@Nullable Throwable> interruption = new CompletableFuture<>();
   private volatile @Nullable NodeRun current;
   private volatile boolean stopping;
   private volatile boolean superseded;
 
-  Supervisor(Node.Config config, Path data, Dialer dialer) {
+  Supervisor(Node.Config config, Path data, Dialer dialer, Loop network) {
     this.config = config;
     this.data = data;
     this.dialer = dialer;
-  }
-
-  /** Hands links to the node, or drops them while there is none. */
-  Acceptor.Handlers handlers() {
-    return new Acceptor.Handlers(this::accept, Runnable::run, this::behindGateway);
+    this.network = network;
   }
 
   /** Completes once the node has first started, or has failed to. */
@@ -96,7 +93,7 @@ final class Supervisor implements Runnable, Node.Events {
     CompletableFuture<@Nullable Throwable> ended = new CompletableFuture<>();
     interruption = ended;
     try (Engine engine = RocksEngine.open(data)) {
-      NodeRun run = new NodeRun(config, engine, dialer, this, ended::complete);
+      NodeRun run = new NodeRun(config, engine, dialer, network, this, ended::complete);
       try {
         run.start();
         current = run;
@@ -111,12 +108,13 @@ final class Supervisor implements Runnable, Node.Events {
     }
   }
 
-  private Link.Listener accept() {
+  /** Hands a link to the node, or drops it while there is none. */
+  Link.Listener accept() {
     NodeRun run = current;
     return run == null ? OpenLinks.REFUSER : run.accept();
   }
 
-  private void behindGateway(Runnable task) {
+  void behindGateway(Runnable task) {
     NodeRun run = current;
     if (run != null) {
       run.gateway().execute(task);

@@ -7,21 +7,12 @@ import static org.blindrelay.server.Heard.await;
 import static org.blindrelay.server.Heard.next;
 
 import com.google.protobuf.ByteString;
-import io.grpc.CallOptions;
-import io.grpc.ClientCall;
-import io.grpc.ManagedChannel;
-import io.grpc.Metadata;
-import io.grpc.MethodDescriptor;
-import io.grpc.Status;
-import io.grpc.netty.shaded.io.grpc.netty.GrpcSslContexts;
-import io.grpc.netty.shaded.io.grpc.netty.NettyChannelBuilder;
-import io.grpc.netty.shaded.io.netty.handler.ssl.util.InsecureTrustManagerFactory;
-import java.io.ByteArrayInputStream;
-import java.io.InputStream;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
@@ -32,11 +23,13 @@ import java.util.stream.Stream;
 import org.blindrelay.format.Hash;
 import org.blindrelay.reconcile.Dialer;
 import org.blindrelay.reconcile.Link;
-import org.blindrelay.transport.Acceptor;
-import org.blindrelay.transport.GrpcDialer;
 import org.blindrelay.transport.PeerListener;
+import org.blindrelay.transport.PinnedTrust;
+import org.blindrelay.transport.Tls;
+import org.blindrelay.transport.TlsDialer;
 import org.blindrelay.transport.TlsIdentity;
 import org.blindrelay.wire.Frame;
+import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -51,6 +44,7 @@ class LinkTest {
   }
 
   private static final TlsIdentity NODE = TlsIdentity.generate();
+  private static final Network NETWORK = new Network();
   private static final InetSocketAddress ANY_PORT =
       new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
 
@@ -59,6 +53,11 @@ class LinkTest {
   private final Heard dialling = new Heard();
   private Executor pace = Runnable::run;
   private int port;
+
+  @AfterAll
+  static void stopNetwork() {
+    NETWORK.close();
+  }
 
   @AfterEach
   void close() throws Exception {
@@ -79,16 +78,14 @@ class LinkTest {
       resources.add(listener);
       port = listener.port();
     } else {
-      Acceptor.Handlers handlers = new Acceptor.Handlers(this::accept, Runnable::run, pace);
-      Acceptor acceptor = NettyNetwork.acceptor(ANY_PORT, NODE, handlers);
-      acceptor.start(ANY_PORT);
-      resources.add(acceptor);
-      port = acceptor.port();
+      Network.Port listening = NETWORK.listen(ANY_PORT, NODE, this::accept, pace);
+      resources.add(listening);
+      port = listening.number();
     }
   }
 
   private static Dialer dialer(Pair pair) {
-    return pair == Pair.NODE_TO_NODE ? new NettyNetwork() : new GrpcDialer(null);
+    return pair == Pair.NODE_TO_NODE ? NETWORK : new TlsDialer(null);
   }
 
   /** Dials, and sends a small first frame. */
@@ -225,8 +222,10 @@ class LinkTest {
   }
 
   @Test
+  @SuppressWarnings("FutureReturnValueIgnored") // The task only lets the link read on.
   void aSenderWhoseReaderFallsFarBehindClosesAndTheReaderHoldsLittle() throws Exception {
-    pace = task -> {};
+    CompletableFuture<Void> caughtUp = new CompletableFuture<>();
+    pace = caughtUp::thenRun;
     listen(Pair.DEVICE_TO_NODE);
     Link link = dial(Pair.DEVICE_TO_NODE);
     Heard listening = next(accepted);
@@ -238,8 +237,9 @@ class LinkTest {
       link.send(large);
     }
     assertThat(await(dialling.reason)).contains("64 MiB behind");
-    await(listening.reason);
     assertThat(listening.frames).isEmpty();
+    caughtUp.complete(null);
+    await(listening.reason);
   }
 
   @ParameterizedTest
@@ -251,10 +251,11 @@ class LinkTest {
       plain.getOutputStream().write("GET / HTTP/1.1\r\n\r\n".getBytes(US_ASCII));
     }
     byte[] large = frame(1, Link.MAX_FRAME_BYTES).toByteArray();
-    assertThat(call("Connect", new byte[] {-1, -1, -1})).contains("malformed");
-    assertThat(call("Connect", frame(1, 70_000).toByteArray())).contains("64 KiB");
-    assertThat(call("Connect", new byte[0], large)).contains("1 MiB");
-    assertThat(call("Other")).contains("Relay/Connect");
+    assertThat(verdict(record(1, new byte[] {-1, -1, -1}))).contains("malformed");
+    assertThat(verdict(record(1, frame(1, 70_000).toByteArray()))).contains("64 KiB");
+    assertThat(verdict(record(1, new byte[0]), record(1, large))).contains("1 MiB");
+    assertThat(verdict(record(2, new byte[1000]))).contains("same version");
+    assertThat(verdict("PRI * HTTP/2.0\r\n\r\n".getBytes(US_ASCII))).contains("same version");
     accepted.clear();
     dial(pair);
     assertThat(next(next(accepted).frames)).isEqualTo(frame(0, 10));
@@ -265,7 +266,7 @@ class LinkTest {
     listen(Pair.DEVICE_TO_NODE);
     List<Heard> diallers = Stream.generate(Heard::new).limit(100).toList();
     for (Heard heard : diallers) {
-      resources.add(new GrpcDialer(null).dial("127.0.0.1:" + port, NODE.pin(), heard)::abort);
+      resources.add(new TlsDialer(null).dial("127.0.0.1:" + port, NODE.pin(), heard)::abort);
     }
     for (Heard heard : diallers) {
       assertThat(await(heard.pin)).isEqualTo(NODE.pin());
@@ -291,47 +292,26 @@ class LinkTest {
         .hasMessageContaining(":" + port);
   }
 
-  /** Sends any bytes as frames through a stock gRPC client, and returns the listener's verdict. */
-  private String call(String method, byte[]... messages) throws Exception {
-    MethodDescriptor.Marshaller<InputStream> raw =
-        new MethodDescriptor.Marshaller<>() {
-          @Override
-          public InputStream stream(InputStream value) {
-            return value;
-          }
+  private static byte[] record(int kind, byte[] body) {
+    ByteBuffer record = ByteBuffer.allocate(4 + body.length).order(ByteOrder.LITTLE_ENDIAN);
+    return record.putInt(kind << 24 | body.length).put(body).array();
+  }
 
-          @Override
-          public InputStream parse(InputStream stream) {
-            return stream;
-          }
-        };
-    ManagedChannel channel =
-        NettyChannelBuilder.forAddress(new InetSocketAddress(ANY_PORT.getAddress(), port))
-            .sslContext(
-                GrpcSslContexts.forClient()
-                    .trustManager(InsecureTrustManagerFactory.INSTANCE)
-                    .build())
-            .build();
-    resources.add(channel::shutdownNow);
-    ClientCall<InputStream, InputStream> call =
-        channel.newCall(
-            MethodDescriptor.newBuilder(raw, raw)
-                .setType(MethodDescriptor.MethodType.BIDI_STREAMING)
-                .setFullMethodName("blindrelay.Relay/" + method)
-                .build(),
-            CallOptions.DEFAULT);
-    CompletableFuture<String> verdict = new CompletableFuture<>();
-    call.start(
-        new ClientCall.Listener<>() {
-          @Override
-          public void onClose(Status status, Metadata trailers) {
-            verdict.complete(status.toString());
-          }
-        },
-        new Metadata());
-    for (byte[] message : messages) {
-      call.sendMessage(new ByteArrayInputStream(message));
+  /**
+   * Sends any bytes through the platform's TLS, and returns the words of the listener's goodbye.
+   */
+  private String verdict(byte[]... writes) throws Exception {
+    try (Socket socket =
+        Tls.dialling(null, new PinnedTrust(null))
+            .getSocketFactory()
+            .createSocket(ANY_PORT.getAddress(), port)) {
+      socket.setSoTimeout(1000 * Heard.PATIENCE_SECONDS);
+      for (byte[] bytes : writes) {
+        socket.getOutputStream().write(bytes);
+      }
+      byte[] header = socket.getInputStream().readNBytes(4);
+      assertThat(header).endsWith(0, 0, 2);
+      return new String(socket.getInputStream().readNBytes(header[0]), US_ASCII);
     }
-    return await(verdict);
   }
 }

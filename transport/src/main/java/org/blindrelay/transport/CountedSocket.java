@@ -10,8 +10,9 @@ import java.net.InetAddress;
 import java.net.Socket;
 import java.net.SocketAddress;
 import java.net.SocketException;
+import java.util.function.IntConsumer;
 
-/** A connected socket whose bytes are counted, with the methods that TLS and gRPC call. */
+/** A connected socket whose bytes are counted, with the methods that TLS calls. */
 @SuppressWarnings("UnsynchronizedOverridesSynchronized") // The real socket does the locking.
 final class CountedSocket extends Socket {
   /** TLS reads each record's header and body apart; this makes one system call of several. */
@@ -21,14 +22,14 @@ final class CountedSocket extends Socket {
   private final InputStream in;
   private final OutputStream out;
 
-  CountedSocket(Socket socket, Traffic traffic) throws IOException {
+  CountedSocket(Socket socket, IntConsumer sent, IntConsumer received) throws IOException {
     this.socket = socket;
     InputStream counted =
         new FilterInputStream(socket.getInputStream()) {
           @Override
           public int read(byte[] bytes, int offset, int length) throws IOException {
             int count = super.read(bytes, offset, length);
-            traffic.received.addAndGet(Math.max(count, 0));
+            received.accept(Math.max(count, 0));
             return count;
           }
         };
@@ -43,7 +44,7 @@ final class CountedSocket extends Socket {
           @Override
           public void write(byte[] bytes, int offset, int length) throws IOException {
             this.out.write(bytes, offset, length);
-            traffic.sent.addAndGet(length);
+            sent.accept(length);
           }
         };
   }

@@ -12,15 +12,15 @@ import org.jspecify.annotations.Nullable;
 /**
  * Trusts one certificate for one connection: the pinned one or, given no pin, the first it sees.
  */
-final class PinnedTrust extends X509ExtendedTrustManager {
+public final class PinnedTrust extends X509ExtendedTrustManager {
   private volatile @Nullable Hash pin;
 
-  PinnedTrust(@Nullable Hash pin) {
+  public PinnedTrust(@Nullable Hash pin) {
     this.pin = pin;
   }
 
   /** The hash of the other side's certificate, once the handshake is over. */
-  Hash pin() {
+  public Hash pin() {
     return Objects.requireNonNull(pin);
   }
 

@@ -1,4 +1,4 @@
-/** Links as gRPC streams over TLS 1.3, with pinned certificates. */
+/** Links as length-prefixed frames over TLS 1.3, with pinned certificates. */
 @NullMarked
 package org.blindrelay.transport;
 

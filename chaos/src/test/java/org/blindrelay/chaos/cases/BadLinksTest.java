@@ -17,7 +17,7 @@ import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.Hash;
 import org.blindrelay.reconcile.Dialer;
 import org.blindrelay.reconcile.Link;
-import org.blindrelay.transport.GrpcDialer;
+import org.blindrelay.transport.TlsDialer;
 import org.blindrelay.wire.Frame;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
@@ -136,7 +136,7 @@ class BadLinksTest {
 
   private static Dialer droppingReceipts(AtomicInteger toDrop) {
     return (address, pin, listener) ->
-        new GrpcDialer(null)
+        new TlsDialer(null)
             .dial(
                 address,
                 pin,

@@ -9,7 +9,7 @@ import org.blindrelay.chaos.load.Waiting;
 import org.blindrelay.format.ClusterMap;
 import org.blindrelay.format.Hash;
 import org.blindrelay.reconcile.Link;
-import org.blindrelay.transport.GrpcDialer;
+import org.blindrelay.transport.TlsDialer;
 import org.blindrelay.wire.Frame;
 
 /** A bare connection to a node, which sends whatever frames a test likes. */
@@ -19,7 +19,7 @@ final class Caller implements Link.Listener, AutoCloseable {
   volatile boolean ended;
 
   Caller(ClusterMap.Node node) {
-    link = new GrpcDialer(null).dial(node.address(), node.tlsPin(), this);
+    link = new TlsDialer(null).dial(node.address(), node.tlsPin(), this);
   }
 
   /** Waits for such a reply, or for the node to hang up. */

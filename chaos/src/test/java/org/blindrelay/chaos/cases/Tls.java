@@ -13,7 +13,6 @@ import java.security.cert.Certificate;
 import java.util.HexFormat;
 import javax.net.ssl.KeyManagerFactory;
 import javax.net.ssl.SSLContext;
-import javax.net.ssl.SSLParameters;
 import javax.net.ssl.SSLServerSocket;
 import javax.net.ssl.SSLSocket;
 import javax.net.ssl.TrustManagerFactory;
@@ -49,7 +48,6 @@ final class Tls {
     SSLSocket socket =
         (SSLSocket)
             context.getSocketFactory().createSocket(address.getAddress(), address.getPort());
-    socket.setSSLParameters(withHttp2(socket.getSSLParameters()));
     socket.setTcpNoDelay(true);
     return socket;
   }
@@ -57,13 +55,7 @@ final class Tls {
   ServerSocket listen(InetSocketAddress address) throws IOException {
     SSLServerSocket socket =
         (SSLServerSocket) context.getServerSocketFactory().createServerSocket();
-    socket.setSSLParameters(withHttp2(socket.getSSLParameters()));
     socket.bind(address);
     return socket;
-  }
-
-  private static SSLParameters withHttp2(SSLParameters parameters) {
-    parameters.setApplicationProtocols(new String[] {"h2"});
-    return parameters;
   }
 }

@@ -33,7 +33,7 @@ import org.blindrelay.secrets.ChangeCipher;
 import org.blindrelay.secrets.ContentKey;
 import org.blindrelay.secrets.DocumentKey;
 import org.blindrelay.store.Batch;
-import org.blindrelay.transport.GrpcDialer;
+import org.blindrelay.transport.TlsDialer;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -291,7 +291,7 @@ class SnapshotsTest {
           core.outbox().publish(body.sign(context, core.signer(), Hash.ZERO), new Batch());
         });
     // Its own sync would go on to audit the forgery, and replace it.
-    new Syncer(core, new GrpcDialer(null)).sendSnapshots(SYNC.timeout());
+    new Syncer(core, new TlsDialer(null)).sendSnapshots(SYNC.timeout());
     liar.close();
   }
 

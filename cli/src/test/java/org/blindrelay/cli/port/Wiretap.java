@@ -5,7 +5,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import org.blindrelay.format.Hash;
 import org.blindrelay.reconcile.Dialer;
 import org.blindrelay.reconcile.Link;
-import org.blindrelay.transport.GrpcDialer;
+import org.blindrelay.transport.TlsDialer;
 import org.blindrelay.wire.Frame;
 import org.jspecify.annotations.Nullable;
 
@@ -25,7 +25,7 @@ final class Wiretap implements Dialer {
 
     Tapped(String address, @Nullable Hash tlsPin, Link.Listener listener) {
       this.listener = listener;
-      this.link = new GrpcDialer(null).dial(address, tlsPin, this);
+      this.link = new TlsDialer(null).dial(address, tlsPin, this);
     }
 
     @Override

@@ -1,0 +1,314 @@
+package org.blindrelay.server;
+
+import static java.util.Objects.requireNonNull;
+
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.StandardSocketOptions;
+import java.nio.ByteBuffer;
+import java.nio.channels.SelectionKey;
+import java.nio.channels.SocketChannel;
+import java.util.concurrent.Executor;
+import java.util.function.Supplier;
+import javax.net.ssl.SSLEngine;
+import javax.net.ssl.SSLEngineResult;
+import javax.net.ssl.SSLEngineResult.HandshakeStatus;
+import javax.net.ssl.SSLEngineResult.Status;
+import javax.net.ssl.SSLException;
+import org.blindrelay.format.Hash;
+import org.blindrelay.transport.Acceptor;
+import org.blindrelay.transport.Addresses;
+import org.blindrelay.transport.FramedLink;
+import org.blindrelay.transport.LinkThreads;
+import org.blindrelay.transport.Records;
+import org.jspecify.annotations.Nullable;
+
+/** A node's link, over a socket that never blocks. All its work is done on one reactor. */
+final class ChannelLink extends FramedLink {
+  private static final int CONNECT_MILLIS = 5000;
+
+  /** After this much, reading pauses until the listener's owner has worked through its queue. */
+  private static final int PACE_BYTES = 512 << 10;
+
+  /** Other links get their turn after this many writes. */
+  private static final int WRITES_PER_TURN = 4;
+
+  private static final ByteBuffer NOTHING = ByteBuffer.allocateDirect(0);
+  private static final byte[] NONE = {};
+
+  private final Reactor reactor;
+  private final SSLEngine tls;
+  private final Supplier<Hash> tlsPin;
+  private final Executor pace;
+  private final Runnable writer = this::write;
+  private @Nullable SocketChannel channel;
+  private @Nullable SelectionKey key;
+
+  /** The start of a TLS record whose end has yet to arrive. */
+  private byte[] unread = NONE;
+
+  /** Encrypted bytes for which the socket had no room. */
+  private ByteBuffer unsent = NOTHING;
+
+  private boolean opened;
+  private boolean released;
+  private int unpacedBytes;
+
+  private ChannelLink(Reactor reactor, SSLEngine tls, Supplier<Hash> tlsPin, Listener listener) {
+    super(listener);
+    this.reactor = reactor;
+    this.tls = tls;
+    this.tlsPin = tlsPin;
+    this.pace = reactor::execute;
+  }
+
+  private ChannelLink(Reactor reactor, SSLEngine tls, Hash pin, Acceptor acceptor, Executor pace) {
+    super(acceptor);
+    this.reactor = reactor;
+    this.tls = tls;
+    this.tlsPin = () -> pin;
+    this.pace = pace;
+  }
+
+  static ChannelLink dial(
+      Reactor reactor, String address, SSLEngine tls, Supplier<Hash> tlsPin, Listener listener) {
+    ChannelLink link = new ChannelLink(reactor, tls, tlsPin, listener);
+    link.begin();
+    LinkThreads.POOL.execute(
+        () ->
+            link.attempt(
+                () -> {
+                  InetSocketAddress found = Addresses.resolve(address);
+                  reactor.execute(() -> link.attempt(() -> link.connect(found)));
+                }));
+    return link;
+  }
+
+  /**
+   * Takes over a connection. Call this on the reactor.
+   *
+   * @param pace the queue into which the listener puts frames. The link reads on only when a task
+   *     has passed through it, so a fast sender cannot fill it.
+   */
+  static void accept(
+      Reactor reactor,
+      SocketChannel channel,
+      SSLEngine tls,
+      Hash tlsPin,
+      Acceptor acceptor,
+      Executor pace) {
+    ChannelLink link = new ChannelLink(reactor, tls, tlsPin, acceptor, pace);
+    link.channel = channel;
+    if (link.begin()) {
+      link.attempt(
+          () -> {
+            link.register(channel, SelectionKey.OP_READ);
+            tls.beginHandshake();
+          });
+    }
+  }
+
+  private interface Work {
+    void run() throws IOException;
+  }
+
+  private void attempt(Work work) {
+    try {
+      work.run();
+    } catch (IOException | RuntimeException e) {
+      fail(e);
+    }
+  }
+
+  private void register(SocketChannel socket, int operations) throws IOException {
+    socket.setOption(StandardSocketOptions.TCP_NODELAY, true);
+    Work ready = this::ready;
+    key = reactor.register(socket, operations, () -> attempt(ready));
+  }
+
+  private void connect(InetSocketAddress address) throws IOException {
+    if (released) {
+      return;
+    }
+    SocketChannel socket = SocketChannel.open();
+    channel = socket;
+    register(socket, SelectionKey.OP_CONNECT);
+    reactor.after(
+        CONNECT_MILLIS,
+        () -> {
+          if (socket.isConnectionPending()) {
+            drop("connecting timed out");
+          }
+        });
+    if (socket.connect(address)) {
+      connected();
+    }
+  }
+
+  private void connected() throws IOException {
+    requireNonNull(key).interestOps(SelectionKey.OP_READ);
+    tls.beginHandshake();
+    shakeHands();
+  }
+
+  private void ready() throws IOException {
+    int operations = requireNonNull(key).readyOps();
+    if ((operations & SelectionKey.OP_CONNECT) != 0 && requireNonNull(channel).finishConnect()) {
+      connected();
+    }
+    if ((operations & SelectionKey.OP_READ) != 0) {
+      read();
+    }
+    if ((operations & SelectionKey.OP_WRITE) != 0) {
+      reactor.atEndOfTurn(writer);
+    }
+  }
+
+  private void read() throws IOException {
+    ByteBuffer in = reactor.incoming.clear().put(unread);
+    int count = requireNonNull(channel).read(in);
+    if (count < 0) {
+      fail(null);
+      return;
+    }
+    countReceived(count);
+    in.flip();
+    while (decrypt(in)) {}
+    unread = in.hasRemaining() ? new byte[in.remaining()] : NONE;
+    in.get(unread);
+    if (unpacedBytes >= PACE_BYTES) {
+      unpacedBytes = 0;
+      want(SelectionKey.OP_READ, false);
+      pace.execute(() -> reactor.execute(() -> want(SelectionKey.OP_READ, true)));
+    }
+  }
+
+  /** Takes one TLS record, and returns whether another may follow. */
+  private boolean decrypt(ByteBuffer in) throws IOException {
+    ByteBuffer plain = reactor.plain.clear();
+    SSLEngineResult result = tls.unwrap(in, plain);
+    if (!opened || result.getHandshakeStatus() == HandshakeStatus.NEED_WRAP) {
+      shakeHands();
+    }
+    take(plain.flip());
+    if (result.getStatus() == Status.CLOSED) {
+      fail(null);
+    }
+    return result.getStatus() == Status.OK
+        && result.bytesConsumed() + result.bytesProduced() > 0
+        && in.hasRemaining();
+  }
+
+  /** Sends what TLS has to say for itself, and opens the link once the handshake is over. */
+  private void shakeHands() throws IOException {
+    ByteBuffer out = reactor.outgoing.clear();
+    while (tls.getHandshakeStatus() == HandshakeStatus.NEED_WRAP) {
+      encrypt(NOTHING, out);
+    }
+    transmit(out.flip());
+    if (!opened && tls.getHandshakeStatus() == HandshakeStatus.NOT_HANDSHAKING) {
+      opened = true;
+      open(tlsPin.get());
+      reactor.atEndOfTurn(writer);
+    }
+  }
+
+  private void encrypt(ByteBuffer plain, ByteBuffer out) throws SSLException {
+    if (tls.wrap(plain, out).getStatus() != Status.OK) {
+      throw new SSLException("the other side closed the link");
+    }
+  }
+
+  private void write() {
+    if (!released) {
+      attempt(this::writeSome);
+    }
+  }
+
+  private void writeSome() throws IOException {
+    if (unsent.hasRemaining()) {
+      countSent(requireNonNull(channel).write(unsent));
+      if (!unsent.hasRemaining()) {
+        unsent = NOTHING;
+        want(SelectionKey.OP_WRITE, false);
+      }
+    }
+    for (int i = 0; opened && !unsent.hasRemaining(); i++) {
+      if (i == WRITES_PER_TURN) {
+        reactor.execute(writer);
+        return;
+      }
+      Records records = next();
+      if (records == null) {
+        return;
+      }
+      ByteBuffer plain = reactor.plain.clear();
+      records.writeTo(plain);
+      ByteBuffer out = reactor.outgoing.clear();
+      for (plain.flip(); plain.hasRemaining(); ) {
+        encrypt(plain, out);
+      }
+      transmit(out.flip());
+    }
+  }
+
+  private void transmit(ByteBuffer out) throws IOException {
+    if (out.hasRemaining() && !unsent.hasRemaining()) {
+      countSent(requireNonNull(channel).write(out));
+    }
+    if (out.hasRemaining()) {
+      int bytes = unsent.remaining() + out.remaining();
+      if (bytes > out.capacity()) {
+        throw new SSLException("the other side asks for TLS messages and does not read them");
+      }
+      ByteBuffer kept = ByteBuffer.allocate(bytes);
+      unsent = (unsent.hasRemaining() ? kept.put(unsent) : kept).put(out).flip();
+      want(SelectionKey.OP_WRITE, true);
+    }
+  }
+
+  private void want(int operation, boolean wanted) {
+    if (key != null && key.isValid()) {
+      key.interestOps(wanted ? key.interestOps() | operation : key.interestOps() & ~operation);
+    }
+  }
+
+  @Override
+  protected void delivered(int weight) {
+    unpacedBytes += weight;
+  }
+
+  @Override
+  protected void startWriting() {
+    if (reactor.isCurrent()) {
+      reactor.atEndOfTurn(writer);
+    } else {
+      reactor.execute(() -> reactor.atEndOfTurn(writer));
+    }
+  }
+
+  @Override
+  protected void later(Runnable task) {
+    reactor.execute(task);
+  }
+
+  @Override
+  protected void closeSocket() {
+    reactor.execute(this::release);
+  }
+
+  private void release() {
+    if (released) {
+      return;
+    }
+    released = true;
+    unsent = NOTHING;
+    try (SocketChannel unusedSocket = channel) {
+      // This frees the engine's native memory. Nothing more is sent.
+      tls.closeOutbound();
+      tls.closeInbound();
+    } catch (IOException ignored) {
+      // It is gone either way.
+    }
+  }
+}

@@ -1,0 +1,187 @@
+package org.blindrelay.server;
+
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.StandardSocketOptions;
+import java.nio.channels.SelectionKey;
+import java.nio.channels.ServerSocketChannel;
+import java.nio.channels.SocketChannel;
+import java.security.GeneralSecurityException;
+import java.security.KeyFactory;
+import java.security.PrivateKey;
+import java.security.Provider;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLEngine;
+import org.blindrelay.format.BlindrelayException;
+import org.blindrelay.format.Hash;
+import org.blindrelay.reconcile.Dialer;
+import org.blindrelay.reconcile.Link;
+import org.blindrelay.reconcile.Loop;
+import org.blindrelay.transport.Acceptor;
+import org.blindrelay.transport.PinnedTrust;
+import org.blindrelay.transport.Tls;
+import org.blindrelay.transport.TlsIdentity;
+import org.conscrypt.Conscrypt;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A node's links, in both directions, with BoringSSL's TLS. They are dealt to one reactor for each
+ * two cores, on which their listeners are called.
+ */
+final class Network implements Dialer, AutoCloseable {
+  private static final int MAX_CONNECTIONS = 16_384;
+  private static final int MAX_REACTORS = 4;
+  private static final int BACKLOG = 4096;
+  private static final int ACCEPT_RETRY_MILLIS = 100;
+
+  private final Provider provider = Conscrypt.newProvider();
+  private final CompletableFuture<Void> broken = new CompletableFuture<>();
+  private final List<Reactor> reactors;
+  private final AtomicInteger links = new AtomicInteger();
+
+  Network() {
+    int count = Math.min(MAX_REACTORS, (Runtime.getRuntime().availableProcessors() + 1) / 2);
+    reactors =
+        IntStream.range(0, count)
+            .mapToObj(i -> new Reactor("network-" + i, broken::completeExceptionally))
+            .toList();
+    reactors.forEach(Reactor::start);
+  }
+
+  /** The loop for work that never blocks and is mostly sending: it needs no other thread woken. */
+  Loop loop() {
+    return reactors.get(0);
+  }
+
+  /** Fails if one of the threads has died. The process must then end. */
+  CompletableFuture<Void> broken() {
+    return broken;
+  }
+
+  @Override
+  public Link dial(String address, @Nullable Hash tlsPin, Link.Listener listener) {
+    PinnedTrust trust = new PinnedTrust(tlsPin);
+    SSLEngine tls = engine(Tls.dialling(provider, trust), true);
+    return ChannelLink.dial(nextReactor(), address, tls, trust::pin, listener);
+  }
+
+  /**
+   * Starts to listen, on any free port if the address's is 0.
+   *
+   * @param listeners makes one listener for each link
+   * @param pace the queue into which listeners put frames
+   */
+  Port listen(
+      InetSocketAddress address,
+      TlsIdentity identity,
+      Supplier<Link.Listener> listeners,
+      Executor pace) {
+    try {
+      return new Port(address, identity, new Acceptor(MAX_CONNECTIONS, listeners), pace);
+    } catch (IOException e) {
+      throw Acceptor.cannotListen(address, e);
+    }
+  }
+
+  /** Ends the threads, and with them every socket. */
+  @Override
+  public void close() {
+    reactors.forEach(Reactor::stop);
+    Polling.until(Duration.ofSeconds(10), () -> reactors.stream().allMatch(Reactor::hasEnded));
+  }
+
+  private Reactor nextReactor() {
+    return reactors.get(Math.floorMod(links.getAndIncrement(), reactors.size()));
+  }
+
+  private static SSLEngine engine(SSLContext context, boolean dialled) {
+    SSLEngine engine = context.createSSLEngine();
+    engine.setUseClientMode(dialled);
+    engine.setEnabledProtocols(Tls.protocols());
+    return engine;
+  }
+
+  /** Otherwise the key would be converted for each handshake. */
+  private TlsIdentity toNative(TlsIdentity identity) {
+    try {
+      PrivateKey key =
+          (PrivateKey) KeyFactory.getInstance("EC", provider).translateKey(identity.key());
+      return new TlsIdentity(key, identity.certificate());
+    } catch (GeneralSecurityException e) {
+      throw new BlindrelayException("cannot set up TLS (" + e + "); check identity.json", e);
+    }
+  }
+
+  /** A socket that listens. */
+  final class Port implements AutoCloseable {
+    private final Reactor reactor = reactors.get(reactors.size() - 1);
+    private final SSLContext tls;
+    private final Hash tlsPin;
+    private final Acceptor acceptor;
+    private final Executor pace;
+    private final ServerSocketChannel server;
+    private final SelectionKey key;
+
+    private Port(InetSocketAddress address, TlsIdentity identity, Acceptor acceptor, Executor pace)
+        throws IOException {
+      this.tls = Tls.listening(provider, toNative(identity));
+      this.tlsPin = identity.pin();
+      this.acceptor = acceptor;
+      this.pace = pace;
+      server = ServerSocketChannel.open();
+      try {
+        server.setOption(StandardSocketOptions.SO_REUSEADDR, true).bind(address, BACKLOG);
+        key = reactor.register(server, 0, this::accept);
+      } catch (IOException e) {
+        server.close();
+        throw e;
+      }
+      reactor.execute(() -> watch(SelectionKey.OP_ACCEPT));
+    }
+
+    int number() {
+      return server.socket().getLocalPort();
+    }
+
+    /** Stops listening, and drops every link. */
+    @Override
+    public void close() {
+      acceptor.close();
+      reactor.execute(
+          () -> {
+            try {
+              server.close();
+            } catch (IOException ignored) {
+              // It is gone either way.
+            }
+          });
+    }
+
+    private void watch(int operations) {
+      if (key.isValid()) {
+        key.interestOps(operations);
+      }
+    }
+
+    private void accept() {
+      try {
+        for (SocketChannel channel; (channel = server.accept()) != null; ) {
+          SocketChannel accepted = channel;
+          Reactor home = nextReactor();
+          home.execute(
+              () -> ChannelLink.accept(home, accepted, engine(tls, false), tlsPin, acceptor, pace));
+        }
+      } catch (IOException e) {
+        watch(0); // Out of file descriptors for now.
+        reactor.after(ACCEPT_RETRY_MILLIS, () -> watch(SelectionKey.OP_ACCEPT));
+      }
+    }
+  }
+}

@@ -1,0 +1,307 @@
+package org.blindrelay.transport;
+
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.concurrent.atomic.AtomicLong;
+import org.blindrelay.format.FormatException;
+import org.blindrelay.format.Hash;
+import org.blindrelay.reconcile.Link;
+import org.blindrelay.wire.Frame;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One end of a link: its queue, its limits and its way of ending. A subclass moves the bytes.
+ *
+ * <p>The listener hears one call at a time. The last is {@code closed}, which never comes from
+ * inside a call to this link. The side that was dialled has the last word: it answers a goodbye
+ * with its own, behind its queued frames. If it speaks first it keeps the socket for a while, since
+ * closing one with unread bytes could destroy what it has just sent.
+ */
+public abstract class FramedLink implements Link {
+  private static final String ENDED = "the other side closed the link";
+
+  private final AtomicLong sent = new AtomicLong();
+  private final AtomicLong received = new AtomicLong();
+  private final @Nullable Acceptor acceptor;
+  private final RecordReader reader;
+  private final Deadlines deadlines;
+
+  /** Held during calls to the listener. */
+  private final Object calls = new Object();
+
+  private @Nullable Listener listener;
+  private boolean spoken;
+  private volatile boolean closed;
+
+  /** Guards the fields below. Nothing outside this class is called while it is held. */
+  private final Queue<Frame> queue = new ArrayDeque<>();
+
+  private long queuedBytes;
+  private boolean writing;
+  private boolean owesSignOfLife;
+  private @Nullable String goodbye;
+  private boolean saidGoodbye;
+  private boolean heardGoodbye;
+
+  /** The dialling end. */
+  protected FramedLink(Listener listener) {
+    this(listener, null);
+  }
+
+  /** The listening end, which gets its listener when it opens. */
+  protected FramedLink(Acceptor acceptor) {
+    this(null, acceptor);
+  }
+
+  private FramedLink(@Nullable Listener listener, @Nullable Acceptor acceptor) {
+    this.listener = listener;
+    this.acceptor = acceptor;
+    this.reader = new RecordReader(acceptor != null, this::deliver, this::hearGoodbye);
+    this.deadlines = new Deadlines(this, acceptor != null);
+  }
+
+  /** Sees to it that {@link #next} is called, once the link is open, until it returns null. */
+  protected abstract void startWriting();
+
+  /** Runs a task outside the current call. */
+  protected abstract void later(Runnable task);
+
+  /** Closes the socket, without blocking. May be called more than once, from any thread. */
+  protected abstract void closeSocket();
+
+  /** Called after the listener has taken a frame that holds about this much memory. */
+  protected void delivered(int weight) {}
+
+  /** Starts the link's clocks, and returns whether there is room for it. Call this first. */
+  protected final boolean begin() {
+    deadlines.start();
+    if (acceptor != null && !acceptor.admit(this)) {
+      drop("there are too many connections");
+    }
+    return !closed;
+  }
+
+  /** The handshake is over. */
+  protected final void open(Hash tlsPin) {
+    synchronized (calls) {
+      if (!closed) {
+        try {
+          listener = acceptor == null ? listener : acceptor.newListener();
+          if (listener != null) {
+            listener.opened(this, tlsPin);
+          }
+        } catch (RuntimeException e) {
+          drop("the link's listener failed: " + e);
+        }
+      }
+    }
+  }
+
+  /** Takes the next bytes that the other side sent. Once closed, the link ignores them. */
+  protected final void take(ByteBuffer plain) {
+    try {
+      if (!closed) {
+        reader.read(plain);
+      }
+    } catch (FormatException e) {
+      refuse(String.valueOf(e.getMessage()));
+    }
+  }
+
+  /** What to write next, given that all earlier records have been written. */
+  protected final @Nullable Records next() {
+    boolean over;
+    synchronized (queue) {
+      if (!saidGoodbye && (!queue.isEmpty() || goodbye != null || owesSignOfLife)) {
+        return dequeue();
+      }
+      writing = false;
+      if (!saidGoodbye || acceptor == null) {
+        return null;
+      }
+      over = heardGoodbye;
+    }
+    if (over) {
+      drop(ENDED);
+    } else if (close("this side finished the link")) {
+      deadlines.lingerAfterFinish();
+    }
+    return null;
+  }
+
+  private Records dequeue() {
+    Records records = new Records();
+    owesSignOfLife = false;
+    while (!records.isFull() && !queue.isEmpty()) {
+      Frame frame = queue.remove();
+      queuedBytes -= weight(frame);
+      records.add(frame);
+    }
+    if (queue.isEmpty() && goodbye != null) {
+      records.addGoodbye(goodbye);
+      saidGoodbye = true;
+    }
+    return records;
+  }
+
+  @Override
+  public final void send(Frame frame) {
+    if (frame.getSerializedSize() > MAX_FRAME_BYTES) {
+      drop("a frame to send is over the limit of 1 MiB");
+      return;
+    }
+    boolean overflows;
+    synchronized (queue) {
+      if (closed || goodbye != null) {
+        return;
+      }
+      queue.add(frame);
+      queuedBytes += weight(frame);
+      overflows = queuedBytes > MAX_QUEUED_BYTES;
+    }
+    if (overflows) {
+      drop("the other side has fallen 64 MiB behind");
+    } else {
+      write();
+    }
+  }
+
+  @Override
+  public final void finish() {
+    synchronized (queue) {
+      if (closed || goodbye != null) {
+        return;
+      }
+      goodbye = "";
+    }
+    deadlines.finishing();
+    write();
+  }
+
+  @Override
+  public final void abort() {
+    drop("this side closed the link");
+  }
+
+  final void showLife() {
+    synchronized (queue) {
+      owesSignOfLife = true;
+    }
+    write();
+  }
+
+  /** Ends the link because its socket has failed or, given null, has reached its end. */
+  protected final void fail(@Nullable Exception failure) {
+    String reason = ENDED;
+    for (Throwable cause = failure; cause != null; cause = cause.getCause()) {
+      reason = cause.getMessage() == null ? reason : cause.getMessage();
+    }
+    drop(reason);
+  }
+
+  /** Ends the link and frees its socket, now. */
+  protected final void drop(String reason) {
+    close(reason);
+    deadlines.stop();
+    if (acceptor != null) {
+      acceptor.leave(this);
+    }
+    closeSocket();
+  }
+
+  protected final void countSent(int bytes) {
+    sent.addAndGet(bytes);
+  }
+
+  protected final void countReceived(int bytes) {
+    received.addAndGet(bytes);
+  }
+
+  @Override
+  public final long bytesSent() {
+    return sent.get();
+  }
+
+  @Override
+  public final long bytesReceived() {
+    return received.get();
+  }
+
+  /** About how much memory a frame holds, so that empty ones count too. */
+  private static int weight(Frame frame) {
+    return frame.getSerializedSize() + 128;
+  }
+
+  private void write() {
+    synchronized (queue) {
+      if (writing) {
+        return;
+      }
+      writing = true;
+    }
+    startWriting();
+  }
+
+  private void deliver(Frame frame) {
+    synchronized (calls) {
+      if (closed || listener == null) {
+        return;
+      }
+      if (!spoken && acceptor != null) {
+        spoken = true;
+        deadlines.hasSpoken();
+        acceptor.hasSpoken(this);
+      }
+      try {
+        listener.received(this, frame);
+      } catch (RuntimeException e) {
+        drop("the link's listener failed: " + e);
+      }
+    }
+    delivered(weight(frame));
+  }
+
+  private void hearGoodbye(String reason) {
+    synchronized (queue) {
+      heardGoodbye = true;
+    }
+    if (acceptor != null && reason.isEmpty()) {
+      finish();
+    } else {
+      drop(reason.isEmpty() ? ENDED : reason);
+    }
+  }
+
+  private void refuse(String reason) {
+    if (acceptor == null) {
+      drop(reason);
+    } else if (close(reason)) {
+      synchronized (queue) {
+        goodbye = reason;
+      }
+      deadlines.lingerAfterRefusal();
+      write();
+    }
+  }
+
+  /** Tells the listener, and returns false if that has been done before. */
+  private boolean close(String reason) {
+    synchronized (queue) {
+      if (closed) {
+        return false;
+      }
+      closed = true;
+      queue.clear();
+    }
+    later(
+        () -> {
+          synchronized (calls) {
+            if (listener != null) {
+              listener.closed(this, reason);
+            }
+          }
+        });
+    return true;
+  }
+}

@@ -1,0 +1,108 @@
+package org.blindrelay.transport;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+import static org.blindrelay.format.FormatException.check;
+
+import com.google.protobuf.CodedInputStream;
+import com.google.protobuf.UnsafeByteOperations;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.function.Consumer;
+import org.blindrelay.format.FormatException;
+import org.blindrelay.reconcile.Link;
+import org.blindrelay.wire.Frame;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Cuts a stream into {@link Records}. A length is checked before anything is allocated for it. Each
+ * frame is copied once, and its byte strings are views of that copy.
+ */
+final class RecordReader {
+  /** The first frame comes from someone unknown, and needs to hold only a Hello. */
+  private static final int MAX_FIRST_FRAME_BYTES = 64 << 10;
+
+  private final Consumer<Frame> frames;
+  private final Consumer<String> goodbye;
+  private boolean stranger;
+  private boolean ended;
+  private int header;
+  private int filled;
+  private byte @Nullable [] body;
+
+  RecordReader(boolean stranger, Consumer<Frame> frames, Consumer<String> goodbye) {
+    this.stranger = stranger;
+    this.frames = frames;
+    this.goodbye = goodbye;
+  }
+
+  /** Takes all the bytes, or throws {@link FormatException}. */
+  void read(ByteBuffer in) {
+    while (in.hasRemaining()) {
+      if (body == null) {
+        header = header >>> Byte.SIZE | in.get() << Records.LENGTH_BITS;
+        if (++filled < Records.HEADER_BYTES) {
+          continue;
+        }
+        body = new byte[checkedLength()];
+        filled = 0;
+      }
+      int count = Math.min(in.remaining(), body.length - filled);
+      in.get(body, filled, count);
+      filled += count;
+      if (filled == body.length) {
+        byte[] whole = body;
+        body = null;
+        filled = 0;
+        deliver(whole);
+      }
+    }
+  }
+
+  private int kind() {
+    return header >>> Records.LENGTH_BITS;
+  }
+
+  private int checkedLength() {
+    int length = header & ((1 << Records.LENGTH_BITS) - 1);
+    check(!ended, "bytes follow the end of the link");
+    if (kind() == Records.FRAME) {
+      check(
+          !stranger || length <= MAX_FIRST_FRAME_BYTES,
+          "a frame is over the limit of 64 KiB for the first");
+      check(length <= Link.MAX_FRAME_BYTES, "a frame is over the limit of 1 MiB");
+    } else {
+      check(
+          kind() == Records.GOODBYE
+              ? length <= Records.MAX_REASON_BYTES
+              : kind() == Records.ALIVE && length == 0,
+          "that is not blindrelay's protocol; check that both sides run the same version");
+    }
+    return length;
+  }
+
+  private void deliver(byte[] whole) {
+    if (kind() == Records.FRAME) {
+      stranger = false;
+      frames.accept(parse(whole));
+    } else if (kind() == Records.GOODBYE) {
+      ended = true;
+      goodbye.accept(whole.length == 0 ? "" : printable(whole));
+    }
+  }
+
+  private static String printable(byte[] words) {
+    return new String(words, US_ASCII).replaceAll("[^\\x20-\\x7e]", "?");
+  }
+
+  private static Frame parse(byte[] bytes) {
+    CodedInputStream in = UnsafeByteOperations.unsafeWrap(bytes).newCodedInput();
+    in.enableAliasing(true);
+    try {
+      Frame frame = Frame.parseFrom(in);
+      in.checkLastTagWas(0);
+      return frame;
+    } catch (IOException e) {
+      throw new FormatException("a frame is malformed", e);
+    }
+  }
+}

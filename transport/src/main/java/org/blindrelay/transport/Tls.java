@@ -1,0 +1,45 @@
+package org.blindrelay.transport;
+
+import java.security.GeneralSecurityException;
+import java.security.Provider;
+import javax.net.ssl.KeyManager;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.TrustManager;
+import org.blindrelay.format.BlindrelayException;
+import org.jspecify.annotations.Nullable;
+
+/** Sets up TLS 1.3, from a provider or, given null, from the platform's own. */
+public final class Tls {
+  private static final String VERSION = "TLSv1.3";
+
+  private Tls() {}
+
+  /** The only protocol to enable. */
+  public static String[] protocols() {
+    return new String[] {VERSION};
+  }
+
+  /** For one connection, so that it resumes no session and its trust is always asked. */
+  public static SSLContext dialling(@Nullable Provider provider, PinnedTrust trust) {
+    return context(provider, new KeyManager[0], trust);
+  }
+
+  public static SSLContext listening(@Nullable Provider provider, TlsIdentity identity) {
+    return context(provider, new KeyManager[] {new OnlyKey(identity)}, new PinnedTrust(null));
+  }
+
+  private static SSLContext context(
+      @Nullable Provider provider, KeyManager[] keys, TrustManager trust) {
+    try {
+      SSLContext context =
+          provider == null
+              ? SSLContext.getInstance(VERSION)
+              : SSLContext.getInstance(VERSION, provider);
+      context.init(keys, new TrustManager[] {trust}, null);
+      return context;
+    } catch (GeneralSecurityException e) {
+      throw new BlindrelayException(
+          "cannot set up TLS 1.3 (" + e + "); install a provider of it", e);
+    }
+  }
+}
