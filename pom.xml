@@ -16,6 +16,7 @@
     <module>reconcile</module>
     <module>transport</module>
     <module>replica</module>
+    <module>membership</module>
     <module>server</module>
     <module>merge</module>
     <module>secrets</module>

@@ -24,7 +24,8 @@ public enum Domain {
   ACCESS_VERSION(20),
   EXPORT(21),
   NODE(40),
-  MAP(41);
+  MAP(41),
+  CONTROL(50);
 
   final int tag;
 

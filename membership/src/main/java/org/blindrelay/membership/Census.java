@@ -1,0 +1,63 @@
+package org.blindrelay.membership;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.blindrelay.format.ClusterMap;
+import org.blindrelay.replica.PartitionReport;
+import org.jspecify.annotations.Nullable;
+
+/** What one observer last heard from each node. A node not yet asked is silent, for no time. */
+public final class Census {
+  private final Map<Integer, Map<Integer, PartitionReport>> reports = new HashMap<>();
+  private final Map<Integer, Long> silentSince = new HashMap<>();
+
+  public void heard(int node, List<PartitionReport> report) {
+    Map<Integer, PartitionReport> byPartition = new HashMap<>();
+    report.forEach(one -> byPartition.put(one.partition(), one));
+    reports.put(node, byPartition);
+    silentSince.remove(node);
+  }
+
+  /** The node did not answer a question asked at that time, or cannot open its store. */
+  public void missed(int node, long askedMillis) {
+    reports.remove(node);
+    silentSince.putIfAbsent(node, askedMillis);
+  }
+
+  /** For an observer that finds itself cut off, and so knows nothing of the others. */
+  public void forgetSilences() {
+    silentSince.clear();
+  }
+
+  public boolean answers(int node) {
+    return reports.containsKey(node);
+  }
+
+  public long silentMillis(int node, long nowMillis) {
+    return nowMillis - silentSince.getOrDefault(node, nowMillis);
+  }
+
+  public Set<Integer> silent() {
+    return Set.copyOf(silentSince.keySet());
+  }
+
+  public @Nullable PartitionReport report(int node, int partition) {
+    return reports.getOrDefault(node, Map.of()).get(partition);
+  }
+
+  /** How many partitions the node says that it has a copy of. */
+  public int holds(int node) {
+    return reports.getOrDefault(node, Map.of()).size();
+  }
+
+  /** Whether the node counts in a partition's quorums, in that map's epoch or a later one. */
+  public boolean votes(int node, int partition, ClusterMap map) {
+    PartitionReport report = report(node, partition);
+    return report != null
+        && !map.isGone(node)
+        && report.phase() == PartitionReport.Phase.VOTING
+        && report.epoch() >= map.partitions().get(partition).epoch();
+  }
+}

@@ -1,0 +1,198 @@
+package org.blindrelay.membership;
+
+import static org.blindrelay.format.ClusterMap.REPLICAS;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.PriorityQueue;
+import java.util.Queue;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Says where each partition should be, given where it is. The result is a function of the input,
+ * and planning it again changes nothing.
+ *
+ * <p>Each node gets a quota, and replicas go straight from nodes above theirs to nodes below, so
+ * hardly any moves that need not. Partitions that share a triple travel in runs, and a run that
+ * makes no new triple goes first. No step puts two replicas in one zone: a replica that has nowhere
+ * to go stays, even on a node that is leaving.
+ */
+public final class Planner {
+  /**
+   * One node.
+   *
+   * @param zone empty if it fails alone
+   * @param open whether it should hold replicas
+   */
+  public record Site(String zone, boolean open) {}
+
+  /** So many partitions of a triple are to swap one node for another. */
+  private record Run(List<Integer> triple, int from, int to, int count, int newTriples) {
+    boolean beats(@Nullable Run other) {
+      return other == null
+          || (newTriples != other.newTriples ? newTriples < other.newTriples : count > other.count);
+    }
+  }
+
+  private final List<Site> sites;
+  private final int[] zone;
+  private final int[] load;
+  private final int[] quota;
+  private final List<Integer> open;
+
+  /** The partitions of each triple, which is sorted. */
+  private final Map<List<Integer>, Deque<Integer>> groups = new LinkedHashMap<>();
+
+  private Planner(List<Site> sites, List<List<Integer>> placed) {
+    this.sites = sites;
+    this.zone = zones(sites.stream().map(Site::zone).toList());
+    this.load = new int[sites.size()];
+    this.quota = new int[sites.size()];
+    this.open = IntStream.range(0, sites.size()).filter(i -> sites.get(i).open).boxed().toList();
+    for (int partition = 0; partition < placed.size(); partition++) {
+      group(placed.get(partition).stream().sorted().toList()).add(partition);
+      placed.get(partition).forEach(node -> load[node]++);
+    }
+    dealQuotas(placed.size());
+  }
+
+  /** Returns each partition's three nodes, in ascending order. */
+  public static List<List<Integer>> plan(List<Site> sites, List<List<Integer>> placed) {
+    Planner planner = new Planner(sites, placed);
+    planner.fillQuotas();
+    planner.emptyClosedNodes();
+    planner.level();
+    List<List<Integer>> wanted = new ArrayList<>(placed);
+    planner.groups.forEach((triple, partitions) -> partitions.forEach(p -> wanted.set(p, triple)));
+    return wanted;
+  }
+
+  /** Numbers each node's zone by its first node. */
+  static int[] zones(List<String> names) {
+    Map<String, Integer> first = new HashMap<>();
+    return IntStream.range(0, names.size())
+        .map(i -> names.get(i).isEmpty() ? i : first.computeIfAbsent(names.get(i), unused -> i))
+        .toArray();
+  }
+
+  /** Equal shares, but one replica of each partition at most for a zone. The fullest round up. */
+  private void dealQuotas(int partitions) {
+    int[] inZone = new int[sites.size()];
+    Queue<Integer> next =
+        new PriorityQueue<>(
+            Comparator.<Integer>comparingInt(node -> quota[node])
+                .thenComparingInt(node -> -load[node])
+                .thenComparing(Comparator.naturalOrder()));
+    next.addAll(open);
+    for (int left = REPLICAS * partitions; left > 0 && !next.isEmpty(); ) {
+      int node = next.remove();
+      if (inZone[zone[node]]++ < partitions) {
+        quota[node]++;
+        left--;
+        next.add(node);
+      }
+    }
+  }
+
+  private void fillQuotas() {
+    for (int to : open) {
+      boolean moved = true;
+      while (moved && load[to] < quota[to]) {
+        moved = takeBest(to, from -> Math.min(load[from] - quota[from], quota[to] - load[to]));
+      }
+    }
+  }
+
+  /** What zones kept from any node with room goes to the emptiest that can take it. */
+  private void emptyClosedNodes() {
+    for (int from = 0; from < sites.size(); from++) {
+      boolean moved = !sites.get(from).open;
+      while (moved && load[from] > 0) {
+        int leaver = from;
+        moved = emptiestFirst().stream().anyMatch(to -> takeBest(to, n -> n == leaver ? 1 : 0));
+      }
+    }
+  }
+
+  /** Evens out what zones kept from going straight to its place. */
+  private void level() {
+    for (boolean moved = true; moved; ) {
+      moved = false;
+      int most = open.stream().mapToInt(node -> load[node]).max().orElse(0);
+      for (int to : emptiestFirst()) {
+        moved |= load[to] + 1 < most && takeBest(to, from -> (load[from] - load[to]) / 2);
+      }
+    }
+  }
+
+  private List<Integer> emptiestFirst() {
+    return open.stream().sorted(Comparator.comparingInt(node -> load[node])).toList();
+  }
+
+  private interface Spare {
+    /** How many replicas this node may give. */
+    int of(int node);
+  }
+
+  /** Moves the best run to a node, and returns whether there was one. */
+  private boolean takeBest(int to, Spare spare) {
+    Run best = null;
+    for (Map.Entry<List<Integer>, Deque<Integer>> group : groups.entrySet()) {
+      List<Integer> triple = group.getKey();
+      int size = group.getValue().size();
+      for (int from : triple) {
+        int count = Math.min(size, spare.of(from));
+        if (sites.get(from).open) {
+          count = Math.min(count, load[from] - load[to] - 1); // So that planning comes to rest.
+        }
+        if (count > 0 && fits(zone, triple, from, to)) {
+          int added = groups.containsKey(swap(triple, from, to)) ? 0 : 1;
+          Run run = new Run(triple, from, to, count, count == size ? added - 1 : added);
+          best = run.beats(best) ? run : best;
+        }
+      }
+    }
+    if (best != null) {
+      move(best);
+    }
+    return best != null;
+  }
+
+  private void move(Run run) {
+    Deque<Integer> source = group(run.triple);
+    Deque<Integer> target = group(swap(run.triple, run.from, run.to));
+    for (int i = 0; i < run.count; i++) {
+      target.add(source.removeLast());
+    }
+    if (source.isEmpty()) {
+      groups.remove(run.triple);
+    }
+    load[run.from] -= run.count;
+    load[run.to] += run.count;
+  }
+
+  private Deque<Integer> group(List<Integer> triple) {
+    return groups.computeIfAbsent(triple, unused -> new ArrayDeque<>());
+  }
+
+  /** Whether a triple still lies in three zones after a swap. */
+  static boolean fits(int[] zone, List<Integer> triple, int from, int to) {
+    for (int node : triple) {
+      if (node == to || (node != from && zone[node] == zone[to])) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private static List<Integer> swap(List<Integer> triple, int from, int to) {
+    return triple.stream().map(node -> node == from ? to : node).sorted().toList();
+  }
+}

@@ -1,0 +1,122 @@
+package org.blindrelay.membership;
+
+import static java.util.stream.Collectors.joining;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.blindrelay.format.ClusterMap;
+
+/**
+ * Partitions that have fewer than three voting replicas, for one reason.
+ *
+ * @param waiting whether they have fewer than two, so that their syncs wait
+ * @param remedy what will happen, or what to do
+ * @param command the arguments of the {@code cluster} command that resolves it, or empty
+ */
+public record Trouble(
+    boolean waiting, List<Integer> partitions, String reason, String remedy, String command) {
+
+  /** Explains every such partition, those that wait first. */
+  public static List<Trouble> find(Charter charter, Census census) {
+    Plan plan = Plan.of(charter.map());
+    boolean outage = isOutage(charter, census);
+    Map<Trouble, List<Integer>> found = new LinkedHashMap<>();
+    for (int partition = 0; partition < charter.map().partitions().size(); partition++) {
+      Standing standing = new Standing(charter, census, partition);
+      if (standing.voting < ClusterMap.REPLICAS) {
+        found
+            .computeIfAbsent(standing.explain(plan, outage), unused -> new ArrayList<>())
+            .add(partition);
+      }
+    }
+    List<Trouble> troubles = new ArrayList<>();
+    found.forEach(
+        (t, all) -> troubles.add(new Trouble(t.waiting, all, t.reason, t.remedy, t.command)));
+    troubles.sort(Comparator.comparing(trouble -> !trouble.waiting));
+    return troubles;
+  }
+
+  /** Such as "node 3" or "nodes 3, 4". */
+  public static String name(List<Integer> nodes) {
+    return (nodes.size() == 1 ? "node " : "nodes ")
+        + nodes.stream().sorted().map(String::valueOf).collect(joining(", "));
+  }
+
+  private static boolean isOutage(Charter charter, Census census) {
+    int[] loads = charter.loads();
+    long silent = census.silent().stream().filter(node -> loads[node] > 0).count();
+    return silent > Controller.absentLimit(charter.map());
+  }
+
+  /** How one partition's replicas are. */
+  private static final class Standing {
+    private final Charter charter;
+    private final int partition;
+    private final List<Integer> lost = new ArrayList<>();
+    private final List<Integer> silent = new ArrayList<>();
+    private final List<Integer> behind = new ArrayList<>();
+    private int voting;
+
+    Standing(Charter charter, Census census, int partition) {
+      this.charter = charter;
+      this.partition = partition;
+      ClusterMap map = charter.map();
+      for (int node : map.partitions().get(partition).replicas()) {
+        if (census.votes(node, partition, map)) {
+          voting++;
+        } else {
+          (map.isGone(node) ? lost : census.answers(node) ? behind : silent).add(node);
+        }
+      }
+    }
+
+    Trouble explain(Plan plan, boolean outage) {
+      if (!silent.isEmpty()) {
+        int node = silent.stream().sorted().toList().get(0);
+        String reason = "no answer from " + name(silent);
+        if (voting < 2) {
+          return of(
+              behind.isEmpty()
+                  ? reason
+                  : reason + ", without which " + name(behind) + " cannot catch up after a restart",
+              ("start "
+                      + name(silent)
+                      + ". If node "
+                      + node
+                      + " is gone for good, declare it lost,")
+                  + " which gives up whatever only it holds",
+              "lost --node " + node);
+        }
+        return charter.map().nodes().get(node).state() == ClusterMap.State.ACTIVE
+            ? of(reason, unlessReplaced(node, outage), "replace --node " + node)
+            : leaving(plan, node, reason);
+      }
+      return behind.isEmpty()
+          ? leaving(plan, lost.get(0), name(lost) + " declared lost")
+          : of(name(behind) + " catching up", "nothing needs doing", "");
+    }
+
+    private String unlessReplaced(int node, boolean outage) {
+      long after = charter.replaceAfterSeconds();
+      return "start node "
+          + node
+          + ", or replace it"
+          + (after == 0 || outage
+              ? ". That will not happen by itself"
+              : ". After " + after + " s of silence its partitions move, if a zone has room");
+    }
+
+    private Trouble leaving(Plan plan, int node, String reason) {
+      return plan.keeps(partition, node)
+          ? of(reason, "no other zone has an active node, so add one", "add")
+          : of(reason, "a third copy is being made, and nothing needs doing", "");
+    }
+
+    private Trouble of(String reason, String remedy, String command) {
+      return new Trouble(voting < 2, List.of(), reason, remedy, command);
+    }
+  }
+}

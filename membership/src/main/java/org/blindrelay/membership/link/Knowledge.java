@@ -1,0 +1,67 @@
+package org.blindrelay.membership.link;
+
+import java.util.function.Consumer;
+import org.blindrelay.format.ClusterMap;
+import org.blindrelay.format.FormatException;
+import org.blindrelay.membership.Charter;
+import org.blindrelay.wire.control.Note;
+
+/**
+ * The newest decided charter that a node or an operator knows of. It only rises, it is on disk
+ * before it is shown, and it takes in no node that the operator has not endorsed.
+ */
+public final class Knowledge {
+  private final Consumer<Charter> keep;
+  private volatile Charter charter;
+  private volatile ClusterMap map;
+
+  /** Takes what makes a newer charter durable. */
+  public Knowledge(Charter charter, Consumer<Charter> keep) {
+    this.charter = charter;
+    this.map = charter.map();
+    this.keep = keep;
+  }
+
+  /** Any thread may call. */
+  public Charter charter() {
+    return charter;
+  }
+
+  /** The charter's map, or a newer one that came over the data path. Any thread may call. */
+  public ClusterMap map() {
+    return map;
+  }
+
+  public synchronized void learn(ClusterMap newer) {
+    map = newer.version() > map.version() ? newer : map;
+  }
+
+  public void learn(Charter decided) {
+    if (decided.version() > charter.version()) {
+      charter.map().checkVouchesFor(decided.map());
+      keep.accept(decided);
+      learn(decided.map());
+      charter = decided;
+    }
+  }
+
+  /**
+   * Takes the charter that rides on a note. One that does not fit is sent again from our version.
+   */
+  void learnFrom(Note note) {
+    if (note.hasNews() && note.getVersion() > charter.version()) {
+      try {
+        learn(Charter.apply(charter, note.getNews()));
+      } catch (FormatException ignored) {
+        // The next note that we send names the version that we have.
+      }
+    }
+  }
+
+  /** Adds our version to a note, and what a receiver at an older one lacks. */
+  Note.Builder stamp(Note.Builder note, long theirs) {
+    Charter ours = charter;
+    note.setVersion(ours.version());
+    return theirs < ours.version() ? note.setNews(ours.since(theirs)) : note;
+  }
+}

@@ -1,0 +1,176 @@
+package org.blindrelay.membership.steward;
+
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import org.blindrelay.format.FormatException;
+import org.blindrelay.membership.Census;
+import org.blindrelay.membership.Charter;
+import org.blindrelay.membership.Controller;
+import org.blindrelay.membership.Orders;
+import org.blindrelay.membership.consensus.Sitting;
+import org.blindrelay.membership.consensus.Voter;
+import org.blindrelay.membership.link.Calls;
+import org.blindrelay.membership.link.Knowledge;
+import org.blindrelay.reconcile.Loop;
+import org.blindrelay.wire.control.Condition;
+import org.blindrelay.wire.control.Note;
+import org.blindrelay.wire.control.Order;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A voter's work. It surveys the nodes, seldom while all is settled. It calls for a sitting when
+ * the controller or the operator has something to decide, and proposes that if it leads.
+ */
+final class Deliberation {
+  private static final long BUSY_TICK_MILLIS = 200;
+  private static final long IDLE_TICK_MILLIS = 1000;
+
+  /** Keeps a voter to 200 questions a second, however large the cluster. */
+  private static final long SURVEY_MILLIS_PER_NODE = 5;
+
+  private static final int SURVEYS_BEFORE_REPLACING = 10;
+
+  /** How long an order keeps a voter at work. The operator repeats it until it is decided. */
+  private static final long ORDER_MILLIS = 10_000;
+
+  private final Loop loop;
+  private final Knowledge knowledge;
+  private final Voter voter;
+  private final Watch watch;
+  private final Controller controller = new Controller();
+
+  /** Until when each node counts as declared lost, by an order that cannot be decided otherwise. */
+  private final Map<Integer, Long> excusedUntil = new HashMap<>();
+
+  private Loop.@Nullable Timer timer;
+  private long surveyedAt;
+  private long orderedUntil;
+  private long consideredVersion;
+  private boolean news;
+  private boolean work;
+  private boolean business;
+
+  Deliberation(int self, Voter.Surroundings world) {
+    this.loop = world.loop();
+    this.knowledge = world.knowledge();
+    this.voter = new Voter(self, knowledge.charter(), world);
+    this.watch = new Watch(loop, world.calls(), knowledge, () -> news = true);
+    this.surveyedAt = loop.nowMillis();
+    this.orderedUntil = loop.nowMillis();
+    this.timer = loop.after(0, this::tick);
+  }
+
+  Voter voter() {
+    return voter;
+  }
+
+  Condition.Seat seat() {
+    Sitting sitting = voter.sitting();
+    if (sitting == null) {
+      return voter.isSure() ? Condition.Seat.READY : Condition.Seat.RETURNING;
+    }
+    return sitting.lead() == null ? Condition.Seat.SITTING : Condition.Seat.LEADING;
+  }
+
+  void close() {
+    if (timer != null) {
+      timer.cancel();
+    }
+    voter.close();
+  }
+
+  /** Replies "done" only once the order's effect is in a decided charter. */
+  void order(Order order, Consumer<Note.Builder> reply) {
+    Sitting sitting = voter.sitting();
+    Charter lead = sitting == null ? null : sitting.lead();
+    if (loop.nowMillis() >= orderedUntil) {
+      watch.survey();
+    }
+    orderedUntil = loop.nowMillis() + ORDER_MILLIS;
+    order.getLoseList().forEach(node -> excusedUntil.put(node, orderedUntil));
+    if (sitting == null || lead == null) {
+      voter.tick(true, excused());
+      reply.accept(Calls.failure(voter.isSure() ? "it does not lead" : "it has not yet returned"));
+      return;
+    }
+    try {
+      Charter next = Orders.apply(lead, order, watch.census());
+      if (next.version() == lead.version()) {
+        reply.accept(Calls.done());
+      } else {
+        sitting.propose(next);
+        reply.accept(Calls.failure("it has proposed the order"));
+      }
+    } catch (FormatException e) {
+      reply.accept(Note.newBuilder().setRefusal(String.valueOf(e.getMessage())));
+    }
+  }
+
+  private void tick() {
+    Charter charter = knowledge.charter();
+    if (!voter.decidesAfter(charter)) {
+      return;
+    }
+    long now = loop.nowMillis();
+    boolean changed = charter.version() != consideredVersion;
+    if (changed) {
+      consideredVersion = charter.version();
+      work = charter.version() > 1 && controller.hasWork(charter);
+    }
+    Sitting sitting = voter.sitting();
+    Charter lead = sitting == null ? null : sitting.lead();
+    if (now - surveyedAt >= surveyPeriod(charter, lead != null, changed)) {
+      surveyedAt = now;
+      distrustOwnIsolation(charter);
+      watch.survey();
+    }
+    if (sitting != null && lead != null) {
+      Charter next = controller.next(lead, watch.census(), now);
+      if (next != null) {
+        sitting.propose(next);
+      }
+    } else if (news || changed) {
+      business = controller.next(charter, watch.census(), now) != null;
+    }
+    news = false;
+    boolean ordered = now < orderedUntil;
+    voter.tick(
+        ordered || (sitting == null && business) || voter.hasUnfinishedBusiness(), excused());
+    business &= sitting == null;
+    boolean busy = ordered || sitting != null || !voter.isSure();
+    timer = loop.after(busy ? BUSY_TICK_MILLIS : IDLE_TICK_MILLIS, this::tick);
+  }
+
+  private long surveyPeriod(Charter charter, boolean leads, boolean changed) {
+    long least = SURVEY_MILLIS_PER_NODE * charter.map().nodes().size();
+    if (leads || (changed && charter.version() > 1)) {
+      return least;
+    }
+    if (work || business || voter.sitting() != null) {
+      return Math.max(least, IDLE_TICK_MILLIS);
+    }
+    long after = charter.replaceAfterSeconds();
+    long patience =
+        Math.min(Charter.DEFAULT_REPLACE_AFTER_SECONDS, after == 0 ? Long.MAX_VALUE : after);
+    return Math.max(least, 1000 * patience / SURVEYS_BEFORE_REPLACING);
+  }
+
+  /** A voter that hears from few of the others is more likely cut off than they are dead. */
+  private void distrustOwnIsolation(Charter charter) {
+    Census census = watch.census();
+    if (2 * charter.voters().stream().filter(census::answers).count() < charter.voters().size()) {
+      census.forgetSilences();
+    }
+  }
+
+  private Set<Integer> excused() {
+    Charter charter = knowledge.charter();
+    long now = loop.nowMillis();
+    return charter.voters().stream()
+        .filter(node -> charter.map().isGone(node) || excusedUntil.getOrDefault(node, now) > now)
+        .collect(Collectors.toSet());
+  }
+}

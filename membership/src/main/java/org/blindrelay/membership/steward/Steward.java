@@ -1,0 +1,134 @@
+package org.blindrelay.membership.steward;
+
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.blindrelay.format.ClusterMap;
+import org.blindrelay.format.Hash;
+import org.blindrelay.membership.Charter;
+import org.blindrelay.membership.consensus.Voter;
+import org.blindrelay.membership.link.Callee;
+import org.blindrelay.membership.link.Caller;
+import org.blindrelay.membership.link.Calls;
+import org.blindrelay.reconcile.Link;
+import org.blindrelay.reconcile.LoopListener;
+import org.blindrelay.wire.control.Condition;
+import org.blindrelay.wire.control.Keys;
+import org.blindrelay.wire.control.Note;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One node's part in membership, on a loop of its own and off the data path. It answers surveys,
+ * keeps its charter current, and votes while the charter says so. A node that serves and is no
+ * voter starts no call.
+ */
+public final class Steward implements Callee.Service {
+  private static final long CHECK_MILLIS = 5000;
+
+  /** The process that the steward is part of. */
+  public interface Host {
+    Condition.Builder condition();
+
+    /** Whether the node holds partitions, and votes in all of them. */
+    boolean isServing();
+
+    /** Makes the keys that the node will take up once the map names them. */
+    Keys makeKeys();
+  }
+
+  private final int self;
+  private final Hash tlsPin;
+  private final Voter.Surroundings world;
+  private final Host host;
+  private @Nullable Deliberation deliberation;
+  private boolean doubtful;
+  private boolean closed;
+
+  public Steward(int self, Hash tlsPin, Voter.Surroundings world, Host host) {
+    this.self = self;
+    this.tlsPin = tlsPin;
+    this.world = world;
+    this.host = host;
+  }
+
+  public void start() {
+    charterChanged();
+    world.loop().after(CHECK_MILLIS, this::check);
+  }
+
+  /** Returns the listener for one incoming control link. Any thread may call. */
+  public Link.Listener accept() {
+    return new LoopListener(
+        world.loop(), new Callee(world.loop(), world.knowledge(), tlsPin, world.random(), this));
+  }
+
+  /** Takes or gives up a seat among the voters. New voters all return, as if they had restarted. */
+  public void charterChanged() {
+    Charter charter = world.knowledge().charter();
+    if (deliberation != null && !deliberation.voter().decidesAfter(charter)) {
+      Deliberation over = deliberation;
+      deliberation = null;
+      over.close();
+      charter.voters().forEach(this::tell);
+    }
+    if (deliberation == null && !closed && charter.voters().contains(self)) {
+      deliberation = new Deliberation(self, world);
+    }
+  }
+
+  public void close() {
+    closed = true;
+    if (deliberation != null) {
+      deliberation.close();
+      deliberation = null;
+    }
+  }
+
+  @Override
+  public void mayBeBehind() {
+    doubtful = true;
+  }
+
+  @Override
+  public void serve(int caller, Note request, Consumer<Note.Builder> reply) {
+    charterChanged();
+    boolean operator = caller == Caller.OPERATOR;
+    if (request.hasSurvey()) {
+      Condition.Seat seat = deliberation == null ? Condition.Seat.NONE : deliberation.seat();
+      reply.accept(Note.newBuilder().setCondition(host.condition().setSeat(seat)));
+    } else if (!operator && (request.hasOrder() || request.hasMakeKeys())) {
+      reply.accept(Note.newBuilder().setRefusal("that needs the operator's key"));
+    } else if (request.hasMakeKeys()) {
+      reply.accept(Note.newBuilder().setKeys(host.makeKeys()));
+    } else if (deliberation != null && request.hasOrder()) {
+      deliberation.order(request.getOrder(), reply);
+    } else if (deliberation != null && world.knowledge().charter().voters().contains(caller)) {
+      deliberation.voter().serve(request, reply);
+    } else {
+      reply.accept(Calls.failure("node " + self + " and its caller are not both voters"));
+    }
+  }
+
+  /** A node that does not serve may have missed a decision about itself, so it asks around. */
+  private void check() {
+    if (closed) {
+      return;
+    }
+    Charter charter = world.knowledge().charter();
+    ClusterMap map = world.knowledge().map();
+    if (doubtful || map.version() > charter.version() || !host.isServing()) {
+      doubtful = false;
+      List<Integer> present =
+          IntStream.range(0, map.nodes().size()).filter(n -> !map.isGone(n)).boxed().toList();
+      for (List<Integer> nodes : List.of(charter.voters(), present)) {
+        tell(nodes.get(world.random().nextInt(nodes.size())));
+      }
+    }
+    world.loop().after(CHECK_MILLIS, this::check);
+  }
+
+  /** Any call leaves both sides with the newer of their charters. */
+  private void tell(int node) {
+    world.calls().call(node, Note.newBuilder().setSurvey(true), CHECK_MILLIS, reply -> {});
+  }
+}

@@ -1,0 +1,101 @@
+package org.blindrelay.membership.steward;
+
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.blindrelay.format.ClusterMap;
+import org.blindrelay.membership.Census;
+import org.blindrelay.membership.link.Calls;
+import org.blindrelay.membership.link.Knowledge;
+import org.blindrelay.reconcile.Loop;
+import org.blindrelay.replica.PartitionReport;
+import org.blindrelay.replica.PartitionReport.Phase;
+import org.blindrelay.wire.control.Condition;
+import org.blindrelay.wire.control.Note;
+
+/** Surveys the nodes for a voter or an operator. Each question also spreads the newer charter. */
+public final class Watch {
+  private static final long ANSWER_MILLIS = 3000;
+  private static final List<Phase> PHASES = List.of(Phase.values());
+
+  private final Loop loop;
+  private final Calls calls;
+  private final Knowledge knowledge;
+  private final Runnable onReply;
+  private final Census census = new Census();
+  private final Map<Integer, Note> replies = new HashMap<>();
+  private final Set<Integer> asking = new HashSet<>();
+
+  public Watch(Loop loop, Calls calls, Knowledge knowledge, Runnable onReply) {
+    this.loop = loop;
+    this.calls = calls;
+    this.knowledge = knowledge;
+    this.onReply = onReply;
+  }
+
+  /** Puts a report in the form in which it travels. */
+  public static Condition.Builder describe(List<PartitionReport> reports) {
+    Condition.Builder condition = Condition.newBuilder().setStoreOpen(true);
+    for (PartitionReport report : reports) {
+      condition.addShares(
+          Condition.Share.newBuilder()
+              .setPartition(report.partition())
+              .setEpoch(report.epoch())
+              .setPhase(PHASES.indexOf(report.phase()))
+              .addAllWaitsFor(report.waitsFor()));
+    }
+    return condition;
+  }
+
+  public Census census() {
+    return census;
+  }
+
+  /** Each node's last reply, or why there was none. */
+  public Map<Integer, Note> replies() {
+    return Map.copyOf(replies);
+  }
+
+  public boolean isIdle() {
+    return asking.isEmpty();
+  }
+
+  /** Asks each present node that has no question open. */
+  public void survey() {
+    ClusterMap map = knowledge.charter().map();
+    for (int node = 0; node < map.nodes().size(); node++) {
+      if (map.isGone(node)) {
+        census.missed(node, loop.nowMillis());
+      } else {
+        ask(node);
+      }
+    }
+  }
+
+  public void ask(int node) {
+    long now = loop.nowMillis();
+    if (asking.add(node)) {
+      Note.Builder question = Note.newBuilder().setSurvey(true);
+      calls.call(node, question, ANSWER_MILLIS, reply -> heard(node, now, reply));
+    }
+  }
+
+  private void heard(int node, long askedMillis, Note reply) {
+    asking.remove(node);
+    replies.put(node, reply);
+    if (reply.getCondition().getStoreOpen()) {
+      census.heard(node, reply.getCondition().getSharesList().stream().map(Watch::read).toList());
+    } else {
+      census.missed(node, askedMillis);
+    }
+    onReply.run();
+  }
+
+  private static PartitionReport read(Condition.Share share) {
+    Phase phase = PHASES.get(Integer.remainderUnsigned(share.getPhase(), PHASES.size()));
+    return new PartitionReport(
+        share.getPartition(), share.getEpoch(), phase, share.getWaitsForList());
+  }
+}
