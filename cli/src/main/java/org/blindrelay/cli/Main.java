@@ -78,6 +78,7 @@ public final class Main {
         new StatusCommand(home),
         new ClusterCommand(),
         new ServerCommand(),
+        new BackupCommand(),
         new ChaosCommand(),
         new FleetCommand(),
         new BenchCommand(),

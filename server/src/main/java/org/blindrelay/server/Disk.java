@@ -1,15 +1,19 @@
 package org.blindrelay.server;
 
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
+import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.SYNC;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.blindrelay.format.BlindrelayException;
 
@@ -46,6 +50,25 @@ public final class Disk {
           Path folder = Files.createDirectories(file.toAbsolutePath().getParent());
           Path partial = Files.createTempFile(folder, ".", ".partial");
           return Files.move(Files.writeString(partial, text, WRITE, SYNC), file, ATOMIC_MOVE);
+        });
+  }
+
+  /** Takes a file's lock, if it is free. Closing the result releases it. */
+  static Optional<FileChannel> tryLock(Path file) {
+    return Disk.attempt(
+        "lock",
+        file,
+        () -> {
+          FileChannel channel = FileChannel.open(file, CREATE, WRITE);
+          try {
+            if (channel.tryLock() != null) {
+              return Optional.of(channel);
+            }
+          } catch (OverlappingFileLockException ignored) {
+            // Another thread here has it.
+          }
+          channel.close();
+          return Optional.empty();
         });
   }
 

@@ -1,21 +1,86 @@
 package org.blindrelay.server;
 
+import com.google.gson.JsonObject;
+import java.io.PrintStream;
+import java.io.PrintWriter;
+import java.io.StringWriter;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
-/** The node's log, on standard error: a time and a message on each line. */
+/**
+ * The node's log, on standard error: one JSON object a line. A message may quote a client, which
+ * can neither forge a line nor flood the disk. Each level has its own allowance, so that chatter
+ * never crowds out an error, and its next line says how many were dropped.
+ */
 final class Log {
-  private Log() {}
+  static final int BURST_LINES = 500;
+  static final int MAX_MESSAGE_CHARS = 2000;
+  private static final int MAX_STACK_CHARS = 8000;
+  private static final long NANOS_PER_LINE = TimeUnit.MILLISECONDS.toNanos(200);
+  private static final Log INFO = new Log("info", System.err, System::nanoTime);
+  private static final Log WARNING = new Log("warning", System.err, System::nanoTime);
+  private static final Log ERROR = new Log("error", System.err, System::nanoTime);
 
-  /** A message may quote a client, which must not be able to forge a line. */
-  static void line(String message) {
-    System.err.println(
-        Instant.now().truncatedTo(ChronoUnit.MILLIS) + " " + message.replaceAll("\\p{Cntrl}", " "));
+  private final String level;
+  private final PrintStream out;
+  private final LongSupplier nanos;
+
+  /** When the lines written so far will have been earned. */
+  private long paidUntil;
+
+  private long dropped;
+
+  Log(String level, PrintStream out, LongSupplier nanos) {
+    this.level = level;
+    this.out = out;
+    this.nanos = nanos;
+    this.paidUntil = nanos.getAsLong();
   }
 
-  @SuppressWarnings("CatchAndPrintStackTrace") // Standard error is the log.
+  static void line(String message) {
+    INFO.write(message, null);
+  }
+
+  static void warn(String message) {
+    WARNING.write(message, null);
+  }
+
+  static void error(String message) {
+    ERROR.write(message, null);
+  }
+
   static void bug(String message, Throwable cause) {
-    line(message);
-    cause.printStackTrace();
+    ERROR.write(message, cause);
+  }
+
+  synchronized void write(String message, @Nullable Throwable cause) {
+    long now = nanos.getAsLong();
+    long owed = Math.max(0, paidUntil - now);
+    if (owed >= BURST_LINES * NANOS_PER_LINE) {
+      dropped++;
+      return;
+    }
+    paidUntil = now + owed + NANOS_PER_LINE;
+    JsonObject line = new JsonObject();
+    line.addProperty("time", Instant.now().truncatedTo(ChronoUnit.MILLIS).toString());
+    line.addProperty("level", level);
+    line.addProperty("message", cut(message, MAX_MESSAGE_CHARS));
+    if (cause != null) {
+      StringWriter stack = new StringWriter();
+      cause.printStackTrace(new PrintWriter(stack));
+      line.addProperty("stack", cut(stack.toString(), MAX_STACK_CHARS));
+    }
+    if (dropped > 0) {
+      line.addProperty("dropped_before", dropped);
+      dropped = 0;
+    }
+    out.println(line);
+  }
+
+  private static String cut(String text, int chars) {
+    return text.substring(0, Math.min(text.length(), chars));
   }
 }

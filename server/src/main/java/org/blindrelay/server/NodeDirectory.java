@@ -1,15 +1,11 @@
 package org.blindrelay.server;
 
-import static java.nio.file.StandardOpenOption.CREATE;
-import static java.nio.file.StandardOpenOption.WRITE;
-
 import com.google.gson.FieldNamingPolicy;
 import com.google.gson.Gson;
 import com.google.gson.GsonBuilder;
 import com.google.gson.JsonParseException;
 import com.google.gson.Strictness;
 import java.nio.channels.FileChannel;
-import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.HexFormat;
@@ -18,13 +14,13 @@ import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.ClusterMap;
 import org.blindrelay.format.FixedBytes;
 import org.blindrelay.format.Signer;
-import org.blindrelay.replica.Node;
 import org.blindrelay.transport.Addresses;
 import org.blindrelay.transport.TlsIdentity;
 import org.jspecify.annotations.Nullable;
 
 /** Everything that one node keeps. Its identity and settings lie outside {@link #data}. */
 public record NodeDirectory(Path path) {
+  static final String IDENTITY_FILE = "identity.json";
   static final String MAP_FILE = "cluster.json";
   static final String ORGANIZATION_FILE = "org.json";
   private static final Gson GSON =
@@ -33,14 +29,6 @@ public record NodeDirectory(Path path) {
           .setFieldNamingPolicy(FieldNamingPolicy.LOWER_CASE_WITH_UNDERSCORES)
           .setPrettyPrinting()
           .create();
-
-  /**
-   * The text of node.json.
-   *
-   * @param listen where to listen, which may differ from the address in the map
-   * @param deviceQuotaBytes how much one device may upload to one partition
-   */
-  private record Settings(String listen, @Nullable Long deviceQuotaBytes) {}
 
   /** The text of identity.json, in hex. The map's entry with this key is this node's. */
   private record Identity(String signingKey, String tlsKey, String tlsCertificate) {}
@@ -57,12 +45,12 @@ public record NodeDirectory(Path path) {
     return path.resolve("pid");
   }
 
-  String listenAddress() {
-    return field(read("node.json", Settings.class).listen, "listen");
+  Path lock() {
+    return path.resolve("lock");
   }
 
-  long deviceQuotaBytes() {
-    return field(read("node.json", Settings.class).deviceQuotaBytes, "device_quota_bytes");
+  NodeSettings settings() {
+    return NodeSettings.read(path.resolve(NodeSettings.FILE));
   }
 
   Signer signer() {
@@ -82,9 +70,9 @@ public record NodeDirectory(Path path) {
     Signer signer = Signer.generate(new SecureRandom());
     TlsIdentity tls = TlsIdentity.generate();
     HexFormat hex = HexFormat.of();
-    write("node.json", new Settings(host.listen(), Node.DEFAULT_DEVICE_QUOTA_BYTES));
+    Disk.write(path.resolve(NodeSettings.FILE), NodeSettings.initial(host.listen()));
     write(
-        "identity.json",
+        IDENTITY_FILE,
         new Identity(
             hex.formatHex(signer.exportSeed()),
             hex.formatHex(tls.key().getEncoded()),
@@ -94,26 +82,11 @@ public record NodeDirectory(Path path) {
 
   /** Takes the lock that a running node holds, if it is free. Closing the result releases it. */
   Optional<FileChannel> tryLock() {
-    Path file = path.resolve("lock");
-    return Disk.attempt(
-        "lock",
-        file,
-        () -> {
-          FileChannel channel = FileChannel.open(file, CREATE, WRITE);
-          try {
-            if (channel.tryLock() != null) {
-              return Optional.of(channel);
-            }
-          } catch (OverlappingFileLockException ignored) {
-            // Another thread here has it.
-          }
-          channel.close();
-          return Optional.empty();
-        });
+    return Disk.tryLock(lock());
   }
 
   private Identity identity() {
-    return read("identity.json", Identity.class);
+    return read(IDENTITY_FILE, Identity.class);
   }
 
   private <T> T read(String name, Class<T> shape) {

@@ -54,6 +54,10 @@ final class NodeRun {
     return links.track(node.accept());
   }
 
+  Node node() {
+    return node;
+  }
+
   Loop gateway() {
     return gateway;
   }

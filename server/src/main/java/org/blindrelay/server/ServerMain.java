@@ -32,7 +32,7 @@ public final class ServerMain {
     try {
       run(Path.of(args[0]));
     } catch (BlindrelayException e) {
-      Log.line(String.valueOf(e.getMessage()));
+      Log.error(String.valueOf(e.getMessage()));
       System.exit(1);
     } catch (RuntimeException | Error e) {
       Log.bug("the node cannot go on", e);
@@ -48,7 +48,7 @@ public final class ServerMain {
     try (FileChannel unusedLock = directory.tryLock().orElseThrow(() -> inUse(path));
         Network network = new Network()) {
       Supervisor supervisor =
-          new Supervisor(config, directory.data(), dialer(config.map(), network), network.loop());
+          new Supervisor(config, directory, dialer(config.map(), network), network.loop());
       stopWithThisProcess(supervisor, stopped);
       serve(directory, config, supervisor, network);
       Log.line("stopped");
@@ -67,14 +67,15 @@ public final class ServerMain {
     if (!tls.pin().equals(config.map().nodes().get(config.self()).tlsPin())) {
       throw notInMap(directory);
     }
-    InetSocketAddress address = Addresses.resolve(directory.listenAddress());
+    String listen = supervisor.settings().listen();
+    InetSocketAddress address = Addresses.resolve(listen);
     CompletableFuture<Void> running =
         CompletableFuture.runAsync(supervisor, task -> new Thread(task, "supervisor").start());
     try {
       Polling.result(CompletableFuture.anyOf(supervisor.firstAttempt(), running));
       network.listen(address, tls, supervisor::accept, supervisor::behindGateway);
       Disk.write(directory.pid(), ProcessHandle.current().pid() + "\n");
-      Log.line("node " + config.self() + " listens on " + directory.listenAddress());
+      Log.line("node " + config.self() + " listens on " + listen);
       Polling.result(CompletableFuture.anyOf(running, network.broken()));
     } finally {
       supervisor.stop();
@@ -83,7 +84,7 @@ public final class ServerMain {
     }
   }
 
-  private static Node.Config config(NodeDirectory directory) {
+  static Node.Config config(NodeDirectory directory) {
     Signer signer = directory.signer();
     Path path = directory.path();
     ClusterMap map = ClusterMapJson.parse(Disk.read(path.resolve(NodeDirectory.MAP_FILE)));
@@ -93,7 +94,11 @@ public final class ServerMain {
     }
     String organization = Disk.read(path.resolve(NodeDirectory.ORGANIZATION_FILE));
     return new Node.Config(
-        map, self, signer, Organization.fromJson(organization), directory.deviceQuotaBytes());
+        map,
+        self,
+        signer,
+        Organization.fromJson(organization),
+        directory.settings().deviceQuotaBytes());
   }
 
   private static Dialer dialer(ClusterMap map, Dialer network) {
@@ -107,7 +112,7 @@ public final class ServerMain {
   private static void stopWithThisProcess(Supervisor supervisor, CompletableFuture<Void> stopped) {
     Runnable stop =
         () -> {
-          supervisor.stop();
+          supervisor.stopGracefully();
           stopped.join();
         };
     Runtime.getRuntime().addShutdownHook(new Thread(stop, "stop"));

@@ -1,6 +1,5 @@
 package org.blindrelay.server;
 
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -8,8 +7,8 @@ import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.reconcile.Dialer;
 import org.blindrelay.reconcile.Link;
 import org.blindrelay.reconcile.Loop;
+import org.blindrelay.replica.Measure;
 import org.blindrelay.replica.Node;
-import org.blindrelay.store.Engine;
 import org.blindrelay.store.StoreException;
 import org.blindrelay.store.rocksdb.RocksEngine;
 import org.jspecify.annotations.Nullable;
@@ -25,8 +24,13 @@ final class Supervisor implements Runnable, Node.Events {
   /** A node that ran for this long is restarted with the shortest pause. */
   private static final long HEALTHY_NANOS = TimeUnit.SECONDS.toNanos(30);
 
+  /** Longer than nearly any sync. One that takes longer goes on through another gateway. */
+  private static final Duration SYNCS_END_WITHIN = Duration.ofSeconds(5);
+
   private final Node.Config config;
-  private final Path data;
+  private final NodeDirectory directory;
+  private final NodeSettings settings;
+  private final Meters meters = new Meters();
   private final Dialer dialer;
   private final Loop network;
   private final CompletableFuture<Void> firstAttempt = new CompletableFuture<>();
@@ -35,11 +39,16 @@ final class Supervisor implements Runnable, Node.Events {
   private volatile boolean stopping;
   private volatile boolean superseded;
 
-  Supervisor(Node.Config config, Path data, Dialer dialer, Loop network) {
+  Supervisor(Node.Config config, NodeDirectory directory, Dialer dialer, Loop network) {
     this.config = config;
-    this.data = data;
+    this.directory = directory;
+    this.settings = directory.settings();
     this.dialer = dialer;
     this.network = network;
+  }
+
+  NodeSettings settings() {
+    return settings;
   }
 
   /** Completes once the node has first started, or has failed to. */
@@ -55,8 +64,9 @@ final class Supervisor implements Runnable, Node.Events {
       long start = System.nanoTime();
       Throwable failure = runOnce();
       firstAttempt.complete(null);
+      meters.add(Measure.STORE_REOPENINGS, failure == null ? 0 : 1);
       if (failure instanceof StoreException) {
-        Log.line("the store failed, and will be reopened: " + failure.getMessage());
+        Log.error("the store failed, and will be reopened: " + failure.getMessage());
       } else if (failure instanceof VirtualMachineError error) {
         throw error;
       } else if (failure != null) {
@@ -72,6 +82,18 @@ final class Supervisor implements Runnable, Node.Events {
     }
   }
 
+  /** Sends devices on to other gateways, lets running syncs end, and then stops. */
+  void stopGracefully() {
+    NodeRun run = current;
+    if (run != null && !stopping) {
+      Log.line("stopping, once the running syncs have ended");
+      CompletableFuture<Void> ended = new CompletableFuture<>();
+      run.node().leave(() -> ended.complete(null));
+      Polling.until(SYNCS_END_WITHIN, () -> ended.isDone() || !run.equals(current));
+    }
+    stop();
+  }
+
   void stop() {
     stopping = true;
     interruption.complete(null);
@@ -80,6 +102,11 @@ final class Supervisor implements Runnable, Node.Events {
   @Override
   public void log(String line) {
     Log.line(line);
+  }
+
+  @Override
+  public void measured(Measure what, long amount) {
+    meters.add(what, amount);
   }
 
   @Override
@@ -92,8 +119,10 @@ final class Supervisor implements Runnable, Node.Events {
   private @Nullable Throwable runOnce() {
     CompletableFuture<@Nullable Throwable> ended = new CompletableFuture<>();
     interruption = ended;
-    try (Engine engine = RocksEngine.open(data)) {
-      NodeRun run = new NodeRun(config, engine, dialer, network, this, ended::complete);
+    try (RocksEngine engine = RocksEngine.open(directory.data());
+        Chores unusedChores = new Chores(engine, directory, meters)) {
+      NodeRun run =
+          new NodeRun(config, meters.timing(engine), dialer, network, this, ended::complete);
       try {
         run.start();
         current = run;

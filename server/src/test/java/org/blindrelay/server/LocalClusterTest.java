@@ -83,7 +83,7 @@ class LocalClusterTest {
     assertThat(other.pid(2)).isEqualTo(cluster.pid(2));
     other.down();
     assertThat(states(other)).containsOnly(DOWN);
-    assertThat(cluster.logFile(2)).content().endsWith("stopped\n");
+    assertThat(cluster.logFile(2)).content().endsWith("\"message\":\"stopped\"}\n");
   }
 
   @Test

@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import org.blindrelay.access.Role;
 import org.blindrelay.client.Device;
@@ -30,6 +31,11 @@ public final class Port implements AutoCloseable {
   private final Map<String, Integer> counts = new HashMap<>();
 
   public Port(Path dir) {
+    this(dir, unused -> {});
+  }
+
+  /** Lets the caller change the nodes' files before they start. */
+  public Port(Path dir, Consumer<LocalCluster> configure) {
     this.dir = dir;
     admin = Device.createOrganization(home("admin"), unlock(), "Tidewater", OPTIONS);
     devices.add(admin);
@@ -41,6 +47,7 @@ public final class Port implements AutoCloseable {
             LocalCluster.freeBasePort(),
             admin.organizationJson(),
             options);
+    configure.accept(cluster);
     cluster.up();
     admin.connect(cluster.clusterJson());
   }

@@ -1,0 +1,74 @@
+package org.blindrelay.cli;
+
+import java.nio.file.Path;
+import java.util.List;
+import org.blindrelay.server.Backups;
+import org.blindrelay.server.Backups.Backup;
+import org.blindrelay.server.NodeDirectory;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** One node's backups, on the host of that node. */
+@Command(name = "backup", description = "Back up a node, and restore it.")
+final class BackupCommand {
+  private static final String NODE_HELP = "The node's own folder.";
+  private static final String BACKUPS_HELP = "The folder of this node's backups.";
+
+  @Command(description = "Copy what is new since the last backup. The node may be running.")
+  void create(
+      @Option(names = "--dir", required = true, paramLabel = "D", description = NODE_HELP) Path dir,
+      @Option(names = "--to", required = true, paramLabel = "B", description = BACKUPS_HELP)
+          Path to,
+      @Option(
+              names = "--keep",
+              paramLabel = "N",
+              defaultValue = "7",
+              converter = Converters.Positive.class,
+              description = "Delete all but the newest N. Default: ${DEFAULT-VALUE}.")
+          int keep,
+      @Option(
+              names = "--mib-per-second",
+              paramLabel = "N",
+              defaultValue = "64",
+              converter = Converters.Positive.class,
+              description = "Copy no faster than this. Default: ${DEFAULT-VALUE}.")
+          int pace,
+      @Mixin Report report) {
+    Backup made = new Backups(to).create(new NodeDirectory(dir), keep, (long) pace << 20);
+    report.print(made, "Made " + describe(made) + ".");
+  }
+
+  @Command(description = "List the backups, oldest first.")
+  void list(
+      @Option(names = "--from", required = true, paramLabel = "B", description = BACKUPS_HELP)
+          Path from,
+      @Mixin Report report) {
+    List<Backup> all = new Backups(from).list();
+    Table table = new Table("ID", "TIME", "BYTES", "OF");
+    all.forEach(each -> table.row(each.id(), each.time(), each.bytes(), each.of()));
+    report.print(all, table.lines());
+  }
+
+  @Command(
+      description = {
+        "Give a stopped node that has no data/ the store of a backup, checking every file.",
+        "An empty folder gets the node's keys and settings too."
+      })
+  void restore(
+      @Option(names = "--dir", required = true, paramLabel = "D", description = NODE_HELP) Path dir,
+      @Option(names = "--from", required = true, paramLabel = "B", description = BACKUPS_HELP)
+          Path from,
+      @Option(names = "--id", paramLabel = "N", description = "Default: the newest.")
+          @Nullable Integer id,
+      @Mixin Report report) {
+    Backup restored = new Backups(from).restore(new NodeDirectory(dir), id);
+    report.print(restored, "Restored " + describe(restored) + ". Start the node to catch up.");
+  }
+
+  private static String describe(Backup backup) {
+    return "backup %d of %s, as of %s (%s)"
+        .formatted(backup.id(), backup.of(), backup.time(), Output.count(backup.bytes(), "byte"));
+  }
+}

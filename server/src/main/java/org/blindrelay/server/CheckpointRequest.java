@@ -1,0 +1,73 @@
+package org.blindrelay.server;
+
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import org.blindrelay.format.BlindrelayException;
+import org.blindrelay.store.rocksdb.RocksEngine;
+
+/**
+ * How a backup gets a still copy of a node's store: it leaves an empty file in the node's
+ * directory, and the node makes the copy from hard links and deletes that file. So whoever may
+ * write there may ask, and nobody else.
+ */
+record CheckpointRequest(NodeDirectory node) {
+  /** The node may be busy compacting its store. */
+  private static final Duration LIMIT = Duration.ofHours(1);
+
+  Path checkpoint() {
+    return node.path().resolve("checkpoint");
+  }
+
+  private Path file() {
+    return node.path().resolve("checkpoint.request");
+  }
+
+  /** Returns once the checkpoint exists. Makes it here if the node does not run. */
+  void make() {
+    Disk.deleteTree(checkpoint());
+    Disk.write(file(), "");
+    boolean served = Polling.until(LIMIT, this::isServed);
+    withdraw();
+    if (!served || !Files.exists(checkpoint())) {
+      throw new BlindrelayException(
+          "the node in " + node.path() + " made no checkpoint of its store; see its log");
+    }
+  }
+
+  private boolean isServed() {
+    if (Files.exists(file())) {
+      node.tryLock().ifPresent(this::serveHere);
+    }
+    return !Files.exists(file());
+  }
+
+  private void serveHere(FileChannel lock) {
+    try (lock;
+        RocksEngine engine = RocksEngine.open(node.data())) {
+      serve(engine);
+    } catch (IOException e) {
+      throw new BlindrelayException("cannot unlock " + node.path() + " (" + e + ")", e);
+    } finally {
+      withdraw();
+    }
+  }
+
+  /** Makes the checkpoint, if one has been asked for. */
+  void serve(RocksEngine engine) {
+    if (file().toFile().exists()) {
+      try {
+        Disk.deleteTree(checkpoint());
+        engine.checkpoint(checkpoint());
+      } finally {
+        withdraw();
+      }
+    }
+  }
+
+  private void withdraw() {
+    Disk.attempt("delete", file(), () -> Files.deleteIfExists(file()));
+  }
+}

@@ -1,0 +1,68 @@
+package org.blindrelay.server;
+
+import java.time.Duration;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
+import org.blindrelay.format.BlindrelayException;
+import org.blindrelay.replica.Measure;
+import org.blindrelay.store.rocksdb.RocksEngine;
+
+/**
+ * Work on a whole open store that is too slow for a shard's loop, on a thread of its own: making a
+ * checkpoint when a backup asks for one, and giving reclaimed room back to the disk.
+ */
+final class Chores implements AutoCloseable {
+  private static final int TICK_MILLIS = 500;
+
+  /** So that one compaction follows a whole scrub, and not each of its steps. */
+  private static final int QUIET_TICKS = 2 * 60 * 60;
+
+  private final RocksEngine engine;
+  private final CheckpointRequest request;
+  private final Meters meters;
+  private final CountDownLatch closed = new CountDownLatch(1);
+  private final Thread thread = new Thread(this::run, "chores");
+  private long reclaimed;
+  private int ticksToRelease;
+
+  Chores(RocksEngine engine, NodeDirectory node, Meters meters) {
+    this.engine = engine;
+    this.request = new CheckpointRequest(node);
+    this.meters = meters;
+    thread.start();
+  }
+
+  private void run() {
+    try {
+      while (!closed.await(TICK_MILLIS, TimeUnit.MILLISECONDS)) {
+        try {
+          request.serve(engine);
+          releaseRoom();
+        } catch (BlindrelayException e) {
+          Log.warn(String.valueOf(e.getMessage()));
+        }
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  private void releaseRoom() {
+    if (meters.total(Measure.RECLAIMED_PARTS) != reclaimed) {
+      reclaimed = meters.total(Measure.RECLAIMED_PARTS);
+      ticksToRelease = QUIET_TICKS;
+    } else if (ticksToRelease > 0 && --ticksToRelease == 0) {
+      Log.line("compacting the store, to free the room of reclaimed parts");
+      engine.releaseRoom();
+      Log.line("compacted the store");
+    }
+  }
+
+  /** Returns once nothing here uses the engine. */
+  @Override
+  public void close() {
+    closed.countDown();
+    engine.stopReleasingRoom();
+    Polling.until(Duration.ofDays(365), () -> !thread.isAlive());
+  }
+}

@@ -1,0 +1,122 @@
+package org.blindrelay.server;
+
+import com.google.gson.GsonBuilder;
+import com.google.gson.JsonElement;
+import com.google.gson.JsonObject;
+import com.google.gson.JsonParseException;
+import com.google.gson.JsonPrimitive;
+import com.google.gson.Strictness;
+import java.math.BigDecimal;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.blindrelay.format.BlindrelayException;
+import org.blindrelay.replica.Node;
+import org.blindrelay.replica.scrub.ScrubPolicy;
+import org.blindrelay.transport.Addresses;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What an operator sets in node.json. Only {@code listen} is required. A key that is not known is
+ * an error, so that a misspelling never passes for a default.
+ *
+ * @param listen where to listen, which may differ from the address in the map
+ * @param monitor where to serve metrics and health over HTTP, or null for nowhere
+ * @param deviceQuotaBytes how much one device may upload to one partition
+ * @param scrub null if the scrub is off
+ */
+record NodeSettings(
+    String listen, @Nullable String monitor, long deviceQuotaBytes, @Nullable ScrubPolicy scrub) {
+  static final String FILE = "node.json";
+  private static final List<String> KEYS =
+      List.of(
+          "listen",
+          "monitor",
+          "device_quota_bytes",
+          "scrub_mib_per_second",
+          "scrub_every_hours",
+          "reclaim_after_days");
+
+  /** The text of a new node's file. */
+  static String initial(String listen) {
+    JsonObject json = new JsonObject();
+    json.addProperty("listen", listen);
+    json.addProperty("device_quota_bytes", Node.DEFAULT_DEVICE_QUOTA_BYTES);
+    return new GsonBuilder().setPrettyPrinting().create().toJson(json) + "\n";
+  }
+
+  static NodeSettings read(Path file) {
+    String text = Disk.read(file);
+    try {
+      return of(
+          new GsonBuilder()
+              .setStrictness(Strictness.STRICT)
+              .create()
+              .fromJson(text, JsonElement.class));
+    } catch (JsonParseException e) {
+      String where = String.valueOf(e.getMessage()).replaceAll("(?s).*( at line \\d+).*|.*", "$1");
+      throw new BlindrelayException(file + " is not valid JSON" + where + "; repair it", e);
+    } catch (BlindrelayException e) {
+      throw new BlindrelayException(file + ": " + e.getMessage(), e);
+    }
+  }
+
+  private static NodeSettings of(@Nullable JsonElement parsed) {
+    if (!(parsed instanceof JsonObject json)) {
+      throw new BlindrelayException("it holds no JSON object; write {\"listen\": \"HOST:PORT\"}");
+    }
+    for (String key : json.keySet()) {
+      if (!KEYS.contains(key)) {
+        throw new BlindrelayException(
+            "there is no setting '" + key + "'; choose from " + String.join(", ", KEYS));
+      }
+    }
+    String listen = address(json, "listen");
+    if (listen == null) {
+      throw new BlindrelayException("'listen' is missing; add one, such as \"0.0.0.0:7400\"");
+    }
+    double quota = number(json, "device_quota_bytes", Node.DEFAULT_DEVICE_QUOTA_BYTES, 0, 1e18);
+    double pace = number(json, "scrub_mib_per_second", 8, 0, 10_000);
+    double hours = number(json, "scrub_every_hours", 7 * 24, 0.0001, 100_000);
+    double days = number(json, "reclaim_after_days", 30, 0, 100_000);
+    ScrubPolicy scrub =
+        new ScrubPolicy(
+            (long) (pace * (1 << 20)),
+            (long) (hours * TimeUnit.HOURS.toMillis(1)),
+            (long) (days * TimeUnit.DAYS.toMillis(1)));
+    return new NodeSettings(
+        listen, address(json, "monitor"), (long) quota, pace > 0 ? scrub : null);
+  }
+
+  private static @Nullable String address(JsonObject json, String key) {
+    JsonElement value = json.get(key);
+    if (value == null) {
+      return null;
+    }
+    String text = value.isJsonPrimitive() ? value.getAsString() : value.toString();
+    try {
+      Addresses.parse(text);
+    } catch (BlindrelayException e) {
+      throw new BlindrelayException("in '" + key + "', " + e.getMessage(), e);
+    }
+    return text;
+  }
+
+  private static double number(JsonObject json, String key, long unset, double min, double max) {
+    JsonElement value = json.get(key);
+    if (value == null) {
+      return (double) unset;
+    }
+    if (!(value instanceof JsonPrimitive given && given.isNumber())
+        || given.getAsDouble() < min
+        || given.getAsDouble() > max) {
+      throw new BlindrelayException(
+          "'%s' is %s; give a number from %s to %s".formatted(key, value, plain(min), plain(max)));
+    }
+    return value.getAsDouble();
+  }
+
+  private static String plain(double number) {
+    return BigDecimal.valueOf(number).stripTrailingZeros().toPlainString();
+  }
+}
