@@ -126,8 +126,13 @@ final class DocCommand {
   void list(
       @Parameters(paramLabel = "SPACE", description = "The space's name.") String space,
       @Mixin Report report) {
-    List<String> names = home.get(device -> device.space(space).documents());
-    report.print(names, names);
+    try (Device device = home.open()) {
+      if (!device.space(space).isFollowed()) {
+        Output.warn(space + " is not followed, so this list may lack documents.");
+      }
+      List<String> names = device.space(space).documents();
+      report.print(names, names);
+    }
   }
 
   @Command(description = "Delete a document. 'doc restore' undoes this.")
@@ -170,8 +175,15 @@ final class DocCommand {
   void attachment(
       @Mixin Target target,
       @Parameters(index = "2", paramLabel = "NAME", description = "The attachment's name.")
-          String name) {
-    home.run(device -> target.in(device).attachment(name, Output.RESULTS));
+          String name,
+      @Option(names = "--fetch", description = "First download it, if 'sync --metered' left it.")
+          boolean fetch) {
+    try (Device device = home.open()) {
+      if (fetch) {
+        device.fetchAttachment(target.space, target.name, name, SyncOptions.defaults());
+      }
+      target.in(device).attachment(name, Output.RESULTS);
+    }
   }
 
   @Command(description = "List a document's attachments.")

@@ -1,6 +1,7 @@
 package org.blindrelay.cli;
 
 import java.util.List;
+import java.util.function.Consumer;
 import org.blindrelay.access.Role;
 import org.blindrelay.client.Device;
 import org.blindrelay.client.Member;
@@ -27,7 +28,7 @@ final class SpaceCommand {
   }
 
   /** A role of null means that this device was removed. */
-  record Summary(String name, Hash id, @Nullable Role role) {}
+  record Summary(String name, Hash id, @Nullable Role role, boolean followed) {}
 
   private final Home home;
 
@@ -86,16 +87,39 @@ final class SpaceCommand {
     Output.note("Erased " + name.space + " from this device.");
   }
 
+  @Command(description = "Stop downloading a space's documents. Waiting work is still uploaded.")
+  void unfollow(
+      @Mixin Name name,
+      @Option(names = "--free", description = "Also delete them here. Refused if any are unsaved.")
+          boolean free) {
+    Consumer<Space> action = free ? Space::freeStorage : Space::unfollow;
+    home.run(device -> action.accept(device.space(name.space)));
+    Output.note((free ? "Freed " : "Unfollowed ") + name.space + ". 'space follow' undoes this.");
+  }
+
+  @Command(description = "Follow a space again.")
+  void follow(@Mixin Name name) {
+    home.run(device -> device.space(name.space).follow());
+    Output.note("Following " + name.space + ". 'sync' brings what is missing.");
+  }
+
   @Command(description = "List this device's spaces.")
   void list(@Mixin Report report) {
     List<Summary> spaces =
         home.get(
             device ->
                 device.spaces().stream()
-                    .map(space -> new Summary(space.name(), space.id(), space.role()))
+                    .map(
+                        space ->
+                            new Summary(space.name(), space.id(), space.role(), space.isFollowed()))
                     .toList());
-    Table table = new Table("SPACE", "ROLE");
-    spaces.forEach(space -> table.row(space.name, space.role == null ? "removed" : space.role));
+    Table table = new Table("SPACE", "ROLE", "FOLLOWED");
+    spaces.forEach(
+        space ->
+            table.row(
+                space.name,
+                space.role == null ? "removed" : space.role,
+                space.followed ? "yes" : "no"));
     report.print(spaces, table.lines());
   }
 

@@ -35,7 +35,8 @@ final class SyncCommand implements Callable<Integer> {
       long bytesSent,
       long bytesReceived,
       List<String> problems,
-      List<String> warnings) {}
+      List<String> warnings,
+      List<String> leftOut) {}
 
   @Option(
       names = "--timeout",
@@ -46,6 +47,11 @@ final class SyncCommand implements Callable<Integer> {
 
   @Option(names = "--access-only", description = "Take grants and keys, but no documents.")
   boolean accessOnly;
+
+  @Option(
+      names = "--metered",
+      description = "Leave others' attachments on the cluster, until a sync without this.")
+  boolean metered;
 
   @Option(
       names = "--peer",
@@ -77,7 +83,7 @@ final class SyncCommand implements Callable<Integer> {
             ? "Not up to date."
             : accessOnly
                 ? "Took grants and keys only, and no documents."
-                : "Up to date as of " + result.asOf() + ".";
+                : "Up to date as of " + result.asOf() + except(result.leftOut()) + ".";
     print(
         verdict,
         new Outcome(
@@ -90,13 +96,18 @@ final class SyncCommand implements Callable<Integer> {
             result.bytesSent(),
             result.bytesReceived(),
             result.problems(),
-            result.warnings()));
+            result.warnings(),
+            result.leftOut()));
     if (finished) {
       return Exit.OK;
     }
     result.problems().forEach(Exit::complain);
     Output.note("Nothing is lost. Sync again later; it goes on from where it stopped.");
     return Exit.NOT_UP_TO_DATE;
+  }
+
+  private static String except(List<String> leftOut) {
+    return leftOut.isEmpty() ? "" : ", except for " + String.join(" and ", leftOut);
   }
 
   private int withPeer(String address, SyncOptions options) {
@@ -113,6 +124,7 @@ final class SyncCommand implements Callable<Integer> {
             result.bytesSent(),
             result.bytesReceived(),
             List.of(),
+            List.of(),
             List.of()));
     return Exit.OK;
   }
@@ -120,6 +132,7 @@ final class SyncCommand implements Callable<Integer> {
   private <T> T withNotices(Function<Device, T> sync) {
     return home.get(
         device -> {
+          device.setMetered(metered);
           T result = sync.apply(device);
           device.status().notices().forEach(Output::warn);
           return result;

@@ -9,15 +9,16 @@ import java.util.List;
 import java.util.Random;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiFunction;
-import java.util.function.Function;
 import java.util.function.Supplier;
 import org.blindrelay.client.background.Scheduler;
+import org.blindrelay.client.coverage.Attachments;
 import org.blindrelay.client.documents.Housekeeper;
 import org.blindrelay.client.internal.Core;
 import org.blindrelay.client.internal.DeviceHome;
 import org.blindrelay.client.internal.Names;
 import org.blindrelay.client.sync.Online;
 import org.blindrelay.client.sync.Syncer;
+import org.blindrelay.format.Hash;
 import org.blindrelay.format.PublicKey;
 import org.blindrelay.reconcile.Link;
 import org.blindrelay.store.Engine;
@@ -194,18 +195,40 @@ public final class Device implements AutoCloseable {
   /** Syncs with the cluster until this device is up to date or the time is up. */
   public SyncResult sync(SyncOptions syncOptions) {
     Online connection = online.get();
-    return sync(
-        syncOptions, connection != null && connection.isOpen() ? connection::sync : syncer()::sync);
+    return syncRun()
+        .run(
+            syncOptions,
+            connection != null && connection.isOpen() ? connection::sync : syncer()::sync,
+            () -> true);
   }
 
-  private SyncResult sync(SyncOptions syncOptions, Function<SyncOptions, SyncResult> clusterSync) {
-    SyncResult result = housekeeper.sync(syncOptions, clusterSync);
-    for (String name : core.with(parts -> parts.erasure().obeyRemovals())) {
-      String warning = "This device was removed from " + name + ", and erased it as was asked.";
-      syncOptions.listener().warning(warning);
-      result = result.withWarning(warning);
-    }
-    return result;
+  /** Attachments that were left earlier give way to an edit, and to going offline. */
+  private SyncResult syncUnasked(Online link, SyncOptions syncOptions) {
+    return syncRun()
+        .run(
+            syncOptions,
+            link::sync,
+            () -> link.isOpen() && !core.with(parts -> parts.standing().hasUnsent()));
+  }
+
+  private SyncRun syncRun() {
+    return new SyncRun(core, housekeeper, this::syncer);
+  }
+
+  /**
+   * Says whether bytes cost money now. While they do, syncs with the cluster leave others'
+   * attachments there. The first complete sync afterwards downloads them. It starts as false.
+   */
+  public void setMetered(boolean metered) {
+    core.run(() -> core.following().coverage().setMetered(metered));
+  }
+
+  /** Downloads an attachment that a metered sync left on the cluster. A new call resumes it. */
+  public void fetchAttachment(
+      String spaceName, String documentName, String attachmentName, SyncOptions syncOptions) {
+    Hash space = core.spaceId(spaceName);
+    new Attachments(core, this::syncer, syncOptions.timeout())
+        .fetch(space, core.documents().attachmentRoots(core, space, documentName, attachmentName));
   }
 
   /**
@@ -226,8 +249,7 @@ public final class Device implements AutoCloseable {
     replaceBackground(null);
     replaceSubscription(null);
     BackgroundSync started =
-        new Scheduler(
-            core, this::stayOnline, (link, each) -> sync(each, link::sync), backgroundOptions);
+        new Scheduler(core, this::stayOnline, this::syncUnasked, backgroundOptions);
     replaceBackground(started);
     return started;
   }

@@ -137,6 +137,9 @@ public interface Document {
   /** The attachments' names, in order. */
   List<String> attachments();
 
+  /** Whether an attachment is on this device. If not, {@link Device#fetchAttachment} gets it. */
+  boolean isDownloaded(String name);
+
   /** Writes out an attachment, and returns its size in bytes. */
   long attachment(String name, OutputStream out);
 }

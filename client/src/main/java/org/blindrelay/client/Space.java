@@ -7,6 +7,7 @@ import java.util.Optional;
 import java.util.function.Consumer;
 import org.blindrelay.access.Role;
 import org.blindrelay.client.internal.Core;
+import org.blindrelay.client.internal.Freeing;
 import org.blindrelay.client.internal.Membership;
 import org.blindrelay.client.internal.SpaceState;
 import org.blindrelay.format.Hash;
@@ -107,6 +108,31 @@ public final class Space {
    */
   public void erase(boolean force) {
     core.run(() -> core.workspace().erasure().erase(id, force));
+  }
+
+  public boolean isFollowed() {
+    return core.transact(() -> core.following().coverage().isFollowed(id));
+  }
+
+  /**
+   * Stops downloading this space's documents. What is here can still be read, but not edited. Work
+   * that waits is still uploaded, and grants, removals and keys still arrive.
+   */
+  public void unfollow() {
+    core.run(() -> core.keyring().setFollowed(id, false));
+  }
+
+  /** Undoes {@link #unfollow} and {@link #freeStorage}: the next sync brings everything back. */
+  public void follow() {
+    core.run(() -> core.keyring().setFollowed(id, true));
+  }
+
+  /**
+   * Unfollows the space, and deletes this device's copy of its documents. Refuses while it holds
+   * work, this device's or a shipmate's, that no complete sync has covered.
+   */
+  public void freeStorage() {
+    core.run(() -> new Freeing(core.workspace(), id).run());
   }
 
   /** Gives effect to held bundles, on every device. Needs the admin role. */

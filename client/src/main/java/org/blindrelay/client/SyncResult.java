@@ -13,6 +13,8 @@ import org.jspecify.annotations.Nullable;
  * @param changesSent changes that were acked
  * @param problems why it is not up to date
  * @param losses proof of each acked item that the host had lost
+ * @param leftOut what "up to date" does not cover, in words for the user: spaces that are not
+ *     followed, and attachments that were left on the cluster. Usually empty.
  */
 public record SyncResult(
     @Nullable Instant asOf,
@@ -23,19 +25,45 @@ public record SyncResult(
     long bytesReceived,
     List<String> problems,
     List<String> warnings,
-    List<Loss> losses) {
+    List<Loss> losses,
+    List<String> leftOut) {
+
+  /** A result that leaves nothing out. */
+  public SyncResult(
+      @Nullable Instant asOf,
+      long completedNanos,
+      long changesSent,
+      long changesReceived,
+      long bytesSent,
+      long bytesReceived,
+      List<String> problems,
+      List<String> warnings,
+      List<Loss> losses) {
+    this(
+        asOf,
+        completedNanos,
+        changesSent,
+        changesReceived,
+        bytesSent,
+        bytesReceived,
+        problems,
+        warnings,
+        losses,
+        List.of());
+  }
 
   /**
    * Whether every change that the device held at the start is acked, and every change in its spaces
-   * that was acked before {@link #asOf} is verified and on its disk.
+   * that was acked before {@link #asOf} is verified and on its disk, but for what is {@link
+   * #leftOut}.
    */
   public boolean upToDate() {
     return asOf != null;
   }
 
-  SyncResult withWarning(String warning) {
+  SyncResult with(List<String> moreWarnings, List<String> notCovered) {
     List<String> more = new ArrayList<>(warnings);
-    more.add(warning);
+    more.addAll(moreWarnings);
     return new SyncResult(
         asOf,
         completedNanos,
@@ -45,6 +73,7 @@ public record SyncResult(
         bytesReceived,
         problems,
         more,
-        losses);
+        losses,
+        notCovered);
   }
 }

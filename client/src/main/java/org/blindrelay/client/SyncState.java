@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param changesReceived changes stored since it was started
  * @param nextAttempt when it tries again, while it is {@link Phase#WAITING}
  * @param problems why the latest sync failed, until one completes
+ * @param leftOut what the latest complete sync did not cover; see {@link SyncResult#leftOut}
  */
 public record SyncState(
     Phase phase,
@@ -21,7 +22,8 @@ public record SyncState(
     long changesSent,
     long changesReceived,
     @Nullable Instant nextAttempt,
-    List<String> problems) {
+    List<String> problems,
+    List<String> leftOut) {
 
   /** What it is doing. */
   public enum Phase {
@@ -41,7 +43,10 @@ public record SyncState(
         switch (phase) {
           case OFFLINE -> "Offline.";
           case SYNCING -> "Syncing.";
-          case UP_TO_DATE -> "Up to date.";
+          case UP_TO_DATE ->
+              leftOut.isEmpty()
+                  ? "Up to date."
+                  : "Up to date, except for " + String.join(" and ", leftOut) + ".";
           case WAITING -> "Could not sync, and will try again.";
           case CLOSED -> "Not syncing.";
         };

@@ -282,8 +282,10 @@ final class Fetcher {
       missing.removeIf(unknown::contains); // A relayed record may have come without its sheets.
     }
     if (!Collections.disjoint(unknown, missing)) {
-      unknown.add(item.id());
-      throw new FormatException("the source lacks one of its parts");
+      if (!intake.sourceMayLackParts()) {
+        unknown.add(item.id());
+      }
+      throw new FormatException("the source lacks one of its attachments");
     }
     for (Hash part : missing) {
       check(intake.giveUpOnPart(item, part), "the source has no readable copy of one of its parts");

@@ -222,7 +222,12 @@ public final class Holdings {
   }
 
   public List<Hash> missingParts(Item item) {
-    return missingParts(item.space(), item.parts(), (part, children) -> children);
+    return missingParts(item.space(), item.parts());
+  }
+
+  /** The parts that are not here, among the roots and all that lies under them. */
+  public List<Hash> missingParts(Hash space, List<Hash> roots) {
+    return missingParts(space, roots, (part, children) -> children);
   }
 
   /** The parts that are not here, among the roots and those of their children that are wanted. */

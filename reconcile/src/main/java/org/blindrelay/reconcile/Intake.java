@@ -28,6 +28,11 @@ public interface Intake {
     return item.isCache();
   }
 
+  /** Whether a source that never had an item's parts can still be read on from. */
+  default boolean sourceMayLackParts() {
+    return false;
+  }
+
   default List<Hash> wantedChildren(Item item, Hash part, List<Hash> children) {
     return children;
   }

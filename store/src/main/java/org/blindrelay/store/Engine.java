@@ -42,6 +42,11 @@ public interface Engine extends AutoCloseable {
   /** Returns once everything written so far has been fsynced. */
   void sync();
 
+  /** Syncs, and gives the room that deleted rows took back to the file system, if it can. */
+  default void shrink() {
+    sync();
+  }
+
   /** Whether the disk has room to take new data safely. Cheap enough to ask before each write. */
   boolean hasRoom();
 

@@ -31,6 +31,11 @@ public abstract class ForwardingEngine implements Engine {
   }
 
   @Override
+  public void shrink() {
+    engine.shrink();
+  }
+
+  @Override
   public boolean hasRoom() {
     return engine.hasRoom();
   }

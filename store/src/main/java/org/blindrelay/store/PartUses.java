@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Lists a space's parts, remembers which were last seen to be needed, and deletes the others. No
- * reply needs to wait for these writes. Only servers use it.
+ * reply needs to wait for these writes. Devices only drop parts.
  */
 public final class PartUses {
   /** That a part was needed in the pass that began at this time, or has been idle since it. */

@@ -62,6 +62,7 @@ public final class Scheduler implements BackgroundSync {
   private volatile @Nullable Online connection;
   private volatile Standing standing = new Standing(Phase.SYNCING, null, null, List.of());
   private volatile long unackedChanges;
+  private volatile List<String> leftOut = List.of();
 
   // Only the control thread touches these.
   private @Nullable Future<?> timer;
@@ -106,7 +107,8 @@ public final class Scheduler implements BackgroundSync {
         changesSent.get(),
         changesReceived.get(),
         phase == Phase.WAITING ? now.nextAttempt : null,
-        now.problems);
+        now.problems,
+        leftOut);
   }
 
   @Override
@@ -218,6 +220,7 @@ public final class Scheduler implements BackgroundSync {
       return;
     }
     backOff.reset();
+    leftOut = result.leftOut();
     boolean more = again || hasUnsent();
     standing =
         new Standing(more ? Phase.SYNCING : Phase.UP_TO_DATE, result.asOf(), null, List.of());

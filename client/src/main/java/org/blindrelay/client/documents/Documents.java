@@ -73,6 +73,11 @@ public final class Documents {
     return new StoredDocument(this, host, space, name);
   }
 
+  /** The parts at the top of an attachment. It takes the host's lock. */
+  public List<Hash> attachmentRoots(SyncHost host, Hash space, String document, String name) {
+    return new StoredDocument(this, host, space, document).rootsOf(name);
+  }
+
   /** The names of a space's documents, in order. Loads each, to leave out deleted ones. */
   public List<String> names(Hash space) {
     Set<Topic> topics = new TreeSet<>(shared.holdings().store().space(space).topics());

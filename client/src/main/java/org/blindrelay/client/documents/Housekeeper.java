@@ -69,7 +69,7 @@ public final class Housekeeper implements AutoCloseable {
       wasUpToDate = false;
     } else if (!options.accessOnly()) {
       wasUpToDate = true;
-      core.run(documents.previews::dropAll);
+      core.run(() -> documents.previews.dropAll(core.following().coverage()::isFollowed));
       core.run(documents.upkeep::takeUpDue);
     }
     resume();
@@ -95,6 +95,10 @@ public final class Housekeeper implements AutoCloseable {
       return new FetchResult(
           got.snapshotAuthor(), got.changesReceived(), bytes + got.bytesReceived(), got.warnings());
     } catch (DocumentFetch.NeedsSync e) {
+      if (!core.transact(() -> core.following().coverage().isFollowed(space))) {
+        throw new BlindrelayException(
+            "that needs the whole space, since " + e.getMessage() + "; follow it and sync", e);
+      }
       warnings.add("synced everything, since " + e.getMessage());
     }
     SyncResult all = completed(sync(options.withAccessOnly(false), syncer::sync));

@@ -5,6 +5,8 @@ import static org.blindrelay.store.Engine.Table.PRIVATE;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
+import org.blindrelay.format.Hash;
 import org.blindrelay.store.Batch;
 import org.blindrelay.store.Engine;
 import org.jspecify.annotations.Nullable;
@@ -55,8 +57,8 @@ final class Previews {
     }
   }
 
-  void dropAll() {
-    List.copyOf(documents()).forEach(this::drop);
+  void dropAll(Predicate<Hash> ofSpace) {
+    List.copyOf(documents()).stream().filter(one -> ofSpace.test(one.space())).forEach(this::drop);
   }
 
   void reload() {

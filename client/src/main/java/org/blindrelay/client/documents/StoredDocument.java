@@ -210,7 +210,16 @@ final class StoredDocument implements Document {
   }
 
   @Override
-  public long attachment(String attachmentName, OutputStream out) {
+  public boolean isDownloaded(String attachmentName) {
+    List<Hash> roots = rootsOf(attachmentName);
+    return locked(() -> host.holdings().missingParts(space, roots).isEmpty());
+  }
+
+  List<Hash> rootsOf(String attachmentName) {
+    return find(attachmentName).content().roots();
+  }
+
+  private Attachment find(String attachmentName) {
     byte[] reference =
         viewExisting(merged -> Optional.ofNullable(merged.attachments().get(attachmentName)))
             .orElseThrow(
@@ -222,20 +231,38 @@ final class StoredDocument implements Document {
                             + "'; it has "
                             + attachments()));
     try {
-      Attachment attachment = Attachment.decode(reference);
+      return Attachment.decode(reference);
+    } catch (FormatException e) {
+      throw malformed(attachmentName, e);
+    }
+  }
+
+  @Override
+  public long attachment(String attachmentName, OutputStream out) {
+    Attachment attachment = find(attachmentName);
+    if (!isDownloaded(attachmentName)) {
+      throw new BlindrelayException(
+          ("attachment '" + attachmentName + "' is not on this device, or is damaged here;")
+              + " fetch it, or sync on a link that is not metered");
+    }
+    try {
       attachment.content().read(attachment.cipher(), ids -> locked(() -> parts(ids)), out);
       return attachment.content().bytes();
     } catch (FormatException e) {
-      throw new BlindrelayException(
-          "attachment '"
-              + attachmentName
-              + "' is malformed ("
-              + e.getMessage()
-              + "); attach it again",
-          e);
+      throw malformed(attachmentName, e);
     } catch (IOException e) {
       throw new BlindrelayException("could not write out '" + attachmentName + "': " + e, e);
     }
+  }
+
+  private static BlindrelayException malformed(String attachmentName, FormatException e) {
+    return new BlindrelayException(
+        "attachment '"
+            + attachmentName
+            + "' is malformed ("
+            + e.getMessage()
+            + "); attach it again",
+        e);
   }
 
   /** Returns how many it stored. */

@@ -110,10 +110,21 @@ public final class Administration {
     DirectoryEntry revoked = new DirectoryEntry(entry.name(), entry.keys(), null, true);
     workspace.engine.write(directory.put(revoked, new Batch()));
     List<String> removedFrom = new ArrayList<>();
+    List<String> behind = new ArrayList<>();
     for (Hash space : administeredSpaces()) {
-      if (removeFrom(space, device, erase)) {
-        removedFrom.add(requireNonNull(workspace.spaces.current(space)).label());
+      String label = requireNonNull(workspace.spaces.current(space)).label();
+      if (workspace.coverage.isBehind(space)
+          && workspace.membership(space).isWorthRemoving(device)) {
+        behind.add(label);
+      } else if (removeFrom(space, device, erase)) {
+        removedFrom.add(label);
       }
+    }
+    if (!behind.isEmpty()) {
+      workspace.engine.sync();
+      throw new BlindrelayException(
+          (name + " is revoked, but is still in " + String.join(", ", behind))
+              + ", which this device had unfollowed. Follow those, sync, and revoke it again.");
     }
     return removedFrom;
   }

@@ -5,6 +5,7 @@ import java.util.Map;
 import org.blindrelay.access.AccessRecord;
 import org.blindrelay.access.Role;
 import org.blindrelay.access.SpaceAccess;
+import org.blindrelay.client.coverage.Coverage;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.BundleHeader;
 import org.blindrelay.format.ChangeContext;
@@ -29,11 +30,14 @@ public final class DeviceKeyring implements Keyring {
   private final PublicKey self;
   private final EpochKeys keys;
   private final Recorder recorder;
+  private final Coverage coverage;
   private final Holds holds;
   private final MemberNames names;
   private final Map<Hash, Choice> choices = new LruMap<>(MAX_CACHED_SPACES);
 
-  DeviceKeyring(Holdings holdings, PublicKey self, EpochKeys keys, Recorder recorder) {
+  DeviceKeyring(
+      Holdings holdings, PublicKey self, EpochKeys keys, Recorder recorder, Coverage coverage) {
+    this.coverage = coverage;
     this.holdings = holdings;
     this.self = self;
     this.keys = keys;
@@ -47,6 +51,10 @@ public final class DeviceKeyring implements Keyring {
     SpaceAccess access = holdings.access(space);
     Choice choice = choices.get(space);
     if (choice == null || !choice.stamp.equals(access.stamp())) {
+      if (!coverage.isFollowed(space)) {
+        throw new BlindrelayException(
+            "This device does not follow that space. Follow it and sync, then edit.");
+      }
       Hash grant = recorder.authority(access, Role.WRITER);
       Hash epoch = currentEpoch(access);
       ChangeContext context =
@@ -123,6 +131,16 @@ public final class DeviceKeyring implements Keyring {
   @Override
   public String deviceName(Hash space, PublicKey device) {
     return names.of(holdings.access(space), device);
+  }
+
+  @Override
+  public boolean isBehind(Hash space) {
+    return coverage.isBehind(space);
+  }
+
+  public void setFollowed(Hash space, boolean followed) {
+    choices.remove(space);
+    coverage.setFollowed(space, followed);
   }
 
   List<Hash> heldBundles(Hash space) {

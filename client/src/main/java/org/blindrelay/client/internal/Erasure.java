@@ -53,6 +53,7 @@ public final class Erasure {
     for (Rows rows : List.of(Rows.KEY, Rows.KEPT, Rows.HELD)) {
       rows.deleteAll(engine, batch, space);
     }
+    workspace.coverage.forget(batch, space);
     workspace.spaces.forget(state, batch);
     workspace.documents.erase(space);
     workspace.outbox.erase(space);

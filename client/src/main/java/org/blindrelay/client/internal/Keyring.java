@@ -34,6 +34,9 @@ public interface Keyring {
   /** What {@link #accessVersion} will be once every bundle that a removal keeps is stored. */
   byte[] settledAccessVersion(Hash space);
 
+  /** Whether the space is not followed, or has not been synced since it was not. */
+  boolean isBehind(Hash space);
+
   /** The name under which a device was granted access, or else the start of its id. */
   String deviceName(Hash space, PublicKey device);
 }

@@ -183,6 +183,11 @@ public final class Membership {
     Map<PublicKey, Set<Hash>> heads = new TreeMap<>();
     devices.forEach(device -> heads.put(device, new LinkedHashSet<>()));
     if (!devices.isEmpty()) {
+      if (workspace.coverage.isBehind(space)) {
+        throw new BlindrelayException(
+            "That space was unfollowed, and a removal would hold every edit that this device lacks."
+                + " Follow it and sync first.");
+      }
       Set<Hash> unreadable = new KeyGaps(workspace, access()).waitingBundles();
       StoredBundles.forEach(
           workspace.holdings.store().space(space),

@@ -43,6 +43,11 @@ public record SpaceState(
         .toBytes();
   }
 
+  /** The same, for a log that is about to be written anew. */
+  SpaceState unexamined() {
+    return new SpaceState(id, 0, name, role, lacksKeys, hasRemovals);
+  }
+
   /** The name, or the start of the id while that is unknown. */
   public String label() {
     return name.isEmpty() ? id.brief() : name;

@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.function.Consumer;
 import org.blindrelay.access.Organization;
+import org.blindrelay.client.coverage.Coverage;
 import org.blindrelay.client.documents.Documents;
 import org.blindrelay.client.sync.Following;
 import org.blindrelay.client.sync.Outbox;
@@ -29,6 +30,7 @@ public final class Workspace {
   final Documents documents;
   final Spaces spaces;
   final Following following;
+  final Coverage coverage;
   final Directory directory;
   final Administration administration;
 
@@ -42,10 +44,11 @@ public final class Workspace {
     outbox = new Outbox(holdings);
     keys = new EpochKeys(holdings, identity.secrets());
     recorder = new Recorder(holdings, outbox, keys, identity.signer(), random);
-    keyring = new DeviceKeyring(holdings, identity.id(), keys, recorder);
-    documents = new Documents(holdings, outbox, keyring, identity.signer(), random, bundleLimit);
     spaces = new Spaces(this);
     following = new Following(holdings, identity.id(), spaces::isKnownMember);
+    coverage = following.coverage();
+    keyring = new DeviceKeyring(holdings, identity.id(), keys, recorder, coverage);
+    documents = new Documents(holdings, outbox, keyring, identity.signer(), random, bundleLimit);
     directory = new Directory(this);
     administration = new Administration(this);
   }

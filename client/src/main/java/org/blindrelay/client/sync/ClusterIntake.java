@@ -1,7 +1,10 @@
 package org.blindrelay.client.sync;
 
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
+import org.blindrelay.client.coverage.Coverage;
+import org.blindrelay.format.Bundle;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.Item;
 import org.blindrelay.store.Batch;
@@ -16,6 +19,7 @@ final class ClusterIntake extends DeviceIntake {
   final Audits audits;
   private final Tally tally;
   private final boolean linkHasDropped;
+  private final boolean metered;
   private final Map<Hash, Failure> failures = new LinkedHashMap<>();
 
   ClusterIntake(SyncHost host, Tally tally, Audits audits, boolean linkHasDropped) {
@@ -23,6 +27,7 @@ final class ClusterIntake extends DeviceIntake {
     this.audits = audits;
     this.tally = tally;
     this.linkHasDropped = linkHasDropped;
+    this.metered = host.following().coverage().isMetered();
   }
 
   /** A message for each item that no replica has supplied, by its id. */
@@ -40,14 +45,31 @@ final class ClusterIntake extends DeviceIntake {
 
   @Override
   public void store(Item item) {
-    holdings().admit(item, new Batch());
+    Batch batch = new Batch();
+    if (leavesParts(item) && !holdings().missingParts(item).isEmpty()) {
+      // This device could not upload it again, so the sync first sees two replicas vouch for it.
+      host.following().coverage().putBare(batch, new Coverage.Bare(item.space(), item.id()));
+      if (!host.outbox().contains(item.space(), item.id())) {
+        host.outbox().put(batch, Outbox.Entry.of(item, true));
+      }
+    }
+    holdings().admit(item, batch);
     tally.stored(item);
+  }
+
+  @Override
+  public List<Hash> wantedParts(Item item) {
+    return leavesParts(item) ? List.of() : super.wantedParts(item);
+  }
+
+  private boolean leavesParts(Item item) {
+    return metered && item instanceof Bundle;
   }
 
   /** After a drop, some of the parts may be here already. */
   @Override
   public boolean takesRidingParts() {
-    return !linkHasDropped;
+    return !linkHasDropped && !metered;
   }
 
   @Override

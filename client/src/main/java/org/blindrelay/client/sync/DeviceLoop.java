@@ -6,6 +6,7 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
+import org.blindrelay.client.coverage.Coverage;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.reconcile.Dialer;
 import org.blindrelay.reconcile.Loop;
@@ -51,10 +52,24 @@ final class DeviceLoop implements Loop {
       new PriorityQueue<>(
           Comparator.<Scheduled>comparingLong(timer -> timer.dueMillis)
               .thenComparingLong(timer -> timer.order));
+  private final Coverage coverage;
+  private int coverageVersion;
+  private Runnable restart = DeviceLoop::refuseToGoOn;
   private long scheduled;
 
   DeviceLoop(SyncHost host) {
     this.host = host;
+    this.coverage = host.following().coverage();
+    this.coverageVersion = coverage.version();
+  }
+
+  /** Sets what starts the work anew when a space is followed or freed. Otherwise it fails. */
+  void whenOutdated(Runnable restart) {
+    this.restart = restart;
+  }
+
+  private static void refuseToGoOn() {
+    throw new BlindrelayException("the spaces to follow changed during the sync; sync again");
   }
 
   ClusterSync.Environment environment(Dialer dialer) {
@@ -83,6 +98,10 @@ final class DeviceLoop implements Loop {
       Runnable first = await();
       host.transact(
           () -> {
+            if (coverageVersion != coverage.version()) {
+              coverageVersion = coverage.version();
+              restart.run();
+            }
             long end = nowMillis() + MAX_TURN_MILLIS;
             for (Runnable task = first; task != null; ) {
               task.run();

@@ -59,8 +59,9 @@ final class Download {
     round.host.random().nextBytes(random);
     this.nonce = Wire.bytes(random);
     for (Hash id : ids) {
+      Topic read = topic != null ? topic : round.host.following().topic(id, round.host.outbox());
       spaces.add(
-          new SpaceDownload(this, round, intake, id, topic, held.getOrDefault(id, List.of())));
+          new SpaceDownload(this, round, intake, id, read, held.getOrDefault(id, List.of())));
     }
     unfinished = spaces.size();
   }

@@ -3,10 +3,13 @@ package org.blindrelay.client.sync;
 import java.util.LinkedHashSet;
 import java.util.Set;
 import java.util.function.Predicate;
+import org.blindrelay.client.coverage.Coverage;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.Notice;
 import org.blindrelay.format.PublicKey;
+import org.blindrelay.format.Topic;
 import org.blindrelay.reconcile.Holdings;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Which spaces a device syncs, as its inbox and the access records that it holds say. The list is
@@ -14,6 +17,7 @@ import org.blindrelay.reconcile.Holdings;
  */
 public final class Following {
   private final Holdings holdings;
+  private final Coverage coverage;
   private final PublicKey self;
   private final Predicate<Hash> knownMember;
   private Set<Hash> spaces = Set.of();
@@ -21,9 +25,22 @@ public final class Following {
 
   /** {@code knownMember} may say no when it cannot tell without loading the access records. */
   public Following(Holdings holdings, PublicKey self, Predicate<Hash> knownMember) {
+    this.coverage = new Coverage(holdings.store().engine());
     this.holdings = holdings;
     this.self = self;
     this.knownMember = knownMember;
+  }
+
+  public Coverage coverage() {
+    return coverage;
+  }
+
+  /**
+   * What to read of a space: everything, or if it is not followed its access records. Bundles leave
+   * the outbox only under cursors that cover them, so while there are any it is read in full.
+   */
+  @Nullable Topic topic(Hash space, Outbox outbox) {
+    return coverage.isFollowed(space) || outbox.holdsBundles(space) ? null : Topic.ACCESS;
   }
 
   /** Those it is a member of, or may be: the grant has yet to come, or a record is damaged. */

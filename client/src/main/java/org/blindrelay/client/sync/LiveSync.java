@@ -64,6 +64,11 @@ public final class LiveSync {
     startNext();
   }
 
+  /** Forgets every request that is under way. A new connection starts a sync. */
+  void reconnect() {
+    connector.drop("the spaces to follow have changed");
+  }
+
   /** Disconnects, without touching the store. */
   public void stop() {
     if (running != null) {
@@ -158,6 +163,9 @@ public final class LiveSync {
     try {
       Hash space = Wire.hash(push.getSpace());
       if (holdings.store().space(space).holds(Wire.hash(push.getId()))) {
+        return;
+      }
+      if (!host.following().coverage().isFollowed(space)) {
         return;
       }
       item = holdings.verifier().verify(space, push.getItem().toByteArray());

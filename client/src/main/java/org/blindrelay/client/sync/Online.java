@@ -22,6 +22,7 @@ public final class Online implements Subscription {
   Online(SyncHost host, Dialer dialer, SyncListener listener) {
     this.loop = new DeviceLoop(host);
     this.live = host.transact(() -> new LiveSync(host, loop.environment(dialer), listener));
+    loop.whenOutdated(live::reconnect);
     Thread thread = new Thread(() -> run(listener), "blindrelay-online");
     thread.setDaemon(true);
     thread.start();

@@ -151,6 +151,15 @@ public final class Outbox {
     return entries().stream().filter(entry -> !entry.saved && entry.kind != Kind.CACHE).count();
   }
 
+  /** Whether any of a space's work has yet to be acked, or to be covered by a complete sync. */
+  public boolean awaitsCluster(Hash space) {
+    return entries(space).stream().anyMatch(entry -> entry.kind != Kind.CACHE);
+  }
+
+  boolean holdsBundles(Hash space) {
+    return entries(space).stream().anyMatch(entry -> entry.kind == Kind.BUNDLE);
+  }
+
   /** Forgets a space's items, acked or not. */
   public void erase(Hash space) {
     remove(entries(space));

@@ -169,7 +169,7 @@ public final class PeerSync implements Link.Listener {
       if (space != null) {
         pulling = true;
         // Only access records are taken until they show that this device belongs in the space.
-        pull(from, space, host.following().isMember(space) ? null : Topic.ACCESS);
+        pull(from, space, wantsAll(space) ? null : Topic.ACCESS);
         return;
       }
       offered.remove();
@@ -179,6 +179,10 @@ public final class PeerSync implements Link.Listener {
         finish();
       }
     }
+  }
+
+  private boolean wantsAll(Hash space) {
+    return host.following().isMember(space) && host.following().coverage().isFollowed(space);
   }
 
   private void pull(PublicKey from, Hash space, @Nullable Topic topic) {
@@ -193,7 +197,7 @@ public final class PeerSync implements Link.Listener {
             }
             problems.add("space " + host.describe(space) + ": " + ended.failure());
           }
-          if (topic != null && host.following().isMember(space)) {
+          if (topic != null && wantsAll(space)) {
             pull(from, space, null);
           } else {
             loop.execute(() -> pullNext(from));
@@ -232,6 +236,12 @@ public final class PeerSync implements Link.Listener {
     @Override
     public List<Hash> wantedChildren(Item item, Hash part, List<Hash> children) {
       return children;
+    }
+
+    /** A shipmate on a metered link may have left attachments on the cluster. */
+    @Override
+    public boolean sourceMayLackParts() {
+      return true;
     }
 
     /** The cluster could never ack it, so it must not enter the outbox. */

@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import org.blindrelay.client.sync.Outbox.Entry;
+import org.blindrelay.format.Bundle;
 import org.blindrelay.format.ClusterMap;
 import org.blindrelay.format.FormatException;
 import org.blindrelay.format.Hash;
@@ -111,7 +112,11 @@ final class SpaceUpload {
     for (Entry entry : new ArrayList<>(unacked.values())) {
       boolean lacking = everything || lacked.contains(entry.id());
       Item item = lacking ? upload.acks.itemToSend(entry) : null;
-      if (item != null) {
+      if (item instanceof Bundle && holdings.missingParts(item).stream().anyMatch(lacked::contains)) {
+        refusals.add(
+            ("neither they nor this device have the attachment of item " + entry.id())
+                + "; a device that has it must sync");
+      } else if (item != null) {
         List<Hash> parts = holdings.reachableParts(item);
         parts.removeIf(part -> !(everything || lacked.contains(part)) || !plannedParts.add(part));
         plan.add(item, parts);

@@ -120,6 +120,16 @@ public final class SqliteEngine implements Engine {
   }
 
   @Override
+  public synchronized void shrink() {
+    sync();
+    try {
+      SqliteFile.shrink(connection, file.toFile().getUsableSpace());
+    } catch (SQLException e) {
+      throw failed(e);
+    }
+  }
+
+  @Override
   public boolean hasRoom() {
     return room.hasRoom();
   }

@@ -45,6 +45,9 @@ final class SqliteFile {
     try (Statement sql = connection.createStatement()) {
       // Before the first read, so that the log's index lives in memory and not in a third file.
       sql.executeUpdate("PRAGMA locking_mode = EXCLUSIVE; PRAGMA page_size = " + PAGE_BYTES);
+      if (number(sql, "page_count") == 0) {
+        sql.executeUpdate("PRAGMA auto_vacuum = INCREMENTAL");
+      }
       sql.executeUpdate("PRAGMA synchronous = " + (fsync ? "FULL" : "OFF"));
       sql.executeUpdate(
           "PRAGMA fullfsync = ON; PRAGMA journal_mode = WAL; PRAGMA temp_store = MEMORY"
@@ -63,6 +66,33 @@ final class SqliteFile {
     } catch (SQLException e) {
       connection.close();
       throw e;
+    }
+  }
+
+  /**
+   * Cuts off the free pages. A file from before that was possible is rewritten once, if it fits.
+   */
+  static void shrink(Connection connection, long usableBytes) throws SQLException {
+    connection.setAutoCommit(true);
+    try (Statement sql = connection.createStatement()) {
+      long free = number(sql, "freelist_count");
+      if (number(sql, "auto_vacuum") != 0) {
+        for (int step = LOG_BYTES / PAGE_BYTES; free > 0; free -= step) {
+          sql.executeUpdate("PRAGMA incremental_vacuum(" + step + ")");
+        }
+      } else if (usableBytes > 2 * (number(sql, "page_count") - free) * PAGE_BYTES + LOG_BYTES) {
+        sql.executeUpdate("PRAGMA auto_vacuum = INCREMENTAL; PRAGMA temp_store = FILE; VACUUM");
+        sql.executeUpdate("PRAGMA temp_store = MEMORY");
+      }
+      sql.executeUpdate("PRAGMA wal_checkpoint(TRUNCATE)");
+    } finally {
+      connection.setAutoCommit(false);
+    }
+  }
+
+  private static long number(Statement sql, String pragma) throws SQLException {
+    try (ResultSet row = sql.executeQuery("PRAGMA " + pragma)) {
+      return row.getLong(1);
     }
   }
 
@@ -90,10 +120,7 @@ final class SqliteFile {
   }
 
   private static void ensureSchema(Statement sql) throws SQLException {
-    int version;
-    try (ResultSet row = sql.executeQuery("PRAGMA user_version")) {
-      version = row.getInt(1);
-    }
+    long version = number(sql, "user_version");
     if (version == 0) {
       sql.executeUpdate("BEGIN");
       for (Table table : Table.values()) {

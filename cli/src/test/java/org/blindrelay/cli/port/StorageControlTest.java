@@ -1,0 +1,223 @@
+package org.blindrelay.cli.port;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.blindrelay.cli.port.Port.SYNC;
+import static org.blindrelay.cli.port.Port.sync;
+
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Random;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.IntStream;
+import org.blindrelay.client.Device;
+import org.blindrelay.client.Document;
+import org.blindrelay.client.PeerServer;
+import org.blindrelay.client.Space;
+import org.blindrelay.client.SyncListener;
+import org.blindrelay.client.SyncResult;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class StorageControlTest {
+  private static final byte[] PHOTO = new byte[200_000];
+  private static final byte[] FILM = new byte[3_000_000];
+
+  private static Port port;
+
+  @BeforeAll
+  static void start(@TempDir Path dir) {
+    new Random(1).nextBytes(PHOTO);
+    new Random(2).nextBytes(FILM);
+    port = new Port(dir);
+  }
+
+  @AfterAll
+  static void stop() {
+    port.close();
+  }
+
+  private static byte[] read(Document document, String name) {
+    ByteArrayOutputStream out = new ByteArrayOutputStream();
+    document.attachment(name, out);
+    return out.toByteArray();
+  }
+
+  private static void meet(Device caller, Device host) {
+    try (PeerServer server =
+        host.servePeers(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0))) {
+      caller.syncWithPeer("127.0.0.1:" + server.port(), SYNC);
+    }
+  }
+
+  @Test
+  void aFreedSpaceTakesNoRoomIsNamedAsLeftOutAndComesBackWhole() throws IOException {
+    Device author = port.writer("old");
+    Device tablet = port.writer("old");
+    Document log = author.space("old").document("log");
+    log.attach("film", FILM);
+    sync(author);
+    tablet.space("old").document("own").put("{\"n\": 1}");
+    sync(tablet);
+    tablet.subscribe(new SyncListener() {});
+    tablet.space("old").freeStorage();
+    assertThat(Files.size(port.home(tablet.name()).resolve("store.db"))).isLessThan(500_000);
+
+    log.put("{\"later\": true}");
+    sync(author);
+    meet(tablet, author);
+    assertThat(sync(tablet).leftOut()).containsExactly("space old");
+    tablet = port.restart(tablet);
+    Space space = tablet.space("old");
+    assertThat(space.documents()).isEmpty();
+    assertThatThrownBy(() -> space.document("log").read()).hasMessageContaining("unfollowed");
+    assertThatThrownBy(() -> space.document("log").put("{}")).hasMessageContaining("not follow");
+
+    space.follow();
+    assertThat(sync(tablet).leftOut()).isEmpty();
+    assertThat(space.document("log").json()).isEqualTo(log.json());
+    assertThat(read(space.document("log"), "film")).isEqualTo(FILM);
+    space.document("own").edit(edit -> edit.increment("/n", 1));
+    Port.meet(tablet, author);
+    assertThat(author.space("old").document("own").json()).isEqualTo("{\"n\":2}");
+  }
+
+  @Test
+  void unsavedWorkOwnOrAShipmatesIsNeverFreedAndIsStillSentOnceUnfollowed() {
+    Device author = port.writer("keep");
+    Device carrier = port.writer("keep");
+    author.space("keep").document("log").put("{\"n\": 1}");
+    assertThatThrownBy(author.space("keep")::freeStorage).hasMessageContaining("nothing was");
+    meet(carrier, author);
+    assertThatThrownBy(carrier.space("keep")::freeStorage).hasMessageContaining("nothing was");
+    assertThat(carrier.space("keep").isFollowed()).isTrue();
+
+    carrier.space("keep").unfollow();
+    assertThat(sync(carrier).changesSent()).isEqualTo(1);
+    carrier.space("keep").freeStorage();
+    assertThat(carrier.space("keep").documents()).isEmpty();
+  }
+
+  @Test
+  void freeingDuringASyncLeavesNoCursorPastWhatWasDeleted() throws InterruptedException {
+    Device author = port.writer("race");
+    Device tablet = port.writer("race");
+    tablet.subscribe(new SyncListener() {});
+    AtomicBoolean done = new AtomicBoolean();
+    Thread freer =
+        new Thread(
+            () -> {
+              while (!done.get()) {
+                tablet.space("race").freeStorage();
+                tablet.space("race").follow();
+                sync(tablet);
+              }
+            });
+    freer.start();
+    for (int i = 0; i < 15; i++) {
+      author.space("race").document("d" + i).attach("photo", PHOTO);
+      sync(author);
+      tablet.space("race").freeStorage();
+      tablet.space("race").follow();
+    }
+    done.set(true);
+    freer.join();
+    sync(tablet);
+    assertThat(tablet.space("race").documents()).hasSize(15);
+  }
+
+  @Test
+  void aRemovalWaitsUntilTheSpaceIsBackSoThatItHoldsNoSavedEdit() {
+    Device leaver = port.writer("crew");
+    leaver.space("crew").document("log").put("{\"n\": 1}");
+    sync(leaver);
+    sync(port.admin);
+    Space space = port.admin.space("crew");
+    space.freeStorage();
+    assertThatThrownBy(() -> port.admin.organization().revoke(leaver.name(), false))
+        .hasMessageContaining("still in crew");
+    space.follow();
+    assertThatThrownBy(() -> space.remove(leaver.name())).hasMessageContaining("sync first");
+    sync(port.admin);
+    port.admin.organization().revoke(leaver.name(), false);
+    assertThat(space.held()).isEmpty();
+    assertThat(space.document("log").json()).isEqualTo("{\"n\":1}");
+  }
+
+  @Test
+  void aMeteredSyncLeavesAttachmentsUntilTheyAreAskedForOrTheLinkIsFree() {
+    Device author = port.writer("satellite");
+    Device tablet = port.writer("satellite");
+    author.space("satellite").document("log").attach("photo", PHOTO);
+    author.space("satellite").document("log").attach("film", FILM);
+    sync(author);
+    tablet.setMetered(true);
+    SyncResult metered = sync(tablet);
+    assertThat(metered.bytesReceived()).isLessThan(30_000);
+    assertThat(metered.leftOut()).containsExactly("some attachments");
+    Document log = tablet.space("satellite").document("log");
+    assertThat(log.isDownloaded("photo")).isFalse();
+    assertThatThrownBy(() -> read(log, "photo")).hasMessageContaining("not on this device");
+
+    log.put("{\"seen\": true}");
+    assertThat(sync(tablet).changesSent()).isEqualTo(1);
+    tablet.fetchAttachment("satellite", "log", "photo", SYNC);
+    assertThat(read(log, "photo")).isEqualTo(PHOTO);
+    assertThat(log.isDownloaded("film")).isFalse();
+
+    Device ashore = port.restart(tablet);
+    assertThat(sync(ashore).leftOut()).isEmpty();
+    assertThat(read(ashore.space("satellite").document("log"), "film")).isEqualTo(FILM);
+  }
+
+  @Test
+  void aShipmateTakesNoBundleWithoutItsAttachmentButTakesTheRest() {
+    Device author = port.writer("relay");
+    Device metered = port.writer("relay");
+    Device shipmate = port.writer("relay");
+    author.space("relay").document("log").attach("photo", PHOTO);
+    sync(author);
+    metered.setMetered(true);
+    sync(metered);
+    metered.space("relay").document("own").put("{\"n\": 1}");
+    assertThatThrownBy(() -> meet(shipmate, metered))
+        .hasMessageContaining("everything else was copied")
+        .hasMessageContaining("lacks one of its attachments");
+    assertThat(shipmate.space("relay").documents()).containsExactly("own");
+    assertThat(sync(shipmate).changesSent()).isEqualTo(1);
+    assertThat(read(shipmate.space("relay").document("log"), "photo")).isEqualTo(PHOTO);
+  }
+
+  @Test
+  void aHostThatLostAnAttachmentGetsNoAckForItUntilADeviceThatHasItSyncs() {
+    Device author = port.writer("heal");
+    Device metered = port.writer("heal");
+    port.cluster.down();
+    IntStream.range(0, 3).forEach(port.cluster::backup);
+    port.cluster.up();
+    author.space("heal").document("log").attach("photo", PHOTO);
+    sync(author);
+    metered.setMetered(true);
+    sync(metered);
+    port.cluster.down();
+    IntStream.range(0, 3).forEach(port.cluster::restore);
+    port.cluster.up();
+
+    metered.space("heal").document("own").put("{\"n\": 1}");
+    SyncResult stuck = metered.sync(SYNC.withTimeout(Duration.ofSeconds(3)));
+    assertThat(stuck.upToDate()).isFalse();
+    assertThat(stuck.problems()).anyMatch(text -> text.contains("a device that has it must sync"));
+    sync(author);
+    assertThat(author.space("heal").document("own").exists()).isTrue();
+    sync(metered);
+    metered.fetchAttachment("heal", "log", "photo", SYNC);
+    assertThat(read(metered.space("heal").document("log"), "photo")).isEqualTo(PHOTO);
+  }
+}

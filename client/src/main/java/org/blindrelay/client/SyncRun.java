@@ -1,0 +1,45 @@
+package org.blindrelay.client;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.blindrelay.client.coverage.Attachments;
+import org.blindrelay.client.coverage.Coverage;
+import org.blindrelay.client.documents.Housekeeper;
+import org.blindrelay.client.internal.Core;
+import org.blindrelay.client.sync.Syncer;
+
+/** What a device does around a sync with the cluster, and its account of what that covered. */
+record SyncRun(Core core, Housekeeper housekeeper, Supplier<Syncer> syncers) {
+  /** {@code hasTime} says whether to go on downloading attachments that were left earlier. */
+  SyncResult run(
+      SyncOptions options, Function<SyncOptions, SyncResult> clusterSync, BooleanSupplier hasTime) {
+    Coverage coverage = core.following().coverage();
+    int version = coverage.version();
+    SyncResult result = housekeeper.sync(options, clusterSync);
+    List<String> warnings = new ArrayList<>();
+    for (String name : core.with(parts -> parts.erasure().obeyRemovals())) {
+      warnings.add("This device was removed from " + name + ", and erased it as was asked.");
+    }
+    if (result.upToDate() && !options.accessOnly()) {
+      core.run(() -> coverage.completed(version));
+      warnings.addAll(new Attachments(core, syncers, options.timeout()).fetchAll(hasTime));
+    }
+    warnings.forEach(options.listener()::warning);
+    return result.with(warnings, core.transact(() -> leftOut(coverage, options)));
+  }
+
+  private List<String> leftOut(Coverage coverage, SyncOptions options) {
+    if (options.accessOnly()) {
+      return List.of("all documents");
+    }
+    List<String> leftOut = new ArrayList<>();
+    coverage.spacesBehind().forEach(space -> leftOut.add("space " + core.describe(space)));
+    if (!coverage.bareAfter(null, 1).isEmpty()) {
+      leftOut.add("some attachments");
+    }
+    return leftOut;
+  }
+}

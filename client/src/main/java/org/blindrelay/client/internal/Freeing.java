@@ -1,0 +1,122 @@
+package org.blindrelay.client.internal;
+
+import static org.blindrelay.store.Engine.Table.PRIVATE;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.blindrelay.access.Chunks;
+import org.blindrelay.client.coverage.Coverage;
+import org.blindrelay.format.BlindrelayException;
+import org.blindrelay.format.Bundle;
+import org.blindrelay.format.Hash;
+import org.blindrelay.format.Item;
+import org.blindrelay.format.Part;
+import org.blindrelay.format.Topic;
+import org.blindrelay.store.Batch;
+import org.blindrelay.store.Engine;
+import org.blindrelay.store.LogEntry;
+import org.blindrelay.store.PartUses;
+import org.blindrelay.store.SpaceStore;
+
+/**
+ * Deletes a space's documents from a device that stays its member. Its access records and keys
+ * remain. Nothing goes while any of the space's work is in the outbox.
+ *
+ * <p>After a crash at any point the space is whole, or is unfollowed and lacks only what a sync
+ * would fetch: its cursors go in the same write as its items.
+ */
+public final class Freeing {
+  private static final int PAGE_ENTRIES = 1024;
+
+  /** Deleting overwrites, so a step needs as much room as it frees: about 8 MB. */
+  private static final int PARTS_PER_STEP = 128;
+
+  private final Workspace workspace;
+  private final Engine engine;
+  private final Coverage coverage;
+  private final Hash space;
+  private int partsDropped;
+
+  public Freeing(Workspace workspace, Hash space) {
+    this.workspace = workspace;
+    this.engine = workspace.engine;
+    this.coverage = workspace.coverage;
+    this.space = space;
+  }
+
+  public void run() {
+    SpaceState state = workspace.spaces.current(space);
+    if (state == null || state.role() == null) {
+      throw new BlindrelayException(
+          "This device is no member of that space, and could not fetch it again. 'space erase'"
+              + " deletes it for good.");
+    } else if (workspace.documents.unsealedChanges(space) > 0
+        || workspace.outbox.awaitsCluster(space)
+        || workspace.holdings.isAccessDamaged(space)) {
+      throw new BlindrelayException(
+          state.label()
+              + " holds work that no complete sync has covered, so nothing was deleted. Sync with"
+              + " the cluster first.");
+    }
+    workspace.keyring.setFollowed(space, false);
+    coverage.outdateRunningSyncs();
+    dropAttachments();
+    keepOnlyAccessRecords(state);
+    engine.shrink();
+  }
+
+  private SpaceStore stored() {
+    return workspace.holdings.store().space(space);
+  }
+
+  /** They are most of the bytes, and go in small steps, which a nearly full disk has room for. */
+  private void dropAttachments() {
+    for (long after = 0; after < stored().end().position(); after += PAGE_ENTRIES) {
+      for (LogEntry entry : stored().log(after, PAGE_ENTRIES)) {
+        if (entry.partCount() > 0
+            && workspace.holdings.item(space, entry.position()) instanceof Bundle bundle) {
+          Chunks.of(workspace.holdings.reachableParts(bundle), PARTS_PER_STEP)
+              .forEach(parts -> drop(bundle, parts));
+        }
+      }
+    }
+    engine.sync();
+  }
+
+  private void drop(Bundle bundle, List<Hash> parts) {
+    engine.write(coverage.putBare(new Batch(), new Coverage.Bare(space, bundle.id())));
+    parts.forEach(new PartUses(workspace.holdings.store(), space)::drop);
+    partsDropped += parts.size();
+    if (partsDropped >= PARTS_PER_STEP) {
+      engine.sync();
+      partsDropped = 0;
+    }
+  }
+
+  private void keepOnlyAccessRecords(SpaceState state) {
+    List<Item> records = new ArrayList<>();
+    List<Part> sheets = new ArrayList<>();
+    for (long position : stored().positions(Topic.ACCESS, 0, Integer.MAX_VALUE)) {
+      Item record = workspace.holdings.item(space, position);
+      if (record != null) {
+        records.add(record);
+        for (Hash id : workspace.holdings.reachableParts(record)) {
+          byte[] sheet = stored().part(id);
+          if (sheet != null) {
+            sheets.add(Part.decode(sheet));
+          }
+        }
+      }
+    }
+    workspace.documents.erase(space);
+    workspace.outbox.erase(space);
+    Batch batch = new Batch().put(PRIVATE, Rows.SPACE.key(space), state.unexamined().encode());
+    Rows.KEPT.deleteAll(engine, batch, space);
+    Rows.HELD.deleteAll(engine, batch, space);
+    coverage.dropBare(batch, space);
+    workspace.holdings.store().erase(space, batch);
+    sheets.forEach(stored()::addPart);
+    records.forEach(record -> stored().add(record, new Batch()));
+    workspace.reload();
+  }
+}
