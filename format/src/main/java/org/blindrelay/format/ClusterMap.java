@@ -148,6 +148,7 @@ public record ClusterMap(
     check(
         !partitions.isEmpty() && partitions.size() <= MAX_PARTITIONS,
         "a cluster map needs from 1 to 65,536 partitions");
+    check(nodes.stream().anyMatch(node -> !node.state.isGone()), "a cluster map has no nodes left");
     Set<PublicKey> keys = new HashSet<>();
     for (Node node : nodes) {
       check(keys.add(node.key), "two nodes have the same key");

@@ -19,6 +19,8 @@ import org.jspecify.annotations.Nullable;
  * update ends with the hash of the whole, so one that meets a map of another history is refused.
  */
 public final class MapCodec {
+  private static final int WHOLE = 0;
+  private static final int UPDATE = 1;
   private static final List<State> STATES =
       List.of(State.ACTIVE, State.DRAINING, State.LOST, State.RETIRED);
 
@@ -34,12 +36,20 @@ public final class MapCodec {
 
   /** What the holder of an older version lacks. Version 0 lacks everything. */
   public static byte[] update(ClusterMap map, long since) {
-    return write(new Encoder(), map, since).id(digest(map)).toBytes();
+    return write(new Encoder().u8(since <= 0 ? WHOLE : UPDATE), map, since)
+        .id(digest(map))
+        .toBytes();
+  }
+
+  /** Whether an update needs no older map. */
+  public static boolean isWhole(byte[] update) {
+    return update.length > 0 && update[0] == WHOLE;
   }
 
   /** Returns the map that an update describes, or throws {@link FormatException}. */
-  public static ClusterMap apply(@Nullable ClusterMap base, byte[] update) {
+  public static ClusterMap apply(@Nullable ClusterMap older, byte[] update) {
     Decoder in = new Decoder(update);
+    ClusterMap base = in.varint(UPDATE) == WHOLE ? null : older;
     PublicKey cluster = in.publicKey();
     long version = in.varint();
     List<Node> nodes = read(in, base == null ? List.of() : base.nodes(), MapCodec::node);

@@ -39,6 +39,10 @@ public final class Calls {
     return new Group(send);
   }
 
+  public boolean awaits(Frame reply) {
+    return open.containsKey(reply.getRequest());
+  }
+
   /** Hands a reply on, and returns whether anyone was waiting for it. */
   public boolean deliver(Frame reply) {
     Consumer<Frame> waiting = open.get(reply.getRequest());

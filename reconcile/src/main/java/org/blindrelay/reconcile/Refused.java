@@ -17,6 +17,10 @@ public final class Refused extends BlindrelayException {
     this.detail = detail;
   }
 
+  public static Refused wrongEpoch() {
+    return new Refused(Refusal.Reason.WRONG_EPOCH, "it has another version of the cluster map");
+  }
+
   public static Refused accessDamaged() {
     return new Refused(Refusal.Reason.NOT_READY, "an access record is damaged, awaiting repair");
   }

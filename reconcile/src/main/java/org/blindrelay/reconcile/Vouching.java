@@ -1,7 +1,6 @@
 package org.blindrelay.reconcile;
 
 import java.util.List;
-import org.blindrelay.format.ClusterMap;
 import org.blindrelay.format.Domain;
 import org.blindrelay.format.Encoder;
 import org.blindrelay.format.Hash;
@@ -12,7 +11,7 @@ import org.blindrelay.wire.Place;
 import org.blindrelay.wire.Read;
 import org.blindrelay.wire.ReceiptOrBuilder;
 
-/** What replicas sign, and when two of their signatures form a quorum. */
+/** What replicas sign. {@link Quorums} says which signatures are enough. */
 public final class Vouching {
   /** The longest read lease. A starting replica waits this long before it vouches for anything. */
   public static final int LEASE_CAP_MILLIS = 4000;
@@ -20,16 +19,11 @@ public final class Vouching {
   /**
    * A replica's signed view of who the partition's replicas are.
    *
-   * @param slot the signer's place among the three
+   * @param slot the signer's place among the members
    */
   public record Vote(int slot, List<Long> incarnations) {
-    /** Whether the signers differ, and agree on both their incarnations. The third is ignored. */
-    public boolean formsQuorumWith(Vote other) {
-      return slot != other.slot
-          && incarnations.size() == ClusterMap.REPLICAS
-          && other.incarnations.size() == ClusterMap.REPLICAS
-          && incarnations.get(slot).equals(other.incarnations.get(slot))
-          && incarnations.get(other.slot).equals(other.incarnations.get(other.slot));
+    boolean agreesOn(int member, Vote other) {
+      return incarnations.get(member).equals(other.incarnations.get(member));
     }
   }
 
@@ -38,7 +32,9 @@ public final class Vouching {
   public static Hash receiptDigest(PublicKey cluster, ReceiptOrBuilder receipt) {
     Encoder out = Domain.RECEIPT.begin().id(cluster).bytes(receipt.getSpace().toByteArray());
     numbers(out.varint(receipt.getEpoch()), receipt.getIncarnationsList());
-    return out.bytes(receipt.getIds().toByteArray()).hash();
+    out.bytes(receipt.getIds().toByteArray());
+    receipt.getPlacementList().forEach(out::varint);
+    return out.hash();
   }
 
   /** Starts what an answer's signature covers. Add each listing with {@link #addListing}. */
@@ -48,21 +44,22 @@ public final class Vouching {
   }
 
   /** Adds a listing with the question that it answers, so that a gateway can change neither. */
-  public static void addListing(Encoder out, Ask ask, int slot, Listing listing) {
+  public static void addListing(Encoder out, Ask ask, Quorums quorums, int slot, Listing listing) {
     out.bytes(ask.getSpace().toByteArray()).varint(ask.getEpoch());
     place(out.bytes(ask.getTopic().toByteArray()), ask.getPlaces(slot));
     out.varint(listing.getStatusValue()).u8(listing.getMore() ? 1 : 0);
     out.bytes(listing.getIds().toByteArray()).bytes(listing.getRoot().toByteArray());
     place(out, listing.getEnd());
     numbers(out, listing.getIncarnationsList());
+    numbers(out, quorums.signedPlacement());
   }
 
   private static void place(Encoder out, Place place) {
     out.varint(place.getPosition()).bytes(place.getHash().toByteArray());
   }
 
-  private static void numbers(Encoder out, List<Long> numbers) {
+  private static void numbers(Encoder out, List<? extends Number> numbers) {
     out.varint(numbers.size());
-    numbers.forEach(out::varint);
+    numbers.forEach(number -> out.varint(number.longValue()));
   }
 }

@@ -5,6 +5,7 @@ import com.google.protobuf.UnsafeByteOperations;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import org.blindrelay.format.ClusterMap;
 import org.blindrelay.format.Decoder;
 import org.blindrelay.format.Encoder;
 import org.blindrelay.format.FixedBytes;
@@ -12,6 +13,7 @@ import org.blindrelay.format.FormatException;
 import org.blindrelay.format.Hash;
 import org.blindrelay.store.Cursor;
 import org.blindrelay.wire.Frame;
+import org.blindrelay.wire.MapRequest;
 import org.blindrelay.wire.Place;
 import org.blindrelay.wire.Refusal;
 
@@ -58,6 +60,11 @@ public final class Wire {
 
   public static Frame.Builder refusal(Refusal.Reason reason, String detail) {
     return Frame.newBuilder().setRefusal(Refusal.newBuilder().setReason(reason).setDetail(detail));
+  }
+
+  public static Frame.Builder mapRequest(ClusterMap map, long since) {
+    MapRequest.Builder request = MapRequest.newBuilder().setCluster(bytes(map.cluster()));
+    return Frame.newBuilder().setMapRequest(request.setSince(since));
   }
 
   public static Frame.Builder busy(String detail, long retryAfterMillis) {

@@ -5,11 +5,13 @@ import java.util.Deque;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import org.blindrelay.format.ClusterMap;
 import org.blindrelay.format.FormatException;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.PublicKey;
 import org.blindrelay.reconcile.Link;
 import org.blindrelay.reconcile.Loop;
+import org.blindrelay.reconcile.Refused;
 import org.blindrelay.reconcile.Wire;
 import org.blindrelay.wire.Frame;
 import org.blindrelay.wire.Pulse;
@@ -44,6 +46,10 @@ final class DeviceSession implements Link.Listener {
   private final Set<Integer> pushing = new TreeSet<>();
   private Loop.@Nullable Timer pulseTimer;
   private long number;
+
+  /** The newest version of the map that the device has, or has been sent. */
+  private long mapVersion;
+
   private long heldBytes;
   private long syncingSince;
   private boolean inLine;
@@ -55,8 +61,9 @@ final class DeviceSession implements Link.Listener {
   private boolean sentOn;
   private boolean closed;
 
-  DeviceSession(Gateway gateway, PublicKey device, Link link) {
+  DeviceSession(Gateway gateway, PublicKey device, long mapVersion, Link link) {
     this.gateway = gateway;
+    this.mapVersion = mapVersion;
     this.loop = gateway.loop;
     this.device = device;
     this.link = link;
@@ -145,6 +152,7 @@ final class DeviceSession implements Link.Listener {
 
   private Frame onBehalf(Frame.Builder request) {
     request.clearReplica().setNode(gateway.self).setSession(number);
+    request.setMapVersion(gateway.maps.current().version());
     return request.setDevice(Wire.bytes(device)).build();
   }
 
@@ -155,13 +163,23 @@ final class DeviceSession implements Link.Listener {
       leasing.clear();
       return;
     }
+    ClusterMap map = gateway.maps.current();
+    if (frame.hasMapRequest()) {
+      sendMap(frame.getMapRequest().getSince());
+      return;
+    } else if (mapVersion < map.version()) {
+      sendMap(mapVersion);
+    } else if (mapVersion > map.version()) {
+      gateway.neighbours.news.askAround();
+    }
     Map<Integer, Frame> routes;
     try {
-      routes = Routes.of(gateway.map, request, frame.getNode());
+      routes = Routes.of(map, request, frame.getNode());
+    } catch (Refused e) {
+      refuse(frame, e.frame().setMapVersion(map.version()));
+      return;
     } catch (FormatException e) {
-      Frame.Builder refusal =
-          Wire.refusal(Refusal.Reason.MALFORMED, String.valueOf(e.getMessage()));
-      send(refusal.setRequest(frame.getRequest()).setNode(gateway.self));
+      refuse(frame, Wire.refusal(Refusal.Reason.MALFORMED, String.valueOf(e.getMessage())));
       return;
     }
     if (request.getRead().getLeaseMs() > 0) {
@@ -181,9 +199,20 @@ final class DeviceSession implements Link.Listener {
     updateBusy();
   }
 
+  private void sendMap(long since) {
+    Frame.Builder update = gateway.maps.update(since);
+    mapVersion = update.getMapVersion();
+    gateway.allowance(device).spend(RequestCost.ofBytes(update.build()), loop.nowMillis());
+    send(update);
+  }
+
+  private void refuse(Frame request, Frame.Builder refusal) {
+    send(refusal.setRequest(request.getRequest()).setNode(gateway.self));
+  }
+
   void replied(int node, Frame frame) {
     gateway.allowance(device).spend(RequestCost.ofBytes(frame), loop.nowMillis());
-    send(frame.toBuilder().clearSession().setNode(node));
+    send(frame.toBuilder().clearSession().clearMapVersion().setNode(node));
     awaited.remove(node);
     updateBusy();
   }

@@ -79,6 +79,11 @@ final class FeedServer {
     }
   }
 
+  void stop() {
+    held.values().forEach(one -> one.timer.cancel());
+    held.clear();
+  }
+
   void grew() {
     if (!gathering && !held.isEmpty()) {
       gathering = true;

@@ -14,6 +14,7 @@ import org.blindrelay.format.PublicKey;
 import org.blindrelay.reconcile.Calls;
 import org.blindrelay.reconcile.Loop;
 import org.blindrelay.reconcile.Pull;
+import org.blindrelay.reconcile.Vouching.Vote;
 import org.blindrelay.reconcile.Wire;
 import org.blindrelay.store.Batch;
 import org.blindrelay.store.Cursor;
@@ -55,19 +56,42 @@ final class Follower {
   private int pullsLeft;
   private long peerProcess;
   private long repairAt = Long.MIN_VALUE;
+  private @Nullable Vote copiedVote;
+  private boolean stopped;
   private boolean confirmed;
   private boolean caughtUp;
   private boolean behind = true;
 
-  Follower(Replica replica, int slot, int node) {
+  Follower(Replica replica, int slot) {
     this.replica = replica;
     this.loop = replica.shard.loop;
     this.store = replica.holdings.store();
     this.slot = slot;
-    this.node = node;
-    this.peer = replica.shard.host.config().map().nodes().get(node).key();
+    this.node = replica.quorums().members().get(slot);
+    this.peer = replica.quorums().node(slot).key();
     this.cursorName = "feed/" + peer;
     this.calls = newCalls();
+  }
+
+  int slot() {
+    return slot;
+  }
+
+  int node() {
+    return node;
+  }
+
+  /** The peer's vote at the last moment up to which all that it held is here, if it voted then. */
+  @Nullable Vote copiedVote() {
+    return copiedVote;
+  }
+
+  /** Its epoch is over. */
+  void stop() {
+    stopped = true;
+    turn++;
+    forgetPolls();
+    cancelTimer();
   }
 
   /** Whether the peer has answered a request made after the incarnation was established. */
@@ -199,17 +223,28 @@ final class Follower {
     }
     behind = feed.getMore();
     caughtUp |= !behind;
+    if (!behind && reply.getReplica().getVoting()) {
+      copiedVote = new Vote(slot, Incarnations.numbers(reply.getReplica().getIncarnationsList()));
+    }
     replica.considerVoting();
     if (loop.nowMillis() >= repairAt) {
       repairAt = loop.nowMillis() + REPAIR_EVERY_MILLIS;
       replica.tidy();
       repair(unused -> {});
     }
-    poll();
+    if (!behind && replica.startup().lacksCopyFrom(this)) {
+      behind = true;
+      pollAfter(RETRY_MILLIS);
+    } else {
+      poll();
+    }
   }
 
   /** Asks the peer for what is damaged here. {@code done} is told whether it answered in full. */
   void repair(Consumer<Boolean> done) {
+    if (stopped) {
+      return;
+    }
     Map<Hash, List<Store.Damage>> bySpace = new LinkedHashMap<>();
     for (Store.Damage damage : store.damage(MAX_REPAIRS)) {
       bySpace.computeIfAbsent(damage.space(), unused -> new ArrayList<>()).add(damage);
@@ -239,7 +274,13 @@ final class Follower {
       Hash space, Consumer<Pull> start, BooleanSupplier wanted, Consumer<Boolean> done) {
     Pull.Target target = new Pull.Target(space, peer, null);
     return new PullQueue.Job(
-        new ReplicaIntake(replica.holdings), target, newCalls(), start, wanted, done);
+        new ReplicaIntake(replica.holdings),
+        target,
+        newCalls(),
+        start,
+        wanted,
+        () -> stopped,
+        done);
   }
 
   private Calls.Group newCalls() {

@@ -5,7 +5,6 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import org.blindrelay.format.ClusterMap;
 import org.blindrelay.format.LruMap;
 import org.blindrelay.format.PublicKey;
 import org.blindrelay.reconcile.Link;
@@ -20,38 +19,34 @@ final class Gateway {
   private static final int MAX_CONNECTIONS_PER_DEVICE = 8;
   private static final int MAX_REMEMBERED_DEVICES = 1 << 16;
 
-  final ClusterMap map;
+  final Maps maps;
+  final Neighbours neighbours;
   final int self;
   final Loop loop;
   final Admission admission = new Admission();
   final Reception reception;
   final Node.Events events;
   private final Shards shards;
-  private final Peers peers;
   private final Map<Long, DeviceSession> sessions = new LinkedHashMap<>();
   private final Map<PublicKey, List<DeviceSession>> byDevice = new HashMap<>();
   private final Map<PublicKey, Allowance> allowances = new LruMap<>(MAX_REMEMBERED_DEVICES);
   private Runnable whenEmpty = () -> {};
   private long lastSession;
 
-  Gateway(Node.Config config, Node.Environment environment, Shards shards) {
-    this.map = config.map();
+  Gateway(Node.Config config, Node.Environment environment, Maps maps, Shards shards) {
+    this.maps = maps;
     this.self = config.self();
     this.loop = environment.gateway();
     this.shards = shards;
     this.events = environment.events();
-    this.reception = new Reception(loop, shards::votesEverywhere);
-    this.peers = new Peers(config, environment, this::fromReplica, this::lost);
-  }
-
-  /** Sends one of this node's replicas' own requests. May be called from any loop. */
-  void sendToPeer(int node, Frame frame) {
-    loop.execute(() -> peers.send(node, frame));
+    this.reception = new Reception(loop, shards.standing::votesEverywhere);
+    this.neighbours =
+        new Neighbours(config, environment, maps, shards, this::fromReplica, this::lost);
   }
 
   /** Returns the listener for an authenticated device, to be called on the gateway's loop. */
-  Link.Listener session(PublicKey device, Link link) {
-    return new DeviceSession(this, device, link);
+  Link.Listener session(PublicKey device, long mapVersion, Link link) {
+    return new DeviceSession(this, device, mapVersion, link);
   }
 
   /** Sends devices on, each once its running sync is over. May be called from any thread. */
@@ -105,7 +100,7 @@ final class Gateway {
   /** Sends a device's request on, and returns whether the replica seems to be there. */
   boolean forward(int node, Frame request) {
     if (node != self) {
-      return peers.send(node, request);
+      return neighbours.peers.send(node, request);
     }
     shards.dispatch(request, reply -> loop.execute(() -> fromReplica(self, reply)));
     return true;
@@ -114,15 +109,11 @@ final class Gateway {
   /** Finds out if a node has gone silent. */
   void watch(int node) {
     if (node != self) {
-      peers.watch(node);
+      neighbours.peers.watch(node);
     }
   }
 
   private void fromReplica(int node, Frame frame) {
-    if (frame.hasReplica()) {
-      shards.dispatch(frame, reply -> {});
-      return;
-    }
     DeviceSession session = sessions.get(frame.getSession());
     if (session != null) {
       session.replied(node, frame);

@@ -1,5 +1,6 @@
 package org.blindrelay.replica;
 
+import org.blindrelay.format.ClusterMap;
 import org.blindrelay.format.FormatException;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.PublicKey;
@@ -8,13 +9,17 @@ import org.blindrelay.reconcile.Hellos;
 import org.blindrelay.reconcile.Link;
 import org.blindrelay.reconcile.Loop;
 import org.blindrelay.reconcile.LoopListener;
+import org.blindrelay.reconcile.Refused;
 import org.blindrelay.reconcile.Wire;
 import org.blindrelay.wire.Frame;
+import org.blindrelay.wire.MapRequest;
 import org.blindrelay.wire.Pulse;
 import org.blindrelay.wire.Refusal;
 import org.jspecify.annotations.Nullable;
 
-/** One incoming link. Nothing is served until its first frame proves a device or a node. */
+/**
+ * One incoming link. Nothing but the map is served until its first frame proves a device or a node.
+ */
 final class Inbound implements Link.Listener {
   private final Node.Config config;
   private final Loop gatewayLoop;
@@ -22,7 +27,9 @@ final class Inbound implements Link.Listener {
   private final Shards shards;
   private final Verifier verifier;
   private Link.@Nullable Listener deviceSession;
-  private boolean fromNode;
+  private @Nullable PublicKey nodeKey;
+  private Hash tlsPin = Hash.ZERO;
+  private int node;
   private boolean turnedAway;
 
   Inbound(Node.Config config, Loop gatewayLoop, Gateway gateway, Shards shards) {
@@ -34,16 +41,20 @@ final class Inbound implements Link.Listener {
   }
 
   @Override
-  public void opened(Link link, Hash tlsPin) {}
+  public void opened(Link link, Hash ownPin) {
+    tlsPin = ownPin;
+  }
 
   @Override
   public void received(Link link, Frame frame) {
     if (deviceSession != null) {
       deviceSession.received(link, frame);
-    } else if (fromNode && frame.hasPing()) {
-      link.send(Frame.newBuilder().setPulse(Pulse.getDefaultInstance()).build());
-    } else if (fromNode) {
-      shards.dispatch(frame, link::send);
+    } else if (nodeKey != null) {
+      fromNode(link, frame);
+    } else if (!turnedAway && frame.hasMapRequest()) {
+      turnedAway = true;
+      sendMap(link, frame.getMapRequest());
+      link.finish();
     } else if (!turnedAway && gateway.reception.sendsOn(frame.getHello())) {
       turnedAway = true;
       gateway.sendOn(link);
@@ -52,19 +63,49 @@ final class Inbound implements Link.Listener {
     }
   }
 
+  /** A node that has left may learn so, and whether it can drop its copies, but nothing else. */
+  private void fromNode(Link link, Frame frame) {
+    ClusterMap map = gateway.maps.current();
+    if (!map.nodes().get(node).key().equals(nodeKey)) {
+      link.abort();
+    } else if (frame.hasPing()) {
+      link.send(Frame.newBuilder().setPulse(Pulse.getDefaultInstance()).build());
+    } else if (frame.hasMapRequest()) {
+      sendMap(link, frame.getMapRequest());
+    } else if (!map.isGone(node)) {
+      gateway.neighbours.news.heard(node, frame.getMapVersion());
+      shards.dispatch(frame, link::send);
+    } else if (frame.hasInspect() && frame.getInspect().getSpace().isEmpty()) {
+      shards.dispatch(frame, link::send);
+    } else {
+      Frame.Builder refusal = Refused.wrongEpoch().frame().setMapVersion(map.version());
+      link.send(refusal.setRequest(frame.getRequest()).setSession(frame.getSession()).build());
+    }
+  }
+
+  private void sendMap(Link link, MapRequest request) {
+    if (request.getCluster().equals(Wire.bytes(config.map().cluster()))) {
+      link.send(gateway.maps.update(request.getSince()).build());
+    }
+  }
+
   private void authenticate(Link link, Frame frame) {
-    Hash tlsPin = config.map().nodes().get(config.self()).tlsPin();
+    ClusterMap map = gateway.maps.current();
     try {
       if (frame.getHello().hasNode()) {
-        Hellos.node(frame.getHello(), config.map(), tlsPin, verifier);
-        fromNode = true;
+        node = Hellos.node(frame.getHello(), map, tlsPin, verifier);
+        nodeKey = map.nodes().get(node).key();
       } else {
         PublicKey device = Hellos.device(frame.getHello(), config.organization(), tlsPin, verifier);
-        deviceSession = new LoopListener(gatewayLoop, gateway.session(device, link));
+        long version = Math.max(1, frame.getMapVersion());
+        deviceSession = new LoopListener(gatewayLoop, gateway.session(device, version, link));
         deviceSession.opened(link, tlsPin);
       }
     } catch (FormatException e) {
       turnedAway = true;
+      if (frame.getHello().hasNode()) {
+        gateway.neighbours.news.askAround(); // It may have joined, or have a new key.
+      }
       String cause = String.valueOf(e.getMessage());
       link.send(Wire.refusal(Refusal.Reason.UNAUTHENTICATED, cause).build());
       link.finish();

@@ -22,6 +22,7 @@ public final class Node {
   /**
    * Who this node is.
    *
+   * @param map where to start, unless the store has a newer one
    * @param deviceQuotaBytes how much one device may upload to one partition
    */
   public record Config(
@@ -42,6 +43,9 @@ public final class Node {
     /** Another process has taken over this node's identity, so this one must exit. */
     void superseded();
 
+    /** The node has durably adopted a newer map, from its owner or from a peer. */
+    default void adopted(ClusterMap map) {}
+
     /** Called on the hot path. */
     default void measured(Measure what, long amount) {}
 
@@ -56,16 +60,32 @@ public final class Node {
   private final Gateway gateway;
 
   public Node(Config config, Engine engine, Environment environment) {
+    Maps maps = new Maps(engine, config.map(), environment);
     this.config = config;
     this.environment = environment;
-    this.shards = new Shards(config, environment);
-    this.gateway = new Gateway(config, environment, shards);
-    shards.open(engine, gateway::sendToPeer);
+    this.shards = new Shards(config, environment, maps);
+    this.gateway = new Gateway(config, environment, maps, shards);
+    shards.open(engine, gateway.neighbours::sendSoon);
   }
 
   /** Starts catching up. Links may be accepted before or after. */
   public void start() {
-    shards.start();
+    environment.gateway().execute(gateway.neighbours::start);
+  }
+
+  /** Takes a map from whoever decides them. An older one is ignored. Any thread may call. */
+  public void adopt(ClusterMap map) {
+    environment.gateway().execute(() -> gateway.neighbours.news.adopt(map));
+  }
+
+  /** The newest map that this node has durably adopted. Any thread may call. */
+  public ClusterMap map() {
+    return gateway.maps.current();
+  }
+
+  /** Where this node stands in each partition that it holds. Any thread may call. */
+  public List<PartitionReport> report() {
+    return shards.standing.reports();
   }
 
   /**
@@ -78,7 +98,7 @@ public final class Node {
 
   /** Whether it counts toward the quorums of all its partitions. May be called from any thread. */
   public boolean votesEverywhere() {
-    return shards.votesEverywhere();
+    return shards.standing.votesEverywhere();
   }
 
   /** Returns the listener for one incoming link. */

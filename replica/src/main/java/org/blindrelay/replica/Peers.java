@@ -1,7 +1,8 @@
 package org.blindrelay.replica;
 
-import java.util.HashMap;
+import java.util.ArrayList;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.IntConsumer;
 import org.blindrelay.format.ClusterMap;
@@ -30,18 +31,21 @@ final class Peers {
 
   private final Node.Config config;
   private final Node.Environment environment;
+  private final Maps maps;
   private final Loop loop;
   private final BiConsumer<Integer, Frame> received;
   private final IntConsumer lost;
-  private final Map<Integer, Peer> peers = new HashMap<>();
+  private final Map<Integer, Peer> peers = new TreeMap<>();
 
   Peers(
       Node.Config config,
       Node.Environment environment,
+      Maps maps,
       BiConsumer<Integer, Frame> received,
       IntConsumer lost) {
     this.config = config;
     this.environment = environment;
+    this.maps = maps;
     this.loop = environment.gateway();
     this.received = received;
     this.lost = lost;
@@ -49,16 +53,31 @@ final class Peers {
 
   /** Sends a frame if it can, and returns whether the peer seems to be there. */
   boolean send(int node, Frame frame) {
-    return peers.computeIfAbsent(node, Peer::new).send(frame);
+    return !maps.current().isGone(node) && peers.computeIfAbsent(node, Peer::new).send(frame);
   }
 
   /** Someone still waits for this peer, so find out if it has gone silent. */
   void watch(int node) {
-    peers.computeIfAbsent(node, Peer::new).watch();
+    Peer peer = peers.get(node);
+    if (peer != null) {
+      peer.watch();
+    }
+  }
+
+  /** Hangs up on peers that have gone, or have a new address or new keys. */
+  void adopt(ClusterMap map) {
+    for (Peer peer : new ArrayList<>(peers.values())) {
+      if (map.isGone(peer.node) || !map.nodes().get(peer.node).isSameHostAs(peer.entry)) {
+        peers.remove(peer.node);
+        peer.hangUp();
+        lost.accept(peer.node);
+      }
+    }
   }
 
   private final class Peer implements Link.Listener {
     private final int node;
+    private final ClusterMap.Node entry;
     private @Nullable Link link;
     private long mayDialAt = Long.MIN_VALUE;
     private boolean suspect;
@@ -68,15 +87,24 @@ final class Peers {
 
     Peer(int node) {
       this.node = node;
+      this.entry = maps.current().nodes().get(node);
+    }
+
+    void hangUp() {
+      if (link != null) {
+        link.abort();
+        link = null;
+      }
     }
 
     boolean send(Frame frame) {
       if (link == null && loop.nowMillis() >= mayDialAt) {
         mayDialAt = loop.nowMillis() + MIN_DIAL_GAP_MILLIS;
-        ClusterMap.Node peer = config.map().nodes().get(node);
         link =
-            environment.dialer().dial(peer.address(), peer.tlsPin(), new LoopListener(loop, this));
-        link.send(Hellos.ofNode(config.self(), config.signer(), peer.tlsPin()));
+            environment
+                .dialer()
+                .dial(entry.address(), entry.tlsPin(), new LoopListener(loop, this));
+        link.send(Hellos.ofNode(config.self(), config.signer(), entry.tlsPin()));
         link.send(PING);
         silentChecks = 0;
         bytesAtWatch = 0;
@@ -107,8 +135,7 @@ final class Peers {
       if (++silentChecks == SUSPECT_AFTER_CHECKS) {
         lose("it does not answer");
       } else if (silentChecks == REDIAL_AFTER_CHECKS) {
-        link.abort();
-        link = null;
+        hangUp();
       }
       loop.after(CHECK_MILLIS, this::check);
     }

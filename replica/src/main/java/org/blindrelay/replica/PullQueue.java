@@ -1,9 +1,11 @@
 package org.blindrelay.replica;
 
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashSet;
 import java.util.Iterator;
+import java.util.LinkedHashSet;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -28,6 +30,7 @@ final class PullQueue {
    * One pull.
    *
    * @param wanted whether it is still worth starting
+   * @param abandoned whether it must not touch the store any more
    * @param done told whether it completed, if it was started
    */
   record Job(
@@ -36,11 +39,13 @@ final class PullQueue {
       Calls.Group calls,
       Consumer<Pull> start,
       BooleanSupplier wanted,
+      BooleanSupplier abandoned,
       Consumer<Boolean> done) {}
 
   private final Loop loop;
   private final Deque<Job> waiting = new ArrayDeque<>();
   private final Set<Hash> background = new HashSet<>();
+  private final Set<Run> running = new LinkedHashSet<>();
   private int urgent;
 
   PullQueue(Loop loop) {
@@ -62,12 +67,21 @@ final class PullQueue {
     }
   }
 
+  /** Ends the pulls that have been abandoned. */
+  void dropAbandoned() {
+    for (Run run : new ArrayList<>(running)) {
+      if (run.job.abandoned.getAsBoolean()) {
+        run.pull.fail("the epoch is over");
+      }
+    }
+  }
+
   private void startNext() {
     Iterator<Job> jobs = waiting.iterator();
     while (background.size() < MAX_BACKGROUND && jobs.hasNext()) {
       Job job = jobs.next();
       Hash space = job.target.space();
-      if (!job.wanted.getAsBoolean()) {
+      if (!job.wanted.getAsBoolean() || job.abandoned.getAsBoolean()) {
         jobs.remove();
       } else if (background.add(space)) {
         jobs.remove();
@@ -94,14 +108,16 @@ final class PullQueue {
               job.target,
               this::ask,
               result -> {
+                running.remove(this);
                 job.calls.forget();
                 ended.run();
                 job.done.accept(result.outcome() == Pull.Outcome.COMPLETE);
               });
+      running.add(this);
     }
 
     void start() {
-      if (hasRoom()) {
+      if (pull.outcome() == null && hasRoom()) {
         job.start.accept(pull);
         loop.after(CHECK_MILLIS, this::check);
       }

@@ -89,7 +89,7 @@ final class Reads {
         new Responder.Budget(
             Math.max(0, Math.min(idsLeft, Responder.MAX_LISTED_IDS)), inlineBytesLeft);
     Listing.Builder listing =
-        new Responder(replica.holdings, device).list(ask, replica.slot, budget);
+        new Responder(replica.holdings, device).list(ask, replica.slot(), budget);
     idsLeft -= listing.getWeightsCount();
     listing.getItemsList().forEach(item -> inlineBytesLeft -= item.size());
     entries.add(new Entry(replica, ask, listing.setIndex(ask.getIndex())));
@@ -100,11 +100,20 @@ final class Reads {
     Answer.Builder answer = Answer.newBuilder();
     Encoder signed = Vouching.beginAnswer(config.map().cluster(), device, read);
     for (Entry entry : entries) {
-      Listing listing = entry.listing.addAllIncarnations(entry.replica.incarnations()).build();
-      Vouching.addListing(signed, entry.ask, entry.replica.slot, listing);
-      answer.addListings(listing);
+      shard.refusing(() -> vouch(entry, signed, answer), refusal -> refuse(entry.ask, refusal));
+    }
+    if (answer.getListingsCount() == 0) {
+      return;
     }
     answer.setSignature(Wire.bytes(config.signer().sign(signed.hash())));
     reply.accept(Frame.newBuilder().setAnswer(answer));
+  }
+
+  private static void vouch(Entry entry, Encoder signed, Answer.Builder answer) {
+    Replica replica = entry.replica;
+    replica.requireVoting(entry.ask.getEpoch());
+    Listing listing = entry.listing.addAllIncarnations(replica.incarnations()).build();
+    Vouching.addListing(signed, entry.ask, replica.quorums(), replica.slot(), listing);
+    answer.addListings(listing);
   }
 }

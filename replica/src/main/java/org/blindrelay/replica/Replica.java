@@ -1,17 +1,19 @@
 package org.blindrelay.replica;
 
+import static org.blindrelay.reconcile.Quorums.NEWCOMER;
+
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
-import org.blindrelay.format.ClusterMap;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.Item;
 import org.blindrelay.reconcile.Holdings;
+import org.blindrelay.reconcile.Quorums;
 import org.blindrelay.reconcile.Refused;
 import org.blindrelay.reconcile.Responder;
-import org.blindrelay.reconcile.Vouching;
+import org.blindrelay.replica.PartitionReport.Phase;
 import org.blindrelay.store.Batch;
 import org.blindrelay.store.Store;
 import org.blindrelay.wire.Frame;
@@ -19,70 +21,119 @@ import org.blindrelay.wire.Refusal;
 import org.blindrelay.wire.ReplicaHeader;
 
 /**
- * This node's copy of one partition.
+ * This node's copy of one partition, for one incarnation.
  *
- * <p>A process cannot tell a good disk from an old one. So it <em>votes</em>, meaning it signs
- * receipts and answers, only after three steps: both peers have recorded its incarnation; it has
- * then read both their feeds to the end; and any lease that an earlier process gave has run out. It
- * answers its peers all along, so that a cluster that restarts whole comes back.
+ * <p>It <em>votes</em>, meaning it signs receipts and answers, only after its {@link Startup}. It
+ * answers its peers all along, so that a cluster that restarts whole comes back. It deals only with
+ * those who name its own epoch.
  */
 final class Replica {
   private static final String INCARNATIONS = "incarnations";
   private static final int TIDY_MILLIS = 1000;
 
   final Shard shard;
-  final int slot;
   final Holdings holdings;
   final Incarnations incarnations;
   private final int partition;
-  private final ClusterMap.Partition placement;
+  private final long process;
   private final FeedServer feed;
   private final List<Follower> followers = new ArrayList<>();
+  private final Startup startup;
   private final Set<Hash> pullingNow = new HashSet<>();
-  private boolean started;
-  private boolean waitingOutLeases;
-  private boolean oldLeasesOver;
-  private boolean repairing;
+  private Quorums quorums;
+  private int slot;
+  private boolean running;
   private boolean voting;
   private boolean tidyDue;
 
-  Replica(Shard shard, int partition) {
+  /** {@code process} is a name that no other incarnation has. */
+  Replica(Shard shard, int partition, Quorums quorums, long process) {
     Node.Config config = shard.host.config();
     this.shard = shard;
     this.partition = partition;
-    this.placement = config.map().partitions().get(partition);
-    this.slot = placement.replicas().indexOf(config.self());
+    this.process = process;
+    this.quorums = quorums;
+    this.slot = quorums.members().indexOf(config.self());
     Store store = new Store(shard.disk, partition);
     this.holdings = new Holdings(store, config.organization());
-    this.incarnations = new Incarnations(slot, shard.host.process(), store.meta(INCARNATIONS));
-    this.feed = new FeedServer(store, shard.loop, shard.host.process());
-    for (int peer = 0; peer < ClusterMap.REPLICAS; peer++) {
-      if (peer != slot) {
-        followers.add(new Follower(this, peer, placement.replicas().get(peer)));
-      }
-    }
+    List<Integer> peers = quorums.peersOf(slot);
+    this.incarnations =
+        new Incarnations(quorums.placement(), slot, peers, process, store.meta(INCARNATIONS));
+    this.feed = new FeedServer(store, shard.loop, process);
+    peers.forEach(peer -> followers.add(new Follower(this, peer)));
+    this.startup = new Startup(this, List.copyOf(followers), this::vote);
     holdings.observe(this::added);
   }
 
   void start() {
-    started = true;
+    running = true;
+    saveIncarnations();
     followers.forEach(Follower::poll);
+    startup.advance();
   }
 
-  void requireVoting(long epoch) {
-    if (epoch != placement.epoch()) {
-      throw new Refused(Refusal.Reason.WRONG_EPOCH, "the device's cluster map is out of date");
+  /** After this it neither speaks nor touches the disk. */
+  void stop() {
+    running = false;
+    feed.stop();
+    followers.forEach(Follower::stop);
+  }
+
+  /**
+   * Goes on into a later epoch, and returns whether it could. One that has yet to vote cannot, as
+   * its peers may have changed, nor can a newcomer, whose copy counted for one joint epoch only.
+   */
+  boolean carryOn(Quorums next) {
+    int nextSlot = next.members().indexOf(shard.host.config().self());
+    if (!voting || nextSlot < 0 || nextSlot == NEWCOMER || (nextSlot != slot && slot != NEWCOMER)) {
+      return false;
     }
-    if (!voting || incarnations.isSuperseded()) {
-      throw new Refused(Refusal.Reason.NOT_READY, "the replica is catching up after a restart");
+    quorums = next;
+    slot = nextSlot;
+    incarnations.reseat(next.placement(), slot);
+    saveIncarnations();
+    followers.forEach(Follower::stop);
+    followers.clear();
+    for (int peer : next.peersOf(slot)) {
+      // All that is acked during a move is on two old replicas, so the newcomer has no news.
+      if (peer != NEWCOMER) {
+        followers.add(new Follower(this, peer));
+      }
+    }
+    followers.forEach(Follower::poll);
+    report();
+    return true;
+  }
+
+  Quorums quorums() {
+    return quorums;
+  }
+
+  int slot() {
+    return slot;
+  }
+
+  Startup startup() {
+    return startup;
+  }
+
+  boolean isVoting() {
+    return running && voting && !incarnations.isSuperseded();
+  }
+
+  /** Call it when a request arrives, and again before signing if anything ran in between. */
+  void requireVoting(long epoch) {
+    if (epoch != quorums.epoch()) {
+      throw Refused.wrongEpoch();
+    }
+    if (!isVoting()) {
+      throw new Refused(Refusal.Reason.NOT_READY, "the replica is catching up");
     }
   }
 
   /** The numbers to put in a receipt or an answer. Read them after the data is durable. */
   List<Long> incarnations() {
-    List<Long> numbers = new ArrayList<>();
-    incarnations.known().forEach(known -> numbers.add(known.getNumber()));
-    return numbers;
+    return Incarnations.numbers(incarnations.known());
   }
 
   /** Fetches what the peers have of a space, ahead of background work. */
@@ -95,17 +146,18 @@ final class Replica {
 
   void sendToPeer(int node, Frame.Builder frame) {
     if (!incarnations.isSuperseded()) {
-      Frame stamped = frame.setReplica(header()).build();
-      shard.disk.whenDurable(() -> shard.host.sendToPeer().accept(node, stamped));
+      frame.setReplica(header());
+      shard.disk.whenDurable(() -> shard.host.sendToPeer().accept(node, frame));
     }
   }
 
   private ReplicaHeader.Builder header() {
     return ReplicaHeader.newBuilder()
         .setPartition(partition)
-        .setEpoch(placement.epoch())
+        .setEpoch(quorums.epoch())
         .setSlot(slot)
-        .setProcess(shard.host.process())
+        .setProcess(process)
+        .setVoting(voting)
         .addAllIncarnations(incarnations.known());
   }
 
@@ -113,13 +165,13 @@ final class Replica {
   void fromPeer(Frame frame, Consumer<Frame.Builder> unstampedReply) {
     ReplicaHeader header = frame.getReplica();
     int from = header.getSlot();
-    if (!started
-        || incarnations.isSuperseded()
-        || header.getEpoch() != placement.epoch()
-        || header.getIncarnationsCount() != ClusterMap.REPLICAS
-        || from < 0
-        || from >= ClusterMap.REPLICAS
-        || from == slot) {
+    if (header.getEpoch() != quorums.epoch()) {
+      unstampedReply.accept(Refused.wrongEpoch().frame());
+      return;
+    }
+    if (!running
+        || header.getIncarnationsCount() != quorums.members().size()
+        || !quorums.arePeers(slot, from)) {
       return;
     }
     if (incarnations.merge(header.getIncarnationsList())) {
@@ -132,7 +184,9 @@ final class Replica {
     Consumer<Frame.Builder> reply = message -> unstampedReply.accept(message.setReplica(header()));
     if (frame.hasFollow()) {
       feed.follow(from, frame.getFollow(), reply);
-      followers.get(from < slot ? from : from - 1).sawProcess(header.getProcess());
+      followers.stream()
+          .filter(follower -> follower.slot() == from)
+          .forEach(follower -> follower.sawProcess(header.getProcess()));
     } else if (Responder.serves(frame)) {
       shard.refusing(
           () -> {
@@ -154,36 +208,49 @@ final class Replica {
     } else if (incarnations.isEstablished()) {
       followers.forEach(Follower::poll);
     }
+    report();
   }
 
   private void incarnationsChanged() {
-    shard.disk.write(holdings.store().putMeta(new Batch(), INCARNATIONS, incarnations.encode()));
+    saveIncarnations();
     if (!incarnations.isEstablished()) {
       followers.forEach(Follower::poll);
     }
   }
 
-  /** Starts to vote, if the followers' progress allows it. */
+  private void saveIncarnations() {
+    shard.disk.write(holdings.store().putMeta(new Batch(), INCARNATIONS, incarnations.encode()));
+  }
+
+  /** A follower has got further. */
   void considerVoting() {
-    if (!waitingOutLeases && followers.stream().allMatch(Follower::isConfirmed)) {
-      waitingOutLeases = true;
-      // The first incarnation has no earlier process, so no leases to wait out.
-      shard.loop.after(
-          incarnations.own() == 1 ? 0 : Vouching.LEASE_CAP_MILLIS,
-          () -> {
-            oldLeasesOver = true;
-            considerVoting();
-          });
-    }
-    if (!repairing && oldLeasesOver && followers.stream().allMatch(Follower::isCaughtUp)) {
-      repairing = true;
-      new LastRepairs(holdings.store(), shard.loop, followers, this::vote).start();
+    if (!voting) {
+      startup.advance();
     }
   }
 
   private void vote() {
-    voting = true;
-    shard.host.votes().run();
+    voting = running;
+    report();
+  }
+
+  void report() {
+    if (running) {
+      Phase phase = voting ? Phase.VOTING : startup.phase();
+      List<Integer> waitsFor = voting ? List.of() : startup.waitsFor();
+      shard.report(new PartitionReport(partition, quorums.epoch(), phase, waitsFor));
+    }
+  }
+
+  /** Runs a task later, unless this replica has stopped by then. */
+  void after(long millis, Runnable task) {
+    shard.loop.after(
+        millis,
+        () -> {
+          if (running) {
+            task.run();
+          }
+        });
   }
 
   private void added(Item item) {
@@ -191,7 +258,7 @@ final class Replica {
     feed.grew();
     if (!tidyDue) {
       tidyDue = true;
-      shard.loop.after(TIDY_MILLIS, this::tidy);
+      after(TIDY_MILLIS, this::tidy);
     }
   }
 

@@ -1,11 +1,7 @@
 package org.blindrelay.replica;
 
-import static java.util.Objects.requireNonNull;
-
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.blindrelay.format.FormatException;
@@ -32,14 +28,13 @@ final class Shard {
    * What all of a node's shards share.
    *
    * @param process a random name for this run of the node
-   * @param votes told when a replica starts to count toward quorums
    */
   record Host(
       Node.Config config,
       long process,
       Node.Events events,
-      BiConsumer<Integer, Frame> sendToPeer,
-      Runnable votes) {}
+      BiConsumer<Integer, Frame.Builder> sendToPeer,
+      Standing standing) {}
 
   final Host host;
   final Loop loop;
@@ -48,8 +43,8 @@ final class Shard {
   final Watchers watchers;
   final Calls calls = new Calls();
   final PullQueue pulls;
+  final Seats seats;
   private final Mailbox mailbox;
-  private final Map<Integer, Replica> replicas = new TreeMap<>();
 
   Shard(Host host, Loop loop, Engine engine) {
     this.host = host;
@@ -58,15 +53,13 @@ final class Shard {
     this.leases = new Leases(loop, host.events);
     this.watchers = new Watchers(loop);
     this.pulls = new PullQueue(loop);
+    this.seats = new Seats(this, host.config.map());
     this.mailbox = new Mailbox(loop, MAX_QUEUED_BYTES);
   }
 
-  void open(int partition) {
-    loop.execute(() -> replicas.put(partition, new Replica(this, partition)));
-  }
-
-  void start() {
-    loop.execute(() -> replicas.values().forEach(Replica::start));
+  /** Publishes a report once what it claims is durable. */
+  void report(PartitionReport report) {
+    disk.whenDurable(() -> host.standing.put(report));
   }
 
   /** Queues a frame for one of this shard's partitions. May be called from any thread. */
@@ -81,8 +74,11 @@ final class Shard {
   private void handle(Frame frame, Consumer<Frame.Builder> unsyncedReply) {
     Consumer<Frame.Builder> reply =
         message -> disk.whenDurable(() -> unsyncedReply.accept(message));
-    if (frame.hasReplica()) {
-      requireNonNull(replicas.get(frame.getReplica().getPartition())).fromPeer(frame, reply);
+    Replica replica = frame.hasReplica() ? seats.replica(frame.getReplica().getPartition()) : null;
+    if (replica != null) {
+      replica.fromPeer(frame, reply);
+    } else if (frame.hasReplica()) {
+      reply.accept(Refused.wrongEpoch().frame());
     } else {
       refusing(() -> serve(frame, reply), reply);
     }
@@ -126,13 +122,17 @@ final class Shard {
       throw e;
     } catch (RuntimeException e) {
       host.events.log("a request failed: " + e + " at " + List.of(e.getStackTrace()));
-      replicas.values().forEach(replica -> replica.holdings.reload());
+      seats.replicas().forEach(replica -> replica.holdings.reload());
       reply.accept(Wire.refusal(Refusal.Reason.MALFORMED, "the server could not handle a request"));
     }
   }
 
   Replica replica(Hash space) {
-    return requireNonNull(replicas.get(host.config.map().partitionNumber(space)));
+    Replica replica = seats.replica(host.config.map().partitionNumber(space));
+    if (replica == null) {
+      throw Refused.wrongEpoch();
+    }
+    return replica;
   }
 
   static Hash spaceOf(Frame frame) {

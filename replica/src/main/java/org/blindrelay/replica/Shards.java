@@ -1,19 +1,28 @@
 package org.blindrelay.replica;
 
+import static java.util.Objects.requireNonNull;
 import static org.blindrelay.format.FormatException.check;
 
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import org.blindrelay.format.ClusterMap;
 import org.blindrelay.format.FormatException;
 import org.blindrelay.format.Hash;
 import org.blindrelay.reconcile.Responder;
 import org.blindrelay.reconcile.Wire;
+import org.blindrelay.replica.PartitionReport.Phase;
 import org.blindrelay.store.Engine;
 import org.blindrelay.wire.Ask;
 import org.blindrelay.wire.Frame;
@@ -21,49 +30,84 @@ import org.blindrelay.wire.NodeStatus;
 import org.blindrelay.wire.Read;
 import org.blindrelay.wire.Refusal;
 
-/** Hands each frame to the shard that owns its partition. Thread-safe once opened. */
+/**
+ * Hands each frame to the shard that owns its partition. A partition keeps its shard for as long as
+ * the process runs, since that is where its leases are. Thread-safe once opened.
+ */
 final class Shards {
+  final Standing standing;
   private final Node.Config config;
   private final Node.Environment environment;
+  private final Maps maps;
   private final List<Shard> shards = new ArrayList<>();
-  private final Map<Integer, Shard> owners = new HashMap<>();
-  private final AtomicInteger voting = new AtomicInteger();
+  private final Map<Integer, Shard> owners = new ConcurrentHashMap<>();
+  private final AtomicInteger adopting = new AtomicInteger();
+  private Set<Integer> leftOver = Set.of();
 
-  Shards(Node.Config config, Node.Environment environment) {
+  Shards(Node.Config config, Node.Environment environment, Maps maps) {
     this.config = config;
     this.environment = environment;
+    this.maps = maps;
+    this.standing = new Standing(config.self(), environment.events());
   }
 
-  void open(Engine engine, BiConsumer<Integer, Frame> sendToPeer) {
+  void open(Engine engine, BiConsumer<Integer, Frame.Builder> sendToPeer) {
     long process = environment.random().nextLong();
-    Shard.Host host =
-        new Shard.Host(config, process, environment.events(), sendToPeer, this::votes);
+    Shard.Host host = new Shard.Host(config, process, environment.events(), sendToPeer, standing);
     environment.shards().forEach(loop -> shards.add(new Shard(host, loop, engine)));
-    for (int partition = 0; partition < config.map().partitions().size(); partition++) {
-      if (config.map().partitions().get(partition).replicas().contains(config.self())) {
-        Shard owner = shards.get(owners.size() % shards.size());
-        owners.put(partition, owner);
-        owner.open(partition);
+    leftOver = new HashSet<>(Erasure.partitionsOn(engine));
+    standing.adopt(maps.current());
+  }
+
+  /** Starts, moves and stops replicas. One thread only may call, with each map in turn. */
+  void adopt(ClusterMap map) {
+    Map<Shard, List<Integer>> dealt = new HashMap<>();
+    shards.forEach(shard -> dealt.put(shard, new ArrayList<>()));
+    Set<Integer> fresh = new TreeSet<>();
+    for (int partition = 0; partition < map.partitions().size(); partition++) {
+      if (leftOver.contains(partition)
+          || map.partitions().get(partition).members().contains(config.self())) {
+        Shard owner = owners.get(partition);
+        (owner == null ? fresh : requireNonNull(dealt.get(owner))).add(partition);
       }
     }
-  }
-
-  void start() {
-    shards.forEach(Shard::start);
-  }
-
-  private void votes() {
-    if (voting.incrementAndGet() == owners.size()) {
-      environment.events().log("caught up, and voting in all " + owners.size() + " partitions");
+    leftOver = Set.of();
+    for (int partition : fresh) {
+      Shard owner =
+          Collections.min(shards, Comparator.comparing(s -> requireNonNull(dealt.get(s)).size()));
+      owners.put(partition, owner);
+      requireNonNull(dealt.get(owner)).add(partition);
     }
+    standing.adopt(map);
+    for (Shard shard : shards) {
+      adopting.incrementAndGet();
+      shard.loop.execute(
+          () -> {
+            shard.seats.adopt(map, requireNonNull(dealt.get(shard)));
+            shard.disk.whenDurable(adopting::decrementAndGet);
+          });
+    }
+  }
+
+  /** Whether every shard has acted on the newest map, and votes in all that it holds. */
+  boolean isSettled() {
+    return adopting.get() == 0
+        && standing.reports().stream().allMatch(report -> report.phase() == Phase.VOTING);
+  }
+
+  /** Erases a partition, unless this node is a member of it. */
+  void drop(int partition) {
+    Shard owner = owner(partition);
+    owner.loop.execute(() -> owner.seats.drop(partition));
   }
 
   /** Takes a frame from an authenticated node, which may be this one. */
   void dispatch(Frame frame, Consumer<Frame> back) {
     Consumer<Frame.Builder> reply =
-        builder ->
-            back.accept(
-                builder.setRequest(frame.getRequest()).setSession(frame.getSession()).build());
+        builder -> {
+          builder.setRequest(frame.getRequest()).setSession(frame.getSession());
+          back.accept(builder.setMapVersion(maps.current().version()).build());
+        };
     try {
       if (frame.hasReplica()) {
         owner(frame.getReplica().getPartition()).offer(frame, reply);
@@ -73,10 +117,10 @@ final class Shards {
       } else if (frame.hasRelease()) {
         shards.forEach(shard -> shard.offer(frame, unused -> {}));
       } else if (frame.hasInspect() && frame.getInspect().getSpace().isEmpty()) {
-        reply.accept(Frame.newBuilder().setNodeStatus(status()));
+        reply.accept(Frame.newBuilder().setNodeStatus(status(frame)));
       } else if (frame.hasInspect()) {
         owner(Shard.spaceOf(frame))
-            .offer(frame, found -> reply.accept(found.mergeNodeStatus(status())));
+            .offer(frame, found -> reply.accept(found.mergeNodeStatus(status(frame))));
       } else {
         check(frame.hasPut() || Responder.serves(frame), "a node does not take this frame");
         owner(Shard.spaceOf(frame)).offer(frame, reply);
@@ -86,13 +130,8 @@ final class Shards {
     }
   }
 
-  boolean votesEverywhere() {
-    NodeStatus status = status();
-    return status.getVoting() == status.getPartitions();
-  }
-
-  private NodeStatus status() {
-    return NodeStatus.newBuilder().setPartitions(owners.size()).setVoting(voting.get()).build();
+  private NodeStatus status(Frame request) {
+    return standing.status(request.getInspect().getVotesInList());
   }
 
   private Map<Shard, Read.Builder> splitRead(Read read) {
@@ -108,11 +147,8 @@ final class Shards {
     return owner(config.map().partitionNumber(space));
   }
 
+  /** Any shard can refuse what is for no partition of this node. */
   private Shard owner(int partition) {
-    Shard owner = owners.get(partition);
-    if (owner == null) {
-      throw new FormatException("this node is no replica of partition " + partition);
-    }
-    return owner;
+    return owners.getOrDefault(partition, shards.get(0));
   }
 }

@@ -82,7 +82,8 @@ final class Writes {
     if (!held.isEmpty()) {
       Shard shard = replica.shard;
       Hash id = space.id();
-      shard.leases.whenClear(id, lastPosition, () -> shard.disk.whenDurable(this::sendReceipt));
+      Runnable sign = () -> shard.refusing(this::sendReceipt, reply);
+      shard.leases.whenClear(id, lastPosition, () -> shard.disk.whenDurable(sign));
     }
   }
 
@@ -211,10 +212,12 @@ final class Writes {
   }
 
   private void sendReceipt() {
+    replica.requireVoting(put.getEpoch());
     Node.Config config = replica.shard.host.config();
     Receipt.Builder receipt =
         Receipt.newBuilder().setSpace(put.getSpace()).setEpoch(put.getEpoch());
     receipt.addAllIncarnations(replica.incarnations()).setIds(Wire.bytes(held));
+    receipt.addAllPlacement(replica.quorums().signedPlacement());
     Hash digest = Vouching.receiptDigest(config.map().cluster(), receipt);
     receipt.setSignature(Wire.bytes(config.signer().sign(digest)));
     reply.accept(Frame.newBuilder().setReceipt(receipt));

@@ -3,12 +3,19 @@ package org.blindrelay.replica;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
-import org.blindrelay.reconcile.Vouching.Vote;
+import org.blindrelay.format.ClusterMap.Move;
+import org.blindrelay.format.ClusterMap.Partition;
 import org.junit.jupiter.api.Test;
 
 class IncarnationsTest {
-  private final Incarnations b = new Incarnations(1, 200, null);
-  private final Incarnations c = new Incarnations(2, 300, null);
+  private static final Partition FOUNDED = new Partition(1, List.of(0, 1, 2));
+
+  private final Incarnations b = replica(1, 200);
+  private final Incarnations c = replica(2, 300);
+
+  private static Incarnations replica(int slot, long process) {
+    return new Incarnations(FOUNDED, slot, List.of((slot + 1) % 3, (slot + 2) % 3), process, null);
+  }
 
   /** One request from a starting process, and its reply. */
   private static void exchange(Incarnations starting, Incarnations peer, int peerSlot) {
@@ -20,7 +27,7 @@ class IncarnationsTest {
   }
 
   private Incarnations start(long process) {
-    Incarnations a = new Incarnations(0, process, null);
+    Incarnations a = replica(0, process);
     for (int round = 0; round < 2; round++) {
       exchange(a, b, 1);
       exchange(a, c, 2);
@@ -38,7 +45,7 @@ class IncarnationsTest {
 
   @Test
   void onePeerIsNotEnoughHoweverOftenItAnswers() {
-    Incarnations a = new Incarnations(0, 1, null);
+    Incarnations a = replica(0, 1);
     for (int round = 0; round < 5; round++) {
       exchange(a, b, 1);
     }
@@ -48,8 +55,8 @@ class IncarnationsTest {
 
   @Test
   void twoProcessesNeverHoldOneNumber() {
-    Incarnations first = new Incarnations(0, 1, null);
-    Incarnations second = new Incarnations(0, 2, null);
+    Incarnations first = replica(0, 1);
+    Incarnations second = replica(0, 2);
     for (Incarnations process : List.of(first, second)) {
       exchange(process, b, 1);
       exchange(process, c, 2);
@@ -72,11 +79,29 @@ class IncarnationsTest {
   }
 
   @Test
-  void votesMustAgreeOnTheirTwoSignersAndMayDifferOnTheThird() {
-    Vote fromA = new Vote(0, List.of(1L, 1L, 1L));
-    assertThat(fromA.formsQuorumWith(new Vote(1, List.of(1L, 1L, 9L)))).isTrue();
-    assertThat(fromA.formsQuorumWith(new Vote(1, List.of(2L, 1L, 1L)))).isFalse();
-    assertThat(fromA.formsQuorumWith(new Vote(1, List.of(1L, 2L, 1L)))).isFalse();
-    assertThat(fromA.formsQuorumWith(fromA)).isFalse();
+  void aNewcomerOutranksWhoeverHadItsSlotEvenIfNobodyRemembersThem() {
+    Incarnations leaver = start(1);
+    for (int process = 2; process < 10; process++) {
+      leaver = start(process);
+    }
+    Partition joint = new Partition(2, FOUNDED.replicas(), new Move(0, 7));
+    Incarnations newcomer = new Incarnations(joint, 3, List.of(), 99, null);
+    assertThat(newcomer.own()).isGreaterThan(leaver.own());
+  }
+
+  @Test
+  void aNewcomersNumberFollowsItToItsSlotButIsForgottenIfTheMoveIsCalledOff() {
+    Partition joint = new Partition(2, FOUNDED.replicas(), new Move(0, 7));
+    Incarnations newcomer = new Incarnations(joint, 3, List.of(), 99, null);
+    b.reseat(joint, 1);
+    b.merge(newcomer.known());
+
+    Partition finished = new Partition(3, joint.next());
+    assertThat(new Incarnations(finished, 1, List.of(0, 2), 5, b.encode()).known())
+        .hasSize(3)
+        .first()
+        .isEqualTo(newcomer.known().get(3));
+    b.reseat(new Partition(4, FOUNDED.replicas(), new Move(0, 8)), 1);
+    assertThat(Incarnations.numbers(b.known())).containsExactly(0L, 0L, 0L, 0L);
   }
 }

@@ -7,6 +7,7 @@ import java.util.Map;
 import org.blindrelay.format.Encoder;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.Item;
+import org.blindrelay.reconcile.Quorums;
 import org.blindrelay.reconcile.Vouching;
 import org.blindrelay.reconcile.Wire;
 import org.blindrelay.simulation.machine.Network;
@@ -111,6 +112,7 @@ final class Liar implements Network.Tap {
     for (int node : world.map.partitionOf(space).replicas()) {
       Receipt.Builder receipt =
           Receipt.newBuilder().setSpace(put.getSpace()).setEpoch(put.getEpoch());
+      receipt.addAllPlacement(world.map.partitionOf(space).replicas());
       receipt.setIds(Wire.bytes(ids)).addAllIncarnations(List.of(1L, 1L, 1L));
       Frame.Builder reply = Frame.newBuilder().setRequest(request.getRequest()).setNode(node);
       gateway.transmit(reply.setStored(Stored.getDefaultInstance()).build());
@@ -146,8 +148,9 @@ final class Liar implements Network.Tap {
       Ask ask = read.getAsks(truth.getIndex());
       Hash space = Wire.hash(ask.getSpace());
       Listing listing = dice.chance(0.6) ? forger.listing(truth, space) : truth;
-      int slot = world.map.partitionOf(space).replicas().indexOf(frame.getNode());
-      Vouching.addListing(signed, ask, slot, listing);
+      Quorums quorums = world.quorumsOf(ask);
+      Vouching.addListing(
+          signed, ask, quorums, quorums.members().indexOf(frame.getNode()), listing);
       answer.addListings(listing);
     }
     return hasAllKeys

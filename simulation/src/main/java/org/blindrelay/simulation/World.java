@@ -13,6 +13,8 @@ import org.blindrelay.format.ClusterMap;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.Item;
 import org.blindrelay.format.Signer;
+import org.blindrelay.reconcile.Quorums;
+import org.blindrelay.reconcile.Wire;
 import org.blindrelay.simulation.check.Durability;
 import org.blindrelay.simulation.check.Edits;
 import org.blindrelay.simulation.check.Ledger;
@@ -22,6 +24,7 @@ import org.blindrelay.simulation.machine.Program;
 import org.blindrelay.simulation.machine.Scheduler;
 import org.blindrelay.simulation.machine.Socket;
 import org.blindrelay.simulation.machine.Violation;
+import org.blindrelay.wire.Ask;
 import org.blindrelay.wire.Frame;
 import org.jspecify.annotations.Nullable;
 
@@ -79,6 +82,10 @@ final class World {
 
   List<Server> replicasOf(Hash space) {
     return map.partitionOf(space).replicas().stream().map(servers::get).toList();
+  }
+
+  Quorums quorumsOf(Ask ask) {
+    return new Quorums(map, map.partitionNumber(Wire.hash(ask.getSpace())));
   }
 
   /** The tablet that runs, or ran, a program. */

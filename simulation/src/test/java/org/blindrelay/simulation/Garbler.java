@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import org.blindrelay.format.Encoder;
 import org.blindrelay.format.Hash;
+import org.blindrelay.reconcile.Quorums;
 import org.blindrelay.reconcile.Vouching;
 import org.blindrelay.reconcile.Wire;
 import org.blindrelay.simulation.machine.Network;
@@ -63,12 +64,12 @@ final class Garbler implements Network.Tap {
     Encoder signed = Vouching.beginAnswer(world.map.cluster(), reader.id, read);
     for (Listing listing : answer.getListingsList()) {
       Ask ask = read.getAsks(Math.floorMod(listing.getIndex(), read.getAsksCount()));
-      int slot =
-          world.map.partitionOf(Wire.hash(ask.getSpace())).replicas().indexOf(truth.getNode());
+      Quorums quorums = world.quorumsOf(ask);
+      int slot = quorums.members().indexOf(truth.getNode());
       if (slot < 0 || listing.getStatusValue() < 0 || listing.getStatusValue() > 3) {
         return answer;
       }
-      Vouching.addListing(signed, ask, slot, listing);
+      Vouching.addListing(signed, ask, quorums, slot, listing);
     }
     return answer.setSignature(sign(truth, signed.hash()));
   }

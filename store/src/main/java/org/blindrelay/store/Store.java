@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Store {
   static final int POSITION_BYTES = 5;
+  private static final int MAX_NAMESPACE = 0xffff;
   private static final int MAX_CACHED_SPACES = 1024;
   private static final int TIDY_LAG_ENTRIES = 512;
   private static final String COUNTERS = "counters";
@@ -48,6 +49,31 @@ public final class Store {
     this.engine = engine;
     this.namespace = namespace;
     reload();
+  }
+
+  /** The namespaces that hold anything. Costs one seek for each. */
+  public static List<Integer> namespaces(Engine engine) {
+    List<Integer> found = new ArrayList<>();
+    byte[] from = firstKey(0);
+    for (int seen = -1; seen < found.size(); ) {
+      seen = found.size();
+      engine.scan(
+          INDEX,
+          from,
+          endKey(MAX_NAMESPACE),
+          (key, value) -> !found.add((int) new Decoder(key).fixed(2)));
+      from = found.isEmpty() ? from : endKey(found.get(found.size() - 1));
+    }
+    return found;
+  }
+
+  /** All of a namespace's rows lie between this key and {@link #endKey}. */
+  public static byte[] firstKey(int namespace) {
+    return new Encoder().fixed(namespace, 2).toBytes();
+  }
+
+  public static byte[] endKey(int namespace) {
+    return new Encoder().fixed(namespace, 2).u8(0xff).toBytes();
   }
 
   /** Forgets everything that is cached in memory. */

@@ -263,6 +263,14 @@ public final class Core implements SyncHost {
   }
 
   @Override
+  public void adopt(ClusterMap other) {
+    if (!other.equals(map())) {
+      engine.write(Identity.putCluster(new Batch(), ClusterMapJson.print(other)));
+      map = other;
+    }
+  }
+
+  @Override
   public Random random() {
     return random;
   }

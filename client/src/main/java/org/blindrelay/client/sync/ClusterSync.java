@@ -139,6 +139,15 @@ public final class ClusterSync {
     }
 
     @Override
+    public void outdated() {
+      if (completed != null) {
+        finish();
+      } else {
+        connected();
+      }
+    }
+
+    @Override
     public void lost(String reason, boolean notEnrolled) {
       troubles.removeIf(trouble -> trouble.startsWith("no link"));
       troubles.add("no link to the cluster; last tried " + reason);

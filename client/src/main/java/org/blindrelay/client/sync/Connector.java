@@ -26,6 +26,7 @@ import org.jspecify.annotations.Nullable;
 final class Connector implements Link.Listener {
   private static final int HEDGE_MILLIS = 300;
   private static final int MAX_ATTEMPTS_AT_ONCE = 3;
+  private static final int ATTEMPTS_BEFORE_SCOUTING = 5;
   private static final int MIN_RETRY_MILLIS = 25;
   private static final int MAX_RETRY_MILLIS = 500;
   private static final int MIN_CHECK_MILLIS = 100;
@@ -55,12 +56,16 @@ final class Connector implements Link.Listener {
   private final Dialer dialer;
   private final Map<Link, Attempt> attempts = new LinkedHashMap<>();
   private final Referrals referrals = new Referrals();
+  private final MapNews news;
+  private final Scout scout;
+  private Runnable onMapChange = () -> {};
   private @Nullable Events events;
   private List<Integer> candidates = List.of();
   private @Nullable Link link;
   private Loop.@Nullable Timer timer;
   private int gateway = -1;
   private int dialled;
+  private int unopened;
   private int failuresInARow;
   private int hedges;
   private int patience;
@@ -76,6 +81,46 @@ final class Connector implements Link.Listener {
     this.host = host;
     this.loop = loop;
     this.dialer = dialer;
+    this.news = new MapNews(host, new NewsEvents());
+    this.scout = new Scout(host, loop, dialer, this::scouted);
+  }
+
+  /** Sets the one task to run when the device's map may have changed under an open link. */
+  void onMapChange(Runnable task) {
+    onMapChange = task;
+  }
+
+  private final class NewsEvents implements MapNews.Events {
+    @Override
+    public void send(Frame.Builder frame) {
+      Connector.this.send(frame);
+    }
+
+    @Override
+    public void drop(String reason) {
+      Connector.this.drop(reason);
+    }
+
+    @Override
+    public void mapChanged() {
+      candidates = Gateways.inOrder(host);
+      dialled = 0;
+      referrals.forget();
+      if (candidates.contains(gateway)) {
+        onMapChange.run();
+      } else {
+        drop("it has left the cluster");
+      }
+    }
+  }
+
+  private void scouted(int node) {
+    scout.stop();
+    referrals.forget();
+    candidates = Gateways.inOrder(host);
+    dialled = candidates.indexOf(node);
+    unopened = 0;
+    connect();
   }
 
   /** Starts to connect, and keeps reconnecting until stopped. */
@@ -132,14 +177,20 @@ final class Connector implements Link.Listener {
       oldest.abort();
       retire(oldest);
     }
+    if (++unopened > ATTEMPTS_BEFORE_SCOUTING) {
+      scout.start();
+    }
+    ClusterMap map = host.map();
     int insistOn = referrals.nextInsistence();
     int node = insistOn >= 0 ? insistOn : candidates.get(dialled++ % candidates.size());
-    ClusterMap.Node target = host.map().nodes().get(node);
+    // Another connection of this device may have gone back to a map without that node.
+    ClusterMap.Node target = map.nodes().get(Math.min(node, map.nodes().size() - 1));
     Link attempt = dialer.dial(target.address(), target.tlsPin(), new LoopListener(loop, this));
     attempts.put(attempt, new Attempt(node, loop.nowMillis()));
-    Frame hello = Hellos.ofDevice(host.credential(), host.signer(), target.tlsPin());
-    attempt.send(
-        hello.toBuilder().setHello(hello.getHello().toBuilder().setInsist(insistOn >= 0)).build());
+    Frame.Builder hello =
+        Hellos.ofDevice(host.credential(), host.signer(), target.tlsPin()).toBuilder();
+    hello.setHello(hello.getHello().toBuilder().setInsist(insistOn >= 0));
+    attempt.send(hello.setMapVersion(map.version()).build());
     after(
         (long) HEDGE_MILLIS << Math.min(hedges, MAX_PATIENCE),
         () -> {
@@ -167,7 +218,7 @@ final class Connector implements Link.Listener {
     int waits = ++failuresInARow - ClusterMap.REPLICAS;
     long delay = waits < 0 ? 0 : (long) MIN_RETRY_MILLIS << Math.min(waits, MAX_PATIENCE);
     after(Math.min(delay, MAX_RETRY_MILLIS), this::connect);
-    requireNonNull(events).lost(reason, notEnrolled);
+    requireNonNull(events).lost(scout.isSearching() ? reason + Scout.ADVICE : reason, notEnrolled);
   }
 
   /** The sync got somewhere, so the next failure is retried at once. */
@@ -179,6 +230,7 @@ final class Connector implements Link.Listener {
   void stop() {
     stopped = true;
     cancelTimer();
+    scout.stop();
     abortAttempts();
     if (link != null) {
       link.finish();
@@ -196,6 +248,9 @@ final class Connector implements Link.Listener {
       gateway = attempt.node;
       dialled = candidates.indexOf(gateway) + 1;
       hedges = 0;
+      unopened = 0;
+      scout.stop();
+      news.connected();
       roundTripMillis = (loop.nowMillis() - attempt.startedAt) / ROUND_TRIPS_TO_OPEN;
       silentChecks = 0;
       checkLater();
@@ -216,6 +271,12 @@ final class Connector implements Link.Listener {
     } else if (frame.hasRefusal() && frame.getRequest() == 0) {
       drop(Wire.detail(frame.getRefusal()));
       after(Round.retryDelay(frame.getRefusal().getRetryAfterMs(), host.random()), this::connect);
+    } else if (frame.hasMapUpdate()) {
+      news.updated(frame);
+    } else if (frame.hasRefusal() && frame.getMapVersion() != 0) {
+      if (calls.awaits(frame)) {
+        news.refused(frame.getMapVersion());
+      }
     } else {
       requireNonNull(events).received(frame);
     }

@@ -121,7 +121,7 @@ final class Download {
       if (slot < 0) {
         return false;
       }
-      Vouching.addListing(signed, read.getAsks(index), slot, listing);
+      Vouching.addListing(signed, read.getAsks(index), batch.get(index).quorums(), slot, listing);
     }
     if (answer.getListingsCount() == 0) {
       return false;

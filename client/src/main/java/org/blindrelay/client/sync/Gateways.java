@@ -35,6 +35,8 @@ final class Gateways {
         others.add(node);
       }
     }
+    order.removeIf(host.map()::isGone);
+    others.removeIf(host.map()::isGone);
     Collections.shuffle(order, host.random());
     Collections.shuffle(others, host.random());
     order.addAll(others);

@@ -46,7 +46,7 @@ public final class Lookups implements AutoCloseable {
   private final Hash space;
   private final DeviceLoop loop;
   private final Connector connector;
-  private final List<Integer> replicas;
+  private final List<Integer> replicas = new ArrayList<>();
   private final Calls.Group open;
 
   /** The replicas that owe a reply to the current request. */
@@ -59,12 +59,23 @@ public final class Lookups implements AutoCloseable {
   Lookups(SyncHost host, Dialer dialer, Hash space, @Nullable Duration timeout) {
     this.space = space;
     this.loop = new DeviceLoop(host);
-    this.replicas = new ArrayList<>(host.map().partitionOf(space).replicas());
+    replicas.addAll(host.map().partitionOf(space).replicas());
     this.connector = new Connector(host, loop, dialer);
     this.open = connector.calls.group(connector::send);
     loop.after(
         timeout == null ? DEFAULT_TIMEOUT_MILLIS : timeout.toMillis(), () -> timedOut = true);
+    connector.onMapChange(() -> follow(host.map().partitionOf(space).replicas()));
     connector.start(new Events());
+  }
+
+  private void follow(List<Integer> now) {
+    if (!replicas.containsAll(now)) {
+      replicas.clear();
+      replicas.addAll(now);
+      awaited.clear();
+      open.forget();
+      resend.run();
+    }
   }
 
   /**
@@ -116,8 +127,8 @@ public final class Lookups implements AutoCloseable {
   public void get(List<Hash> ids, boolean parts, BiPredicate<Hash, byte[]> accept) {
     Set<Hash> lacking = new LinkedHashSet<>(ids);
     for (int i = 0; i < replicas.size() && !lacking.isEmpty(); i++) {
-      int node = replicas.get(i);
-      await(() -> get(node, parts, lacking, accept), lacking::isEmpty);
+      int turn = i;
+      await(() -> get(replicas.get(turn), parts, lacking, accept), lacking::isEmpty);
     }
     if (!lacking.isEmpty()) {
       throw new FormatException(

@@ -1,8 +1,10 @@
 package org.blindrelay.client.sync;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.function.IntConsumer;
@@ -10,6 +12,7 @@ import org.blindrelay.format.ClusterMap;
 import org.blindrelay.format.Hash;
 import org.blindrelay.reconcile.Calls;
 import org.blindrelay.reconcile.Loop;
+import org.blindrelay.reconcile.Quorums;
 import org.blindrelay.reconcile.Wire;
 import org.blindrelay.wire.Frame;
 import org.blindrelay.wire.Refusal;
@@ -40,6 +43,7 @@ final class Round {
   private final Set<Integer> unreachable = new LinkedHashSet<>();
   private final List<IntConsumer> unreachableListeners = new ArrayList<>();
   private final List<Loop.Timer> timers = new ArrayList<>();
+  private final Map<Integer, Quorums> used = new HashMap<>();
   private Runnable onEnd = () -> {};
   private boolean ended;
 
@@ -97,8 +101,19 @@ final class Round {
     }
   }
 
+  /** The same for as long as the round lasts. */
+  Quorums quorums(Hash space) {
+    ClusterMap map = host.map();
+    return used.computeIfAbsent(map.partitionNumber(space), number -> new Quorums(map, number));
+  }
+
   List<Integer> replicas(Hash space) {
-    return host.map().partitionOf(space).replicas();
+    return quorums(space).members();
+  }
+
+  /** Whether the device's map no longer agrees with what this round has asked. */
+  boolean isOutdated() {
+    return used.entrySet().stream().anyMatch(e -> !e.getValue().holdsIn(host.map(), e.getKey()));
   }
 
   void onUnreachable(IntConsumer listener) {
@@ -120,7 +135,10 @@ final class Round {
   void noQuorum(Hash space, String toDo, Set<String> refusals) {
     List<Integer> lost = new ArrayList<>(replicas(space));
     lost.retainAll(unreachable);
-    gatewayCutOff |= lost.size() >= ClusterMap.REPLICAS - 1;
+    Quorums quorums = quorums(space);
+    gatewayCutOff |=
+        quorums.canForm(slot -> true)
+            && !quorums.canForm(slot -> !lost.contains(quorums.members().get(slot)));
     List<String> causes = new ArrayList<>(refusals);
     lost.forEach(node -> causes.add("node " + node + " is unreachable"));
     String cause = causes.isEmpty() ? "no two agreed in time" : String.join("; ", causes);

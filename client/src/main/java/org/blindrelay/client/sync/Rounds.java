@@ -16,6 +16,9 @@ final class Rounds implements Connector.Events {
     void connected();
 
     void lost(String reason, boolean notEnrolled);
+
+    /** The round has ended, because some of its spaces have moved. */
+    void outdated();
   }
 
   final Pacing pacing = new Pacing();
@@ -34,6 +37,14 @@ final class Rounds implements Connector.Events {
     this.tally = tally;
     this.connector = connector;
     this.events = events;
+    connector.onMapChange(this::mapChanged);
+  }
+
+  private void mapChanged() {
+    if (current != null && current.isOutdated()) {
+      end();
+      events.outdated();
+    }
   }
 
   @Nullable Round current() {

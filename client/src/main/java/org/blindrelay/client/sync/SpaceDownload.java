@@ -2,6 +2,7 @@ package org.blindrelay.client.sync;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashSet;
@@ -9,12 +10,12 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
-import org.blindrelay.format.ClusterMap;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.Notice;
 import org.blindrelay.format.Topic;
 import org.blindrelay.reconcile.Pull;
 import org.blindrelay.reconcile.Pull.Outcome;
+import org.blindrelay.reconcile.Quorums;
 import org.blindrelay.reconcile.Source;
 import org.blindrelay.reconcile.Vouching.Vote;
 import org.blindrelay.store.SpaceStore;
@@ -25,8 +26,8 @@ import org.blindrelay.wire.Place;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One space in one round. It waits for two answers that form a quorum, and pulls from each in turn:
- * the first sends the bodies, and the second usually has nothing to add.
+ * One space in one round. It waits for answers that form a quorum, and pulls from each in turn: the
+ * first sends the bodies, and the second usually has nothing to add.
  */
 final class SpaceDownload {
   /** A third replica's answer is worth a short wait if its cursor is this far behind. */
@@ -47,6 +48,7 @@ final class SpaceDownload {
   private final Round round;
   private final ClusterIntake intake;
   private final Hash space;
+  private final Quorums quorums;
   private final List<Integer> replicas;
   private final List<Pull.Target> targets = new ArrayList<>();
   private final Ask ask;
@@ -77,11 +79,12 @@ final class SpaceDownload {
     this.round = round;
     this.intake = intake;
     this.space = space;
-    this.replicas = round.replicas(space);
-    ClusterMap map = round.host.map();
-    replicas.forEach(
-        node -> targets.add(new Pull.Target(space, map.nodes().get(node).key(), topic)));
-    Ask.Builder builder = targets.get(0).ask().setEpoch(map.partitionOf(space).epoch());
+    this.quorums = round.quorums(space);
+    this.replicas = quorums.members();
+    for (int slot = 0; slot < replicas.size(); slot++) {
+      targets.add(new Pull.Target(space, quorums.node(slot).key(), topic));
+    }
+    Ask.Builder builder = targets.get(0).ask().setEpoch(quorums.epoch());
     for (Pull.Target target : targets) {
       boolean compareTrees = intake.audits.isDue(space);
       builder.addPlaces(
@@ -100,6 +103,10 @@ final class SpaceDownload {
     return ask;
   }
 
+  Quorums quorums() {
+    return quorums;
+  }
+
   int slotOf(int node) {
     return replicas.indexOf(node);
   }
@@ -108,9 +115,11 @@ final class SpaceDownload {
    * Whether everything that a quorum listed is here, or a quorum rightly turned the device away.
    */
   boolean isComplete() {
-    return hasQuorum
-        && (outcomes.equals(List.of(Outcome.COMPLETE, Outcome.COMPLETE))
-            || (isTurnedAway() && !belongs()));
+    return quorumEnded(Outcome.COMPLETE) || (isTurnedAway() && !belongs());
+  }
+
+  private boolean quorumEnded(Outcome how) {
+    return hasQuorum && outcomes.equals(Collections.nCopies(chosen.size(), how));
   }
 
   /** Whether a quorum was read to its end, but for items that could not be had. */
@@ -118,13 +127,13 @@ final class SpaceDownload {
     return isComplete()
         || (hasQuorum
             && !outcomes.contains(Outcome.TURNED_AWAY)
-            && !outcomes.subList(0, 2).contains(Outcome.FAILED));
+            && !outcomes.subList(0, chosen.size()).contains(Outcome.FAILED));
   }
 
   /** Whether the third replica has yet to answer, and its cursor would fall far behind. */
   boolean awaitsStaleReplica() {
     long end = length();
-    for (int slot = 0; slot < ClusterMap.REPLICAS; slot++) {
+    for (int slot = 0; slot < replicas.size(); slot++) {
       if (isAwaited(slot)
           && ask.getTopic().isEmpty()
           && ask.getPlaces(slot).getPosition() + STALE_CURSOR_ENTRIES < end) {
@@ -159,7 +168,7 @@ final class SpaceDownload {
   }
 
   boolean isTurnedAway() {
-    return outcomes.equals(List.of(Outcome.TURNED_AWAY, Outcome.TURNED_AWAY));
+    return quorumEnded(Outcome.TURNED_AWAY);
   }
 
   private boolean belongs() {
@@ -168,12 +177,16 @@ final class SpaceDownload {
   }
 
   private boolean isAwaited(int slot) {
-    return !failedSlots.contains(slot) && heard.stream().noneMatch(one -> one.slot == slot);
+    return !failedSlots.contains(slot) && !hasAnswered(slot);
+  }
+
+  private boolean hasAnswered(int slot) {
+    return heard.stream().anyMatch(one -> one.slot == slot);
   }
 
   void answered(int node, Listing listing) {
     Heard answer = new Heard(slotOf(node), listing);
-    if (heard.stream().anyMatch(one -> one.slot == answer.slot)) {
+    if (hasAnswered(answer.slot)) {
       return;
     }
     heard.add(answer);
@@ -206,20 +219,12 @@ final class SpaceDownload {
     if (decided) {
       return;
     }
-    for (Heard one : heard) {
-      for (Heard other : heard) {
-        // One replica that lacks the grant says nothing of the bundles that it may hold.
-        if (!hasQuorum
-            && one.vote().formsQuorumWith(other.vote())
-            && one.serves() == other.serves()) {
-          hasQuorum = true;
-          chosen = List.of(one, other);
-        }
-      }
-    }
+    // One replica that lacks the grant says nothing of the bundles that it may hold.
+    chosen = quorums.find(heard, Heard::vote, (one, other) -> one.serves() == other.serves());
+    hasQuorum = !chosen.isEmpty();
     if (!hasQuorum) {
-      long awaited = replicas.stream().filter(node -> isAwaited(slotOf(node))).count();
-      if (awaited > 0 && awaited + heard.size() >= 2) {
+      if (replicas.stream().anyMatch(node -> isAwaited(slotOf(node)))
+          && quorums.canForm(slot -> isAwaited(slot) || hasAnswered(slot))) {
         return;
       }
       round.noQuorum(space, "vouch for", refusals);
@@ -242,7 +247,9 @@ final class SpaceDownload {
     }
     if (hasQuorum && outcomes.contains(Outcome.INCOMPLETE) && !triedThird) {
       triedThird = true;
-      newPull(ClusterMap.REPLICAS - chosen.get(0).slot - chosen.get(1).slot).start();
+      List<Integer> others = new ArrayList<>(replicas);
+      chosen.forEach(one -> others.remove(replicas.get(one.slot)));
+      newPull(slotOf(others.get(0))).start();
       return;
     }
     finished = true;

@@ -19,6 +19,7 @@ import org.blindrelay.format.FormatException;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.Item;
 import org.blindrelay.reconcile.Holdings;
+import org.blindrelay.reconcile.Quorums;
 import org.blindrelay.reconcile.Vouching;
 import org.blindrelay.reconcile.Vouching.Vote;
 import org.blindrelay.reconcile.Wire;
@@ -31,12 +32,11 @@ import org.blindrelay.wire.Stored;
 
 /**
  * One pass over one space's outbox: offer ids, send what the replicas lack, and collect receipts.
- * An item is acked only by two signed receipts that form a quorum. Whatever goes wrong ends the
- * pass, and the next round offers again.
+ * An item is acked only by signed receipts that form a quorum. Whatever goes wrong ends the pass,
+ * and the next round offers again.
  */
 final class SpaceUpload {
   private static final int MAX_IDS_PER_OFFER = 2048;
-  private static final int QUORUM = 2;
 
   private record Signed(int node, Vote vote, Receipt receipt) {}
 
@@ -45,6 +45,7 @@ final class SpaceUpload {
   private final Holdings holdings;
   private final Hash space;
   private final boolean inbox;
+  private final Quorums quorums;
   private final List<Integer> replicas;
   private final Map<Hash, Entry> unacked = new LinkedHashMap<>();
   private final Map<Hash, List<Signed>> receipts = new HashMap<>();
@@ -66,7 +67,8 @@ final class SpaceUpload {
     this.holdings = round.host.holdings();
     this.space = entries.get(0).space();
     this.inbox = inbox;
-    this.replicas = round.replicas(space);
+    this.quorums = round.quorums(space);
+    this.replicas = quorums.members();
     this.plan = new PutPlan(holdings, space);
     SpaceStore stored = holdings.store().space(space);
     Map<Hash, Long> positions = new HashMap<>();
@@ -112,7 +114,8 @@ final class SpaceUpload {
     for (Entry entry : new ArrayList<>(unacked.values())) {
       boolean lacking = everything || lacked.contains(entry.id());
       Item item = lacking ? upload.acks.itemToSend(entry) : null;
-      if (item instanceof Bundle && holdings.missingParts(item).stream().anyMatch(lacked::contains)) {
+      if (item instanceof Bundle
+          && holdings.missingParts(item).stream().anyMatch(lacked::contains)) {
         refusals.add(
             ("neither they nor this device have the attachment of item " + entry.id())
                 + "; a device that has it must sync");
@@ -129,11 +132,11 @@ final class SpaceUpload {
   }
 
   private Put.Builder newPut() {
-    return Put.newBuilder().setSpace(Wire.bytes(space)).setEpoch(epoch());
+    return Put.newBuilder().setSpace(Wire.bytes(space)).setEpoch(quorums.epoch());
   }
 
-  private long epoch() {
-    return round.host.map().partitionOf(space).epoch();
+  private boolean areQuorum(Set<Integer> nodes) {
+    return quorums.canForm(slot -> nodes.contains(replicas.get(slot)));
   }
 
   /** Sends one frame, and returns whether there was one to send. */
@@ -154,7 +157,7 @@ final class SpaceUpload {
     return true;
   }
 
-  /** One Put, until two replicas have said what they stored. */
+  /** One Put, until a quorum has said what they stored. */
   private final class Sent {
     final int bytes;
     final boolean isOffer;
@@ -198,7 +201,7 @@ final class SpaceUpload {
         refusals.add("node " + node + " lacks what an item needs");
         failed(node);
       }
-      if (!finished && replied.size() == QUORUM && open.remove(this)) {
+      if (!finished && areQuorum(replied) && open.remove(this)) {
         round.tally.progress += isOffer ? 0 : 1;
         upload.inFlight(-bytes);
         settled();
@@ -216,16 +219,19 @@ final class SpaceUpload {
 
     /** It takes a quorum: one of two others may be a replaced process, whose word says nothing. */
     private void noteAbsent(Vote vote, List<Hash> absent) {
+      absences.put(vote, new HashSet<>(absent));
       for (Hash id : absent) {
         Entry entry = unacked.get(id);
-        if (entry != null
-            && entry.saved()
-            && absences.entrySet().stream()
-                .anyMatch(e -> e.getKey().formsQuorumWith(vote) && e.getValue().contains(id))) {
+        if (entry != null && entry.saved() && quorumLacks(id)) {
           unacked.put(id, upload.acks.lost(entry));
         }
       }
-      absences.put(vote, new HashSet<>(absent));
+    }
+
+    private boolean quorumLacks(Hash id) {
+      List<Vote> lacking = new ArrayList<>(absences.keySet());
+      lacking.removeIf(vote -> !absences.getOrDefault(vote, Set.of()).contains(id));
+      return !quorums.find(lacking, vote -> vote).isEmpty();
     }
   }
 
@@ -248,7 +254,8 @@ final class SpaceUpload {
     ClusterMap map = round.host.map();
     Hash digest = Vouching.receiptDigest(map.cluster(), receipt);
     if (!receipt.getSpace().equals(Wire.bytes(space))
-        || receipt.getEpoch() != epoch()
+        || receipt.getEpoch() != quorums.epoch()
+        || !receipt.getPlacementList().equals(quorums.signedPlacement())
         || !map.nodes().get(node).key().signed(digest, receipt.getSignature().toByteArray())) {
       refusals.add("node " + node + ": its receipt is wrongly signed");
       failed(node);
@@ -256,26 +263,25 @@ final class SpaceUpload {
     }
     Signed signed =
         new Signed(node, new Vote(replicas.indexOf(node), receipt.getIncarnationsList()), receipt);
-    Map<Signed, List<Entry>> matches = new LinkedHashMap<>();
+    Map<List<Signed>, List<Entry>> matches = new LinkedHashMap<>();
     for (Hash id : Wire.hashes(receipt.getIds())) {
       Entry entry = unacked.get(id);
       if (entry != null) {
-        List<Signed> earlier = receipts.computeIfAbsent(id, unused -> new ArrayList<>());
-        earlier.stream()
-            .filter(other -> other.vote.formsQuorumWith(signed.vote))
-            .findFirst()
-            .ifPresent(
-                other -> {
-                  matches.computeIfAbsent(other, unused -> new ArrayList<>()).add(entry);
-                  unacked.remove(id);
-                });
-        earlier.add(signed);
+        List<Signed> signers = receipts.computeIfAbsent(id, unused -> new ArrayList<>());
+        signers.add(signed);
+        List<Signed> quorum = quorums.find(signers, one -> one.vote);
+        if (!quorum.isEmpty()) {
+          matches.computeIfAbsent(quorum, unused -> new ArrayList<>()).add(entry);
+          unacked.remove(id);
+        }
       }
     }
     matches.forEach(
-        (other, entries) ->
-            upload.acks.acked(
-                entries, new TreeMap<>(Map.of(other.node, other.receipt, node, receipt))));
+        (quorum, entries) -> {
+          Map<Integer, Receipt> byNode = new TreeMap<>();
+          quorum.forEach(one -> byNode.put(one.node, one.receipt));
+          upload.acks.acked(entries, byNode);
+        });
     if (unacked.isEmpty()) {
       finish(true);
     }
@@ -299,7 +305,7 @@ final class SpaceUpload {
 
   private void failed(int node) {
     failedNodes.add(node);
-    if (failedNodes.size() > ClusterMap.REPLICAS - QUORUM) {
+    if (!quorums.canForm(slot -> !failedNodes.contains(replicas.get(slot)))) {
       giveUp();
     }
   }
@@ -312,7 +318,7 @@ final class SpaceUpload {
       // What the replicas said that they need, this device may hold: it goes up next round.
       lacked.forEach(id -> round.host.outbox().doubt(space, id));
     }
-    if (rejectingNodes.size() >= QUORUM) {
+    if (areQuorum(rejectingNodes)) {
       upload.acks.rejected(space, String.join("; ", refusals));
     }
     round.noQuorum(space, "save the changes to", refusals);

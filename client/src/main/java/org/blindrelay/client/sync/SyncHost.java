@@ -29,6 +29,9 @@ public interface SyncHost {
 
   ClusterMap map();
 
+  /** Stores a map that has been checked, in place of the present one. */
+  void adopt(ClusterMap other);
+
   Random random();
 
   /** Puts every unsealed change in a bundle, and so in the outbox. */

@@ -1,0 +1,83 @@
+package org.blindrelay.replica;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.blindrelay.format.Decoder;
+import org.blindrelay.format.Encoder;
+import org.blindrelay.reconcile.Loop;
+import org.blindrelay.store.Batch;
+import org.blindrelay.store.Engine;
+import org.blindrelay.store.Engine.Table;
+import org.blindrelay.store.Store;
+
+/**
+ * Deletes all that a node has of one partition, a little at a time. A mark is written first and
+ * deleted last, so a store that is half gone is never taken for a replica's.
+ */
+final class Erasure {
+  private static final int ROWS_PER_STEP = 1024;
+  private static final int BYTES_PER_STEP = 1024 * 1024;
+  private static final int PAUSE_MILLIS = 10;
+  private static final String MARK = "erasing";
+
+  private final Engine engine;
+  private final Loop loop;
+  private final int partition;
+  private final Runnable done;
+
+  Erasure(Engine engine, Loop loop, int partition, Runnable done) {
+    this.engine = engine;
+    this.loop = loop;
+    this.partition = partition;
+    this.done = done;
+  }
+
+  static boolean hasBegun(Engine engine, int partition) {
+    return engine.get(Table.PRIVATE, mark(partition)) != null;
+  }
+
+  /** The partitions of which anything is left on the disk. Costs one seek for each. */
+  static List<Integer> partitionsOn(Engine engine) {
+    List<Integer> found = new ArrayList<>(Store.namespaces(engine));
+    byte[] prefix = new Encoder().string(MARK).toBytes();
+    engine.scan(
+        Table.PRIVATE,
+        prefix,
+        (key, value) -> found.add(new Decoder(value).varint(Integer.MAX_VALUE)));
+    return found;
+  }
+
+  private static byte[] mark(int partition) {
+    return new Encoder().string(MARK).varint(partition).toBytes();
+  }
+
+  void start() {
+    byte[] number = new Encoder().varint(partition).toBytes();
+    engine.write(new Batch().put(Table.PRIVATE, mark(partition), number));
+    step(Table.BODIES, Store.firstKey(partition));
+  }
+
+  private void step(Table table, byte[] from) {
+    Batch batch = Batch.recomputable();
+    int[] bytes = {0};
+    engine.scan(
+        table,
+        from,
+        Store.endKey(partition),
+        (key, value) -> {
+          bytes[0] += value.length;
+          return batch.delete(table, key).writes().size() < ROWS_PER_STEP
+              && bytes[0] < BYTES_PER_STEP;
+        });
+    List<Batch.Write> deleted = batch.writes();
+    if (!deleted.isEmpty()) {
+      engine.write(batch);
+      loop.after(PAUSE_MILLIS, () -> step(table, deleted.get(deleted.size() - 1).key()));
+    } else if (table == Table.BODIES) {
+      step(Table.INDEX, Store.firstKey(partition));
+    } else {
+      engine.write(new Batch().delete(Table.PRIVATE, mark(partition)));
+      loop.execute(done);
+    }
+  }
+}

@@ -1,0 +1,103 @@
+package org.blindrelay.replica;
+
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import org.blindrelay.format.ClusterMap;
+import org.blindrelay.format.FormatException;
+import org.blindrelay.format.MapCodec;
+import org.blindrelay.reconcile.Loop;
+import org.blindrelay.reconcile.Wire;
+import org.blindrelay.wire.Frame;
+
+/**
+ * Fetches newer maps from other nodes, so that a node depends on no authority to learn one. Every
+ * frame between nodes names its sender's version. Nothing is sent while there is no sign of news.
+ */
+final class MapFollower {
+  private static final int MIN_ASK_GAP_MILLIS = 100;
+
+  private final Node.Config config;
+  private final Node.Environment environment;
+  private final Maps maps;
+  private final BiConsumer<Integer, Frame.Builder> send;
+  private final Consumer<ClusterMap> adopted;
+  private final Loop loop;
+  private long mayAskAt = Long.MIN_VALUE;
+  private long mayAskAroundAt = Long.MIN_VALUE;
+  private int lastAsked;
+
+  MapFollower(
+      Node.Config config,
+      Node.Environment environment,
+      Maps maps,
+      BiConsumer<Integer, Frame.Builder> send,
+      Consumer<ClusterMap> adopted) {
+    this.config = config;
+    this.environment = environment;
+    this.maps = maps;
+    this.send = send;
+    this.adopted = adopted;
+    this.loop = environment.gateway();
+    this.lastAsked = config.self();
+  }
+
+  /** Notes the version on a frame from a node. May be called from any thread. */
+  void heard(int node, long version) {
+    if (version > maps.current().version()) {
+      loop.execute(
+          () -> {
+            if (version > maps.newest().version() && loop.nowMillis() >= mayAskAt) {
+              mayAskAt = loop.nowMillis() + MIN_ASK_GAP_MILLIS;
+              ask(node, maps.newest().version());
+            }
+          });
+    }
+  }
+
+  /** There may be a newer map, but no node is known to have it. May be called from any thread. */
+  void askAround() {
+    loop.execute(
+        () -> {
+          if (loop.nowMillis() >= mayAskAroundAt) {
+            mayAskAroundAt = loop.nowMillis() + MIN_ASK_GAP_MILLIS;
+            askNext(maps.newest());
+          }
+        });
+  }
+
+  private void askNext(ClusterMap map) {
+    for (int tried = 0; tried < map.nodes().size(); tried++) {
+      lastAsked = (lastAsked + 1) % map.nodes().size();
+      if (lastAsked != config.self() && !map.isGone(lastAsked)) {
+        ask(lastAsked, map.version());
+        return;
+      }
+    }
+  }
+
+  private void ask(int node, long since) {
+    send.accept(node, Wire.mapRequest(maps.newest(), since));
+  }
+
+  /** Takes a node's reply. */
+  void updated(int node, Frame frame) {
+    if (frame.getMapVersion() > maps.newest().version()) {
+      try {
+        adopt(MapCodec.apply(maps.newest(), frame.getMapUpdate().toByteArray()));
+      } catch (FormatException e) {
+        environment.events().log("node " + node + " sent a bad map: " + e.getMessage());
+        if (!MapCodec.isWhole(frame.getMapUpdate().toByteArray())) {
+          ask(node, 0);
+        }
+      }
+    }
+  }
+
+  void adopt(ClusterMap map) {
+    try {
+      maps.adopt(map, adopted);
+    } catch (FormatException e) {
+      environment.events().log("refused version " + map.version() + " of the map: " + e);
+    }
+  }
+}

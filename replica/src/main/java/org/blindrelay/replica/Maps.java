@@ -1,0 +1,99 @@
+package org.blindrelay.replica;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.protobuf.ByteString;
+import java.util.Collections;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.blindrelay.format.ClusterMap;
+import org.blindrelay.format.FormatException;
+import org.blindrelay.format.LruMap;
+import org.blindrelay.format.MapCodec;
+import org.blindrelay.reconcile.Wire;
+import org.blindrelay.store.Batch;
+import org.blindrelay.store.Engine;
+import org.blindrelay.store.Engine.Table;
+import org.blindrelay.wire.Frame;
+
+/**
+ * The newest map that a node has. It lives in the same store as the data, and is fsynced before
+ * anything acts on it, so no disk holds data or promises of an epoch that it does not know.
+ */
+final class Maps {
+  private static final byte[] KEY = "map".getBytes(UTF_8);
+  private static final int MAX_CACHED_UPDATES = 16;
+
+  private record Span(long since, long version) {}
+
+  private final Engine engine;
+  private final Map<Span, ByteString> updates =
+      Collections.synchronizedMap(new LruMap<>(MAX_CACHED_UPDATES));
+  private final Node.Environment environment;
+  private volatile ClusterMap current;
+  private ClusterMap newest;
+
+  Maps(Engine engine, ClusterMap given, Node.Environment environment) {
+    this.environment = environment;
+    this.engine = engine;
+    byte[] saved = engine.get(Table.PRIVATE, KEY);
+    ClusterMap stored = saved == null ? null : MapCodec.decode(saved);
+    if (stored != null && stored.cluster().equals(given.cluster()) && isNewer(stored, given)) {
+      current = stored;
+    } else {
+      current = given;
+      // The shards' first fsync covers it. Every disk without one starts from the first version.
+      if (given.version() > (stored == null ? 1 : stored.version())) {
+        engine.write(new Batch().put(Table.PRIVATE, KEY, MapCodec.encode(given)));
+      }
+    }
+    newest = current;
+  }
+
+  /** May be called from any thread. */
+  ClusterMap current() {
+    return current;
+  }
+
+  /** The map that is current, or on its way to the disk. Only for the gateway's loop. */
+  ClusterMap newest() {
+    return newest;
+  }
+
+  /**
+   * Adopts a map if it is newer, or throws {@link FormatException}. Call it from the gateway's
+   * loop, which also runs {@code adopted}. A shard does the waiting for the disk.
+   */
+  void adopt(ClusterMap map, Consumer<ClusterMap> adopted) {
+    if (isNewer(map, newest)) {
+      newest.checkVouchesFor(map);
+      newest = map;
+      Runnable store =
+          () -> {
+            engine.write(new Batch().put(Table.PRIVATE, KEY, MapCodec.encode(map)));
+            engine.sync();
+            environment.gateway().execute(() -> publish(map, adopted));
+          };
+      environment.shards().get(0).execute(store);
+    }
+  }
+
+  private void publish(ClusterMap map, Consumer<ClusterMap> adopted) {
+    current = map;
+    adopted.accept(map);
+  }
+
+  /** What the holder of some version lacks. May be called from any thread. */
+  Frame.Builder update(long since) {
+    ClusterMap map = current;
+    ByteString update =
+        updates.computeIfAbsent(
+            new Span(Math.min(since, map.version()), map.version()),
+            span -> Wire.bytes(MapCodec.update(map, span.since)));
+    return Frame.newBuilder().setMapUpdate(update).setMapVersion(map.version());
+  }
+
+  private static boolean isNewer(ClusterMap one, ClusterMap other) {
+    return one.version() > other.version();
+  }
+}

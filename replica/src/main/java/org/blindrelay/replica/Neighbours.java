@@ -1,0 +1,110 @@
+package org.blindrelay.replica;
+
+import static org.blindrelay.replica.PartitionReport.Phase.ANNOUNCING;
+import static org.blindrelay.replica.PartitionReport.Phase.LEAVING;
+
+import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.function.IntConsumer;
+import org.blindrelay.format.ClusterMap;
+import org.blindrelay.reconcile.Loop;
+import org.blindrelay.wire.Frame;
+
+/**
+ * A node's dealings with other nodes on its own behalf, on the gateway's loop. It sorts what comes
+ * back over the outgoing links, and takes each new map to all that depends on it.
+ */
+final class Neighbours {
+  private static final int CHECK_MILLIS = 1000;
+
+  final Peers peers;
+  final MapFollower news;
+  private final Loop loop;
+  private final Node.Events events;
+  private final Maps maps;
+  private final Shards shards;
+  private final Departures departures;
+  private final BiConsumer<Integer, Frame> forDevice;
+  private boolean started;
+  private boolean checking;
+
+  Neighbours(
+      Node.Config config,
+      Node.Environment environment,
+      Maps maps,
+      Shards shards,
+      BiConsumer<Integer, Frame> forDevice,
+      IntConsumer lost) {
+    this.loop = environment.gateway();
+    this.events = environment.events();
+    this.maps = maps;
+    this.shards = shards;
+    this.forDevice = forDevice;
+    this.peers = new Peers(config, environment, maps, this::received, lost);
+    this.news = new MapFollower(config, environment, maps, this::send, this::adopted);
+    this.departures = new Departures(maps, shards, this::send);
+  }
+
+  void start() {
+    started = true;
+    seat(maps.current());
+  }
+
+  /** Sends one of this node's replicas' own requests. May be called from any loop. */
+  void sendSoon(int node, Frame.Builder frame) {
+    loop.execute(() -> send(node, frame));
+  }
+
+  private void send(int node, Frame.Builder frame) {
+    peers.send(node, frame.setMapVersion(maps.current().version()).build());
+  }
+
+  private void received(int node, Frame frame) {
+    if (frame.hasMapUpdate()) {
+      news.updated(node, frame);
+      return;
+    }
+    news.heard(node, frame.getMapVersion());
+    if (frame.hasReplica()) {
+      shards.dispatch(frame, reply -> {});
+    } else if (frame.hasNodeStatus()) {
+      departures.answered(node, frame);
+    } else {
+      forDevice.accept(node, frame);
+    }
+  }
+
+  private void adopted(ClusterMap map) {
+    peers.adopt(map);
+    if (started) {
+      seat(map);
+    }
+    events.adopted(map);
+  }
+
+  private void seat(ClusterMap map) {
+    shards.adopt(map);
+    checkLater();
+  }
+
+  /** Runs only while something is unsettled, so an idle node pays nothing for it. */
+  private void checkLater() {
+    if (!checking) {
+      checking = true;
+      loop.after(CHECK_MILLIS, this::check);
+    }
+  }
+
+  private void check() {
+    checking = false;
+    List<PartitionReport> reports = shards.standing.reports();
+    departures.ask(reports);
+    // Those whom it waits for may be named only by an old map.
+    if (reports.stream().anyMatch(one -> one.phase() == ANNOUNCING || one.phase() == LEAVING)) {
+      news.askAround();
+    }
+    if (!shards.isSettled()) {
+      checkLater();
+    }
+  }
+}

@@ -1,0 +1,91 @@
+package org.blindrelay.replica;
+
+import static org.blindrelay.reconcile.Quorums.NEWCOMER;
+
+import java.util.List;
+import org.blindrelay.reconcile.Vouching;
+import org.blindrelay.reconcile.Vouching.Vote;
+import org.blindrelay.replica.PartitionReport.Phase;
+
+/**
+ * A replica's way to its vote, within one epoch.
+ *
+ * <p>A process cannot tell a good disk from an old one. So it votes only after three steps: all its
+ * peers have recorded its incarnation; it has then read all their feeds to the end; and any lease
+ * that an earlier process gave has run out.
+ *
+ * <p>A newcomer must have read its two peers' feeds while they voted in the joint epoch and agreed
+ * on each other's incarnations, and it waits out the lease cap from then. They are a quorum of the
+ * old replicas, so nothing more can be acked or read in an earlier epoch, and the move may finish.
+ */
+final class Startup {
+  private final Replica replica;
+  private final List<Follower> followers;
+  private final Runnable vote;
+  private boolean waitingOutLeases;
+  private boolean oldLeasesOver;
+  private boolean repairing;
+
+  Startup(Replica replica, List<Follower> followers, Runnable vote) {
+    this.replica = replica;
+    this.followers = followers;
+    this.vote = vote;
+  }
+
+  /** Takes whatever step the followers' progress allows. */
+  void advance() {
+    if (!waitingOutLeases && oldLeasesHaveStopped()) {
+      waitingOutLeases = true;
+      // The first incarnation has no earlier process, so no leases to wait out.
+      replica.after(
+          replica.incarnations.own() == 1 ? 0 : Vouching.LEASE_CAP_MILLIS,
+          () -> {
+            oldLeasesOver = true;
+            advance();
+          });
+    }
+    if (!repairing && oldLeasesOver && followers.stream().allMatch(Follower::isCaughtUp)) {
+      repairing = true;
+      new LastRepairs(replica.holdings.store(), replica.shard.loop, followers, vote).start();
+    }
+    replica.report();
+  }
+
+  private boolean oldLeasesHaveStopped() {
+    return replica.slot() == NEWCOMER
+        ? followers.stream().noneMatch(this::lacksCopyFrom)
+        : followers.stream().allMatch(Follower::isConfirmed);
+  }
+
+  /** Whether a newcomer must read this peer's feed again, because that did not count yet. */
+  boolean lacksCopyFrom(Follower follower) {
+    if (replica.slot() != NEWCOMER || waitingOutLeases) {
+      return false;
+    }
+    Vote copied = follower.copiedVote();
+    for (Follower other : followers) {
+      Vote second = other.copiedVote();
+      if (copied != null && second != null && !other.equals(follower)) {
+        return !replica.quorums().agree(copied, second);
+      }
+    }
+    return copied == null;
+  }
+
+  Phase phase() {
+    if (!replica.incarnations.isEstablished()) {
+      return Phase.ANNOUNCING;
+    }
+    return waitsFor().isEmpty() ? Phase.SETTLING : Phase.COPYING;
+  }
+
+  List<Integer> waitsFor() {
+    return followers.stream().filter(this::waitsFor).map(Follower::node).toList();
+  }
+
+  private boolean waitsFor(Follower follower) {
+    return replica.incarnations.isEstablished()
+        ? !follower.isCaughtUp() || lacksCopyFrom(follower)
+        : replica.incarnations.awaits(follower.slot());
+  }
+}
