@@ -30,7 +30,7 @@ public final class Backups {
 
   public Backups(Path dir) {
     this.dir = dir;
-    this.stores = new RocksBackups(dir.resolve("store"));
+    this.stores = new RocksBackups(dir);
   }
 
   /** Backs up a node, running or not, and then deletes all but the newest {@code keep} backups. */
