@@ -16,6 +16,7 @@ import org.blindrelay.client.documents.Housekeeper;
 import org.blindrelay.client.internal.Core;
 import org.blindrelay.client.internal.DeviceHome;
 import org.blindrelay.client.internal.Names;
+import org.blindrelay.client.query.Queries;
 import org.blindrelay.client.sync.Online;
 import org.blindrelay.client.sync.Syncer;
 import org.blindrelay.format.Hash;
@@ -46,12 +47,14 @@ public final class Device implements AutoCloseable {
   private final AtomicReference<@Nullable BackgroundSync> background = new AtomicReference<>();
   private final DeviceOptions options;
   private final Housekeeper housekeeper;
+  private final Queries queries;
 
   private Device(DeviceHome home, Core core, DeviceOptions options) {
     this.home = home;
     this.core = core;
     this.options = options;
     this.housekeeper = new Housekeeper(core, this::syncer);
+    this.queries = new Queries(core);
   }
 
   /**
@@ -177,18 +180,18 @@ public final class Device implements AutoCloseable {
 
   /** As an administrator of the organization, founds a space. */
   public Space createSpace(String name) {
-    return new Space(core, core.with(parts -> parts.spaces().create(name)));
+    return new Space(core, queries, core.with(parts -> parts.spaces().create(name)));
   }
 
   /** The space with that name. Throws if this device has none. */
   public Space space(String name) {
-    return new Space(core, core.with(parts -> parts.spaces().find(name)));
+    return new Space(core, queries, core.with(parts -> parts.spaces().find(name)));
   }
 
   /** The spaces on this device, in order of name. */
   public List<Space> spaces() {
     return core.with(parts -> parts.spaces().list()).stream()
-        .map(state -> new Space(core, state))
+        .map(state -> new Space(core, queries, state))
         .collect(toList());
   }
 
@@ -340,6 +343,7 @@ public final class Device implements AutoCloseable {
   public void close() {
     replaceBackground(null);
     replaceSubscription(null);
+    queries.close();
     housekeeper.close();
     if (core.close()) {
       home.close();

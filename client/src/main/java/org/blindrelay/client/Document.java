@@ -6,6 +6,7 @@ import java.io.ByteArrayInputStream;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.file.Path;
+import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -103,6 +104,30 @@ public interface Document {
 
   /** Undoes a deletion. */
   Hash restore();
+
+  /**
+   * Whether it is saved. A deleted document has a status too; one that was never written has none.
+   */
+  DocumentStatus status();
+
+  /**
+   * Takes back this device's latest edit of the document that is not yet undone, with a new change.
+   * It works for every kind of edit, across restarts, and after the edit has been synced. What
+   * others have done meanwhile stays: if they overwrote all of the edit, nothing shows.
+   *
+   * <p>This and the next four methods read the whole history.
+   */
+  Hash undo();
+
+  /** Takes back any of this device's changes, such as a burst of keystrokes, as one change. */
+  Hash undo(Collection<Hash> changes);
+
+  /** Takes back the latest undo. Any other edit by this device ends the chance to. */
+  Hash redo();
+
+  boolean canUndo();
+
+  boolean canRedo();
 
   /** The places where concurrent writes disagree. A new write to such a place resolves it. */
   List<Conflict> conflicts();

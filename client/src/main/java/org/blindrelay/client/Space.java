@@ -1,5 +1,7 @@
 package org.blindrelay.client;
 
+import java.io.InputStream;
+import java.io.OutputStream;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -10,6 +12,9 @@ import org.blindrelay.client.internal.Core;
 import org.blindrelay.client.internal.Freeing;
 import org.blindrelay.client.internal.Membership;
 import org.blindrelay.client.internal.SpaceState;
+import org.blindrelay.client.lines.Exporter;
+import org.blindrelay.client.lines.Importer;
+import org.blindrelay.client.query.Queries;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.Item;
 import org.jspecify.annotations.Nullable;
@@ -20,11 +25,13 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Space {
   private final Core core;
+  private final Queries queries;
   private final Hash id;
   private final String name;
 
-  Space(Core core, SpaceState state) {
+  Space(Core core, Queries queries, SpaceState state) {
     this.core = core;
+    this.queries = queries;
     this.id = state.id();
     this.name = state.label();
   }
@@ -53,9 +60,85 @@ public final class Space {
     return core.documents().document(core, id, documentName);
   }
 
-  /** The names of the documents. */
+  /** The names of the documents, in order of code point. For a page of them, use a query. */
   public List<String> documents() {
-    return core.transact(() -> core.documents().names(id));
+    return queries.names(id);
+  }
+
+  /**
+   * Adds an index on this device, or changes the one of that name. Declaring the same again costs
+   * nothing, so an application can at every start. The index is built in the background, and a
+   * query that comes sooner waits for it.
+   */
+  public void declare(Index index) {
+    queries.declare(id, index);
+    queries.indexSoon();
+  }
+
+  public void dropIndex(String indexName) {
+    queries.drop(id, indexName);
+  }
+
+  /** The declared indexes, oldest first. */
+  public List<Index> indexes() {
+    return queries.indexes(id);
+  }
+
+  /** Answers from all that the device holds now, after indexing whatever is new. */
+  public QueryResult query(Query query) {
+    return queries.query(id, query);
+  }
+
+  /**
+   * Counts the documents that pass a filter by their values in a field index, in ascending order. A
+   * document with several values counts once under each.
+   */
+  public List<Group> countBy(String indexName, Filter filter) {
+    return queries.countBy(id, indexName, filter);
+  }
+
+  /** Tells the listener a query's result at once, and again whenever it changes. */
+  public Watch watch(Query query, Listener<QueryResult> listener) {
+    return queries.watch(id, query, listener);
+  }
+
+  /**
+   * The documents that have changed: by edits here or elsewhere, by edits being held or admitted,
+   * or in their status.
+   *
+   * @param token from an earlier page, or null for every document that there has been
+   * @param limit from 1 to {@link Changes#MAX_LIMIT}
+   */
+  public Changes changes(@Nullable String token, int limit) {
+    return queries.changes(id, token, limit);
+  }
+
+  /** Tells the listener of all {@link #changes} after this call. */
+  public Watch listen(Listener<Changes> listener) {
+    return queries.listen(id, listener);
+  }
+
+  /** The same from a token on, or with null from the beginning. */
+  public Watch listen(@Nullable String token, Listener<Changes> listener) {
+    return queries.listen(id, token, listener);
+  }
+
+  /**
+   * Writes the documents' present values and attachments as JSON Lines, unencrypted. It does not
+   * close the stream.
+   */
+  public ExportResult exportJsonLines(OutputStream out) {
+    List<String> names = documents();
+    return new Exporter(core, id, out).run(names, query(Query.all().limit(0)).warnings());
+  }
+
+  /**
+   * Adds the documents of a stream of JSON Lines, each whole or not at all. A bad line is reported,
+   * and the rest are still imported; for all or nothing, {@linkplain ImportOptions#withCheckOnly
+   * check} first. It does not close the stream.
+   */
+  public ImportResult importJsonLines(InputStream in, ImportOptions options) {
+    return new Importer(core, id, in, options).run();
   }
 
   /** Gives an enrolled device a role, or changes its role. It can then read the whole history. */

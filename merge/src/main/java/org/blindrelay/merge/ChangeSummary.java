@@ -32,6 +32,11 @@ public final class ChangeSummary {
     return line.isEmpty() ? "no edit" : line;
   }
 
+  /** Whether a change does nothing, as one that only joins heads. */
+  public static boolean isEmpty(byte[] plaintext) {
+    return operations(plaintext).isEmpty();
+  }
+
   /** The name that the change gives its document. Check it before you trust it. */
   public static Optional<String> name(byte[] plaintext) {
     return operations(plaintext).stream()

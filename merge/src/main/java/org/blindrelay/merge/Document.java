@@ -208,7 +208,7 @@ public final class Document {
     return waiting.all();
   }
 
-  private State state() {
+  State state() {
     checkSound();
     return state;
   }

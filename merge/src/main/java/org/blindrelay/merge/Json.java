@@ -6,6 +6,7 @@ import com.google.gson.JsonArray;
 import com.google.gson.JsonElement;
 import com.google.gson.JsonNull;
 import com.google.gson.JsonObject;
+import com.google.gson.JsonParser;
 import com.google.gson.JsonPrimitive;
 import com.google.gson.Strictness;
 import com.google.gson.stream.JsonReader;
@@ -33,10 +34,34 @@ public final class Json {
 
   /** Parses one RFC 8259 value. Repeated keys and lone surrogates are refused. */
   public static JsonElement parse(String text) {
+    return parse(text, 0);
+  }
+
+  /** The same for an object around a document, which may therefore nest one level deeper. */
+  public static JsonElement parseWrapped(String text) {
+    return parse(text, -1);
+  }
+
+  /** Refuses an object that nests too deep to be a document. */
+  public static void checkNesting(JsonObject document) {
+    checkNesting(document, 1);
+  }
+
+  private static void checkNesting(JsonElement value, int depth) {
+    if (value instanceof JsonObject object) {
+      checkDepth(depth);
+      object.asMap().values().forEach(child -> checkNesting(child, depth + 1));
+    } else if (value instanceof JsonArray array) {
+      checkDepth(depth);
+      array.forEach(item -> checkNesting(item, depth + 1));
+    }
+  }
+
+  private static JsonElement parse(String text, int depth) {
     JsonReader in = new JsonReader(new StringReader(text));
     in.setStrictness(Strictness.STRICT);
     try {
-      JsonElement value = read(in, 0);
+      JsonElement value = read(in, depth);
       FormatException.check(in.peek() == JsonToken.END_DOCUMENT, "give only one JSON value");
       return value;
     } catch (IOException e) {
@@ -51,6 +76,11 @@ public final class Json {
 
   public static JsonObject parseObject(String text) {
     return asDocument(parse(text));
+  }
+
+  /** Reads back what {@link #print} wrote, where sums may be a few digits past the limit. */
+  public static JsonObject parsePrinted(String text) {
+    return JsonParser.parseString(text).getAsJsonObject();
   }
 
   /** Prints on one line, with keys sorted by UTF-16 code unit. */

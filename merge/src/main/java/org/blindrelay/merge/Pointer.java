@@ -6,13 +6,14 @@ import java.util.regex.Pattern;
 import org.blindrelay.format.BlindrelayException;
 
 /** The syntax of JSON Pointer (RFC 6901). */
-final class Pointer {
+public final class Pointer {
   private static final Pattern INDEX = Pattern.compile("0|[1-9][0-9]{0,8}");
   private static final Pattern BAD_ESCAPE = Pattern.compile("~(?![01])");
 
   private Pointer() {}
 
-  static List<String> tokens(String pointer) {
+  /** The steps of a pointer, unescaped. Refuses text that is no pointer. */
+  public static List<String> tokens(String pointer) {
     if (!pointer.isEmpty() && pointer.charAt(0) != '/') {
       throw error(pointer, "is not a JSON Pointer; start it with /");
     }
@@ -27,7 +28,7 @@ final class Pointer {
     return tokens;
   }
 
-  static String child(String pointer, String token) {
+  public static String child(String pointer, String token) {
     return pointer + "/" + token.replace("~", "~0").replace("/", "~1");
   }
 
@@ -37,7 +38,7 @@ final class Pointer {
   }
 
   /** The list index that a token spells, or -1. */
-  static int index(String token) {
+  public static int index(String token) {
     return INDEX.matcher(token).matches() ? Integer.parseInt(token) : -1;
   }
 

@@ -25,7 +25,7 @@ final class SharedList implements Container {
   static final class Item {
     final long id;
     final Slot slot;
-    private final long position;
+    final long position;
     private boolean shown;
 
     private Item(long id, long position, Slot slot, boolean shown) {
@@ -200,7 +200,7 @@ final class SharedList implements Container {
     slots().forEach(slot -> slot.forEachWriter(action));
   }
 
-  private List<Item> shownItems() {
+  List<Item> shownItems() {
     List<Item> items = new ArrayList<>();
     for (Span span = sequence().start; span != null; span = span.next) {
       for (int i = 0; i < span.visibleLength(); i++) {

@@ -33,7 +33,8 @@ public final class Batch {
 
   /** Deletes the rows that the engine now has under a prefix. */
   public void deleteAll(Engine engine, Table table, byte[] prefix) {
-    engine.scan(table, prefix, (key, value) -> writes.add(new Write(table, key, null)));
+    engine.scanKeys(
+        table, prefix, Keys.after(prefix), key -> writes.add(new Write(table, key, null)));
   }
 
   public List<Write> writes() {

@@ -1,5 +1,6 @@
 package org.blindrelay.store;
 
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,6 +36,11 @@ public interface Engine extends AutoCloseable {
   /** Visits the rows whose keys start with the prefix, which must have a byte below 0xff. */
   default void scan(Table table, byte[] prefix, Visitor visitor) {
     scan(table, prefix, Keys.after(prefix), visitor);
+  }
+
+  /** As {@link #scan}, for keys alone, so that a damaged value does not stop it. */
+  default void scanKeys(Table table, byte[] from, byte[] to, Predicate<byte[]> visitor) {
+    scan(table, from, to, (key, value) -> visitor.test(key));
   }
 
   void write(Batch batch);

@@ -1,5 +1,6 @@
 package org.blindrelay.store;
 
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** An engine that passes every call on, for decorators to extend. */
@@ -18,6 +19,11 @@ public abstract class ForwardingEngine implements Engine {
   @Override
   public void scan(Table table, byte[] from, byte[] to, Visitor visitor) {
     engine.scan(table, from, to, visitor);
+  }
+
+  @Override
+  public void scanKeys(Table table, byte[] from, byte[] to, Predicate<byte[]> visitor) {
+    engine.scanKeys(table, from, to, visitor);
   }
 
   @Override

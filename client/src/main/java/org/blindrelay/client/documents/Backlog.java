@@ -6,14 +6,12 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import org.blindrelay.client.sync.Outbox;
 import org.blindrelay.format.Bundle;
 import org.blindrelay.format.Change;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.LruMap;
 import org.blindrelay.format.Signer;
-import org.blindrelay.format.Topic;
 import org.blindrelay.store.Batch;
 import org.blindrelay.store.Engine;
 
@@ -38,8 +36,9 @@ final class Backlog {
     return open(document.space()).changes(document.topic());
   }
 
-  Set<Topic> documents(Hash space) {
-    return open(space).documents();
+  /** All of a space's changes, oldest first. */
+  List<Change> changes(Hash space) {
+    return open(space).changes();
   }
 
   /** Commits a change, or returns false if its space must be sealed first. */

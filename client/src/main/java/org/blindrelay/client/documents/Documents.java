@@ -3,13 +3,10 @@ package org.blindrelay.client.documents;
 import static org.blindrelay.store.Engine.Table.PRIVATE;
 
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
-import java.util.Set;
-import java.util.TreeSet;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -27,7 +24,6 @@ import org.blindrelay.format.Topic;
 import org.blindrelay.merge.ChangeSummary;
 import org.blindrelay.merge.SnapshotException;
 import org.blindrelay.reconcile.Holdings;
-import org.blindrelay.reconcile.SnapshotIndex;
 import org.blindrelay.secrets.ChangeCipher;
 import org.blindrelay.secrets.DocumentKey;
 import org.blindrelay.store.Batch;
@@ -47,6 +43,8 @@ public final class Documents {
 
   /** Set while an application's edit function runs. */
   boolean editing;
+
+  private long reloads;
 
   /** Follows what is added to the holdings from now on, so make only one for them. */
   public Documents(
@@ -76,26 +74,6 @@ public final class Documents {
   /** The parts at the top of an attachment. It takes the host's lock. */
   public List<Hash> attachmentRoots(SyncHost host, Hash space, String document, String name) {
     return new StoredDocument(this, host, space, document).rootsOf(name);
-  }
-
-  /** The names of a space's documents, in order. Loads each, to leave out deleted ones. */
-  public List<String> names(Hash space) {
-    Set<Topic> topics = new TreeSet<>(shared.holdings().store().space(space).topics());
-    topics.removeIf(topic -> topic.equals(Topic.ACCESS) || SnapshotIndex.isSnapshotTopic(topic));
-    topics.addAll(shared.backlog().documents(space));
-    previews.documents().stream()
-        .filter(document -> document.space().equals(space))
-        .forEach(document -> topics.add(document.topic()));
-    List<String> names = new ArrayList<>();
-    for (Topic topic : topics) {
-      show(
-              new Address(space, topic),
-              false,
-              merged -> merged.name().filter(name -> !merged.isDeleted()))
-          .ifPresent(names::add);
-    }
-    Collections.sort(names);
-    return names;
   }
 
   /** Signs every unsealed change into a bundle, and queues the bundles for upload. */
@@ -147,13 +125,7 @@ public final class Documents {
     Engine engine = shared.holdings().store().engine();
     Batch batch = new Batch();
     for (Rows rows : Rows.values()) {
-      engine.scan(
-          PRIVATE,
-          rows.key(space).toBytes(),
-          (key, value) -> {
-            batch.delete(PRIVATE, key);
-            return true;
-          });
+      batch.deleteAll(engine, PRIVATE, rows.key(space).toBytes());
     }
     engine.write(batch);
     upkeep.forget(space);
@@ -162,10 +134,23 @@ public final class Documents {
 
   /** Forgets what is in memory, after a failed write. */
   public void reload() {
+    reloads++;
     cache.clear();
     previews.reload();
     shared.backlog().reload();
     shared.bundles().reload();
+  }
+
+  /** Rises with each {@link #reload}, for other caches of the store to follow. */
+  public long reloads() {
+    return reloads;
+  }
+
+  void checkNotEditing() {
+    if (editing) {
+      throw new BlindrelayException(
+          "an edit function called a document; use only the transaction that it is given");
+    }
   }
 
   /** The document's preview, unless the device holds its history. */

@@ -6,7 +6,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import org.blindrelay.client.sync.Outbox;
 import org.blindrelay.format.Bundle;
 import org.blindrelay.format.BundleBuilder;
@@ -36,6 +35,7 @@ final class OpenBundle {
   private final Hash space;
   private final Signer signer;
   private final Map<Topic, List<Change>> byDocument = new HashMap<>();
+  private final List<Change> changes = new ArrayList<>();
   private final Encoder page = new Encoder();
   private int pageCount;
   private @Nullable BundleBuilder builder;
@@ -73,8 +73,9 @@ final class OpenBundle {
     return builder == null ? 0 : builder.changeCount();
   }
 
-  Set<Topic> documents() {
-    return byDocument.keySet();
+  /** All changes, oldest first. */
+  List<Change> changes() {
+    return changes;
   }
 
   /** One document's changes, oldest first. */
@@ -133,6 +134,7 @@ final class OpenBundle {
       return false;
     }
     builder = next;
+    changes.add(change);
     byDocument.computeIfAbsent(change.document(), unused -> new ArrayList<>()).add(change);
     return true;
   }

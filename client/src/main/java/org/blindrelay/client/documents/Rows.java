@@ -30,7 +30,11 @@ enum Rows {
   /** A document that has a preview. */
   HAS_PREVIEW("sh"),
   /** A document, to its preview. */
-  PREVIEW("sp");
+  PREVIEW("sp"),
+  /** A document and an undo or redo of this device's, to the changes that it took back. */
+  REVERSAL("du"),
+  /** A space, and then the keys of its catalog: its indexes' contents and its feed. */
+  CATALOG("qc");
 
   private final String letters;
 

@@ -6,23 +6,23 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** A least-recently-used cache bounded in bytes. It keeps its newest entry, however large. */
-final class SizedCache<K, V> {
+public final class SizedCache<K, V> {
   private record Entry<V>(V value, long bytes) {}
 
   private final Map<K, Entry<V>> entries = new LinkedHashMap<>(16, 0.75f, true);
   private final long maxBytes;
   private long bytes;
 
-  SizedCache(long maxBytes) {
+  public SizedCache(long maxBytes) {
     this.maxBytes = maxBytes;
   }
 
-  @Nullable V get(K key) {
+  public @Nullable V get(K key) {
     Entry<V> entry = entries.get(key);
     return entry == null ? null : entry.value;
   }
 
-  void put(K key, V value, long size) {
+  public void put(K key, V value, long size) {
     remove(key);
     Iterator<Entry<V>> oldest = entries.values().iterator();
     while (bytes + size > maxBytes && oldest.hasNext()) {
@@ -33,7 +33,7 @@ final class SizedCache<K, V> {
     bytes += size;
   }
 
-  @Nullable V remove(K key) {
+  public @Nullable V remove(K key) {
     Entry<V> entry = entries.remove(key);
     if (entry == null) {
       return null;
@@ -42,7 +42,7 @@ final class SizedCache<K, V> {
     return entry.value;
   }
 
-  void clear() {
+  public void clear() {
     entries.clear();
     bytes = 0;
   }

@@ -10,6 +10,7 @@ import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -17,6 +18,7 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 import org.blindrelay.client.Conflict;
 import org.blindrelay.client.Document;
+import org.blindrelay.client.DocumentStatus;
 import org.blindrelay.client.Revision;
 import org.blindrelay.client.SnapshotInfo;
 import org.blindrelay.client.sync.SyncHost;
@@ -124,6 +126,62 @@ final class StoredDocument implements Document {
   }
 
   @Override
+  public DocumentStatus status() {
+    return locked(
+        () -> {
+          if (heads().isEmpty()) {
+            throw missing();
+          }
+          SpaceReader reader = new SpaceReader(documents, space);
+          return reader.status(address().topic(), reader.view());
+        });
+  }
+
+  @Override
+  public boolean canUndo() {
+    return locked(() -> !undoLog().nextUndo().isEmpty());
+  }
+
+  @Override
+  public boolean canRedo() {
+    return locked(() -> !undoLog().nextRedo().isEmpty());
+  }
+
+  @Override
+  public Hash undo() {
+    return reverse(UndoLog::nextUndo, "this device has made no edit of " + quoted() + " to undo");
+  }
+
+  @Override
+  public Hash undo(Collection<Hash> changes) {
+    return reverse(log -> changes, "no edit was named; take some from the history");
+  }
+
+  @Override
+  public Hash redo() {
+    return reverse(UndoLog::nextRedo, quoted() + " has no undo since its last edit here to redo");
+  }
+
+  private Hash reverse(Function<UndoLog, Collection<Hash>> choice, String ifNone) {
+    return locked(
+        () -> {
+          viewWhole(merged -> merged);
+          UndoLog log = undoLog();
+          Collection<Hash> changes = choice.apply(log);
+          if (changes.isEmpty()) {
+            throw new BlindrelayException(ifNone);
+          }
+          Hash reversal = commit(log.reverse(changes), List.of(), true);
+          log.record(reversal, changes);
+          return reversal;
+        });
+  }
+
+  private UndoLog undoLog() {
+    return new UndoLog(source(), host.signer().publicKey());
+  }
+
+  @Override
   public List<Conflict> conflicts() {
     return viewExisting(
         merged -> {
@@ -169,9 +227,25 @@ final class StoredDocument implements Document {
 
   @Override
   public Hash attach(String attachmentName, InputStream content) {
+    List<Part> unstored = new ArrayList<>();
+    Attachment attachment = encrypt(attachmentName, content, unstored);
+    return locked(
+        () -> {
+          store(unstored);
+          return attach(attachmentName, attachment);
+        });
+  }
+
+  /** Commits an attachment whose parts are stored. Needs the lock. */
+  Hash attach(String attachmentName, Attachment attachment) {
+    Consumer<Transaction> edit = tx -> tx.attach(attachmentName, attachment.encode());
+    return commit(unlessDeleted(edit), attachment.content().roots(), true);
+  }
+
+  /** Stores an attachment's parts, but for the last few, which it leaves in the list. */
+  Attachment encrypt(String attachmentName, InputStream content, List<Part> unstored) {
     checkName("an attachment", attachmentName);
     ChunkCipher cipher = locked(() -> ChunkCipher.generate(host.random()));
-    List<Part> unstored = new ArrayList<>();
     Consumer<Part> collect =
         part -> {
           unstored.add(part);
@@ -180,18 +254,11 @@ final class StoredDocument implements Document {
             unstored.clear();
           }
         };
-    Attachment attachment;
     try {
-      attachment = new Attachment(cipher, Blob.write(content, cipher, collect));
+      return new Attachment(cipher, Blob.write(content, cipher, collect));
     } catch (IOException e) {
       throw unreadable(attachmentName, e);
     }
-    Consumer<Transaction> edit = tx -> tx.attach(attachmentName, attachment.encode());
-    return locked(
-        () -> {
-          store(unstored);
-          return commit(unlessDeleted(edit), attachment.content().roots(), true);
-        });
   }
 
   @Override
@@ -211,7 +278,11 @@ final class StoredDocument implements Document {
 
   @Override
   public boolean isDownloaded(String attachmentName) {
-    List<Hash> roots = rootsOf(attachmentName);
+    return isDownloaded(find(attachmentName));
+  }
+
+  private boolean isDownloaded(Attachment attachment) {
+    List<Hash> roots = attachment.content().roots();
     return locked(() -> host.holdings().missingParts(space, roots).isEmpty());
   }
 
@@ -239,8 +310,11 @@ final class StoredDocument implements Document {
 
   @Override
   public long attachment(String attachmentName, OutputStream out) {
-    Attachment attachment = find(attachmentName);
-    if (!isDownloaded(attachmentName)) {
+    return read(attachmentName, find(attachmentName), out);
+  }
+
+  long read(String attachmentName, Attachment attachment, OutputStream out) {
+    if (!isDownloaded(attachment)) {
       throw new BlindrelayException(
           ("attachment '" + attachmentName + "' is not on this device, or is damaged here;")
               + " fetch it, or sync on a link that is not metered");
@@ -266,7 +340,7 @@ final class StoredDocument implements Document {
   }
 
   /** Returns how many it stored. */
-  private int store(List<Part> parts) {
+  int store(List<Part> parts) {
     documents.committer.checkWritable(space);
     parts.forEach(host.holdings().store().space(space)::addPart);
     return parts.size();
@@ -286,7 +360,7 @@ final class StoredDocument implements Document {
     return parts;
   }
 
-  private Hash commit(Consumer<Transaction> edit, List<Hash> parts, boolean evenIfEmpty) {
+  Hash commit(Consumer<Transaction> edit, List<Hash> parts, boolean evenIfEmpty) {
     return commit(edit, parts, evenIfEmpty, null);
   }
 
@@ -336,17 +410,14 @@ final class StoredDocument implements Document {
     return locked(() -> documents.show(address(), false, action));
   }
 
-  private <T> T viewWhole(Function<org.blindrelay.merge.Document, T> action) {
+  <T> T viewWhole(Function<org.blindrelay.merge.Document, T> action) {
     return locked(() -> documents.show(address(), true, action));
   }
 
   private <T> T locked(Supplier<T> action) {
     return host.transact(
         () -> {
-          if (documents.editing) {
-            throw new BlindrelayException(
-                "an edit function called a document; use only the transaction that it is given");
-          }
+          documents.checkNotEditing();
           return action.get();
         });
   }
@@ -408,9 +479,9 @@ final class StoredDocument implements Document {
         && name.chars().noneMatch(Character::isISOControl);
   }
 
-  private static String checkName(String what, String name) {
+  static String checkName(String what, String name) {
     if (!isFitName(name)) {
-      throw new BlindrelayException(
+      throw new FormatException(
           what
               + " needs a name of 1 to "
               + MAX_NAME_BYTES

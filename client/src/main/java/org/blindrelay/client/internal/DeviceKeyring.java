@@ -143,7 +143,8 @@ public final class DeviceKeyring implements Keyring {
     coverage.setFollowed(space, followed);
   }
 
-  List<Hash> heldBundles(Hash space) {
+  @Override
+  public List<Hash> heldBundles(Hash space) {
     return holds.held(space);
   }
 

@@ -7,6 +7,7 @@ import java.util.List;
 import org.blindrelay.access.AccessRecord;
 import org.blindrelay.access.Action;
 import org.blindrelay.access.Rights;
+import org.blindrelay.client.documents.SpaceReader;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.Decoder;
 import org.blindrelay.format.Encoder;
@@ -55,6 +56,7 @@ public final class Erasure {
     }
     workspace.coverage.forget(batch, space);
     workspace.spaces.forget(state, batch);
+    batch.delete(PRIVATE, SpaceReader.indexesKey().id(space).toBytes());
     workspace.documents.erase(space);
     workspace.outbox.erase(space);
     workspace.holdings.store().erase(space, batch);

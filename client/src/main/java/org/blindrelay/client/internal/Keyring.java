@@ -1,5 +1,6 @@
 package org.blindrelay.client.internal;
 
+import java.util.List;
 import org.blindrelay.format.BundleHeader;
 import org.blindrelay.format.ChangeContext;
 import org.blindrelay.format.Hash;
@@ -24,6 +25,9 @@ public interface Keyring {
 
   /** Whether a stored bundle is without effect, because its author lost the right to write. */
   boolean isHeld(Hash bundleId, BundleHeader header);
+
+  /** The stored bundles that are {@linkplain #isHeld held}, in order of arrival. */
+  List<Hash> heldBundles(Hash space);
 
   /**
    * Changes whenever {@link #isHeld} may have changed for a stored bundle. It is empty in a space

@@ -27,7 +27,7 @@ final class Acks {
   private static final int MAX_KEPT_BYTES = 2 * 1024 * 1024;
 
   /** Names a cursor into this device's own log. No source has this id. */
-  private static final Hash ON_TWO_REPLICAS = Hash.ZERO;
+  static final Hash ON_TWO_REPLICAS = Hash.ZERO;
 
   final List<Loss> losses = new ArrayList<>();
   final List<String> warnings = new ArrayList<>();

@@ -3,6 +3,7 @@ package org.blindrelay.client.sync;
 import static org.blindrelay.store.Engine.Table.PRIVATE;
 
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import org.blindrelay.access.SpaceAccess;
 import org.blindrelay.format.Decoder;
@@ -15,7 +16,9 @@ import org.blindrelay.format.Statement;
 import org.blindrelay.format.Topic;
 import org.blindrelay.reconcile.Holdings;
 import org.blindrelay.store.Batch;
+import org.blindrelay.store.Cursor;
 import org.blindrelay.store.Engine;
+import org.blindrelay.store.SpaceStore;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -144,6 +147,23 @@ public final class Outbox {
 
   private static long unackedChanges(List<Entry> entries) {
     return entries.stream().filter(entry -> !entry.saved).mapToLong(Entry::changes).sum();
+  }
+
+  /**
+   * The positions in a space's log of the items that are not known to be on two replicas: those
+   * that wait for an ack, and those that came from the cluster since two replicas last listed all.
+   */
+  public BitSet unsavedPositions(Hash space) {
+    SpaceStore stored = holdings.store().space(space);
+    Cursor mark = stored.cursor(Acks.ON_TWO_REPLICAS);
+    BitSet unsaved = new BitSet();
+    unsaved.set(1, Math.toIntExact(stored.end().position() + 1));
+    unsaved.clear(0, mark == null ? 0 : Math.toIntExact(mark.position() + 1));
+    for (Entry entry : entries(space)) {
+      unsaved.set(Math.toIntExact(stored.position(entry.id)), !entry.saved);
+    }
+    unsaved.clear(0);
+    return unsaved;
   }
 
   /** Counts bundles, access records and notices. */

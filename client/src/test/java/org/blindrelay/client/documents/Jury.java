@@ -17,6 +17,7 @@ import java.util.Set;
 import org.blindrelay.client.Document;
 import org.blindrelay.client.internal.Core;
 import org.blindrelay.client.internal.Office;
+import org.blindrelay.client.query.Queries;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.Item;
@@ -98,7 +99,7 @@ final class Jury {
     Core core = juror.core;
     Document report = juror.report();
     List<Object> view = new ArrayList<>(List.of(report.heads(), report.exists()));
-    for (String name : core.transact(() -> core.documents().names(vandal.space))) {
+    for (String name : new Queries(core).names(vandal.space)) {
       Document document = core.documents().document(core, vandal.space, name);
       view.addAll(List.of(name, document.json(), document.conflicts(), document.history()));
       for (String file : document.attachments()) {

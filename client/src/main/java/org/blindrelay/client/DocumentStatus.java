@@ -1,0 +1,17 @@
+package org.blindrelay.client;
+
+/** Whether a document, as this device shows it, would survive the loss of the device. */
+public enum DocumentStatus {
+  /**
+   * One of its edits, this device's or a shipmate's, is not known to be on two replicas. That
+   * includes an edit that was pushed since the last sync, and one that the host was found to have
+   * lost.
+   */
+  ON_DEVICE,
+
+  /** Every edit that this device has of it is on two replicas, and in effect. */
+  SAVED,
+
+  /** One of its edits has no effect because its author was removed. All the others are saved. */
+  HELD
+}

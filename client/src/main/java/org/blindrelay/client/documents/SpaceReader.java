@@ -1,0 +1,213 @@
+package org.blindrelay.client.documents;
+
+import com.google.gson.JsonObject;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.blindrelay.client.DocumentStatus;
+import org.blindrelay.format.BlindrelayException;
+import org.blindrelay.format.Bundle;
+import org.blindrelay.format.Change;
+import org.blindrelay.format.Encoder;
+import org.blindrelay.format.Hash;
+import org.blindrelay.format.Topic;
+import org.blindrelay.merge.Conflict;
+import org.blindrelay.merge.Document;
+import org.blindrelay.merge.Json;
+import org.blindrelay.merge.SnapshotException;
+import org.blindrelay.reconcile.SnapshotIndex;
+import org.blindrelay.store.SpaceStore;
+import org.blindrelay.store.Store;
+import org.jspecify.annotations.Nullable;
+
+/** Tells which of a space's documents may have changed, and what they show. Needs the lock. */
+public final class SpaceReader {
+  /**
+   * What a document shows.
+   *
+   * @param name null while no change in effect gives it
+   * @param value null unless it exists
+   * @param json the value as text, or nothing
+   * @param digest differs whenever anything that a reader can see does
+   */
+  public record Shown(
+      @Nullable String name,
+      @Nullable JsonObject value,
+      String json,
+      DocumentStatus status,
+      boolean hasConflicts,
+      Hash digest) {}
+
+  private final Documents documents;
+  private final DocumentSource.Shared shared;
+  private final Hash space;
+
+  public SpaceReader(Documents documents, Hash space) {
+    documents.checkNotEditing();
+    this.documents = documents;
+    this.shared = documents.shared;
+    this.space = space;
+  }
+
+  /** What the keys of the space's catalog start with. They are erased with the space. */
+  public static Encoder catalogKey(Hash space) {
+    return Rows.CATALOG.key(space);
+  }
+
+  /**
+   * What the key of each space's declared indexes starts with. The space's id follows. The row
+   * outlasts the space's documents.
+   */
+  public static Encoder indexesKey() {
+    return new Encoder().u8('q').u8('i');
+  }
+
+  /** The present view. Its cost follows the outbox and the held bundles, not the log. */
+  public LogView view() {
+    if (shared.holdings().isAccessDamaged(space)) {
+      throw new BlindrelayException(
+          "an access record of this space is damaged on this device; sync to repair it");
+    }
+    BitSet held = new BitSet();
+    shared.keyring().heldBundles(space).forEach(bundle -> held.set(position(bundle)));
+    BitSet unsaved = shared.outbox().unsavedPositions(space);
+    unsaved.andNot(held);
+    BitSet damaged = new BitSet();
+    for (Store.Damage damage : shared.holdings().store().damage(Integer.MAX_VALUE)) {
+      if (!damage.isPart() && damage.space().equals(space) && !store().isCache(damage.id())) {
+        damaged.set(position(damage.id()));
+      }
+    }
+    List<Hash> lacked = new ArrayList<>();
+    shared.holdings().access(space).epochs().forEach(epoch -> lacked.add(epoch.id()));
+    lacked.removeIf(epoch -> shared.keyring().key(space, epoch) != null);
+    List<Change> unsealed = shared.backlog().changes(space);
+    Hash last = unsealed.isEmpty() ? null : unsealed.get(unsealed.size() - 1).id();
+    int end = Math.toIntExact(store().end().position());
+    return new LogView(end, unsaved, held, damaged, lacked, last, previews());
+  }
+
+  private Map<Topic, Hash> previews() {
+    Map<Topic, Hash> previews = new LinkedHashMap<>();
+    for (Address document : List.copyOf(documents.previews.documents())) {
+      Preview preview = document.space().equals(space) ? documents.preview(document) : null;
+      if (preview != null) {
+        previews.put(document.topic(), new Encoder().ids(preview.awaited()).hash());
+      }
+    }
+    return previews;
+  }
+
+  /** The documents whose unsealed changes or previews differ between an earlier view and now. */
+  public Set<Topic> changedOutsideLog(LogView earlier, LogView now) {
+    Set<Topic> changed = new LinkedHashSet<>();
+    List<Change> unsealed = shared.backlog().changes(space);
+    Hash seen = earlier.lastUnsealed();
+    boolean keyCame = !now.lackedKeys().containsAll(earlier.lackedKeys());
+    int known = seen == null || keyCame ? 0 : Slice.indexOf(unsealed, seen) + 1;
+    unsealed.subList(known, unsealed.size()).forEach(change -> changed.add(change.document()));
+    if (!earlier.previews().equals(now.previews())) {
+      changed.addAll(earlier.previews().keySet());
+      changed.addAll(now.previews().keySet());
+    }
+    return changed;
+  }
+
+  /** The documents that the item at a position changes: none if it is damaged or no bundle. */
+  public List<Topic> documentsAt(int position) {
+    List<Topic> topics = new ArrayList<>();
+    if (shared.holdings().item(space, position) instanceof Bundle bundle) {
+      shared.bundles().arrived(bundle);
+      topics.addAll(bundle.topics());
+      topics.removeIf(topic -> topic.equals(Topic.ACCESS) || SnapshotIndex.isSnapshotTopic(topic));
+    }
+    return topics;
+  }
+
+  /** Loads a document. The view must be the present one. */
+  public Shown show(Topic document, LogView view) {
+    DocumentStatus status = status(document, view);
+    return documents.show(
+        new Address(space, document),
+        false,
+        merged -> {
+          String name = merged.name().orElse(null);
+          JsonObject value = name == null || merged.isDeleted() ? null : merged.value();
+          String json = value == null ? "" : Json.print(value);
+          List<Conflict> conflicts = value == null ? List.of() : conflicts(document, view, merged);
+          Encoder seen = new Encoder().string(json).u8(name == null ? 0 : 1).ids(merged.heads());
+          seen.string(status.name()).string(conflicts.toString());
+          merged.attachments().forEach((file, content) -> seen.string(file).bytes(content));
+          return new Shown(name, value, json, status, !conflicts.isEmpty(), seen.hash());
+        });
+  }
+
+  /** A preview that lacks the authors of a conflict has one, and shows it as an empty one. */
+  private static List<Conflict> conflicts(Topic document, LogView view, Document merged) {
+    try {
+      return merged.conflicts();
+    } catch (SnapshotException e) {
+      if (view.previews().containsKey(document)) {
+        return List.of(new Conflict("", List.of()));
+      }
+      throw e;
+    }
+  }
+
+  /** The value of a document that exists. */
+  public JsonObject valueOf(Topic document) {
+    return documents.show(new Address(space, document), false, merged -> merged.value());
+  }
+
+  /** Why the space's documents may lack some edits. */
+  public List<String> warnings(LogView view) {
+    List<String> warnings = new ArrayList<>();
+    if (!view.damaged().isEmpty()) {
+      warnings.add(
+          "a bundle of the space is damaged here, so edits may be missing; sync to repair it");
+    }
+    if (!view.lackedKeys().isEmpty()) {
+      warnings.add("this device lacks a key of the space, so edits may be missing; sync to get it");
+    }
+    if (shared.keyring().isBehind(space)) {
+      warnings.add("the space was unfollowed; follow it and sync to get what is missing");
+    }
+    return warnings;
+  }
+
+  DocumentStatus status(Topic document, LogView view) {
+    if (!shared.backlog().changes(new Address(space, document)).isEmpty()
+        || isAmong(document, view.unsaved())) {
+      return DocumentStatus.ON_DEVICE;
+    }
+    return isAmong(document, view.held()) ? DocumentStatus.HELD : DocumentStatus.SAVED;
+  }
+
+  /** Leaps between the set and the document's positions, so it costs the smaller of the two. */
+  private boolean isAmong(Topic document, BitSet positions) {
+    for (int next = positions.nextSetBit(1); next > 0; ) {
+      List<Long> own = store().positions(document, next - 1, 1);
+      if (own.isEmpty()) {
+        return false;
+      }
+      int position = Math.toIntExact(own.get(0));
+      next = positions.nextSetBit(position);
+      if (next == position) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private int position(Hash item) {
+    return Math.toIntExact(store().position(item));
+  }
+
+  private SpaceStore store() {
+    return shared.holdings().store().space(space);
+  }
+}

@@ -1,0 +1,142 @@
+package org.blindrelay.client.documents;
+
+import static org.blindrelay.store.Engine.Table.PRIVATE;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.blindrelay.format.BlindrelayException;
+import org.blindrelay.format.Decoder;
+import org.blindrelay.format.Encoder;
+import org.blindrelay.format.Hash;
+import org.blindrelay.format.PublicKey;
+import org.blindrelay.merge.Change;
+import org.blindrelay.merge.ChangeSummary;
+import org.blindrelay.merge.Reversal;
+import org.blindrelay.store.Batch;
+import org.blindrelay.store.Engine;
+
+/**
+ * This device's edits to one document, as stacks to undo and to redo.
+ *
+ * <p>Both follow from the history, and from a private row for each reversal that says what it took
+ * back. So an ordinary edit stores nothing for them. A redo is the reversal of an undo.
+ */
+final class UndoLog {
+  private final Engine engine;
+  private final Address address;
+  private final History history;
+  private final Map<Hash, List<Hash>> reversals = new HashMap<>();
+
+  /** This device's edits and reversals, oldest first. */
+  private final List<Hash> own = new ArrayList<>();
+
+  /** Those of them that no reversal has taken back. */
+  private final Set<Hash> standing = new HashSet<>();
+
+  private final Set<Hash> toUndo = new LinkedHashSet<>();
+  private final Set<Hash> toRedo = new LinkedHashSet<>();
+
+  UndoLog(DocumentSource source, PublicKey self) {
+    engine = source.shared.holdings().store().engine();
+    address = source.address;
+    history = History.of(source);
+    byte[] prefix = Rows.REVERSAL.key(address).toBytes();
+    engine.scan(
+        PRIVATE,
+        prefix,
+        (key, value) -> {
+          reversals.put(
+              new Decoder(key, prefix.length, Hash.BYTES).hash(), new Decoder(value).hashes());
+          return true;
+        });
+    for (Change change : history.all()) {
+      if (change.author().equals(self) && !change.held()) {
+        take(change);
+      }
+    }
+  }
+
+  private void take(Change change) {
+    List<Hash> reversed = reversals.get(change.id());
+    if (reversed != null) {
+      boolean isUndo = toUndo.containsAll(reversed);
+      reversed.forEach(standing::remove);
+      reversed.forEach(toUndo::remove);
+      reversed.forEach(toRedo::remove);
+      (isUndo ? toRedo : toUndo).add(change.id());
+    } else if (!ChangeSummary.isEmpty(change.plaintext())) {
+      toUndo.add(change.id());
+      toRedo.clear();
+    } else {
+      return;
+    }
+    own.add(change.id());
+    standing.add(change.id());
+  }
+
+  /** The latest edit that can be undone, or nothing. */
+  List<Hash> nextUndo() {
+    return top(toUndo);
+  }
+
+  List<Hash> nextRedo() {
+    return top(toRedo);
+  }
+
+  private static List<Hash> top(Set<Hash> stack) {
+    return new ArrayList<>(stack).subList(Math.max(stack.size() - 1, 0), stack.size());
+  }
+
+  /** The edit that takes back some of this device's changes. */
+  Reversal reverse(Collection<Hash> changes) {
+    Set<Hash> reversed = new HashSet<>(changes);
+    Set<Hash> empty = new HashSet<>();
+    history.all().stream()
+        .filter(change -> reversed.contains(change.id()))
+        .filter(change -> ChangeSummary.isEmpty(change.plaintext()))
+        .forEach(change -> empty.add(change.id()));
+    for (Hash change : changes) {
+      if (!standing.contains(change) && !empty.contains(change)) {
+        throw new BlindrelayException(
+            ("change " + change.brief() + " is not this device's edit of the document, or is held")
+                + " or already undone; see the document's history");
+      }
+    }
+    return Reversal.of(history.inOrder(), reversed, cancelledAfter(reversed));
+  }
+
+  /** The edits after the first of these that were taken back, with their reversals. */
+  private Set<Hash> cancelledAfter(Set<Hash> reversed) {
+    int first = 0;
+    while (first < own.size() && !reversed.contains(own.get(first))) {
+      first++;
+    }
+    Set<Hash> later = new HashSet<>(own.subList(first, own.size()));
+    later.removeAll(reversed);
+    Set<Hash> cancelled = new HashSet<>();
+    for (int i = own.size() - 1; i > first; i--) {
+      Hash change = own.get(i);
+      List<Hash> taken = reversals.get(change);
+      if (taken != null && later.contains(change) && later.containsAll(taken)) {
+        cancelled.add(change);
+        cancelled.addAll(taken);
+        taken.forEach(later::remove);
+      }
+    }
+    return cancelled;
+  }
+
+  /** Call it in the transaction that commits the reversal. */
+  void record(Hash reversal, Collection<Hash> changes) {
+    Set<Hash> reversed = new LinkedHashSet<>(changes);
+    reversed.retainAll(standing);
+    byte[] key = Rows.REVERSAL.key(address).id(reversal).toBytes();
+    engine.write(new Batch().put(PRIVATE, key, new Encoder().ids(reversed).toBytes()));
+  }
+}

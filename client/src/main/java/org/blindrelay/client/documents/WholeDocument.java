@@ -1,0 +1,107 @@
+package org.blindrelay.client.documents;
+
+import com.google.gson.JsonObject;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.blindrelay.client.internal.Core;
+import org.blindrelay.format.BlindrelayException;
+import org.blindrelay.format.FormatException;
+import org.blindrelay.format.Hash;
+import org.blindrelay.format.Part;
+import org.blindrelay.merge.Transaction;
+import org.blindrelay.store.StoreException;
+import org.jspecify.annotations.Nullable;
+
+/** A document with its attachments as of one moment, to be copied out or replaced as a whole. */
+public final class WholeDocument {
+  /** A refusal that has left the document as it was. */
+  public static final class Untouched extends BlindrelayException {
+    private static final long serialVersionUID = 1;
+
+    Untouched(String message) {
+      super(message);
+    }
+  }
+
+  private record Version(
+      List<Hash> heads, boolean written, @Nullable JsonObject value, Map<String, byte[]> files) {}
+
+  private final Core core;
+  private final Hash space;
+  private final StoredDocument document;
+  private final Version version;
+  private final Map<String, Attachment> uploads = new LinkedHashMap<>();
+
+  /** Reads the document, which need not exist. */
+  public WholeDocument(Core core, Hash space, String name) {
+    this.core = core;
+    this.space = space;
+    document = new StoredDocument(core.documents(), core, space, name);
+    version =
+        document.viewWhole(
+            merged ->
+                new Version(
+                    merged.heads(),
+                    merged.exists(),
+                    merged.exists() && !merged.isDeleted() ? merged.value() : null,
+                    merged.attachments()));
+  }
+
+  /** Throws {@link FormatException} if a document or an attachment cannot be called so. */
+  public static void checkNames(String name, Collection<String> attachments) {
+    StoredDocument.checkName("a document", name);
+    attachments.forEach(each -> StoredDocument.checkName("an attachment", each));
+  }
+
+  /** Whether it exists or is deleted. */
+  public boolean wasWritten() {
+    return version.written;
+  }
+
+  /** Null unless it exists. */
+  public @Nullable JsonObject value() {
+    return version.value;
+  }
+
+  public Set<String> attachments() {
+    return version.files.keySet();
+  }
+
+  /** Writes out one of the {@link #attachments}, and returns its size. */
+  public long attachment(String name, OutputStream out) {
+    return document.read(
+        name, Attachment.decode(Objects.requireNonNull(version.files.get(name))), out);
+  }
+
+  /** Stores an attachment's chunks, for {@link #write} to attach. Call it without the lock. */
+  public void upload(String name, InputStream content) {
+    List<Part> unstored = new ArrayList<>();
+    uploads.put(name, document.encrypt(name, content, unstored));
+    core.run(() -> document.store(unstored));
+  }
+
+  /** Makes these edits, and attaches the uploads. The caller's transaction makes them one. */
+  public void write(List<Consumer<Transaction>> edits) {
+    if (!document.heads().equals(version.heads)) {
+      throw new Untouched("document '" + document.name() + "' was edited meanwhile; try again");
+    }
+    core.documents().committer.checkWritable(space);
+    try {
+      document.commit(edits.get(0), List.of(), false);
+    } catch (StoreException e) {
+      throw e;
+    } catch (BlindrelayException e) {
+      throw new Untouched(String.valueOf(e.getMessage()));
+    }
+    edits.subList(1, edits.size()).forEach(edit -> document.commit(edit, List.of(), false));
+    uploads.forEach(document::attach);
+  }
+}

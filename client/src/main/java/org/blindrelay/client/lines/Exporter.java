@@ -1,0 +1,121 @@
+package org.blindrelay.client.lines;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.gson.JsonObject;
+import java.io.BufferedOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Base64;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.blindrelay.client.ExportResult;
+import org.blindrelay.client.documents.WholeDocument;
+import org.blindrelay.client.internal.Core;
+import org.blindrelay.format.BlindrelayException;
+import org.blindrelay.format.Hash;
+
+/**
+ * Writes documents as JSON Lines, one at a time and each as of one moment. What cannot be read is
+ * left out whole, and named. Nothing is written under the device's lock.
+ */
+public final class Exporter {
+  private final Core core;
+  private final Hash space;
+  private final OutputStream out;
+  private final List<String> problems = new ArrayList<>();
+  private long documents;
+  private long attachments;
+
+  public Exporter(Core core, Hash space, OutputStream out) {
+    this.core = core;
+    this.space = space;
+    this.out = new BufferedOutputStream(out, 64 << 10);
+  }
+
+  /** Exports these documents. The warnings count as problems. */
+  public ExportResult run(List<String> names, List<String> warnings) {
+    problems.addAll(warnings);
+    try {
+      for (String name : names) {
+        export(name);
+      }
+      out.flush();
+    } catch (IOException e) {
+      throw new BlindrelayException("could not write out the documents: " + e.getMessage(), e);
+    }
+    return new ExportResult(documents, attachments, problems);
+  }
+
+  private void export(String name) throws IOException {
+    WholeDocument document;
+    try {
+      document = new WholeDocument(core, space, name);
+    } catch (BlindrelayException e) {
+      problems.add("document '" + name + "' is left out: " + e.getMessage());
+      return;
+    }
+    JsonObject value = document.value();
+    if (value != null) {
+      Map<String, Long> sizes = readable(name, document);
+      write(new Form(name, value, sizes).print());
+      for (String file : sizes.keySet()) {
+        document.attachment(file, new DataWriter(name, file));
+      }
+      documents++;
+      attachments += sizes.size();
+    }
+  }
+
+  /** Reads each attachment once first, so that a missing chunk does not cost its document. */
+  private Map<String, Long> readable(String name, WholeDocument document) {
+    Map<String, Long> sizes = new TreeMap<>();
+    for (String file : document.attachments()) {
+      try {
+        sizes.put(file, document.attachment(file, new Sink()));
+      } catch (BlindrelayException e) {
+        problems.add("attachment '" + file + "' of '" + name + "' is left out: " + e.getMessage());
+      }
+    }
+    return sizes;
+  }
+
+  private void write(String line) throws IOException {
+    out.write(line.getBytes(UTF_8));
+    out.write('\n');
+  }
+
+  /** Drops what it is given. */
+  private static class Sink extends OutputStream {
+    @Override
+    public void write(int one) throws IOException {
+      write(new byte[] {(byte) one}, 0, 1);
+    }
+
+    @Override
+    public void write(byte[] bytes, int start, int length) throws IOException {}
+  }
+
+  /** Makes a line of each chunk. */
+  private final class DataWriter extends Sink {
+    private final JsonObject line = new JsonObject();
+    private long offset;
+
+    DataWriter(String document, String attachment) {
+      line.addProperty(Form.NAME, document);
+      line.addProperty(Form.ATTACHMENT, attachment);
+    }
+
+    @Override
+    public void write(byte[] bytes, int start, int length) throws IOException {
+      byte[] chunk = Arrays.copyOfRange(bytes, start, start + length);
+      line.addProperty(Form.OFFSET, offset);
+      line.addProperty(Form.DATA, Base64.getEncoder().encodeToString(chunk));
+      Exporter.this.write(line.toString());
+      offset += length;
+    }
+  }
+}

@@ -1,0 +1,83 @@
+package org.blindrelay.client.lines;
+
+import static org.blindrelay.format.FormatException.check;
+
+import com.google.gson.JsonElement;
+import com.google.gson.JsonObject;
+import com.google.gson.JsonPrimitive;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Set;
+import org.blindrelay.client.Document;
+import org.blindrelay.format.FormatException;
+import org.blindrelay.merge.Json;
+import org.blindrelay.merge.Pointer;
+
+/**
+ * A document's line. The lines of its attachments follow it.
+ *
+ * @param attachments their names and sizes in bytes
+ */
+record Form(String name, JsonObject value, Map<String, Long> attachments) {
+  static final String NAME = "name";
+  static final String VALUE = "value";
+  static final String ATTACHMENTS = "attachments";
+
+  /** The keys of an attachment's line, beside {@link #NAME}. */
+  static final String ATTACHMENT = "attachment";
+
+  static final String OFFSET = "offset";
+  static final String DATA = "data";
+
+  /** Reads a line as an export writes it. An unknown key is refused, since it would be lost. */
+  static Form ofExported(JsonObject line) {
+    check(
+        line.get(NAME) instanceof JsonPrimitive name
+            && name.isString()
+            && line.get(VALUE) instanceof JsonObject
+            && Set.of(NAME, VALUE, ATTACHMENTS).containsAll(line.keySet()),
+        "it is not {\"name\": \"...\", \"value\": {...}}; if the whole line is the document, say"
+            + " which of its fields names it (--name-at /FIELD)");
+    Map<String, Long> attachments = new LinkedHashMap<>();
+    if (line.has(ATTACHMENTS)) {
+      check(line.get(ATTACHMENTS).isJsonObject(), "its attachments must map names to sizes");
+      line.getAsJsonObject(ATTACHMENTS)
+          .asMap()
+          .forEach((file, size) -> attachments.put(file, size(size)));
+    }
+    return new Form(line.get(NAME).getAsString(), line.getAsJsonObject(VALUE), attachments);
+  }
+
+  /** Reads a line that is itself the document. */
+  static Form ofPlain(JsonObject line, String namePointer) {
+    JsonElement found = line;
+    for (String key : Pointer.tokens(namePointer)) {
+      found = found instanceof JsonObject object ? object.get(key) : null;
+    }
+    if (found instanceof JsonPrimitive name && !name.isBoolean()) {
+      return new Form(name.getAsString(), line, Map.of());
+    }
+    throw new FormatException("it has no string or number at " + namePointer + " to be named by");
+  }
+
+  static boolean isData(JsonObject line) {
+    return line.keySet().equals(Set.of(NAME, ATTACHMENT, OFFSET, DATA));
+  }
+
+  static long size(JsonElement size) {
+    String digits = size.toString();
+    check(
+        digits.matches("[0-9]{1,10}") && Long.parseLong(digits) <= Document.MAX_ATTACHMENT_BYTES,
+        "a size or offset must be a whole number from 0 to " + Document.MAX_ATTACHMENT_BYTES);
+    return Long.parseLong(digits);
+  }
+
+  String print() {
+    JsonObject sizes = new JsonObject();
+    attachments.forEach(sizes::addProperty);
+    return "{\"name\":"
+        + Json.print(new JsonPrimitive(name))
+        + (",\"value\":" + Json.print(value))
+        + (attachments.isEmpty() ? "}" : ",\"attachments\":" + Json.print(sizes) + "}");
+  }
+}

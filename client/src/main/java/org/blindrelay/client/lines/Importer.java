@@ -1,0 +1,187 @@
+package org.blindrelay.client.lines;
+
+import com.google.gson.JsonObject;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.blindrelay.client.ImportOptions;
+import org.blindrelay.client.ImportResult;
+import org.blindrelay.client.documents.WholeDocument;
+import org.blindrelay.client.internal.Core;
+import org.blindrelay.format.BlindrelayException;
+import org.blindrelay.format.FormatException;
+import org.blindrelay.format.Hash;
+import org.blindrelay.merge.Json;
+import org.blindrelay.merge.Transaction;
+import org.bouncycastle.crypto.digests.SHA256Digest;
+import org.bouncycastle.crypto.io.DigestOutputStream;
+import org.bouncycastle.util.io.Streams;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads JSON Lines into a space. A document is written only once all of its lines have proved good,
+ * and then in one transaction, which it shares with its neighbours. Input is never awaited under
+ * the device's lock. Memory follows the longest line, and the names.
+ */
+public final class Importer {
+  private static final int BATCH_DOCUMENTS = 256;
+  private static final int BATCH_BYTES = 1 << 20;
+
+  private record Ready(long line, WholeDocument document, List<Consumer<Transaction>> edits) {}
+
+  private final Core core;
+  private final Hash space;
+  private final ImportOptions options;
+  private final LineReader lines;
+  private final Map<String, Long> firstLines = new HashMap<>();
+  private final List<Ready> batch = new ArrayList<>();
+  private final List<ImportResult.Problem> problems = new ArrayList<>();
+  private long batchBytes;
+  private long imported;
+  private long unchanged;
+  private long refused;
+
+  /** Set after a bad line, whose remaining attachment lines are no further problems. */
+  private boolean skipsData;
+
+  public Importer(Core core, Hash space, InputStream in, ImportOptions options) {
+    this.core = core;
+    this.space = space;
+    this.options = options;
+    this.lines = new LineReader(in);
+  }
+
+  public ImportResult run() {
+    core.run(() -> core.keyring().writeContext(space));
+    try {
+      while (takeDocument()) {
+        if (batch.size() >= BATCH_DOCUMENTS || batchBytes >= BATCH_BYTES) {
+          commit();
+        }
+      }
+      commit();
+    } catch (IOException | BlindrelayException e) {
+      long line = batch.isEmpty() ? lines.number() : batch.get(0).line;
+      throw new BlindrelayException(
+          ("the import stopped near line " + line + ": " + e.getMessage())
+              + "\nImport the file again to go on; what is already there is passed over.",
+          e);
+    }
+    problems.sort((a, b) -> Long.compare(a.line(), b.line()));
+    return new ImportResult(imported, unchanged, refused, problems);
+  }
+
+  /** Returns false at the end of the input. */
+  private boolean takeDocument() throws IOException {
+    long number = 0;
+    try {
+      JsonObject line = lines.next();
+      if (line == null) {
+        return false;
+      }
+      number = lines.number();
+      String namePointer = options.namePointer();
+      if (namePointer != null) {
+        take(number, Form.ofPlain(line, namePointer));
+      } else if (Form.isData(line)) {
+        FormatException.check(skipsData, "it is part of an attachment that no document lists");
+      } else {
+        skipsData = false;
+        take(number, Form.ofExported(line));
+      }
+    } catch (FormatException e) {
+      skipsData = true;
+      if (number == 0 || number == lines.number()) {
+        refuse(lines.number(), e.getMessage());
+      } else {
+        refuse(number, "in its attachments, at line " + lines.number() + ": " + e.getMessage());
+      }
+    }
+    return true;
+  }
+
+  private void take(long number, Form form) throws IOException {
+    WholeDocument.checkNames(form.name(), form.attachments().keySet());
+    Long first = firstLines.putIfAbsent(form.name(), number);
+    FormatException.check(
+        first == null, "line " + first + " has the name '" + form.name() + "' too; keep one");
+    int length = lines.length();
+    Json.checkNesting(form.value());
+    WholeDocument document = new WholeDocument(core, space, form.name());
+    JsonObject present = document.value();
+    if (!options.replace() && document.wasWritten()) {
+      FormatException.check(
+          present != null && Json.equal(present, form.value()) && hasAttachments(document, form),
+          ("document '" + form.name() + (present == null ? "' was deleted" : "' differs"))
+              + " on this device; rename the line, or let it replace the document (--replace)");
+      unchanged++;
+    } else if (present != null
+        && form.attachments().isEmpty()
+        && Json.equal(present, form.value())) {
+      unchanged++;
+    } else {
+      List<Consumer<Transaction>> edits = Pieces.of(form.value(), length);
+      for (Map.Entry<String, DataLines> file : data(form).entrySet()) {
+        if (options.checkOnly()) {
+          Streams.drain(file.getValue());
+        } else {
+          document.upload(file.getKey(), file.getValue());
+        }
+      }
+      batch.add(new Ready(number, document, edits));
+      batchBytes += length;
+    }
+  }
+
+  private boolean hasAttachments(WholeDocument document, Form form) throws IOException {
+    for (Map.Entry<String, DataLines> file : data(form).entrySet()) {
+      if (!document.attachments().contains(file.getKey())) {
+        return false;
+      }
+      DigestOutputStream given = new DigestOutputStream(new SHA256Digest());
+      DigestOutputStream stored = new DigestOutputStream(new SHA256Digest());
+      Streams.pipeAll(file.getValue(), given);
+      document.attachment(file.getKey(), stored);
+      if (!Arrays.equals(given.getDigest(), stored.getDigest())) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private Map<String, DataLines> data(Form form) {
+    Map<String, DataLines> data = new LinkedHashMap<>();
+    form.attachments()
+        .forEach((file, size) -> data.put(file, new DataLines(lines, form.name(), file, size)));
+    return data;
+  }
+
+  private void commit() {
+    core.run(() -> batch.forEach(this::write));
+    batch.clear();
+    batchBytes = 0;
+  }
+
+  private void write(Ready ready) {
+    try {
+      if (!options.checkOnly()) {
+        ready.document.write(ready.edits);
+      }
+      imported++;
+    } catch (WholeDocument.Untouched e) {
+      refuse(ready.line, e.getMessage());
+    }
+  }
+
+  private void refuse(long line, @Nullable String message) {
+    if (++refused <= ImportResult.MAX_PROBLEMS) {
+      problems.add(new ImportResult.Problem(line, String.valueOf(message)));
+    }
+  }
+}

@@ -1,0 +1,67 @@
+package org.blindrelay.client.query;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import org.blindrelay.client.DocumentStatus;
+import org.blindrelay.format.Decoder;
+import org.blindrelay.format.Encoder;
+import org.blindrelay.format.Hash;
+import org.blindrelay.format.Topic;
+
+/**
+ * What a catalog knows of one document.
+ *
+ * @param digest of what the document showed
+ * @param feedPlace where the feed lists it
+ * @param json a copy of its value, or nothing if that is not kept
+ * @param terms what it is listed under. They are kept rather than worked out again, since a newer
+ *     Unicode may split the same text differently.
+ */
+record Entry(
+    Topic topic,
+    String name,
+    DocumentStatus status,
+    boolean hasConflicts,
+    Hash digest,
+    long feedPlace,
+    String json,
+    Collection<Term> terms) {
+
+  Bytes sortKey(int index) {
+    return terms.stream()
+        .filter(term -> term.index() == index && term.sorts())
+        .findFirst()
+        .orElseThrow(IllegalStateException::new)
+        .value();
+  }
+
+  byte[] encode() {
+    Encoder out = new Encoder().id(topic).string(name).string(status.name());
+    out.u8(hasConflicts ? 1 : 0).id(digest).varint(feedPlace).string(json);
+    terms.forEach(t -> out.u8(t.index() << 1 | (t.sorts() ? 1 : 0)).bytes(t.value().array));
+    return out.toBytes();
+  }
+
+  static Entry decode(byte[] encoded) {
+    Decoder in = new Decoder(encoded);
+    return new Entry(
+        in.topic(),
+        in.string(),
+        DocumentStatus.valueOf(in.string()),
+        in.u8() == 1,
+        in.hash(),
+        in.varint(),
+        in.string(),
+        readTerms(in));
+  }
+
+  private static List<Term> readTerms(Decoder in) {
+    List<Term> terms = new ArrayList<>();
+    while (in.remaining() > 0) {
+      int head = in.u8();
+      terms.add(new Term(head >> 1, new Bytes(in.bytes()), (head & 1) == 1));
+    }
+    return terms;
+  }
+}

@@ -1,0 +1,99 @@
+package org.blindrelay.client.query;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Random;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.blindrelay.client.Changes;
+import org.blindrelay.client.DocumentChange;
+import org.blindrelay.client.DocumentStatus;
+import org.blindrelay.format.BlindrelayException;
+import org.blindrelay.format.Decoder;
+import org.blindrelay.format.Encoder;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A space's documents in the order of their latest changes. Each is listed once, so the feed is no
+ * longer than the space.
+ *
+ * <p>A device that is restored from a backup gives out the same places again, for other changes. So
+ * each opening starts a run with a random id, and a token names its place's run as well.
+ */
+final class Feed {
+  private static final int PLACE_TAG = 'f';
+  private static final int RUN_TAG = 'r';
+  private static final int PLACE_BYTES = 6;
+  private static final Pattern TOKEN = Pattern.compile("([0-9]{1,14})-[0-9a-f]{16}");
+
+  private final Tree tree;
+  private final Progress progress;
+  private final Random random;
+  private boolean runStarted;
+
+  Feed(Tree tree, Progress progress, Random random) {
+    this.tree = tree;
+    this.progress = progress;
+    this.random = random;
+  }
+
+  /** Moves a document from its old place, or from 0, to the end. Returns its new place. */
+  long append(long oldPlace, DocumentChange change) {
+    long place = ++progress.feedEnd;
+    if (!runStarted) {
+      tree.put(key(RUN_TAG, place), new Encoder().varint(random.nextLong()).toBytes());
+      runStarted = true;
+    }
+    if (oldPlace != 0) {
+      tree.put(key(PLACE_TAG, oldPlace), null);
+    }
+    Encoder value = new Encoder().string(change.name()).u8(change.exists() ? 1 : 0);
+    tree.put(key(PLACE_TAG, place), value.string(change.status().name()).toBytes());
+    return place;
+  }
+
+  /** Returns a token's place. Refuses text that no feed can have given. */
+  static long placeOf(@Nullable String token) {
+    if (token == null) {
+      return 0;
+    }
+    Matcher parts = TOKEN.matcher(token);
+    if (!parts.matches()) {
+      throw new BlindrelayException(
+          "That is no token of a change feed. Give one back exactly as it came, or none to start"
+              + " from the beginning.");
+    }
+    return Long.parseLong(parts.group(1));
+  }
+
+  Changes read(@Nullable String token, int limit) {
+    long place = placeOf(token);
+    boolean restarted = token != null && (place > progress.feedEnd || !token.equals(token(place)));
+    place = restarted ? 0 : place;
+    List<DocumentChange> changes = new ArrayList<>();
+    Tree.Range range =
+        tree.range(key(PLACE_TAG, place + 1), key(PLACE_TAG, progress.feedEnd + 1), false);
+    while (changes.size() < limit && range.next()) {
+      Decoder in = new Decoder(range.value());
+      changes.add(
+          new DocumentChange(in.string(), in.u8() == 1, DocumentStatus.valueOf(in.string())));
+      place = new Decoder(range.key(), 1, PLACE_BYTES).fixed(PLACE_BYTES);
+    }
+    return new Changes(changes, token(place), place < progress.feedEnd, restarted);
+  }
+
+  String endToken() {
+    return token(progress.feedEnd);
+  }
+
+  private String token(long place) {
+    Tree.Range runs = tree.range(key(RUN_TAG, 0), key(RUN_TAG, place + 1), true);
+    long run = runs.next() ? new Decoder(runs.value()).varint() : 0;
+    return String.format(Locale.ROOT, "%d-%016x", place, run);
+  }
+
+  private static byte[] key(int tag, long place) {
+    return new Encoder(1 + PLACE_BYTES).u8(tag).fixed(place, PLACE_BYTES).toBytes();
+  }
+}

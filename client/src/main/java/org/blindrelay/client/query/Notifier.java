@@ -1,0 +1,167 @@
+package org.blindrelay.client.query;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.blindrelay.client.Listener;
+import org.blindrelay.client.Watch;
+import org.blindrelay.client.internal.Core;
+import org.blindrelay.client.sync.SyncActivity;
+import org.blindrelay.format.BlindrelayException;
+import org.blindrelay.format.Hash;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The thread that calls listeners, and that indexes after a sync so that the next query need not.
+ * It exists only while it has work. Thread-safe.
+ *
+ * <p>It gives way to syncs with the cluster. Indexing waits while one runs. Listeners wait only
+ * once it moves data, so that a sync which keeps retrying at sea does not silence them.
+ */
+final class Notifier {
+  /** A program that syncs and exits is gone by then, and so does not wait for a step. */
+  private static final int INDEX_DELAY_MILLIS = 250;
+
+  /** What one listener wants to know. Only the notifier's thread calls it. */
+  abstract static class Interest<T> {
+    private final Hash space;
+    private final Listener<T> listener;
+
+    Interest(Hash space, Listener<T> listener) {
+      this.space = space;
+      this.listener = listener;
+    }
+
+    /** Runs under the device's lock. */
+    abstract T ask(Catalog catalog);
+
+    /** Tells the listener if this is news, and returns whether there is more to ask. */
+    abstract boolean tell(T answer);
+  }
+
+  private final Catalogs catalogs;
+  private final SyncActivity syncs;
+  private final List<Interest<?>> interests = new CopyOnWriteArrayList<>();
+  private final AtomicBoolean tellingDue = new AtomicBoolean();
+  private final AtomicBoolean indexingDue = new AtomicBoolean();
+  private final ScheduledThreadPoolExecutor worker =
+      new ScheduledThreadPoolExecutor(
+          1, Notifier::newThread, new ThreadPoolExecutor.DiscardPolicy());
+
+  /** Set while the worker asks. Its own writes are no news, and after a failure would spin it. */
+  private volatile @Nullable Thread asking;
+
+  Notifier(Core core, Catalogs catalogs) {
+    this.catalogs = catalogs;
+    this.syncs = new SyncActivity();
+    worker.setKeepAliveTime(1, TimeUnit.SECONDS);
+    worker.allowCoreThreadTimeOut(true);
+    worker.setExecuteExistingDelayedTasksAfterShutdownPolicy(false);
+    core.writeListeners().add(this::written);
+    syncs.observeEnds(
+        moved -> {
+          tellSoon();
+          if (moved || indexingDue.get()) {
+            indexSoon();
+          }
+        });
+  }
+
+  Watch add(Interest<?> interest) {
+    interests.add(interest);
+    tellSoon();
+    return () -> interests.remove(interest);
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored") // The task reports nothing.
+  void indexSoon() {
+    indexingDue.set(true);
+    worker.schedule(this::index, INDEX_DELAY_MILLIS, TimeUnit.MILLISECONDS);
+  }
+
+  void close() {
+    interests.clear();
+    worker.shutdown();
+  }
+
+  private void written() {
+    if (!Thread.currentThread().equals(asking) && !syncs.isMoving()) {
+      tellSoon();
+    }
+  }
+
+  private void tellSoon() {
+    if (!interests.isEmpty() && !tellingDue.getAndSet(true)) {
+      worker.execute(this::tellAll);
+    }
+  }
+
+  private void tellAll() {
+    tellingDue.set(false);
+    interests.forEach(this::tell);
+  }
+
+  private <T> void tell(Interest<T> interest) {
+    try {
+      Optional<T> answer = ask(interest);
+      if (answer.isPresent() && interests.contains(interest) && interest.tell(answer.get())) {
+        tellSoon();
+      }
+    } catch (RuntimeException e) {
+      fail(interest, e);
+    }
+  }
+
+  private <T> Optional<T> ask(Interest<T> interest) {
+    asking = Thread.currentThread();
+    try {
+      return catalogs.answerUnless(
+          () -> syncs.isMoving() || !interests.contains(interest), interest.space, interest::ask);
+    } finally {
+      asking = null;
+    }
+  }
+
+  /** One listener's failure must not silence the rest. */
+  private void fail(Interest<?> interest, RuntimeException cause) {
+    try {
+      if (interests.contains(interest)) {
+        interest.listener.failed(cause);
+      }
+    } catch (RuntimeException again) {
+      Listener<Object> logger = news -> {};
+      logger.failed(again);
+    }
+  }
+
+  /** Stops for a sync, whose end starts it again, and for listeners, whom it then follows. */
+  private void index() {
+    if (syncs.isRunning() || !indexingDue.getAndSet(false)) {
+      return;
+    }
+    try {
+      for (Hash space : catalogs.indexedSpaces()) {
+        if (!catalogs.answerUnless(this::mustYield, space, catalog -> true).isPresent()) {
+          indexSoon();
+          return;
+        }
+      }
+    } catch (BlindrelayException e) {
+      // Only time is lost. Whatever stopped it will stop, and be reported by, the next query.
+    }
+  }
+
+  private boolean mustYield() {
+    return syncs.isRunning() || tellingDue.get() || worker.isShutdown();
+  }
+
+  private static Thread newThread(Runnable work) {
+    Thread thread = new Thread(work, "blindrelay-listeners");
+    thread.setDaemon(true);
+    return thread;
+  }
+}

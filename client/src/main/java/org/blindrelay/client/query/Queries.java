@@ -1,0 +1,172 @@
+package org.blindrelay.client.query;
+
+import com.google.gson.JsonObject;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import org.blindrelay.client.Changes;
+import org.blindrelay.client.Filter;
+import org.blindrelay.client.Group;
+import org.blindrelay.client.Index;
+import org.blindrelay.client.Listener;
+import org.blindrelay.client.Query;
+import org.blindrelay.client.QueryResult;
+import org.blindrelay.client.Watch;
+import org.blindrelay.client.internal.Core;
+import org.blindrelay.format.BlindrelayException;
+import org.blindrelay.format.Hash;
+import org.blindrelay.merge.Json;
+import org.jspecify.annotations.Nullable;
+
+/** Answers the queries and feeds of all of a device's spaces. Thread-safe. */
+public final class Queries implements AutoCloseable {
+  private static final int LISTENER_PAGE = 1000;
+
+  private final Catalogs catalogs;
+  private final Notifier notifier;
+
+  /** Make only one for a core. It reads nothing, and starts no thread, until it is used. */
+  public Queries(Core core) {
+    catalogs = new Catalogs(core);
+    notifier = new Notifier(core, catalogs);
+  }
+
+  public void declare(Hash space, Index index) {
+    catalogs.changeSchema(space, schema -> schema.with(index));
+  }
+
+  /** Brings every declared index up to date in the background. */
+  public void indexSoon() {
+    notifier.indexSoon();
+  }
+
+  public void drop(Hash space, String index) {
+    catalogs.changeSchema(space, schema -> schema.without(index));
+  }
+
+  public List<Index> indexes(Hash space) {
+    return catalogs.schema(space).declared();
+  }
+
+  public List<String> names(Hash space) {
+    return catalogs.answer(
+        space,
+        catalog -> {
+          List<String> names = new ArrayList<>();
+          for (Postings.Walk walk = walk(catalog, Index.NAME, Filter.all()); walk.next(); ) {
+            names.add(Values.decodeString(walk.value()));
+          }
+          return names;
+        });
+  }
+
+  public List<Group> countBy(Hash space, String index, Filter filter) {
+    return catalogs.answer(
+        space,
+        catalog -> {
+          List<Group> groups = new ArrayList<>();
+          for (Postings.Walk walk = walk(catalog, index, filter); walk.next(); ) {
+            groups.add(new Group(Values.decode(walk.value()), walk.count()));
+          }
+          return groups;
+        });
+  }
+
+  private static Postings.Walk walk(Catalog catalog, String index, Filter filter) {
+    int number = catalog.schema().number(index, Index.Kind.FIELD);
+    return catalog.postings.walk(Postings.Span.whole(number), Selection.of(catalog, filter));
+  }
+
+  public QueryResult query(Hash space, Query query) {
+    return catalogs.answer(space, catalog -> run(space, catalog, query));
+  }
+
+  private QueryResult run(Hash space, Catalog catalog, Query query) {
+    Sorter sorter = new Sorter(catalog, query);
+    BitSet documents = Selection.of(catalog, query.filter());
+    List<Entry> page = sorter.page(documents);
+    List<QueryResult.Row> rows = new ArrayList<>();
+    for (Entry entry : page.subList(0, Math.min(page.size(), query.limit()))) {
+      JsonObject value =
+          entry.json().isEmpty()
+              ? catalogs.reader(space).valueOf(entry.topic())
+              : Json.parsePrinted(entry.json());
+      rows.add(new QueryResult.Row(entry.name(), value, entry.status(), entry.hasConflicts()));
+    }
+    String next = page.size() > rows.size() ? sorter.cursor(page.get(rows.size() - 1)) : null;
+    List<String> warnings = catalogs.reader(space).warnings(catalog.view());
+    return new QueryResult(rows, documents.cardinality(), next, warnings);
+  }
+
+  public Changes changes(Hash space, @Nullable String token, int limit) {
+    if (limit < 1 || limit > Changes.MAX_LIMIT) {
+      throw new BlindrelayException(
+          "A page of the feed may have 1 to " + Changes.MAX_LIMIT + " documents.");
+    }
+    Feed.placeOf(token);
+    return catalogs.answer(space, catalog -> read(catalog, token, limit));
+  }
+
+  private static Changes read(Catalog catalog, @Nullable String token, int limit) {
+    Changes changes = catalog.feed.read(token, limit);
+    if (!changes.documents().isEmpty()) {
+      catalog.makeDurable();
+    }
+    return changes;
+  }
+
+  public Watch listen(Hash space, Listener<Changes> listener) {
+    return listen(space, catalogs.answer(space, catalog -> catalog.feed.endToken()), listener);
+  }
+
+  public Watch listen(Hash space, @Nullable String start, Listener<Changes> listener) {
+    Feed.placeOf(start);
+    return notifier.add(
+        new Notifier.Interest<Changes>(space, listener) {
+          private @Nullable String token = start;
+
+          @Override
+          Changes ask(Catalog catalog) {
+            return read(catalog, token, LISTENER_PAGE);
+          }
+
+          @Override
+          boolean tell(Changes changes) {
+            if (!changes.documents().isEmpty() || changes.restarted()) {
+              listener.changed(changes);
+            }
+            token = changes.token();
+            return changes.more();
+          }
+        });
+  }
+
+  public Watch watch(Hash space, Query query, Listener<QueryResult> listener) {
+    return notifier.add(
+        new Notifier.Interest<QueryResult>(space, listener) {
+          private String told = "";
+
+          @Override
+          QueryResult ask(Catalog catalog) {
+            return run(space, catalog, query);
+          }
+
+          @Override
+          boolean tell(QueryResult result) {
+            // As text, since Gson would compare numbers as doubles and the listener may edit it.
+            String text = result.toString();
+            if (!text.equals(told)) {
+              listener.changed(result);
+              told = text;
+            }
+            return false;
+          }
+        });
+  }
+
+  /** Ends all listeners and background work, without waiting for them. */
+  @Override
+  public void close() {
+    notifier.close();
+  }
+}

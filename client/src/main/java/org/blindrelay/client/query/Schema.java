@@ -1,0 +1,188 @@
+package org.blindrelay.client.query;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.blindrelay.store.Engine.Table.PRIVATE;
+
+import com.google.gson.JsonObject;
+import com.google.gson.JsonPrimitive;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.NavigableSet;
+import java.util.Set;
+import java.util.TreeSet;
+import org.blindrelay.client.Index;
+import org.blindrelay.client.documents.SpaceReader;
+import org.blindrelay.client.documents.SpaceReader.Shown;
+import org.blindrelay.format.BlindrelayException;
+import org.blindrelay.format.Decoder;
+import org.blindrelay.format.Encoder;
+import org.blindrelay.format.Hash;
+import org.blindrelay.store.Batch;
+import org.blindrelay.store.DamagedException;
+import org.blindrelay.store.Engine;
+import org.blindrelay.store.Keys;
+
+/** A space's indexes, numbered: first the built-in ones, then the declared ones in order. */
+record Schema(List<Index> declared) {
+  static final int NAME = 0;
+  static final int STATUS = 1;
+  private static final int CONFLICTS = 2;
+  private static final List<String> BUILT_IN = List.of(Index.NAME, Index.STATUS, Index.CONFLICTS);
+
+  /** A damaged row counts as no declaration, so that declaring again mends it. */
+  static Schema load(Engine engine, Hash space) {
+    List<Index> declared = new ArrayList<>();
+    byte[] row;
+    try {
+      row = engine.get(PRIVATE, key(space));
+    } catch (DamagedException e) {
+      row = null;
+    }
+    for (Decoder in = new Decoder(row == null ? new byte[0] : row); in.remaining() > 0; ) {
+      String name = in.string();
+      Index.Kind kind = Index.Kind.valueOf(in.string());
+      List<String> pointers = new ArrayList<>();
+      for (int left = in.count(); left > 0; left--) {
+        pointers.add(in.string());
+      }
+      declared.add(new Index(name, kind, pointers));
+    }
+    return new Schema(List.copyOf(declared));
+  }
+
+  /** The spaces that have declared an index. */
+  static List<Hash> spaces(Engine engine) {
+    List<Hash> spaces = new ArrayList<>();
+    byte[] prefix = SpaceReader.indexesKey().toBytes();
+    engine.scanKeys(
+        PRIVATE,
+        prefix,
+        Keys.after(prefix),
+        key -> spaces.add(new Decoder(key, prefix.length, Hash.BYTES).hash()));
+    return spaces;
+  }
+
+  void save(Engine engine, Hash space) {
+    engine.write(
+        declared.isEmpty()
+            ? new Batch().delete(PRIVATE, key(space))
+            : new Batch().put(PRIVATE, key(space), encode().toBytes()));
+  }
+
+  Hash digest() {
+    return encode().hash();
+  }
+
+  /** Adds an index, or replaces the one of that name. */
+  Schema with(Index index) {
+    List<Index> next = new ArrayList<>(declared);
+    int place = placeOf(index.name());
+    if (place >= 0) {
+      next.set(place, index);
+    } else if (next.size() < Index.MAX_PER_SPACE) {
+      next.add(index);
+    } else {
+      throw new BlindrelayException(
+          "A space may have " + Index.MAX_PER_SPACE + " indexes. Drop one first.");
+    }
+    return new Schema(List.copyOf(next));
+  }
+
+  Schema without(String name) {
+    List<Index> next = new ArrayList<>(declared);
+    if (!next.removeIf(index -> index.name().equals(name))) {
+      throw unknown(name);
+    }
+    return new Schema(List.copyOf(next));
+  }
+
+  /** The number of an index, which must be of that kind. */
+  int number(String name, Index.Kind wanted) {
+    int place = placeOf(name);
+    if (place < 0 && !BUILT_IN.contains(name)) {
+      throw unknown(name);
+    }
+    if (wanted != (place < 0 ? Index.Kind.FIELD : declared.get(place).kind())) {
+      throw new BlindrelayException(
+          ("'" + name + "' is no " + wanted.name().toLowerCase(Locale.ROOT) + " index.")
+              + " Search in a text index; compare, sort and count by a field index.");
+    }
+    return place < 0 ? BUILT_IN.indexOf(name) : BUILT_IN.size() + place;
+  }
+
+  /** All that a document is to be listed under: nothing, unless it exists. */
+  Set<Term> terms(Shown shown) {
+    Set<Term> terms = new LinkedHashSet<>();
+    String name = shown.name();
+    JsonObject value = shown.value();
+    if (name == null || value == null) {
+      return terms;
+    }
+    terms.add(new Term(NAME, new Bytes(Values.encode(name)), true));
+    terms.add(new Term(STATUS, new Bytes(Values.encode(Fields.valueOf(shown.status()))), true));
+    byte[] conflicts = Values.encode(new JsonPrimitive(shown.hasConflicts()));
+    terms.add(new Term(CONFLICTS, new Bytes(conflicts), true));
+    for (int i = 0; i < declared.size(); i++) {
+      Index index = declared.get(i);
+      if (index.kind() == Index.Kind.FIELD) {
+        addValues(index, BUILT_IN.size() + i, value, terms);
+      } else {
+        addWords(name, BUILT_IN.size() + i, terms);
+        int number = BUILT_IN.size() + i;
+        Fields.visit(
+            index,
+            value,
+            found -> {
+              if (found instanceof JsonPrimitive scalar && !scalar.isBoolean()) {
+                addWords(scalar.getAsString(), number, terms);
+              }
+            });
+      }
+    }
+    return terms;
+  }
+
+  private static void addValues(Index index, int number, JsonObject document, Set<Term> terms) {
+    NavigableSet<Bytes> values = new TreeSet<>();
+    Fields.visit(index, document, found -> values.add(new Bytes(Values.encode(found))));
+    terms.add(
+        new Term(number, values.isEmpty() ? new Bytes(Values.NONE) : values.pollFirst(), true));
+    values.forEach(other -> terms.add(new Term(number, other, false)));
+  }
+
+  private static void addWords(String text, int number, Set<Term> terms) {
+    Words.split(text, word -> terms.add(new Term(number, new Bytes(word.getBytes(UTF_8)), false)));
+  }
+
+  private int placeOf(String name) {
+    return names().indexOf(name);
+  }
+
+  private List<String> names() {
+    List<String> names = new ArrayList<>();
+    declared.forEach(index -> names.add(index.name()));
+    return names;
+  }
+
+  private BlindrelayException unknown(String name) {
+    return new BlindrelayException(
+        ("This space has no declared index called '" + name + "' on this device")
+            + (declared.isEmpty() ? "" : ", only " + String.join(", ", names()))
+            + ". Declare it first.");
+  }
+
+  private Encoder encode() {
+    Encoder out = new Encoder();
+    for (Index index : declared) {
+      out.string(index.name()).string(index.kind().name()).varint(index.pointers().size());
+      index.pointers().forEach(out::string);
+    }
+    return out;
+  }
+
+  private static byte[] key(Hash space) {
+    return SpaceReader.indexesKey().id(space).toBytes();
+  }
+}

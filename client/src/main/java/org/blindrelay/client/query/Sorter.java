@@ -1,0 +1,129 @@
+package org.blindrelay.client.query;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Base64;
+import java.util.BitSet;
+import java.util.List;
+import org.blindrelay.client.Index;
+import org.blindrelay.client.Query;
+import org.blindrelay.format.BlindrelayException;
+import org.blindrelay.format.Decoder;
+import org.blindrelay.format.Encoder;
+import org.blindrelay.format.FormatException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds one page of some documents in a query's order. It walks the first key's index, and each tie
+ * in the next key's, and stops when the page is full. So it reads few entries beyond the page's.
+ */
+final class Sorter {
+  /** So few are cheaper to read and sort than to find in an index. */
+  private static final int FEW_DOCUMENTS = 64;
+
+  private static final int CHECK_BYTES = 4;
+
+  private final Catalog catalog;
+  private final List<Query.Order> order;
+  private final int[] indexes;
+  private final int wanted;
+  private final List<Entry> found = new ArrayList<>();
+
+  /** The sort keys of the previous page's last row. */
+  private final List<Bytes> after;
+
+  Sorter(Catalog catalog, Query query) {
+    this.catalog = catalog;
+    order = new ArrayList<>(query.order());
+    order.add(new Query.Order(Index.NAME, false));
+    indexes =
+        order.stream()
+            .mapToInt(each -> catalog.schema().number(each.index(), Index.Kind.FIELD))
+            .toArray();
+    wanted = query.limit() == 0 ? 0 : query.limit() + 1;
+    after = parse(query.after());
+  }
+
+  /** The page's entries, and one more if there is another page. */
+  List<Entry> page(BitSet documents) {
+    if (wanted > 0) {
+      collect(documents, 0, !after.isEmpty());
+    }
+    return found.subList(0, Math.min(found.size(), wanted));
+  }
+
+  /**
+   * Adds documents that tie in all keys before one.
+   *
+   * @param bounded whether they also tie in those with the previous page's last row
+   */
+  private void collect(BitSet documents, int level, boolean bounded) {
+    if (documents.cardinality() <= FEW_DOCUMENTS) {
+      documents.stream()
+          .mapToObj(catalog::entry)
+          .map(entry -> new Keyed(entry, keysOf(entry)))
+          .filter(keyed -> !bounded || compare(keyed.keys, after) > 0)
+          .sorted((a, b) -> compare(a.keys, b.keys))
+          .forEachOrdered(keyed -> found.add(keyed.entry));
+      return;
+    }
+    boolean descending = order.get(level).descending();
+    byte[] from = bounded && !descending ? after.get(level).array : Values.NONE;
+    byte[] to = bounded && descending ? Bytes.successor(after.get(level).array) : Values.END;
+    Postings.Walk walk =
+        catalog.postings.walk(
+            new Postings.Span(indexes[level], from, to, descending, true), documents);
+    while (found.size() < wanted && walk.next()) {
+      boolean ties = bounded && Arrays.equals(walk.value(), after.get(level).array);
+      collect(walk.documents(), level + 1, ties);
+    }
+  }
+
+  private record Keyed(Entry entry, List<Bytes> keys) {}
+
+  private List<Bytes> keysOf(Entry entry) {
+    List<Bytes> keys = new ArrayList<>();
+    Arrays.stream(indexes).forEach(index -> keys.add(entry.sortKey(index)));
+    return keys;
+  }
+
+  private int compare(List<Bytes> a, List<Bytes> b) {
+    for (int i = 0; i < a.size(); i++) {
+      int difference = a.get(i).compareTo(b.get(i));
+      if (difference != 0) {
+        return order.get(i).descending() ? -difference : difference;
+      }
+    }
+    return 0;
+  }
+
+  /** Where the page after this row starts. */
+  String cursor(Entry last) {
+    return cursor(keysOf(last));
+  }
+
+  /** The keys, and a checksum over them and the order that they belong to. */
+  private String cursor(List<Bytes> keys) {
+    Encoder out = new Encoder();
+    keys.forEach(key -> out.bytes(key.array));
+    Encoder checked = new Encoder().raw(out.toBytes());
+    order.forEach(each -> checked.string(each.index()).u8(each.descending() ? 1 : 0));
+    out.raw(checked.hash().toBytes(), 0, CHECK_BYTES);
+    return Base64.getUrlEncoder().withoutPadding().encodeToString(out.toBytes());
+  }
+
+  private List<Bytes> parse(@Nullable String cursor) {
+    List<Bytes> keys = new ArrayList<>();
+    try {
+      if (cursor != null) {
+        Decoder in = new Decoder(Base64.getUrlDecoder().decode(cursor));
+        order.forEach(each -> keys.add(new Bytes(in.bytes())));
+        FormatException.check(cursor.equals(cursor(keys)), "the checksum differs");
+      }
+      return keys;
+    } catch (IllegalArgumentException | FormatException e) {
+      throw new BlindrelayException(
+          "That is no page of a query in this order. Start again from the first page.", e);
+    }
+  }
+}

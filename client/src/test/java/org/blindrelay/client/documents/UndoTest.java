@@ -1,0 +1,266 @@
+package org.blindrelay.client.documents;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.gson.JsonElement;
+import com.google.gson.JsonPrimitive;
+import java.io.ByteArrayOutputStream;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
+import org.blindrelay.client.Document;
+import org.blindrelay.client.internal.Office;
+import org.blindrelay.format.Hash;
+import org.blindrelay.merge.Json;
+import org.blindrelay.merge.Transaction;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** Undo and redo. {@code -Dundo.seeds=N} runs more seeds. */
+class UndoTest {
+  private static final String START =
+      "{'n':5,'list':[{'k':'a'},{'k':'b'},{'k':'c'}],'map':{'x':1},'text':'the 🚢 is sound'}";
+
+  private final Office office = new Office(1);
+  private final Tablet me = Tablet.join(office, "me");
+  private final Tablet mate = Tablet.join(office, "mate");
+
+  private static JsonElement json(String text) {
+    return Json.parse(text.replace('\'', '"'));
+  }
+
+  private void start() {
+    mate.report().put(json(START).getAsJsonObject());
+    meet();
+  }
+
+  private void meet() {
+    me.pullFrom(mate);
+    mate.pullFrom(me);
+  }
+
+  private void assertBothShow(String pointer, String expected) {
+    meet();
+    assertThat(Json.print(me.report().get(pointer).orElseThrow()))
+        .isEqualTo(Json.print(json(expected)));
+    assertThat(mate.report().json()).isEqualTo(me.report().json());
+  }
+
+  @Test
+  void typingIsTakenOutFromBetweenAShipmatesWords() {
+    start();
+    List<Hash> keys = new ArrayList<>();
+    for (int i = 0; i < 4; i++) {
+      int at = 9 + i;
+      String key = "not ".substring(i, i + 1);
+      keys.add(me.report().edit(edit -> edit.splice("/text", at, 0, key)));
+    }
+    me.report().edit(edit -> edit.splice("/text", 0, 4, ""));
+    meet();
+    mate.report().edit(edit -> edit.splice("/text", 7, 0, "W"));
+    assertBothShow("/text", "'🚢 is noWt sound'");
+    me.report().undo(keys);
+    assertBothShow("/text", "'🚢 is Wsound'");
+    me.report().undo();
+    assertBothShow("/text", "'the 🚢 is Wsound'");
+    me.report().redo();
+    me.report().redo();
+    assertBothShow("/text", "'🚢 is noWt sound'");
+  }
+
+  @Test
+  void aShipmatesLaterWriteStaysAndAConcurrentOneWins() {
+    start();
+    me.report().edit(edit -> edit.set("/map/x", "mine"));
+    meet();
+    mate.report().edit(edit -> edit.set("/map/x", "later"));
+    meet();
+    me.report().undo();
+    assertBothShow("/map/x", "'later'");
+    for (int i = 0; i < 6; i++) {
+      String theirs = "theirs " + i;
+      me.report().edit(edit -> edit.set("/map/x", "mine"));
+      mate.report().edit(edit -> edit.set("/map/x", theirs));
+      meet();
+      me.report().undo();
+      assertBothShow("/map/x", "'" + theirs + "'");
+      assertThat(me.report().conflicts()).isEmpty();
+    }
+  }
+
+  @Test
+  void onlyOwnIncrementsAreTakenBack() {
+    start();
+    me.report().edit(edit -> edit.increment("/n", 10));
+    mate.report().edit(edit -> edit.increment("/n", 100));
+    meet();
+    me.report().undo();
+    mate.report().edit(edit -> edit.increment("/n", 1000));
+    assertBothShow("/n", "1105");
+  }
+
+  @Test
+  void aMoveGoesBackWithAShipmatesEditAndARemovalReturnsWithOne() {
+    start();
+    me.report().edit(edit -> edit.remove("/list/1"));
+    mate.report().edit(edit -> edit.set("/list/1/k", "B"));
+    me.report().edit(edit -> edit.move("/list", 0, 1));
+    meet();
+    me.report().undo();
+    mate.report().edit(edit -> edit.set("/list/1/k", "A"));
+    assertBothShow("/list", "[{'k':'A'},{'k':'c'}]");
+    me.report().undo();
+    assertBothShow("/list", "[{'k':'A'},{'k':'B'},{'k':'c'}]");
+  }
+
+  @Test
+  void whatAShipmateBuiltOnKeepsTheirPart() {
+    start();
+    me.report().edit(edit -> edit.set("/text", "replaced"));
+    me.report().edit(edit -> edit.set("/new", json("{'mine':1}")));
+    me.report().edit(edit -> edit.insert("/list", 3, json("{'mine':1}")));
+    meet();
+    mate.report().edit(edit -> edit.splice("/text", 8, 0, "!"));
+    mate.report().edit(edit -> edit.set("/new/theirs", "2"));
+    mate.report().edit(edit -> edit.set("/list/3/theirs", "3"));
+    meet();
+    IntStream.range(0, 3).forEach(i -> me.report().undo());
+    assertBothShow("/list/3", "{'theirs':'3'}");
+    assertBothShow("/new", "{'theirs':'2'}");
+    assertBothShow("/text", "'replaced!'");
+  }
+
+  @Test
+  void creationDeletionAndAttachmentsAreUndoneAcrossCrashes() {
+    me.report().put("{}");
+    me.report().attach("photo", "first".getBytes(UTF_8));
+    me.report().attach("photo", "second".getBytes(UTF_8));
+    me.report().delete();
+    me.report().undo();
+    me.crash();
+    me.report().undo();
+    ByteArrayOutputStream photo = new ByteArrayOutputStream();
+    me.report().attachment("photo", photo);
+    assertThat(photo.toString(UTF_8)).isEqualTo("first");
+    me.report().undo();
+    assertThat(me.report().attachments()).isEmpty();
+    me.report().undo();
+    me.crash();
+    assertThat(me.report().exists()).isFalse();
+    assertThat(me.report().canUndo()).isFalse();
+    me.report().redo();
+    me.report().redo();
+    assertThat(me.report().attachments()).containsExactly("photo");
+    me.report().put("{\"a\": 1}");
+    assertThat(me.report().canRedo()).isFalse();
+  }
+
+  @Test
+  void aShipmatesEditAndAnUndoneOneAreRefused() {
+    start();
+    assertThatThrownBy(me.report()::undo).hasMessageContaining("no edit");
+    assertThatThrownBy(me.report()::redo).hasMessageContaining("no undo");
+    assertThatThrownBy(() -> me.report().undo(me.report().heads()))
+        .hasMessageContaining("not this");
+    Hash edit = me.report().edit(each -> each.increment("/n", 1));
+    me.report().undo(List.of(edit));
+    assertThatThrownBy(() -> me.report().undo(List.of(edit))).hasMessageContaining("already");
+    assertBothShow("/n", "5");
+  }
+
+  static IntStream seeds() {
+    return IntStream.range(0, Integer.getInteger("undo.seeds", 25));
+  }
+
+  /** A shipmate meanwhile types into a text and a list that this device edits too. */
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void anyMixOfEditsUndosAndRedosRetracesItsStepsAndLosesNoShipmatesWork(int seed) {
+    Random random = new Random(seed);
+    start();
+    Deque<String> before = new ArrayDeque<>();
+    Deque<String> undone = new ArrayDeque<>();
+    int marks = 0;
+    for (int step = 0; step < 60; step++) {
+      Document report = me.report();
+      String now = withoutMarks(report);
+      int choice = random.nextInt(10);
+      if (choice < 3 && !before.isEmpty()) {
+        report.undo();
+        undone.push(now);
+        assertThat(withoutMarks(report)).isEqualTo(before.pop());
+      } else if (choice < 5 && !undone.isEmpty()) {
+        report.redo();
+        before.push(now);
+        assertThat(withoutMarks(report)).isEqualTo(undone.pop());
+      } else if (choice == 5 && seed % 2 == 0) {
+        meet();
+        mate.report()
+            .edit(edit -> edit.splice("/text", random.nextInt(edit.length("/text") + 1), 0, "#"));
+        mate.report().edit(edit -> edit.insert("/list", 0, new JsonPrimitive("#")));
+        marks += 2;
+        meet();
+      } else {
+        long edit = random.nextLong();
+        report.edit(transaction -> edit(transaction, new Random(edit)));
+        before.push(now);
+        undone.clear();
+      }
+      assertThat(report.json().chars().filter(c -> c == '#').count()).isEqualTo(marks);
+    }
+  }
+
+  private static String withoutMarks(Document report) {
+    return report
+        .json()
+        .replaceAll("\"#\",?|#", "")
+        .replace(",]", "]")
+        .replace("\"text\":}", "\"text\":\"\"}");
+  }
+
+  /** Makes a few random steps, none of which removes a shipmate's mark. */
+  private static void edit(Transaction edit, Random random) {
+    edit.increment("/n", 1 + random.nextInt(5));
+    for (int left = random.nextInt(3); left >= 0; left--) {
+      int[] text = edit.get("/text").orElseThrow().getAsString().codePoints().toArray();
+      int at = random.nextInt(text.length + 1);
+      int items = edit.length("/list");
+      String item = "/list/" + random.nextInt(Math.max(items, 1));
+      boolean isOwn = edit.get(item).filter(JsonElement::isJsonObject).isPresent();
+      String key = "/map/" + "xyz".charAt(random.nextInt(3));
+      JsonElement value =
+          json(List.of("1", "'s'", "''", "[1,2]", "{'q':[]}", "null").get(random.nextInt(6)));
+      switch (random.nextInt(10)) {
+        case 0 -> edit.splice("/text", at, 0, "ab🚢".substring(random.nextInt(3)));
+        case 1 -> edit.splice("/text", at, at < text.length && text[at] != '#' ? 1 : 0, "");
+        case 2 ->
+            edit.insert(
+                "/list", random.nextInt(items + 1), json("{'k':'" + random.nextInt(3) + "'}"));
+        case 3 -> edit.set(key, value);
+        case 4 -> edit.get(key).ifPresent(present -> edit.remove(key));
+        case 5 -> edit.set("/n", new JsonPrimitive(random.nextInt(9)));
+        default -> {
+          if (isOwn) {
+            editItem(edit, item, random);
+          }
+        }
+      }
+    }
+  }
+
+  private static void editItem(Transaction edit, String item, Random random) {
+    int index = Integer.parseInt(item.substring("/list/".length()));
+    switch (random.nextInt(4)) {
+      case 0 -> edit.remove(item);
+      case 1 -> edit.move("/list", index, random.nextInt(edit.length("/list")));
+      case 2 -> edit.set(item + "/k", "v" + random.nextInt(3));
+      default -> edit.splice(item + "/k", 0, 0, "t");
+    }
+  }
+}
