@@ -6,6 +6,12 @@
   <version>0.1.0</version>
   <packaging>pom</packaging>
   <description>An end-to-end encrypted, offline-first document database.</description>
+  <licenses>
+    <license>
+      <name>Apache-2.0</name>
+      <url>https://www.apache.org/licenses/LICENSE-2.0.txt</url>
+    </license>
+  </licenses>
 
   <modules>
     <module>format</module>
@@ -21,6 +27,7 @@
     <module>merge</module>
     <module>secrets</module>
     <module>client</module>
+    <module>discovery</module>
     <module>fleet</module>
     <module>chaos</module>
     <module>simulation</module>
@@ -31,7 +38,7 @@
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <maven.compiler.release>17</maven.compiler.release>
     <protobuf.version>4.36.2</protobuf.version>
-    <!-- Modules that run on a tablet set this to false. -->
+    <!-- Modules that run on a tablet set this to false. They are the published library. -->
     <android.skip>true</android.skip>
     <errorprone>-Xplugin:ErrorProne -XepExcludedPaths:.*/generated-sources/.*</errorprone>
   </properties>
@@ -108,6 +115,14 @@
   </dependencies>
 
   <build>
+    <pluginManagement>
+      <plugins>
+        <plugin>
+          <artifactId>maven-dependency-plugin</artifactId>
+          <version>3.8.1</version>
+        </plugin>
+      </plugins>
+    </pluginManagement>
     <plugins>
       <plugin>
         <artifactId>maven-resources-plugin</artifactId>
@@ -219,6 +234,81 @@
                 <goals>
                   <goal>check</goal>
                 </goals>
+              </execution>
+            </executions>
+          </plugin>
+        </plugins>
+      </build>
+    </profile>
+    <!-- Apart, since Robolectric is a download of 350 MB. See docs/android.md. -->
+    <profile>
+      <id>android</id>
+      <modules>
+        <module>android</module>
+      </modules>
+    </profile>
+    <!-- The library's sources and Javadoc, and a folder to publish in. release/build runs it. -->
+    <profile>
+      <id>release</id>
+      <build>
+        <plugins>
+          <plugin>
+            <artifactId>maven-source-plugin</artifactId>
+            <version>3.4.0</version>
+            <executions>
+              <execution>
+                <goals>
+                  <goal>jar-no-fork</goal>
+                </goals>
+                <configuration>
+                  <skipSource>${android.skip}</skipSource>
+                </configuration>
+              </execution>
+            </executions>
+          </plugin>
+          <plugin>
+            <artifactId>maven-javadoc-plugin</artifactId>
+            <version>3.12.0</version>
+            <executions>
+              <execution>
+                <goals>
+                  <goal>jar</goal>
+                </goals>
+                <configuration>
+                  <skip>${android.skip}</skip>
+                  <doclint>all,-missing</doclint>
+                  <show>public</show>
+                  <detectOfflineLinks>false</detectOfflineLinks>
+                  <excludePackageNames>org.blindrelay.client.*:org.blindrelay.wire</excludePackageNames>
+                  <additionalJOptions>-J-XX:TieredStopAtLevel=1</additionalJOptions>
+                </configuration>
+              </execution>
+            </executions>
+          </plugin>
+          <plugin>
+            <artifactId>maven-install-plugin</artifactId>
+            <version>3.1.4</version>
+            <configuration>
+              <skip>true</skip>
+            </configuration>
+          </plugin>
+          <plugin>
+            <artifactId>maven-deploy-plugin</artifactId>
+            <version>3.1.4</version>
+            <configuration>
+              <skip>${android.skip}</skip>
+              <altDeploymentRepository>folder::${release.repository}</altDeploymentRepository>
+            </configuration>
+            <executions>
+              <execution>
+                <id>parent</id>
+                <inherited>false</inherited>
+                <goals>
+                  <goal>deploy</goal>
+                </goals>
+                <configuration>
+                  <skip>false</skip>
+                </configuration>
               </execution>
             </executions>
           </plugin>

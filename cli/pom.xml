@@ -16,6 +16,11 @@
     </dependency>
     <dependency>
       <groupId>org.blindrelay</groupId>
+      <artifactId>blindrelay-discovery</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>org.blindrelay</groupId>
       <artifactId>blindrelay-server</artifactId>
       <version>${project.version}</version>
     </dependency>
@@ -113,4 +118,53 @@
       </plugin>
     </plugins>
   </build>
+  <profiles>
+    <!-- What the archive must say of the libraries inside the jar. -->
+    <profile>
+      <id>release</id>
+      <build>
+        <plugins>
+          <plugin>
+            <groupId>org.codehaus.mojo</groupId>
+            <artifactId>license-maven-plugin</artifactId>
+            <version>2.7.1</version>
+            <executions>
+              <execution>
+                <goals>
+                  <goal>add-third-party</goal>
+                </goals>
+                <configuration>
+                  <outputDirectory>${project.build.directory}/third-party</outputDirectory>
+                  <excludedGroups>org.blindrelay</excludedGroups>
+                  <includedScopes>compile,runtime</includedScopes>
+                  <addOutputDirectoryAsResourceDir>false</addOutputDirectoryAsResourceDir>
+                  <failOnMissing>true</failOnMissing>
+                </configuration>
+              </execution>
+            </executions>
+          </plugin>
+          <plugin>
+            <artifactId>maven-dependency-plugin</artifactId>
+            <executions>
+              <execution>
+                <phase>package</phase>
+                <goals>
+                  <goal>unpack-dependencies</goal>
+                </goals>
+                <configuration>
+                  <outputDirectory>${project.build.directory}/third-party</outputDirectory>
+                  <includeScope>runtime</includeScope>
+                  <excludeGroupIds>org.blindrelay</excludeGroupIds>
+                  <includes>**/LICENSE*,**/NOTICE*,META-INF/license*/**</includes>
+                  <excludes>**/*.class</excludes>
+                  <useSubDirectoryPerArtifact>true</useSubDirectoryPerArtifact>
+                  <overWriteReleases>true</overWriteReleases>
+                </configuration>
+              </execution>
+            </executions>
+          </plugin>
+        </plugins>
+      </build>
+    </profile>
+  </profiles>
 </project>

@@ -2,8 +2,10 @@ package org.blindrelay.cli;
 
 import static org.blindrelay.cli.Output.count;
 
+import java.net.InetAddress;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.function.Function;
@@ -11,6 +13,7 @@ import org.blindrelay.client.Device;
 import org.blindrelay.client.PeerSyncResult;
 import org.blindrelay.client.SyncOptions;
 import org.blindrelay.client.SyncResult;
+import org.blindrelay.format.BlindrelayException;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -59,6 +62,12 @@ final class SyncCommand implements Callable<Integer> {
       description = "Sync with a device that runs 'peer serve'. This saves nothing on the cluster.")
   @Nullable String peer;
 
+  @Option(
+      names = "--nearby",
+      paramLabel = "ADDRESS",
+      description = "Like --peer, with every shipmate that 'peer find ADDRESS' would list.")
+  @Nullable InetAddress nearby;
+
   @Mixin Report report;
 
   private final Home home;
@@ -71,6 +80,9 @@ final class SyncCommand implements Callable<Integer> {
   public Integer call() {
     SyncOptions options = SyncOptions.defaults().withAccessOnly(accessOnly);
     options = timeout == null ? options : options.withTimeout(timeout);
+    if (nearby != null) {
+      return withNearby(nearby, options);
+    }
     return peer == null ? withCluster(options) : withPeer(peer, options);
   }
 
@@ -112,21 +124,54 @@ final class SyncCommand implements Callable<Integer> {
 
   private int withPeer(String address, SyncOptions options) {
     PeerSyncResult result = withNotices(device -> device.syncWithPeer(address, options));
+    return printPeers(List.of(address), List.of(result), List.of());
+  }
+
+  /** One shipmate's failure does not keep this device from the others. */
+  private int withNearby(InetAddress own, SyncOptions options) {
+    if (peer != null) {
+      throw new Exit.UsageException("give either --peer or --nearby.");
+    }
+    List<String> found = PeerCommand.search(home, own);
+    List<String> reached = new ArrayList<>();
+    List<PeerSyncResult> results = new ArrayList<>();
+    List<String> problems = new ArrayList<>();
+    try (Device device = home.open()) {
+      for (String address : found) {
+        try {
+          results.add(device.syncWithPeer(address, options));
+          reached.add(address);
+        } catch (BlindrelayException e) {
+          problems.add(String.valueOf(e.getMessage()));
+        }
+      }
+      device.status().notices().forEach(Output::warn);
+    }
+    problems.forEach(Exit::complain);
+    if (reached.isEmpty()) {
+      throw new BlindrelayException(
+          "reached no shipmate. Have one run 'peer serve --announce --bind ITS_ADDRESS --port 0'.");
+    }
+    return printPeers(reached, results, problems);
+  }
+
+  private int printPeers(List<String> reached, List<PeerSyncResult> all, List<String> problems) {
+    String addresses = String.join(", ", reached);
     print(
-        "Synced with the device at " + address + ", not with the cluster.",
+        "Synced with the device at " + String.join(" and at ", reached) + ", not with the cluster.",
         new Outcome(
             false,
             null,
             accessOnly,
-            address,
-            result.changesSent(),
-            result.changesReceived(),
-            result.bytesSent(),
-            result.bytesReceived(),
-            List.of(),
+            addresses,
+            all.stream().mapToLong(PeerSyncResult::changesSent).sum(),
+            all.stream().mapToLong(PeerSyncResult::changesReceived).sum(),
+            all.stream().mapToLong(PeerSyncResult::bytesSent).sum(),
+            all.stream().mapToLong(PeerSyncResult::bytesReceived).sum(),
+            problems,
             List.of(),
             List.of()));
-    return Exit.OK;
+    return problems.isEmpty() ? Exit.OK : Exit.FAILED;
   }
 
   private <T> T withNotices(Function<Device, T> sync) {

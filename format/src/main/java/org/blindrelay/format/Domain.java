@@ -25,7 +25,10 @@ public enum Domain {
   EXPORT(21),
   NODE(40),
   MAP(41),
-  CONTROL(50);
+  CONTROL(50),
+  CALLSIGN(60),
+  CONSIGNMENT(61),
+  COURIER(62);
 
   final int tag;
 

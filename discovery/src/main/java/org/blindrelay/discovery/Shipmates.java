@@ -1,0 +1,125 @@
+package org.blindrelay.discovery;
+
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InterfaceAddress;
+import java.net.NetworkInterface;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import javax.jmdns.JmDNS;
+import javax.jmdns.ServiceInfo;
+import org.blindrelay.client.Device;
+import org.blindrelay.format.BlindrelayException;
+
+/**
+ * Announces a device on one local network, and finds the others of its organization, by multicast
+ * DNS. Nothing is sent until one is made. What it finds is only a hint: a sync authenticates.
+ *
+ * <pre>{@code
+ * try (PeerServer server = device.servePeers(new InetSocketAddress(wifi, 0));
+ *     Shipmates nearby = Shipmates.on(wifi, device)) {
+ *   nearby.announce(server.port());
+ *   for (String address : nearby.find(Duration.ofSeconds(3))) {
+ *     device.syncWithPeer(address, SyncOptions.defaults());
+ *   }
+ * }
+ * }</pre>
+ *
+ * <p>On Android, hold a {@code WifiManager.MulticastLock} meanwhile.
+ */
+public final class Shipmates implements AutoCloseable {
+  /** The most that one search returns. */
+  public static final int MAX_FOUND = 64;
+
+  private static final String SERVICE = "_blindrelay._tcp.local.";
+
+  private final JmDNS dns;
+  private final Subnet subnet;
+  private final Callsigns callsigns;
+
+  private Shipmates(JmDNS dns, Subnet subnet, Callsigns callsigns) {
+    this.dns = dns;
+    this.subnet = subnet;
+    this.callsigns = callsigns;
+  }
+
+  /** Joins the network on which this machine has that IPv4 address. The device may then close. */
+  public static Shipmates on(InetAddress own, Device device) {
+    Callsigns callsigns =
+        new Callsigns(device.core().organization().directory(), device.id(), new SecureRandom());
+    try {
+      Subnet subnet = subnetOf(own);
+      // Given no name, the library would announce the machine's own.
+      return new Shipmates(JmDNS.create(own, callsigns.anonymous()), subnet, callsigns);
+    } catch (IOException e) {
+      throw unusable(own, e);
+    }
+  }
+
+  private static Subnet subnetOf(InetAddress own) throws IOException {
+    NetworkInterface network = NetworkInterface.getByInetAddress(own);
+    if (network != null && network.isUp() && own.getAddress().length == 4) {
+      for (InterfaceAddress address : network.getInterfaceAddresses()) {
+        if (address.getAddress().equals(own)) {
+          return new Subnet(own, address.getNetworkPrefixLength());
+        }
+      }
+    }
+    throw new BlindrelayException(
+        own.getHostAddress()
+            + " is not this machine's IPv4 address on a network. Give the one that it has on the"
+            + " network that its shipmates use.");
+  }
+
+  /** Announces, until this is closed, that the device serves peers on that port. */
+  public void announce(int port) {
+    try {
+      dns.registerService(ServiceInfo.create(SERVICE, callsigns.own(), port, ""));
+    } catch (IOException e) {
+      throw unusable(subnet.own(), e);
+    }
+  }
+
+  /** Listens for that long, and returns the others' addresses, for {@link Device#syncWithPeer}. */
+  public List<String> find(Duration wait) {
+    dns.list(SERVICE, 1); // Starts asking. It returns at the first answer, not the last.
+    try {
+      Thread.sleep(wait.toMillis());
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new BlindrelayException("the search for shipmates was interrupted", e);
+    }
+    Set<String> found = new TreeSet<>();
+    for (ServiceInfo service : dns.list(SERVICE, 1)) {
+      for (InetAddress address : service.getInet4Addresses()) {
+        if (callsigns.isShipmate(service.getName())
+            && subnet.contains(address)
+            && found.size() < MAX_FOUND) {
+          found.add(address.getHostAddress() + ":" + service.getPort());
+        }
+      }
+    }
+    return new ArrayList<>(found);
+  }
+
+  /** Withdraws the announcement, and leaves the network. */
+  @Override
+  public void close() {
+    try {
+      dns.close();
+    } catch (IOException e) {
+      throw unusable(subnet.own(), e);
+    }
+  }
+
+  private static BlindrelayException unusable(InetAddress own, IOException cause) {
+    return new BlindrelayException(
+        ("cannot use multicast DNS on " + own.getHostAddress() + " (" + cause.getMessage() + ");")
+            + " give shipmates' addresses by hand",
+        cause);
+  }
+}
