@@ -55,6 +55,7 @@ final class Follower {
   private int unanswered;
   private int pullsLeft;
   private long peerProcess;
+  private long levelAt;
   private long repairAt = Long.MIN_VALUE;
   private @Nullable Vote copiedVote;
   private boolean stopped;
@@ -71,6 +72,7 @@ final class Follower {
     this.peer = replica.quorums().node(slot).key();
     this.cursorName = "feed/" + peer;
     this.calls = newCalls();
+    this.levelAt = loop.nowMillis();
   }
 
   int slot() {
@@ -102,6 +104,11 @@ final class Follower {
   /** Whether all that the peer held at some moment after that is here. */
   boolean isCaughtUp() {
     return caughtUp;
+  }
+
+  /** How long ago its feed was last read to the end. */
+  long lagMillis() {
+    return loop.nowMillis() - levelAt;
   }
 
   /** A peer that has restarted has forgotten the request that it held. */
@@ -223,6 +230,7 @@ final class Follower {
     }
     behind = feed.getMore();
     caughtUp |= !behind;
+    levelAt = behind ? levelAt : loop.nowMillis();
     if (!behind && reply.getReplica().getVoting()) {
       copiedVote = new Vote(slot, Incarnations.numbers(reply.getReplica().getIncarnationsList()));
     }

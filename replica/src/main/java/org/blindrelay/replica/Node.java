@@ -2,12 +2,14 @@ package org.blindrelay.replica;
 
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
 import org.blindrelay.access.Organization;
 import org.blindrelay.format.ClusterMap;
 import org.blindrelay.format.Signer;
 import org.blindrelay.reconcile.Dialer;
 import org.blindrelay.reconcile.Link;
 import org.blindrelay.reconcile.Loop;
+import org.blindrelay.replica.scrub.ScrubPolicy;
 import org.blindrelay.store.Engine;
 
 /**
@@ -99,6 +101,16 @@ public final class Node {
   /** Whether it counts toward the quorums of all its partitions. May be called from any thread. */
   public boolean votesEverywhere() {
     return shards.standing.votesEverywhere();
+  }
+
+  /** Starts to look for damage, and to reclaim idle parts, in the background. Call it once. */
+  public void scrub(ScrubPolicy policy) {
+    shards.scrub(policy);
+  }
+
+  /** The state of each replica. It completes only if every loop runs. Any thread may call. */
+  public CompletableFuture<List<Health>> survey() {
+    return shards.survey();
   }
 
   /** Returns the listener for one incoming link. */

@@ -14,6 +14,7 @@ import org.blindrelay.reconcile.Quorums;
 import org.blindrelay.reconcile.Refused;
 import org.blindrelay.reconcile.Responder;
 import org.blindrelay.replica.PartitionReport.Phase;
+import org.blindrelay.replica.scrub.Scrub;
 import org.blindrelay.store.Batch;
 import org.blindrelay.store.Store;
 import org.blindrelay.wire.Frame;
@@ -34,6 +35,7 @@ final class Replica {
   final Shard shard;
   final Holdings holdings;
   final Incarnations incarnations;
+  final Scrub scrub;
   private final int partition;
   private final long process;
   private final FeedServer feed;
@@ -56,6 +58,7 @@ final class Replica {
     this.slot = quorums.members().indexOf(config.self());
     Store store = new Store(shard.disk, partition);
     this.holdings = new Holdings(store, config.organization());
+    this.scrub = new Scrub(holdings, shard.host.events());
     List<Integer> peers = quorums.peersOf(slot);
     this.incarnations =
         new Incarnations(quorums.placement(), slot, peers, process, store.meta(INCARNATIONS));
@@ -119,6 +122,15 @@ final class Replica {
 
   boolean isVoting() {
     return running && voting && !incarnations.isSuperseded();
+  }
+
+  Health health() {
+    return new Health(
+        isVoting(),
+        followers.stream().mapToLong(Follower::lagMillis).max().orElse(0),
+        holdings.store().damageCount(),
+        scrub.progress(),
+        scrub.millisSincePass());
   }
 
   /** Call it when a request arrives, and again before signing if anything ran in between. */

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.blindrelay.format.FormatException;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.PublicKey;
@@ -13,6 +14,9 @@ import org.blindrelay.reconcile.Mailbox;
 import org.blindrelay.reconcile.Refused;
 import org.blindrelay.reconcile.Responder;
 import org.blindrelay.reconcile.Wire;
+import org.blindrelay.replica.scrub.Scrub;
+import org.blindrelay.replica.scrub.ScrubPolicy;
+import org.blindrelay.replica.scrub.Scrubber;
 import org.blindrelay.store.Engine;
 import org.blindrelay.store.StoreException;
 import org.blindrelay.wire.Frame;
@@ -45,6 +49,7 @@ final class Shard {
   final PullQueue pulls;
   final Seats seats;
   private final Mailbox mailbox;
+  private long deviceRequests;
 
   Shard(Host host, Loop loop, Engine engine) {
     this.host = host;
@@ -60,6 +65,13 @@ final class Shard {
   /** Publishes a report once what it claims is durable. */
   void report(PartitionReport report) {
     disk.whenDurable(() -> host.standing.put(report));
+  }
+
+  /** Starts to scrub the replicas that vote. Call it from the loop. */
+  void scrub(ScrubPolicy policy) {
+    Supplier<List<Scrub>> scrubs =
+        () -> seats.replicas().stream().filter(Replica::isVoting).map(each -> each.scrub).toList();
+    new Scrubber(loop, policy, scrubs, () -> deviceRequests).start();
   }
 
   /** Queues a frame for one of this shard's partitions. May be called from any thread. */
@@ -80,6 +92,7 @@ final class Shard {
     } else if (frame.hasReplica()) {
       reply.accept(Refused.wrongEpoch().frame());
     } else {
+      deviceRequests++;
       refusing(() -> serve(frame, reply), reply);
     }
   }

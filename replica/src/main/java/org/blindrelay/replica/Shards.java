@@ -13,16 +13,19 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.blindrelay.format.ClusterMap;
 import org.blindrelay.format.FormatException;
 import org.blindrelay.format.Hash;
 import org.blindrelay.reconcile.Responder;
 import org.blindrelay.reconcile.Wire;
 import org.blindrelay.replica.PartitionReport.Phase;
+import org.blindrelay.replica.scrub.ScrubPolicy;
 import org.blindrelay.store.Engine;
 import org.blindrelay.wire.Ask;
 import org.blindrelay.wire.Frame;
@@ -99,6 +102,22 @@ final class Shards {
   void drop(int partition) {
     Shard owner = owner(partition);
     owner.loop.execute(() -> owner.seats.drop(partition));
+  }
+
+  void scrub(ScrubPolicy policy) {
+    shards.forEach(shard -> shard.loop.execute(() -> shard.scrub(policy.sharedBy(shards.size()))));
+  }
+
+  /** Asks each loop about its replicas. It never completes if a loop is stuck or has stopped. */
+  CompletableFuture<List<Health>> survey() {
+    CompletableFuture<Stream<Health>> all = CompletableFuture.completedFuture(Stream.empty());
+    for (Shard shard : shards) {
+      CompletableFuture<List<Health>> own = new CompletableFuture<>();
+      shard.loop.execute(
+          () -> own.complete(shard.seats.replicas().stream().map(Replica::health).toList()));
+      all = all.thenCombine(own, (others, these) -> Stream.concat(others, these.stream()));
+    }
+    return all.thenApply(Stream::toList);
   }
 
   /** Takes a frame from an authenticated node, which may be this one. */
