@@ -3,7 +3,6 @@ package org.blindrelay.cli;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Locale;
 import java.util.Objects;
 import org.blindrelay.access.Organization;
 import org.blindrelay.format.BlindrelayException;
@@ -16,7 +15,7 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** Runs a cluster on this machine, or prepares one for real hosts. */
-@Command(name = "cluster", description = "Run a cluster of server processes.")
+@Command(name = "cluster", description = "Run, watch and change a cluster of servers.", subcommands = {MembershipCommands.Status.class, MembershipCommands.Add.class, MembershipCommands.Drain.class, MembershipCommands.Remove.class, MembershipCommands.Replace.class, MembershipCommands.Lost.class, MembershipCommands.Rotate.class, MembershipCommands.Wait.class, MembershipCommands.Set.class})
 final class ClusterCommand {
   private static final int DEFAULT_NODES = 3;
   private static final int DEFAULT_BASE_PORT = 7400;
@@ -41,8 +40,6 @@ final class ClusterCommand {
     @Option(names = "--node", required = true, paramLabel = "I", description = "Counted from 0.")
     int number;
   }
-
-  record Overview(int serving, List<LocalCluster.Status> nodes) {}
 
   @Command(
       description = {
@@ -69,7 +66,7 @@ final class ClusterCommand {
     if (LocalCluster.exists(dir.path)) {
       cluster = dir.open();
       String first = cluster.map().nodes().get(0).address();
-      requireSame(dir, "--nodes", nodes, cluster.map().nodes().size());
+      requireSame(dir, "--nodes", nodes, cluster.present().size());
       requireSame(dir, "--base-port", basePort, Addresses.parse(first).getPort());
       requireSame(
           dir,
@@ -90,7 +87,7 @@ final class ClusterCommand {
     }
     cluster.up();
     Output.note(
-        ("All " + cluster.map().nodes().size() + " nodes are serving. ")
+        ("All " + cluster.present().size() + " nodes are serving. ")
             + ("Stop them with: blindrelay cluster down --dir " + dir.path));
   }
 
@@ -104,22 +101,6 @@ final class ClusterCommand {
   void stop(@Mixin Dir dir, @Mixin Node node) {
     dir.open().stop(node.number);
     Output.note("Node " + node.number + " is stopped.");
-  }
-
-  @Command(description = "Show each node's state.")
-  void status(@Mixin Dir dir, @Mixin Report report) {
-    List<LocalCluster.Status> nodes = dir.open().status();
-    long serving = nodes.stream().filter(n -> n.state() == LocalCluster.State.SERVING).count();
-    Table table = new Table("NODE", "ADDRESS", "STATE", "PID", "VOTES IN");
-    for (LocalCluster.Status node : nodes) {
-      table.row(
-          node.node(),
-          node.address(),
-          node.state().name().toLowerCase(Locale.ROOT).replace('_', ' '),
-          node.pid() == 0 ? "-" : node.pid(),
-          node.voting() + " of " + Output.count(node.partitions(), "partition"));
-    }
-    report.print(new Overview((int) serving, nodes), table.lines());
   }
 
   @Command(description = "Stop every node. Their data stays.")

@@ -23,6 +23,8 @@ import org.blindrelay.transport.ClusterMapJson;
  * to its host as it is. The map is written last, so a directory that has one is complete.
  */
 public final class ClusterLayout {
+  static final String OPERATOR_KEY_FILE = "operator.key";
+
   /**
    * Where one node runs.
    *
@@ -48,6 +50,21 @@ public final class ClusterLayout {
     return Files.exists(dir.resolve(MAP_FILE));
   }
 
+  static void require(Path dir) {
+    if (!exists(dir)) {
+      throw new BlindrelayException(
+          dir + " holds no cluster; make one with 'blindrelay cluster up'");
+    }
+  }
+
+  static int checked(int node, int nodes) {
+    if (node < 0 || node >= nodes) {
+      throw new BlindrelayException(
+          "there is no node " + node + "; choose one from 0 to " + (nodes - 1));
+    }
+    return node;
+  }
+
   /** Makes a new cluster's keys and files. It never replaces those of another. */
   public static ClusterMap create(Path dir, List<Host> hosts, String organizationJson) {
     Organization.fromJson(organizationJson);
@@ -58,7 +75,7 @@ public final class ClusterLayout {
       throw new BlindrelayException(dir + " already holds a cluster; choose another directory");
     }
     Signer operator = Signer.generate(new SecureRandom());
-    Disk.write(dir.resolve("operator.key"), HexFormat.of().formatHex(operator.exportSeed()) + "\n");
+    Disk.write(dir.resolve(OPERATOR_KEY_FILE), HexFormat.of().formatHex(operator.exportSeed()) + "\n");
     List<ClusterMap.Node> nodes =
         IntStream.range(0, hosts.size())
             .parallel()

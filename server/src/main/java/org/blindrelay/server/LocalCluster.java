@@ -9,12 +9,14 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.IntFunction;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.ClusterMap;
 import org.blindrelay.format.Hash;
+import org.blindrelay.transport.Addresses;
 import org.blindrelay.transport.ClusterMapJson;
 import org.blindrelay.wire.NodeStatus;
 import org.jspecify.annotations.Nullable;
@@ -88,9 +90,9 @@ public final class LocalCluster {
 
   private final Path dir;
   private final Options options;
-  private final ClusterMap map;
+  private volatile ClusterMap map;
   private final Relays relays;
-  private final List<NodeProcess> processes = new ArrayList<>();
+  private final List<NodeProcess> processes = new CopyOnWriteArrayList<>();
   private final Map<Integer, Inspector> inspectors = new ConcurrentHashMap<>();
 
   private LocalCluster(Path dir, Options options) {
@@ -98,9 +100,42 @@ public final class LocalCluster {
     this.options = options;
     this.map = ClusterMapJson.parse(Disk.read(dir.resolve(NodeDirectory.MAP_FILE)));
     this.relays = new Relays(map);
-    for (int node = 0; node < map.nodes().size(); node++) {
-      processes.add(new NodeProcess(ClusterLayout.node(dir, node)));
+    addProcesses();
+  }
+
+  private void addProcesses() {
+    processes.addAll(
+        IntStream.range(processes.size(), map.nodes().size())
+            .mapToObj(node -> new NodeProcess(ClusterLayout.node(dir, node)))
+            .toList());
+  }
+
+  /** Takes in the nodes and keys that an {@link Operator} of this directory has learnt of. */
+  public synchronized void refresh() {
+    map = ClusterMapJson.parse(Disk.read(dir.resolve(NodeDirectory.MAP_FILE)));
+    addProcesses();
+    List.copyOf(inspectors.keySet()).forEach(this::forgetInspector);
+    if (options.isolatable()) {
+      present().forEach(this::writeRoutes);
     }
+  }
+
+  /** Places for new nodes on this machine, at the next free ports. */
+  public List<ClusterLayout.Host> spareHosts(int count) {
+    if (!map.nodes().stream().allMatch(node -> node.address().startsWith(Ports.LOOPBACK + ":"))) {
+      throw new BlindrelayException(
+          "the cluster in " + dir + " runs on other hosts; give --host HOST:PORT[/ZONE]");
+    }
+    int last = Addresses.parse(map.nodes().get(map.nodes().size() - 1).address()).getPort();
+    List<String> addresses =
+        Ports.freeAfter(last, count).stream().map(port -> Ports.LOOPBACK + ":" + port).toList();
+    return addresses.stream().map(at -> new ClusterLayout.Host(at, at, "")).toList();
+  }
+
+  /** The nodes that have not left the cluster. */
+  public List<Integer> present() {
+    ClusterMap now = map;
+    return IntStream.range(0, now.nodes().size()).filter(n -> !now.isGone(n)).boxed().toList();
   }
 
   /** Lays out a new cluster, in which node {@code i} has port {@code basePort + i}. */
@@ -126,10 +161,7 @@ public final class LocalCluster {
   }
 
   public static LocalCluster open(Path dir, Options options) {
-    if (!exists(dir)) {
-      throw new BlindrelayException(
-          dir + " holds no cluster; make one with 'blindrelay cluster up'");
-    }
+    ClusterLayout.require(dir);
     return new LocalCluster(Disk.attempt("find", dir, dir::toRealPath), options);
   }
 
@@ -166,13 +198,18 @@ public final class LocalCluster {
 
   /** Starts the nodes that are down, and returns once all have caught up. */
   public void up() {
-    IntStream.range(0, processes.size()).forEach(this::spawn);
-    processes.forEach(NodeProcess::awaitListening);
-    IntStream.range(0, processes.size()).forEach(node -> awaitServing(node, UP_LIMIT));
+    List<Integer> nodes = present();
+    nodes.forEach(this::spawn);
+    nodes.forEach(node -> process(node).awaitListening());
+    nodes.forEach(node -> awaitServing(node, UP_LIMIT));
   }
 
   /** Starts a node unless it runs, and returns once it listens, caught up or not. */
   public void start(int node) {
+    if (map.isGone(checked(node))) {
+      throw new BlindrelayException(
+          "node " + node + " has left the cluster for good; use 'cluster add' for a new one");
+    }
     spawn(node);
     process(node).awaitListening();
   }
@@ -218,17 +255,19 @@ public final class LocalCluster {
     process(node).signal("CONT");
   }
 
-  /** Kills a node and deletes its data. It stays down. */
+  /** Kills a node and deletes its data, and what it holds as a voter. It stays down. */
   public void wipe(int node) {
     kill(node);
     Disk.deleteTree(dataDir(node));
+    Disk.deleteTree(directory(node).consensus());
   }
 
   /** Kills a node and copies its data, in place of any earlier backup. It stays down. */
   public void backup(int node) {
     kill(node);
     Disk.deleteTree(backupDir(node));
-    Disk.copyTree(dataDir(node), backupDir(node));
+    Disk.attempt("create", backupDir(node), () -> Files.createDirectories(backupDir(node)));
+    state(node).forEach(path -> Disk.copyTree(path, backupDir(node).resolve(path.getFileName())));
   }
 
   /** Kills a node and rolls its data back to its backup. It stays down. */
@@ -236,8 +275,17 @@ public final class LocalCluster {
     if (!Files.exists(backupDir(node))) {
       throw new BlindrelayException("node " + node + " has no backup; make one first");
     }
-    wipe(node);
-    Disk.copyTree(backupDir(node), dataDir(node));
+    kill(node);
+    for (Path path : state(node)) {
+      Disk.deleteTree(path);
+      Disk.copyTree(backupDir(node).resolve(path.getFileName()), path);
+    }
+  }
+
+  /** All that a running node writes and relies on. */
+  private List<Path> state(int node) {
+    NodeDirectory files = directory(node);
+    return List.of(files.data(), files.consensus(), files.path().resolve(CharterFile.NAME));
   }
 
   /** Silently cuts a node off from the others, also across restarts. Devices still reach it. */
@@ -321,12 +369,18 @@ public final class LocalCluster {
   private void spawn(int node) {
     List<String> properties = new ArrayList<>();
     if (options.isolatable()) {
-      properties.add("-D" + NodeCommand.ROUTES_PROPERTY + "=" + relays.routes(node));
+      properties.add("-D" + NodeCommand.ROUTES_PROPERTY + "=" + writeRoutes(node));
     }
     if (options.owned() || options.isolatable()) {
       properties.add("-D" + NodeCommand.OWNED_PROPERTY + "=true");
     }
     process(node).spawn(() -> NodeCommand.of(directory(node), node, options, properties));
+  }
+
+  private synchronized Path writeRoutes(int node) {
+    Path file = directory(node).path().resolve("routes");
+    Disk.write(file, relays.routes(node, map));
+    return file;
   }
 
   /** Runs a blocking step for all nodes at once. */
@@ -363,10 +417,6 @@ public final class LocalCluster {
   }
 
   private int checked(int node) {
-    if (node < 0 || node >= processes.size()) {
-      throw new BlindrelayException(
-          "there is no node " + node + "; choose one from 0 to " + (processes.size() - 1));
-    }
-    return node;
+    return ClusterLayout.checked(node, processes.size());
   }
 }

@@ -12,6 +12,7 @@ import java.util.PriorityQueue;
 import java.util.Queue;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.ClusterMap;
+import org.blindrelay.membership.Orders;
 
 /**
  * Places a new cluster's partitions.
@@ -22,7 +23,7 @@ import org.blindrelay.format.ClusterMap;
  * changes only where some node's share ends, so there are no more triples than nodes.
  */
 public final class Placement {
-  public static final int MAX_NODES = 8192;
+  public static final int MAX_NODES = Orders.MAX_NODES;
   private static final int MIN_PARTITIONS = 64;
   private static final int PARTITIONS_PER_NODE = 8;
 

@@ -8,6 +8,7 @@ import java.net.ServerSocket;
 import java.net.SocketException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ThreadLocalRandom;
@@ -40,6 +41,16 @@ final class Ports {
       }
     }
     throw new BlindrelayException("found no " + count + " free ports in a row; stop some clusters");
+  }
+
+  /** The first so many free ports above one. */
+  static List<Integer> freeAfter(int port, int count) {
+    List<Integer> free =
+        IntStream.rangeClosed(port + 1, LAST).filter(Ports::isFree).limit(count).boxed().toList();
+    if (free.size() < count) {
+      throw new BlindrelayException("found no " + count + " free ports above " + port);
+    }
+    return free;
   }
 
   /** Checked before a cluster is laid out, since its map fixes its ports. */

@@ -6,12 +6,14 @@ import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.StringJoiner;
 import org.blindrelay.format.ClusterMap;
+import org.blindrelay.reconcile.Dialer;
 import org.blindrelay.transport.Addresses;
 
 /**
@@ -29,7 +31,7 @@ final class Relays implements AutoCloseable {
     void run() throws IOException, InterruptedException;
   }
 
-  private final ClusterMap map;
+  private volatile ClusterMap map;
   private final Map<Pair, ServerSocket> doors = new HashMap<>();
   private final Set<Integer> isolated = new HashSet<>();
 
@@ -37,18 +39,31 @@ final class Relays implements AutoCloseable {
     this.map = map;
   }
 
-  /** The addresses at which one node is to dial each node, separated by commas. */
-  synchronized String routes(int from) {
-    StringJoiner routes = new StringJoiner(",");
+  /** A line for each node: its address, a space, and where one node is to dial it. */
+  synchronized String routes(int from, ClusterMap newest) {
+    map = newest;
+    StringJoiner routes = new StringJoiner("\n");
     for (int to = 0; to < map.nodes().size(); to++) {
-      routes.add(
-          to == from
-              ? map.nodes().get(to).address()
-              : Ports.LOOPBACK
-                  + ":"
-                  + doors.computeIfAbsent(new Pair(from, to), this::open).getLocalPort());
+      if (to != from && !map.isGone(to)) {
+        int port = doors.computeIfAbsent(new Pair(from, to), this::open).getLocalPort();
+        routes.add(map.nodes().get(to).address() + " " + Ports.LOOPBACK + ":" + port);
+      }
     }
     return routes.toString();
+  }
+
+  /** Dials by the routes in a file, which may gain nodes while this process runs. */
+  static Dialer detour(Path routes, Dialer network) {
+    return (address, pin, listener) ->
+        network.dial(
+            Disk.read(routes)
+                .lines()
+                .filter(line -> line.startsWith(address + " "))
+                .map(line -> line.substring(address.length() + 1))
+                .findFirst()
+                .orElse(address),
+            pin,
+            listener);
   }
 
   synchronized void isolate(int node) {

@@ -1,0 +1,95 @@
+package org.blindrelay.cli;
+
+import static java.util.stream.Collectors.joining;
+
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import org.blindrelay.format.ClusterMap;
+import org.blindrelay.membership.Trouble;
+import org.blindrelay.server.ClusterStatus;
+import org.blindrelay.server.ClusterStatus.Member;
+
+/** A cluster's status, for people. */
+final class ClusterStatusText {
+  private static final int MAX_PARTITIONS_NAMED = 12;
+
+  private ClusterStatusText() {}
+
+  static List<String> lines(ClusterStatus status, Path dir) {
+    Table table =
+        new Table("NODE", "ADDRESS", "ZONE", "STATE", "PID", "VOTES IN", "LAG", "DISK FREE", "ROLE");
+    for (Member node : status.nodes()) {
+      if (!node.standing().isGone() || node.partitions() > 0) {
+        table.row(
+            node.node(),
+            node.address(),
+            node.zone().isEmpty() ? "-" : node.zone(),
+            words(node.state()),
+            node.pid() == 0 ? "-" : node.pid(),
+            node.voting() + " of " + Output.count(node.partitions(), "partition"),
+            node.answers() ? format("%.1f s", node.lagMs() / 1e3) : "-",
+            node.diskTotalBytes() == 0
+                ? "-"
+                : format("%.1f of %.1f GB", node.diskFreeBytes() / 1e9, node.diskTotalBytes() / 1e9),
+            role(status, node));
+      }
+    }
+    List<String> lines = new ArrayList<>(table.lines());
+    lines.add("");
+    lines.add(
+        format(
+            "Map version %d. Moves: %d left, %d running. Voters ready: %d of %d%s.",
+            status.mapVersion(),
+            status.movesLeft(),
+            status.movesRunning(),
+            status.votersReady(),
+            status.voters().size(),
+            2 * status.votersReady() > status.voters().size() ? "" : ", too few to change the map"));
+    long after = status.replaceAfterSeconds();
+    lines.add(
+        ("A silent node is replaced " + (after == 0 ? "only by order." : "after " + after + " s."))
+            + (status.seeds().isEmpty() ? "" : " Seeds: " + String.join(", ", status.seeds())));
+    if (status.troubles().isEmpty()) {
+      lines.add("Every partition has three voting replicas.");
+    }
+    status.troubles().forEach(trouble -> explain(trouble, dir, lines));
+    return lines;
+  }
+
+  private static void explain(Trouble trouble, Path dir, List<String> lines) {
+    List<Integer> all = trouble.partitions();
+    String named = all.stream().limit(MAX_PARTITIONS_NAMED).map(String::valueOf).collect(joining(" "));
+    lines.add("");
+    lines.add(
+        (trouble.waiting() ? "WAITING: " : "Under-replicated: ")
+            + Output.count(all.size(), "partition")
+            + (" (" + named + (all.size() > MAX_PARTITIONS_NAMED ? " ...)" : ")")));
+    lines.add("  Why: " + trouble.reason() + ".");
+    lines.add("  Remedy: " + trouble.remedy() + ".");
+    if (!trouble.command().isEmpty()) {
+      lines.add("  Command: blindrelay cluster " + trouble.command() + " --dir " + dir);
+    }
+  }
+
+  private static String role(ClusterStatus status, Member node) {
+    List<String> roles = new ArrayList<>();
+    if (node.standing() != ClusterMap.State.ACTIVE) {
+      roles.add(node.absent() ? "absent" : words(node.standing()));
+    }
+    if (status.voters().contains(node.node())) {
+      roles.add("voter");
+    }
+    return String.join(", ", roles);
+  }
+
+  private static String words(Enum<?> value) {
+    return value.name().toLowerCase(Locale.ROOT).replace('_', ' ');
+  }
+
+  @SuppressWarnings("AnnotateFormatMethod") // The annotation is not on the class path.
+  private static String format(String pattern, Object... values) {
+    return String.format(Locale.ROOT, pattern, values);
+  }
+}

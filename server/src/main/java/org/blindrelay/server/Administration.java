@@ -1,0 +1,220 @@
+package org.blindrelay.server;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import org.blindrelay.format.BlindrelayException;
+import org.blindrelay.format.ClusterMap;
+import org.blindrelay.format.Hash;
+import org.blindrelay.format.PublicKey;
+import org.blindrelay.membership.Charter;
+import org.blindrelay.membership.Plan;
+import org.blindrelay.membership.Trouble;
+import org.blindrelay.reconcile.Wire;
+import org.blindrelay.server.ClusterLayout.Host;
+import org.blindrelay.server.ClusterStatus.Member;
+import org.blindrelay.transport.Addresses;
+import org.blindrelay.wire.control.Keys;
+import org.blindrelay.wire.control.Order;
+
+/**
+ * The steps of an operator's commands. The cluster carries a decided order out by itself, so the
+ * waiting here can be broken off, and every step can be run again.
+ */
+public final class Administration {
+  private static final Duration POLL = Duration.ofMillis(300);
+
+  private final Operator operator;
+  private final Consumer<String> progress;
+  private final Duration limit;
+
+  /** Takes how long each wait may last. */
+  public Administration(Operator operator, Consumer<String> progress, Duration limit) {
+    this.operator = operator;
+    this.progress = progress;
+    this.limit = limit;
+  }
+
+  /**
+   * Enters new nodes in the map, and lays out a directory for each. Returns their numbers.
+   *
+   * @param replaced nodes to drain in the same decision, so that their partitions move only once
+   */
+  public List<Integer> add(List<Host> hosts, List<Integer> replaced) {
+    operator.status();
+    List<ClusterMap.Node> known = operator.charter().map().nodes();
+    Order.Builder order = Order.newBuilder().addAllDrain(replaced);
+    List<Integer> numbers = new ArrayList<>();
+    for (Host host : hosts) {
+      Addresses.parse(host.address());
+      int number =
+          IntStream.range(0, known.size())
+              .filter(n -> !replaced.contains(n) && wasAdded(known.get(n), host))
+              .findFirst()
+              .orElse(known.size() + order.getPutCount());
+      if (number >= known.size()) {
+        order.addPut(operator.endorse(number, directory(number).createOnce(host), 1));
+      }
+      numbers.add(number);
+    }
+    operator.order(order);
+    Charter charter = operator.charter();
+    String organization = Disk.read(operator.dir().resolve(NodeDirectory.ORGANIZATION_FILE));
+    for (int number : numbers) {
+      Path path = directory(number).path();
+      if (Files.exists(path) && !Files.exists(path.resolve(NodeDirectory.MAP_FILE))) {
+        Disk.write(path.resolve(NodeDirectory.ORGANIZATION_FILE), organization);
+        CharterFile.publish(path, charter);
+      }
+    }
+    return numbers;
+  }
+
+  /** Whether an earlier run of the same command got that far. */
+  private static boolean wasAdded(ClusterMap.Node node, Host host) {
+    return node.state() == ClusterMap.State.ACTIVE
+        && node.serial() == 1
+        && node.address().equals(host.address())
+        && node.zone().equals(host.zone());
+  }
+
+  public void drain(List<Integer> nodes) {
+    order(Order.newBuilder().addAllDrain(nodes));
+  }
+
+  public void resume(List<Integer> nodes) {
+    order(Order.newBuilder().addAllResume(nodes));
+  }
+
+  /** Waits for draining nodes to empty, and takes them out for good. They then stop. */
+  public void retire(List<Integer> nodes) {
+    awaitEmpty(nodes);
+    await(s -> nodes.stream().allMatch(n -> s.node(n).standing().isGone() || !s.voters().contains(n)));
+    operator.order(Order.newBuilder().addAllRetire(nodes));
+    nodes.forEach(operator::tell);
+  }
+
+  /**
+   * Gives up on nodes, and on whatever only they hold.
+   *
+   * @param acceptLoss whether to go on although two of some partition's replicas would be lost
+   */
+  public void lose(List<Integer> nodes, boolean acceptLoss) {
+    ClusterStatus status = operator.status();
+    for (int node : nodes) {
+      if (status.node(node).state() != LocalCluster.State.DOWN) {
+        throw new BlindrelayException(
+            "node " + node + " still runs; use 'cluster remove', or stop it for good first");
+      }
+    }
+    ClusterMap map = operator.charter().map();
+    long endangered =
+        map.partitions().stream()
+            .map(ClusterMap.Partition::replicas)
+            .filter(replicas -> replicas.stream().anyMatch(n -> nodes.contains(n) && !map.isGone(n)))
+            .filter(all -> all.stream().filter(n -> nodes.contains(n) || map.isGone(n)).count() > 1)
+            .count();
+    if (endangered > 0 && !acceptLoss) {
+      throw new BlindrelayException(
+          (endangered + " partitions would lose two replicas or more, and with them any change")
+              + " that only those had acked; bring one back, or add --accept-data-loss");
+    }
+    operator.order(Order.newBuilder().addAllLose(nodes));
+  }
+
+  /** Gives one node a new key and certificate, and waits until it serves under them. */
+  public void rotate(int node) {
+    operator.status().node(node);
+    // The node restarts its replicas, which is safe for the syncs only while all its peers vote.
+    await(status -> status.troubles().isEmpty());
+    ClusterMap.Node old = operator.charter().map().nodes().get(node);
+    if (old.state().isGone()) {
+      throw new BlindrelayException("node " + node + " has left the cluster; choose another");
+    }
+    Keys keys = operator.makeKeys(node);
+    PublicKey key = PublicKey.fromBytes(keys.getKey().toByteArray());
+    Hash pin = Wire.hash(keys.getTlsPin());
+    ClusterMap.Node fresh = new ClusterMap.Node(old.address(), old.zone(), key, pin);
+    long serial = Math.max(1, old.serial()) + 1;
+    operator.order(Order.newBuilder().addPut(operator.endorse(node, fresh, serial)));
+    await(status -> status.node(node).state() == LocalCluster.State.SERVING);
+  }
+
+  /** Gives an order, on the newest charter that can be found. */
+  public void order(Order.Builder order) {
+    operator.status();
+    operator.order(order);
+  }
+
+  /** Waits until no move is left, and every active node serves. */
+  public void awaitSettled() {
+    await(
+        status ->
+            status.movesLeft() == 0
+                && status.nodes().stream()
+                    .filter(node -> node.standing() == ClusterMap.State.ACTIVE)
+                    .allMatch(node -> node.state() == LocalCluster.State.SERVING));
+  }
+
+  /** Waits until no partition names these nodes, and those that run have dropped their copies. */
+  public void awaitEmpty(List<Integer> nodes) {
+    await(
+        status -> {
+          Charter charter = operator.charter();
+          int[] loads = charter.loads();
+          List<Integer> left = nodes.stream().filter(node -> loads[node] > 0).toList();
+          if (!left.isEmpty() && Plan.of(charter.map()).movesLeft(charter.map()) == 0) {
+            throw new BlindrelayException(
+                ("partitions of " + Trouble.name(left) + " have nowhere to go; ")
+                    + "add a node in a zone that their other replicas are not in");
+          }
+          return left.isEmpty() && nodes.stream().allMatch(node -> status.node(node).copies() == 0);
+        });
+  }
+
+  private void await(Predicate<ClusterStatus> done) {
+    long start = System.nanoTime();
+    String shown = "";
+    for (ClusterStatus status = operator.status(); !done.test(status); status = operator.status()) {
+      String line = describe(status);
+      if (!line.equals(shown)) {
+        progress.accept("%4d s  %s".formatted((System.nanoTime() - start) / 1_000_000_000, line));
+        shown = line;
+      }
+      if (Duration.ofNanos(System.nanoTime() - start).compareTo(limit) > 0) {
+        throw new BlindrelayException(
+            "not done yet (" + line + "). The cluster carries on; see 'cluster status'");
+      }
+      Polling.until(POLL, () -> false);
+    }
+  }
+
+  private static String describe(ClusterStatus status) {
+    StringBuilder line = new StringBuilder();
+    line.append("moves: %d left, %d running".formatted(status.movesLeft(), status.movesRunning()));
+    List<Integer> silent =
+        status.nodes().stream()
+            .filter(node -> !node.answers() && !node.standing().isGone())
+            .map(Member::node)
+            .toList();
+    if (!silent.isEmpty()) {
+      line.append("; no answer from ").append(Trouble.name(silent));
+    }
+    if (status.waiting() > 0) {
+      line.append("; %d partitions wait, see 'cluster status'".formatted(status.waiting()));
+    }
+    if (2 * status.votersReady() <= status.voters().size()) {
+      line.append("; too few voters are ready");
+    }
+    return line.toString();
+  }
+
+  private NodeDirectory directory(int node) {
+    return ClusterLayout.node(operator.dir(), node);
+  }
+}

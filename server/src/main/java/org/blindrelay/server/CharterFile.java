@@ -1,0 +1,106 @@
+package org.blindrelay.server;
+
+import com.google.gson.FieldNamingPolicy;
+import com.google.gson.Gson;
+import com.google.gson.GsonBuilder;
+import com.google.gson.JsonElement;
+import com.google.gson.JsonParseException;
+import com.google.gson.JsonParser;
+import com.google.gson.Strictness;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Objects;
+import org.blindrelay.format.BlindrelayException;
+import org.blindrelay.format.ClusterMap;
+import org.blindrelay.format.FormatException;
+import org.blindrelay.membership.Charter;
+import org.blindrelay.transport.ClusterMapJson;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The newest decided charter in a node's or an operator's directory. There is no such file until
+ * the first decision: the charter then follows from cluster.json.
+ */
+final class CharterFile {
+  static final String NAME = "membership.json";
+  private static final Gson GSON =
+      new GsonBuilder()
+          .setStrictness(Strictness.STRICT)
+          .setFieldNamingPolicy(FieldNamingPolicy.LOWER_CASE_WITH_UNDERSCORES)
+          .create();
+
+  private record Text(
+      @Nullable List<Integer> voters,
+      long votersSince,
+      long replaceAfterSeconds,
+      @Nullable List<Integer> absent,
+      JsonElement map) {}
+
+  private CharterFile() {}
+
+  static Charter read(Path dir) {
+    Path file = dir.resolve(NAME);
+    String remedy = "; copy " + NAME + " from any node of the cluster";
+    if (!Files.exists(file)) {
+      ClusterMap map = ClusterMapJson.parse(Disk.read(dir.resolve(NodeDirectory.MAP_FILE)));
+      if (map.version() > 1) {
+        throw new BlindrelayException(dir + " has no " + NAME + remedy);
+      }
+      return Charter.founding(map);
+    }
+    try {
+      Text text = GSON.fromJson(Disk.read(file), Text.class);
+      FormatException.check(text != null, "it is empty");
+      return new Charter(
+          ClusterMapJson.parse(String.valueOf(text.map)),
+          numbers(text.voters),
+          text.votersSince,
+          text.replaceAfterSeconds,
+          numbers(text.absent));
+    } catch (JsonParseException | FormatException e) {
+      throw new BlindrelayException(file + " is damaged (" + e.getMessage() + ")" + remedy, e);
+    }
+  }
+
+  /** Returns after fsync. */
+  static void write(Path dir, Charter charter) {
+    JsonElement map = JsonParser.parseString(ClusterMapJson.print(charter.map()));
+    Text text =
+        new Text(
+            charter.voters(),
+            charter.votersSince(),
+            charter.replaceAfterSeconds(),
+            charter.absent(),
+            map);
+    Disk.write(dir.resolve(NAME), GSON.toJson(text) + "\n");
+    syncEntries(dir);
+  }
+
+  /** Also writes the map for devices to pin. */
+  static void publish(Path dir, Charter charter) {
+    write(dir, charter);
+    Disk.write(dir.resolve(NodeDirectory.MAP_FILE), ClusterMapJson.print(charter.map()));
+  }
+
+  /** Makes the renaming of a directory's files durable. */
+  static void syncEntries(Path dir) {
+    Disk.attempt(
+        "sync",
+        dir,
+        () -> {
+          try (FileChannel entries = FileChannel.open(dir)) {
+            entries.force(true);
+            return dir;
+          }
+        });
+  }
+
+  private static List<Integer> numbers(@Nullable List<Integer> nodes) {
+    if (nodes == null || nodes.stream().anyMatch(Objects::isNull)) {
+      throw new FormatException("a list of nodes is missing");
+    }
+    return nodes;
+  }
+}

@@ -1,0 +1,137 @@
+package org.blindrelay.server;
+
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.blindrelay.format.ClusterMap;
+import org.blindrelay.membership.Census;
+import org.blindrelay.membership.Charter;
+import org.blindrelay.membership.Plan;
+import org.blindrelay.membership.Trouble;
+import org.blindrelay.membership.steward.Watch;
+import org.blindrelay.server.LocalCluster.State;
+import org.blindrelay.wire.control.Condition;
+import org.blindrelay.wire.control.Note;
+
+/**
+ * How a cluster is, by one survey of its nodes.
+ *
+ * @param nodes every node that it ever had, in order
+ * @param votersReady how many voters could sit now; a majority can change the map
+ * @param movesLeft those running included
+ * @param underReplicated partitions with two voting replicas
+ * @param waiting partitions with fewer, whose syncs wait
+ */
+public record ClusterStatus(
+    int serving,
+    List<Member> nodes,
+    long mapVersion,
+    List<Integer> voters,
+    int votersReady,
+    long replaceAfterSeconds,
+    List<String> seeds,
+    int movesRunning,
+    int movesLeft,
+    int underReplicated,
+    int waiting,
+    List<Trouble> troubles) {
+
+  /**
+   * One node.
+   *
+   * @param standing what the map expects of it
+   * @param absent whether it is draining because it stayed silent
+   * @param pid 0 unless it runs in the background on this machine
+   * @param partitions of how many it is a replica
+   * @param copies how many it has data of, those arriving and leaving included
+   * @param lagMs the longest time since one of its replicas had all that a peer had
+   */
+  public record Member(
+      int node,
+      String address,
+      String zone,
+      State state,
+      ClusterMap.State standing,
+      boolean absent,
+      long pid,
+      int partitions,
+      int voting,
+      int copies,
+      long lagMs,
+      long diskFreeBytes,
+      long diskTotalBytes) {
+    public boolean answers() {
+      return state == State.SERVING || state == State.CATCHING_UP;
+    }
+  }
+
+  static ClusterStatus of(Path dir, Charter charter, Watch watch) {
+    ClusterMap map = charter.map();
+    Census census = watch.census();
+    Map<Integer, Note> replies = watch.replies();
+    int[] held = new int[map.nodes().size()];
+    int[] voting = new int[held.length];
+    for (int partition = 0; partition < map.partitions().size(); partition++) {
+      for (int node : map.partitions().get(partition).replicas()) {
+        held[node]++;
+        voting[node] += census.votes(node, partition, map) ? 1 : 0;
+      }
+    }
+    List<Member> members = new ArrayList<>();
+    int ready = 0;
+    for (int node = 0; node < held.length; node++) {
+      ClusterMap.Node entry = map.nodes().get(node);
+      Note reply = replies.getOrDefault(node, Note.getDefaultInstance());
+      Condition condition = reply.getCondition();
+      long pid =
+          new NodeProcess(ClusterLayout.node(dir, node)).running().map(ProcessHandle::pid).orElse(0L);
+      State state = pid == 0 && !reply.hasCondition() ? State.DOWN : State.SILENT;
+      if (census.answers(node)) {
+        state = voting[node] == held[node] ? State.SERVING : State.CATCHING_UP;
+      }
+      ready += condition.getSeatValue() >= Condition.Seat.READY_VALUE ? 1 : 0;
+      members.add(
+          new Member(
+              node,
+              entry.address(),
+              entry.zone(),
+              state,
+              entry.state(),
+              charter.absent().contains(node),
+              pid,
+              held[node],
+              voting[node],
+              census.holds(node),
+              condition.getLagMillis(),
+              condition.getDiskFreeBytes(),
+              condition.getDiskTotalBytes()));
+    }
+    List<Trouble> troubles = Trouble.find(charter, census);
+    return new ClusterStatus(
+        (int) members.stream().filter(member -> member.state == State.SERVING).count(),
+        members,
+        map.version(),
+        charter.voters(),
+        ready,
+        charter.replaceAfterSeconds(),
+        map.seeds(),
+        (int) map.partitions().stream().filter(partition -> partition.move() != null).count(),
+        Plan.of(map).movesLeft(map),
+        count(troubles, false),
+        count(troubles, true),
+        troubles);
+  }
+
+  private static int count(List<Trouble> troubles, boolean waiting) {
+    return troubles.stream()
+        .filter(trouble -> trouble.waiting() == waiting)
+        .mapToInt(trouble -> trouble.partitions().size())
+        .sum();
+  }
+
+  /** Throws if there never was such a node. */
+  public Member node(int number) {
+    return nodes.get(ClusterLayout.checked(number, nodes.size()));
+  }
+}

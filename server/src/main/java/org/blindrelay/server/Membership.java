@@ -1,0 +1,165 @@
+package org.blindrelay.server;
+
+import java.io.File;
+import java.security.SecureRandom;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.blindrelay.format.BlindrelayException;
+import org.blindrelay.format.ClusterMap;
+import org.blindrelay.membership.Charter;
+import org.blindrelay.membership.consensus.Voter;
+import org.blindrelay.membership.link.Caller;
+import org.blindrelay.membership.link.Knowledge;
+import org.blindrelay.membership.ratis.DiskChamber;
+import org.blindrelay.membership.steward.Steward;
+import org.blindrelay.membership.steward.Watch;
+import org.blindrelay.reconcile.Dialer;
+import org.blindrelay.reconcile.Link;
+import org.blindrelay.reconcile.Loop;
+import org.blindrelay.replica.Node;
+import org.blindrelay.replica.PartitionReport;
+import org.blindrelay.wire.control.Condition;
+import org.blindrelay.wire.control.Keys;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs a node's {@link Steward} on a thread of its own, and passes decided maps to the node. Either
+ * can fail and start afresh without the other.
+ */
+final class Membership implements Steward.Host, AutoCloseable {
+  private static final long RESTART_PAUSE_MILLIS = 2000;
+
+  private final NodeDirectory directory;
+  private final Node.Config config;
+  private final Dialer dialer;
+  private final Supervisor supervisor;
+  private final Knowledge knowledge;
+  private final CompletableFuture<Void> outdated = new CompletableFuture<>();
+  private volatile @Nullable Run run;
+  private boolean closed;
+
+  Membership(
+      NodeDirectory directory,
+      Charter charter,
+      Node.Config config,
+      Dialer dialer,
+      Supervisor supervisor) {
+    this.directory = directory;
+    this.config = config;
+    this.dialer = dialer;
+    this.supervisor = supervisor;
+    this.knowledge = new Knowledge(charter, this::keep);
+    supervisor.followMaps(knowledge::map, knowledge::learn);
+  }
+
+  synchronized void start() {
+    if (!closed) {
+      run = new Run();
+    }
+  }
+
+  /** Completes once the map says that this node has left, or has other keys. */
+  CompletableFuture<Void> outdated() {
+    return outdated;
+  }
+
+  /** Returns the listener for an incoming link, whose first frame says whom it is for. */
+  Link.Listener accept() {
+    return new FirstFrame(
+        frame -> {
+          Run now = run;
+          if (!frame.hasControl()) {
+            return supervisor.accept();
+          }
+          return now == null ? OpenLinks.REFUSER : now.links.track(now.steward.accept());
+        });
+  }
+
+  private void keep(Charter charter) {
+    CharterFile.write(directory.path(), charter);
+    knowledge.learn(charter.map());
+    supervisor.node().ifPresent(node -> node.adopt(charter.map()));
+    ClusterMap.Node before = config.map().nodes().get(config.self());
+    if (charter.map().isGone(config.self())
+        || !charter.map().nodes().get(config.self()).isSameHostAs(before)) {
+      outdated.complete(null);
+    }
+    Run now = run;
+    if (now != null) {
+      now.loop.execute(now.steward::charterChanged);
+    }
+  }
+
+  @Override
+  public Condition.Builder condition() {
+    File disk = directory.data().toFile();
+    return supervisor
+        .node()
+        .map(node -> Watch.describe(node.report()))
+        .orElseGet(Condition::newBuilder)
+        .setLagMillis(supervisor.lagMillis())
+        .setDiskFreeBytes(disk.getUsableSpace())
+        .setDiskTotalBytes(disk.getTotalSpace());
+  }
+
+  @Override
+  public boolean isServing() {
+    List<PartitionReport> reports = supervisor.node().map(Node::report).orElse(List.of());
+    return !reports.isEmpty()
+        && reports.stream().allMatch(report -> report.phase() == PartitionReport.Phase.VOTING);
+  }
+
+  @Override
+  public Keys makeKeys() {
+    return directory.prepareNextIdentity();
+  }
+
+  @Override
+  public synchronized void close() {
+    closed = true;
+    end();
+  }
+
+  private synchronized void end() {
+    Run ending = run;
+    run = null;
+    if (ending != null) {
+      ending.loops.stop();
+      ending.links.abort();
+      ending.steward.close();
+    }
+  }
+
+  private void failed(Throwable cause) {
+    if (cause instanceof BlindrelayException) {
+      Log.error("membership failed, and will start afresh: " + cause.getMessage());
+    } else {
+      Log.bug("membership hit a bug, and will start afresh; please report this", cause);
+    }
+    CompletableFuture.delayedExecutor(RESTART_PAUSE_MILLIS, TimeUnit.MILLISECONDS)
+        .execute(
+            () -> {
+              end();
+              start();
+            });
+  }
+
+  private final class Run {
+    final Loops loops = new Loops(Membership.this::failed);
+    final Loop loop = loops.add("membership");
+    final OpenLinks links = new OpenLinks();
+    final Steward steward;
+
+    Run() {
+      int self = config.self();
+      Dialer tracked = (address, pin, listener) -> dialer.dial(address, pin, links.track(listener));
+      Caller calls = new Caller(loop, tracked, self, config.signer(), knowledge);
+      DiskChamber chamber = new DiskChamber(directory.consensus(), self, loop, calls);
+      Voter.Surroundings world =
+          new Voter.Surroundings(loop, calls, chamber, knowledge, new SecureRandom());
+      steward = new Steward(self, config.map().nodes().get(self).tlsPin(), world, Membership.this);
+      loop.execute(steward::start);
+    }
+  }
+}

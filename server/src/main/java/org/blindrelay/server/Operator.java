@@ -1,0 +1,189 @@
+package org.blindrelay.server;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.blindrelay.format.BlindrelayException;
+import org.blindrelay.format.ClusterMap;
+import org.blindrelay.format.FixedBytes;
+import org.blindrelay.format.FormatException;
+import org.blindrelay.format.Signer;
+import org.blindrelay.membership.Census;
+import org.blindrelay.membership.Charter;
+import org.blindrelay.membership.Orders;
+import org.blindrelay.membership.Trouble;
+import org.blindrelay.membership.link.Caller;
+import org.blindrelay.membership.link.Knowledge;
+import org.blindrelay.membership.steward.Watch;
+import org.blindrelay.reconcile.Loop;
+import org.blindrelay.transport.TlsDialer;
+import org.blindrelay.wire.control.Keys;
+import org.blindrelay.wire.control.Note;
+import org.blindrelay.wire.control.Order;
+
+/**
+ * Speaks to a cluster's nodes, wherever they run, with the operator's key. It keeps the cluster's
+ * directory up to date with every newer charter that it hears of. For one thread; calls block.
+ */
+public final class Operator implements AutoCloseable {
+  private static final long CALL_MILLIS = 3000;
+  private static final Duration ORDER_LIMIT = Duration.ofSeconds(60);
+  private static final Duration ORDER_PAUSE = Duration.ofMillis(100);
+
+  private final Path dir;
+  private final Signer signer;
+  private final Knowledge knowledge;
+  private final CompletableFuture<Void> failed = new CompletableFuture<>();
+  private final Loops loops;
+  private final Loop loop;
+  private final Caller calls;
+
+  /** Takes the key from the directory. */
+  public Operator(Path dir) {
+    this(dir, dir.resolve(ClusterLayout.OPERATOR_KEY_FILE));
+  }
+
+  public Operator(Path dir, Path keyFile) {
+    ClusterLayout.require(dir);
+    this.dir = dir;
+    this.signer = readKey(keyFile);
+    this.knowledge = new Knowledge(CharterFile.read(dir), next -> CharterFile.publish(dir, next));
+    this.loops = new Loops(failed::completeExceptionally);
+    this.loop = loops.add("operator");
+    this.calls = new Caller(loop, new TlsDialer(null), Caller.OPERATOR, signer, knowledge);
+  }
+
+  private static Signer readKey(Path file) {
+    if (!Files.exists(file)) {
+      throw new BlindrelayException(
+          "this needs the operator's key, and there is no " + file + "; give --operator-key FILE");
+    }
+    try {
+      return new Signer(FixedBytes.unhex(Disk.read(file).strip()));
+    } catch (FormatException e) {
+      throw new BlindrelayException(file + " is no key; use the cluster's operator.key", e);
+    }
+  }
+
+  public Path dir() {
+    return dir;
+  }
+
+  /** The newest that any node has shown so far. */
+  public Charter charter() {
+    return knowledge.charter();
+  }
+
+  /** Asks every node, again if that brings new nodes or keys to light. */
+  public ClusterStatus status() {
+    while (true) {
+      ClusterMap asked = charter().map();
+      CompletableFuture<Void> answered = new CompletableFuture<>();
+      List<Watch> watch = new ArrayList<>();
+      Runnable check =
+          () -> {
+            if (watch.get(0).isIdle()) {
+              answered.complete(null);
+            }
+          };
+      watch.add(new Watch(loop, calls, knowledge, check));
+      loop.execute(watch.get(0)::survey);
+      loop.execute(check);
+      await(answered);
+      watch.get(0).replies().values().forEach(Operator::requireAccepted);
+      if (hasSameHosts(asked, charter().map())) {
+        return ClusterStatus.of(dir, charter(), watch.get(0));
+      }
+    }
+  }
+
+  private static boolean hasSameHosts(ClusterMap before, ClusterMap after) {
+    List<ClusterMap.Node> nodes = after.nodes();
+    for (int node = 0; node < before.nodes().size(); node++) {
+      if (!before.nodes().get(node).isSameHostAs(nodes.get(node))) {
+        return false;
+      }
+    }
+    return nodes.size() == before.nodes().size();
+  }
+
+  /** Returns once the voters have decided it. If they cannot, it may still take effect later. */
+  public void order(Order.Builder order) {
+    Orders.apply(charter(), order.build(), new Census());
+    long deadline = System.nanoTime() + ORDER_LIMIT.toNanos();
+    Note.Builder request = Note.newBuilder().setOrder(order);
+    Map<Integer, Note> replies;
+    do {
+      replies = ask(charter().voters(), request);
+      replies.values().forEach(Operator::requireAccepted);
+      if (replies.values().stream().anyMatch(Note::getDone)) {
+        return;
+      }
+      Polling.until(ORDER_PAUSE, () -> false);
+    } while (System.nanoTime() - deadline < 0);
+    List<String> reasons = new ArrayList<>();
+    replies.forEach((node, reply) -> reasons.add("voter " + node + ": " + reply.getFailure()));
+    throw new BlindrelayException(
+        ("the voters, " + Trouble.name(charter().voters()) + ", have not decided:\n  ")
+            + String.join("\n  ", reasons)
+            + "\nStart those that are down, or declare them lost, and run this again.");
+  }
+
+  /** Has a node make new keys. They never leave it, and it takes them up once the map has them. */
+  Keys makeKeys(int node) {
+    Note reply = ask(List.of(node), Note.newBuilder().setMakeKeys(true)).values().iterator().next();
+    requireAccepted(reply);
+    if (!reply.hasKeys()) {
+      throw new BlindrelayException(reply.getFailure() + "; start it, and run this again");
+    }
+    return reply.getKeys();
+  }
+
+  /** Shows a node the newest charter, if it can be reached. */
+  void tell(int node) {
+    ask(List.of(node), Note.newBuilder().setSurvey(true));
+  }
+
+  Order.Entry endorse(int number, ClusterMap.Node node, long serial) {
+    return Orders.entry(number, node.endorsed(signer, number, serial));
+  }
+
+  private Map<Integer, Note> ask(List<Integer> nodes, Note.Builder request) {
+    Map<Integer, Note> replies = new TreeMap<>();
+    CompletableFuture<Void> answered = new CompletableFuture<>();
+    for (int node : nodes) {
+      Consumer<Note> collect =
+          reply -> {
+            replies.put(node, reply);
+            if (replies.size() == nodes.size()) {
+              answered.complete(null);
+            }
+          };
+      loop.execute(() -> calls.call(node, request, CALL_MILLIS, collect));
+    }
+    await(answered);
+    return replies;
+  }
+
+  private void await(CompletableFuture<Void> future) {
+    Polling.result(CompletableFuture.anyOf(future, failed));
+  }
+
+  private static void requireAccepted(Note reply) {
+    if (reply.hasRefusal()) {
+      throw new BlindrelayException("the cluster refused: " + reply.getRefusal());
+    }
+  }
+
+  @Override
+  public void close() {
+    loops.stop();
+    calls.close();
+  }
+}
