@@ -11,6 +11,11 @@
   <dependencies>
     <dependency>
       <groupId>org.blindrelay</groupId>
+      <artifactId>blindrelay-membership</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>org.blindrelay</groupId>
       <artifactId>blindrelay-replica</artifactId>
       <version>${project.version}</version>
     </dependency>

@@ -15,7 +15,20 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** Runs a cluster on this machine, or prepares one for real hosts. */
-@Command(name = "cluster", description = "Run, watch and change a cluster of servers.", subcommands = {MembershipCommands.Status.class, MembershipCommands.Add.class, MembershipCommands.Drain.class, MembershipCommands.Remove.class, MembershipCommands.Replace.class, MembershipCommands.Lost.class, MembershipCommands.Rotate.class, MembershipCommands.Wait.class, MembershipCommands.Set.class})
+@Command(
+    name = "cluster",
+    description = "Run, watch and change a cluster of servers.",
+    subcommands = {
+      MembershipCommands.Status.class,
+      MembershipCommands.Add.class,
+      MembershipCommands.Drain.class,
+      MembershipCommands.Remove.class,
+      MembershipCommands.Replace.class,
+      MembershipCommands.Lost.class,
+      MembershipCommands.Rotate.class,
+      MembershipCommands.Wait.class,
+      MembershipCommands.Set.class
+    })
 final class ClusterCommand {
   private static final int DEFAULT_NODES = 3;
   private static final int DEFAULT_BASE_PORT = 7400;

@@ -19,7 +19,8 @@ final class ClusterStatusText {
 
   static List<String> lines(ClusterStatus status, Path dir) {
     Table table =
-        new Table("NODE", "ADDRESS", "ZONE", "STATE", "PID", "VOTES IN", "LAG", "DISK FREE", "ROLE");
+        new Table(
+            "NODE", "ADDRESS", "ZONE", "STATE", "PID", "VOTES IN", "LAG", "DISK FREE", "ROLE");
     for (Member node : status.nodes()) {
       if (!node.standing().isGone() || node.partitions() > 0) {
         table.row(
@@ -32,7 +33,8 @@ final class ClusterStatusText {
             node.answers() ? format("%.1f s", node.lagMs() / 1e3) : "-",
             node.diskTotalBytes() == 0
                 ? "-"
-                : format("%.1f of %.1f GB", node.diskFreeBytes() / 1e9, node.diskTotalBytes() / 1e9),
+                : format(
+                    "%.1f of %.1f GB", node.diskFreeBytes() / 1e9, node.diskTotalBytes() / 1e9),
             role(status, node));
       }
     }
@@ -46,7 +48,9 @@ final class ClusterStatusText {
             status.movesRunning(),
             status.votersReady(),
             status.voters().size(),
-            2 * status.votersReady() > status.voters().size() ? "" : ", too few to change the map"));
+            2 * status.votersReady() > status.voters().size()
+                ? ""
+                : ", too few to change the map"));
     long after = status.replaceAfterSeconds();
     lines.add(
         ("A silent node is replaced " + (after == 0 ? "only by order." : "after " + after + " s."))
@@ -60,7 +64,8 @@ final class ClusterStatusText {
 
   private static void explain(Trouble trouble, Path dir, List<String> lines) {
     List<Integer> all = trouble.partitions();
-    String named = all.stream().limit(MAX_PARTITIONS_NAMED).map(String::valueOf).collect(joining(" "));
+    String named =
+        all.stream().limit(MAX_PARTITIONS_NAMED).map(String::valueOf).collect(joining(" "));
     lines.add("");
     lines.add(
         (trouble.waiting() ? "WAITING: " : "Under-replicated: ")

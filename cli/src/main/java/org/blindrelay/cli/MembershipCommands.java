@@ -202,7 +202,8 @@ final class MembershipCommands {
 
   @Command(
       name = "replace",
-      description = "Add a node, move a running or dead node's partitions to it, and remove that one.")
+      description =
+          "Add a node, move a running or dead node's partitions to it, and remove that one.")
   static final class Replace extends Waiting {
     @Mixin ClusterCommand.Node node;
     @Mixin NoWait noWait;

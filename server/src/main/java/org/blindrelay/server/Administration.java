@@ -94,7 +94,9 @@ public final class Administration {
   /** Waits for draining nodes to empty, and takes them out for good. They then stop. */
   public void retire(List<Integer> nodes) {
     awaitEmpty(nodes);
-    await(s -> nodes.stream().allMatch(n -> s.node(n).standing().isGone() || !s.voters().contains(n)));
+    await(
+        s ->
+            nodes.stream().allMatch(n -> s.node(n).standing().isGone() || !s.voters().contains(n)));
     operator.order(Order.newBuilder().addAllRetire(nodes));
     nodes.forEach(operator::tell);
   }
@@ -116,7 +118,8 @@ public final class Administration {
     long endangered =
         map.partitions().stream()
             .map(ClusterMap.Partition::replicas)
-            .filter(replicas -> replicas.stream().anyMatch(n -> nodes.contains(n) && !map.isGone(n)))
+            .filter(
+                replicas -> replicas.stream().anyMatch(n -> nodes.contains(n) && !map.isGone(n)))
             .filter(all -> all.stream().filter(n -> nodes.contains(n) || map.isGone(n)).count() > 1)
             .count();
     if (endangered > 0 && !acceptLoss) {

@@ -75,7 +75,8 @@ public final class ClusterLayout {
       throw new BlindrelayException(dir + " already holds a cluster; choose another directory");
     }
     Signer operator = Signer.generate(new SecureRandom());
-    Disk.write(dir.resolve(OPERATOR_KEY_FILE), HexFormat.of().formatHex(operator.exportSeed()) + "\n");
+    Disk.write(
+        dir.resolve(OPERATOR_KEY_FILE), HexFormat.of().formatHex(operator.exportSeed()) + "\n");
     List<ClusterMap.Node> nodes =
         IntStream.range(0, hosts.size())
             .parallel()

@@ -85,7 +85,10 @@ public record ClusterStatus(
       Note reply = replies.getOrDefault(node, Note.getDefaultInstance());
       Condition condition = reply.getCondition();
       long pid =
-          new NodeProcess(ClusterLayout.node(dir, node)).running().map(ProcessHandle::pid).orElse(0L);
+          new NodeProcess(ClusterLayout.node(dir, node))
+              .running()
+              .map(ProcessHandle::pid)
+              .orElse(0L);
       State state = pid == 0 && !reply.hasCondition() ? State.DOWN : State.SILENT;
       if (census.answers(node)) {
         state = voting[node] == held[node] ? State.SERVING : State.CATCHING_UP;

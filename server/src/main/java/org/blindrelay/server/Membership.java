@@ -17,6 +17,7 @@ import org.blindrelay.membership.steward.Watch;
 import org.blindrelay.reconcile.Dialer;
 import org.blindrelay.reconcile.Link;
 import org.blindrelay.reconcile.Loop;
+import org.blindrelay.replica.Health;
 import org.blindrelay.replica.Node;
 import org.blindrelay.replica.PartitionReport;
 import org.blindrelay.wire.control.Condition;
@@ -35,7 +36,7 @@ final class Membership implements Steward.Host, AutoCloseable {
   private final Dialer dialer;
   private final Supervisor supervisor;
   private final Knowledge knowledge;
-  private final CompletableFuture<Void> outdated = new CompletableFuture<>();
+  private volatile boolean outdated;
   private volatile @Nullable Run run;
   private boolean closed;
 
@@ -50,7 +51,6 @@ final class Membership implements Steward.Host, AutoCloseable {
     this.dialer = dialer;
     this.supervisor = supervisor;
     this.knowledge = new Knowledge(charter, this::keep);
-    supervisor.followMaps(knowledge::map, knowledge::learn);
   }
 
   synchronized void start() {
@@ -59,8 +59,8 @@ final class Membership implements Steward.Host, AutoCloseable {
     }
   }
 
-  /** Completes once the map says that this node has left, or has other keys. */
-  CompletableFuture<Void> outdated() {
+  /** Whether it has stopped the node, because the map says that it has left or has other keys. */
+  boolean isOutdated() {
     return outdated;
   }
 
@@ -78,12 +78,13 @@ final class Membership implements Steward.Host, AutoCloseable {
 
   private void keep(Charter charter) {
     CharterFile.write(directory.path(), charter);
-    knowledge.learn(charter.map());
-    supervisor.node().ifPresent(node -> node.adopt(charter.map()));
+    Log.line("learnt version " + charter.version() + " of the map");
+    supervisor.adopt(charter.map());
     ClusterMap.Node before = config.map().nodes().get(config.self());
-    if (charter.map().isGone(config.self())
-        || !charter.map().nodes().get(config.self()).isSameHostAs(before)) {
-      outdated.complete(null);
+    ClusterMap.Node after = charter.map().nodes().get(config.self());
+    if (!outdated && (after.state().isGone() || !after.isSameHostAs(before))) {
+      outdated = true;
+      new Thread(supervisor::stopGracefully, "stop").start();
     }
     Run now = run;
     if (now != null) {
@@ -92,19 +93,27 @@ final class Membership implements Steward.Host, AutoCloseable {
   }
 
   @Override
-  public Condition.Builder condition() {
+  public Condition.Builder condition(boolean withLag) {
     File disk = directory.data().toFile();
     return supervisor
         .node()
         .map(node -> Watch.describe(node.report()))
         .orElseGet(Condition::newBuilder)
-        .setLagMillis(supervisor.lagMillis())
+        .setLagMillis(withLag ? lagMillis() : 0)
         .setDiskFreeBytes(disk.getUsableSpace())
         .setDiskTotalBytes(disk.getTotalSpace());
   }
 
+  private long lagMillis() {
+    return supervisor.survey().orElse(List.of()).stream()
+        .mapToLong(Health::lagMillis)
+        .max()
+        .orElse(0);
+  }
+
   @Override
   public boolean isServing() {
+    supervisor.node().map(Node::map).ifPresent(knowledge::learn);
     List<PartitionReport> reports = supervisor.node().map(Node::report).orElse(List.of());
     return !reports.isEmpty()
         && reports.stream().allMatch(report -> report.phase() == PartitionReport.Phase.VOTING);

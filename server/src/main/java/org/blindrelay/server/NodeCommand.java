@@ -11,7 +11,7 @@ import org.blindrelay.format.BlindrelayException;
 
 /** The command line that runs one node in a JVM of its own, from this JVM's class path. */
 final class NodeCommand {
-  /** The addresses at which to dial each node, in place of the map's, separated by commas. */
+  /** A file that says where to dial each node, in place of the map's address. */
   static final String ROUTES_PROPERTY = "blindrelay.routes";
 
   /** If true, the node stops at the end of its input: when whoever started it has gone. */

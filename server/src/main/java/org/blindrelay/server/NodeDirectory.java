@@ -1,11 +1,14 @@
 package org.blindrelay.server;
 
+import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
+
 import com.google.gson.FieldNamingPolicy;
 import com.google.gson.Gson;
 import com.google.gson.GsonBuilder;
 import com.google.gson.JsonParseException;
 import com.google.gson.Strictness;
 import java.nio.channels.FileChannel;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.HexFormat;
@@ -13,14 +16,18 @@ import java.util.Optional;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.ClusterMap;
 import org.blindrelay.format.FixedBytes;
+import org.blindrelay.format.PublicKey;
 import org.blindrelay.format.Signer;
+import org.blindrelay.reconcile.Wire;
 import org.blindrelay.transport.Addresses;
 import org.blindrelay.transport.TlsIdentity;
+import org.blindrelay.wire.control.Keys;
 import org.jspecify.annotations.Nullable;
 
 /** Everything that one node keeps. Its identity and settings lie outside {@link #data}. */
 public record NodeDirectory(Path path) {
   static final String IDENTITY_FILE = "identity.json";
+  static final String NEXT_IDENTITY_FILE = "identity.next.json";
   static final String MAP_FILE = "cluster.json";
   static final String ORGANIZATION_FILE = "org.json";
   private static final Gson GSON =
@@ -54,30 +61,80 @@ public record NodeDirectory(Path path) {
   }
 
   Signer signer() {
-    return new Signer(FixedBytes.unhex(field(identity().signingKey, "signing_key")));
+    return signer(identity());
+  }
+
+  private Signer signer(Identity identity) {
+    return new Signer(FixedBytes.unhex(field(identity.signingKey, "signing_key")));
   }
 
   TlsIdentity tls() {
-    Identity identity = identity();
+    return tls(identity());
+  }
+
+  private TlsIdentity tls(Identity identity) {
     return TlsIdentity.decode(
         FixedBytes.unhex(field(identity.tlsKey, "tls_key")),
         FixedBytes.unhex(field(identity.tlsCertificate, "tls_certificate")));
   }
 
+  /** What it holds as a voter. */
+  Path consensus() {
+    return path.resolve("consensus");
+  }
+
   /** Makes the node's keys and settings, and returns its entry for the map. */
   ClusterMap.Node create(ClusterLayout.Host host) {
+    write(IDENTITY_FILE, newIdentity());
+    return createOnce(host);
+  }
+
+  /** The same, but it keeps keys that an earlier try made, which may yet enter the map. */
+  ClusterMap.Node createOnce(ClusterLayout.Host host) {
     Addresses.parse(host.listen());
-    Signer signer = Signer.generate(new SecureRandom());
+    Disk.write(path.resolve(NodeSettings.FILE), NodeSettings.initial(host.listen()));
+    Identity identity = identityOnce(IDENTITY_FILE);
+    return new ClusterMap.Node(
+        host.address(), host.zone(), signer(identity).publicKey(), tls(identity).pin());
+  }
+
+  /** Makes the keys that are to replace the node's own, unless it has, and names them. */
+  Keys prepareNextIdentity() {
+    Identity next = identityOnce(NEXT_IDENTITY_FILE);
+    CharterFile.syncEntries(path);
+    return Keys.newBuilder()
+        .setKey(Wire.bytes(signer(next).publicKey()))
+        .setTlsPin(Wire.bytes(tls(next).pin()))
+        .build();
+  }
+
+  /** Replaces the node's keys with the prepared ones, if the map names those. */
+  void takeUpNextIdentity(ClusterMap map) {
+    Path next = path.resolve(NEXT_IDENTITY_FILE);
+    if (Files.exists(next)) {
+      PublicKey key = signer(read(NEXT_IDENTITY_FILE, Identity.class)).publicKey();
+      if (map.nodes().stream().anyMatch(node -> node.key().equals(key))) {
+        Path file = path.resolve(IDENTITY_FILE);
+        Disk.attempt("replace", file, () -> Files.move(next, file, ATOMIC_MOVE));
+        Log.line("took up the new key and certificate");
+      }
+    }
+  }
+
+  private Identity identityOnce(String name) {
+    if (!Files.exists(path.resolve(name))) {
+      write(name, newIdentity());
+    }
+    return read(name, Identity.class);
+  }
+
+  private static Identity newIdentity() {
     TlsIdentity tls = TlsIdentity.generate();
     HexFormat hex = HexFormat.of();
-    Disk.write(path.resolve(NodeSettings.FILE), NodeSettings.initial(host.listen()));
-    write(
-        IDENTITY_FILE,
-        new Identity(
-            hex.formatHex(signer.exportSeed()),
-            hex.formatHex(tls.key().getEncoded()),
-            hex.formatHex(tls.encodedCertificate())));
-    return new ClusterMap.Node(host.address(), host.zone(), signer.publicKey(), tls.pin());
+    return new Identity(
+        hex.formatHex(Signer.generate(new SecureRandom()).exportSeed()),
+        hex.formatHex(tls.key().getEncoded()),
+        hex.formatHex(tls.encodedCertificate()));
   }
 
   /** Takes the lock that a running node holds, if it is free. Closing the result releases it. */

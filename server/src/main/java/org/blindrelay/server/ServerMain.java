@@ -7,16 +7,15 @@ import java.net.InetSocketAddress;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.blindrelay.access.Organization;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.ClusterMap;
 import org.blindrelay.format.Signer;
+import org.blindrelay.membership.Charter;
 import org.blindrelay.reconcile.Dialer;
 import org.blindrelay.replica.Node;
 import org.blindrelay.transport.Addresses;
-import org.blindrelay.transport.ClusterMapJson;
 import org.blindrelay.transport.TlsIdentity;
 
 /** Runs one node from its directory, until the process is told to end. */
@@ -40,18 +39,38 @@ public final class ServerMain {
     }
   }
 
-  /** Blocks until SIGTERM or SIGINT. Throws if the node cannot start, or has been superseded. */
+  /**
+   * Blocks until SIGTERM or SIGINT, or until the node has left its cluster. Throws if the node
+   * cannot start, or has been superseded.
+   */
   public static void run(Path path) {
     NodeDirectory directory = new NodeDirectory(path);
-    Node.Config config = config(directory);
+    for (boolean again = true; again; ) {
+      Charter charter = CharterFile.read(path);
+      directory.takeUpNextIdentity(charter.map());
+      Node.Config config = config(directory, charter.map());
+      if (charter.map().isGone(config.self())) {
+        Log.line("node " + config.self() + " has left the cluster; its directory can be deleted");
+        return;
+      }
+      again = run(directory, charter, config);
+    }
+  }
+
+  /** Returns whether the node stopped because its entry in the map has changed. */
+  private static boolean run(NodeDirectory directory, Charter charter, Node.Config config) {
+    Path path = directory.path();
     CompletableFuture<Void> stopped = new CompletableFuture<>();
     try (FileChannel unusedLock = directory.tryLock().orElseThrow(() -> inUse(path));
         Network network = new Network()) {
-      Supervisor supervisor =
-          new Supervisor(config, directory, dialer(config.map(), network), network.loop());
+      Dialer dialer = dialer(network);
+      Supervisor supervisor = new Supervisor(config, directory, dialer, network.loop());
       stopWithThisProcess(supervisor, stopped);
-      serve(directory, config, supervisor, network);
-      Log.line("stopped");
+      try (Membership membership = new Membership(directory, charter, config, dialer, supervisor)) {
+        serve(directory, config, supervisor, membership, network);
+        Log.line("stopped");
+        return membership.isOutdated();
+      }
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     } finally {
@@ -61,7 +80,11 @@ public final class ServerMain {
 
   /** Listens once the store has been opened, or has failed to. */
   private static void serve(
-      NodeDirectory directory, Node.Config config, Supervisor supervisor, Network network)
+      NodeDirectory directory,
+      Node.Config config,
+      Supervisor supervisor,
+      Membership membership,
+      Network network)
       throws IOException {
     TlsIdentity tls = directory.tls();
     if (!tls.pin().equals(config.map().nodes().get(config.self()).tlsPin())) {
@@ -73,9 +96,10 @@ public final class ServerMain {
         CompletableFuture.runAsync(supervisor, task -> new Thread(task, "supervisor").start());
     try {
       Polling.result(CompletableFuture.anyOf(supervisor.firstAttempt(), running));
-      network.listen(address, tls, supervisor::accept, supervisor::behindGateway);
+      network.listen(address, tls, membership::accept, supervisor::behindGateway);
       Disk.write(directory.pid(), ProcessHandle.current().pid() + "\n");
       Log.line("node " + config.self() + " listens on " + listen);
+      membership.start();
       Polling.result(CompletableFuture.anyOf(running, network.broken()));
     } finally {
       supervisor.stop();
@@ -85,9 +109,12 @@ public final class ServerMain {
   }
 
   static Node.Config config(NodeDirectory directory) {
+    return config(directory, CharterFile.read(directory.path()).map());
+  }
+
+  private static Node.Config config(NodeDirectory directory, ClusterMap map) {
     Signer signer = directory.signer();
     Path path = directory.path();
-    ClusterMap map = ClusterMapJson.parse(Disk.read(path.resolve(NodeDirectory.MAP_FILE)));
     int self = map.nodes().stream().map(ClusterMap.Node::key).toList().indexOf(signer.publicKey());
     if (self < 0) {
       throw notInMap(directory);
@@ -101,12 +128,9 @@ public final class ServerMain {
         directory.settings().deviceQuotaBytes());
   }
 
-  private static Dialer dialer(ClusterMap map, Dialer network) {
+  private static Dialer dialer(Dialer network) {
     String routes = System.getProperty(NodeCommand.ROUTES_PROPERTY);
-    List<String> addresses = map.nodes().stream().map(ClusterMap.Node::address).toList();
-    List<String> detours = routes == null ? addresses : List.of(routes.split(",", -1));
-    return (address, pin, listener) ->
-        network.dial(detours.get(addresses.indexOf(address)), pin, listener);
+    return routes == null ? network : Relays.detour(Path.of(routes), network);
   }
 
   private static void stopWithThisProcess(Supervisor supervisor, CompletableFuture<Void> stopped) {
@@ -139,6 +163,6 @@ public final class ServerMain {
 
   private static BlindrelayException notInMap(NodeDirectory directory) {
     return new BlindrelayException(
-        "the keys in " + directory.path() + " are not in its cluster.json; copy the right files");
+        "the keys in " + directory.path() + " are not in its map; copy the right files");
   }
 }

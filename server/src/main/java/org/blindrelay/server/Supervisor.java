@@ -1,9 +1,11 @@
 package org.blindrelay.server;
 
 import java.time.Duration;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.blindrelay.format.BlindrelayException;
+import org.blindrelay.format.ClusterMap;
 import org.blindrelay.reconcile.Dialer;
 import org.blindrelay.reconcile.Link;
 import org.blindrelay.reconcile.Loop;
@@ -36,11 +38,13 @@ final class Supervisor implements Runnable, Node.Events {
   private final CompletableFuture<Void> firstAttempt = new CompletableFuture<>();
   private volatile CompletableFuture<@Nullable Throwable> interruption = new CompletableFuture<>();
   private volatile @Nullable NodeRun current;
+  private volatile ClusterMap newestMap;
   private volatile boolean stopping;
   private volatile boolean superseded;
 
   Supervisor(Node.Config config, NodeDirectory directory, Dialer dialer, Loop network) {
     this.config = config;
+    this.newestMap = config.map();
     this.directory = directory;
     this.settings = directory.settings();
     this.dialer = dialer;
@@ -109,6 +113,17 @@ final class Supervisor implements Runnable, Node.Events {
     meters.add(what, amount);
   }
 
+  /** Gives a decided map to the node, and to any that starts later. */
+  void adopt(ClusterMap map) {
+    newestMap = map;
+    node().ifPresent(node -> node.adopt(map));
+  }
+
+  /** Empty while the store is not open. */
+  Optional<Node> node() {
+    return Optional.ofNullable(current).map(NodeRun::node);
+  }
+
   @Override
   public void superseded() {
     superseded = true;
@@ -126,6 +141,7 @@ final class Supervisor implements Runnable, Node.Events {
       try {
         run.start();
         current = run;
+        run.node().adopt(newestMap);
         firstAttempt.complete(null);
         return stopping ? null : ended.join();
       } finally {

@@ -26,6 +26,7 @@ class BlindnessTest {
             "store-rocksdb",
             "reconcile",
             "replica",
+            "membership",
             "transport",
             "server");
     for (String module : List.of("secrets", "merge", "client")) {

@@ -27,7 +27,8 @@ public final class Steward implements Callee.Service {
 
   /** The process that the steward is part of. */
   public interface Host {
-    Condition.Builder condition();
+    /** The lag takes a question to each shard, so only the operator is told it. */
+    Condition.Builder condition(boolean withLag);
 
     /** Whether the node holds partitions, and votes in all of them. */
     boolean isServing();
@@ -95,7 +96,7 @@ public final class Steward implements Callee.Service {
     boolean operator = caller == Caller.OPERATOR;
     if (request.hasSurvey()) {
       Condition.Seat seat = deliberation == null ? Condition.Seat.NONE : deliberation.seat();
-      reply.accept(Note.newBuilder().setCondition(host.condition().setSeat(seat)));
+      reply.accept(Note.newBuilder().setCondition(host.condition(operator).setSeat(seat)));
     } else if (!operator && (request.hasOrder() || request.hasMakeKeys())) {
       reply.accept(Note.newBuilder().setRefusal("that needs the operator's key"));
     } else if (request.hasMakeKeys()) {
@@ -114,9 +115,10 @@ public final class Steward implements Callee.Service {
     if (closed) {
       return;
     }
+    boolean serving = host.isServing();
     Charter charter = world.knowledge().charter();
     ClusterMap map = world.knowledge().map();
-    if (doubtful || map.version() > charter.version() || !host.isServing()) {
+    if (doubtful || map.version() > charter.version() || !serving) {
       doubtful = false;
       List<Integer> present =
           IntStream.range(0, map.nodes().size()).filter(n -> !map.isGone(n)).boxed().toList();
