@@ -77,7 +77,9 @@ class VoterTest {
     for (int step = 0; step < 60; step++) {
       house.loop.run(random.nextInt(random.nextBoolean() ? 300 : 6000));
       Parliament.Member healing = house.members.get(damaged);
-      damaged = healing != null && healing.hasRecovered(damagedAt) ? -1 : damaged;
+      // A zombie can still vote, and then the disk of its successor lacks that vote.
+      boolean whole = zombies.isEmpty() && healing != null && healing.hasRecovered(damagedAt);
+      damaged = whole ? -1 : damaged;
       int node = random.nextInt(nodes);
       switch (random.nextInt(9)) {
         case 0 -> house.kill(node);
@@ -97,6 +99,15 @@ class VoterTest {
             house.kill(damaged);
           }
           house.start(damaged, backups.getOrDefault(damaged, house.emptyDisk()));
+        }
+        case 7 -> {
+          if (!zombies.isEmpty()) {
+            zombies.forEach(zombie -> zombie.alive = false);
+            zombies.clear();
+            house.kill(damaged);
+            damagedAt = house.decided.lastEntry().getValue();
+          }
+          startAll(house, nodes);
         }
         default -> startAll(house, nodes);
       }
