@@ -17,7 +17,6 @@ import org.blindrelay.membership.steward.Watch;
 import org.blindrelay.reconcile.Dialer;
 import org.blindrelay.reconcile.Link;
 import org.blindrelay.reconcile.Loop;
-import org.blindrelay.replica.Health;
 import org.blindrelay.replica.Node;
 import org.blindrelay.replica.PartitionReport;
 import org.blindrelay.wire.control.Condition;
@@ -99,16 +98,8 @@ final class Membership implements Steward.Host, AutoCloseable {
         .node()
         .map(node -> Watch.describe(node.report()))
         .orElseGet(Condition::newBuilder)
-        .setLagMillis(withLag ? lagMillis() : 0)
         .setDiskFreeBytes(disk.getUsableSpace())
         .setDiskTotalBytes(disk.getTotalSpace());
-  }
-
-  private long lagMillis() {
-    return supervisor.survey().orElse(List.of()).stream()
-        .mapToLong(Health::lagMillis)
-        .max()
-        .orElse(0);
   }
 
   @Override

@@ -109,7 +109,9 @@ final class Parliament {
         voter = null;
       }
       if (voter == null && charter.voters().contains(self)) {
-        voter = new Voter(self, charter, new Voter.Surroundings(loop, this, chamber, knowledge, random));
+        voter =
+            new Voter(
+                self, charter, new Voter.Surroundings(loop, this, chamber, knowledge, random));
       }
       return voter;
     }
@@ -159,14 +161,19 @@ final class Parliament {
       Note note = request.build();
       Member callee = members.get(node);
       if (callee != null) {
-        send(callee, note, () -> callee.serve(note, answer -> callee.send(this, note, () -> once.accept(answer.build()))));
+        send(
+            callee,
+            note,
+            () ->
+                callee.serve(
+                    note, answer -> callee.send(this, note, () -> once.accept(answer.build()))));
       }
     }
 
     /** Ratis's messages carry no charter here, so that decisions stay unknown for longer. */
     private void send(Member to, Note about, Runnable arrive) {
       Charter news = about.hasRaft() ? founding : knowledge.charter();
-      long delay = 1 + random.nextInt(random.nextDouble() < 2 * loss ? 2500 : 20);
+      int delay = 1 + random.nextInt(random.nextDouble() < 2 * loss ? 2500 : 20);
       if (random.nextDouble() >= loss && !cuts.contains(List.of(self, to.self))) {
         loop.after(
             delay,

@@ -15,7 +15,7 @@ import org.blindrelay.membership.consensus.ModelChamber.Image;
 import org.junit.jupiter.api.Test;
 
 class VoterTest {
-  private static final int SEEDS = Integer.getInteger("seeds", 150);
+  private static final int SEEDS = Integer.getInteger("seeds", 400);
   private static final List<Charter> CLUSTERS =
       List.of(Maps.ring(3, 1), Maps.ring(4, 1), Maps.ring(6, 1));
   private static final long RECOVERY_MILLIS = 90_000;
@@ -23,7 +23,9 @@ class VoterTest {
   @Test
   void noVersionIsDecidedTwiceWhateverHappensToOneDiskAtATime() {
     LongStream.range(0, SEEDS)
-        .forEach(seed -> assertThatCode(() -> storm(seed)).as("seed %d", seed).doesNotThrowAnyException());
+        .forEach(
+            seed ->
+                assertThatCode(() -> storm(seed)).as("seed %d", seed).doesNotThrowAnyException());
   }
 
   @Test
