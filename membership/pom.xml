@@ -19,6 +19,13 @@
       <artifactId>ratis-server</artifactId>
       <version>3.3.0</version>
     </dependency>
+    <!-- Ratis does not start without somewhere to put its metrics. -->
+    <dependency>
+      <groupId>org.apache.ratis</groupId>
+      <artifactId>ratis-metrics-default</artifactId>
+      <version>3.3.0</version>
+      <scope>runtime</scope>
+    </dependency>
     <!-- Ratis logs through SLF4J. -->
     <dependency>
       <groupId>org.slf4j</groupId>

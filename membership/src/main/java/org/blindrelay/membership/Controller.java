@@ -23,10 +23,10 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Controller {
   /** How many partitions one node copies at a time. */
-  public static final int MAX_MOVES_TO_NODE = 8;
+  public static final int MAX_MOVES_TO_NODE = 16;
 
   /** In how many moves one node has any part at a time. */
-  public static final int MAX_MOVES_WITH_NODE = 16;
+  public static final int MAX_MOVES_WITH_NODE = 32;
 
   /** A joint epoch needs more nodes than a plain one, so it is called off soon if one is silent. */
   static final long ABORT_AFTER_MILLIS = 3000;

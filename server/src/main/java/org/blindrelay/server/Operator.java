@@ -51,7 +51,7 @@ public final class Operator implements AutoCloseable {
 
   public Operator(Path dir, Path keyFile) {
     ClusterLayout.require(dir);
-    this.dir = dir;
+    this.dir = Disk.attempt("find", dir, dir::toRealPath);
     this.signer = readKey(keyFile);
     this.knowledge = new Knowledge(CharterFile.read(dir), next -> CharterFile.publish(dir, next));
     this.loops = new Loops(failed::completeExceptionally);
