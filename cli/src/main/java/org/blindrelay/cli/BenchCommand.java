@@ -20,6 +20,7 @@ import picocli.CommandLine.Option;
       BenchHistoryCommand.class,
       BenchMembersCommand.class,
       BenchFetchCommand.class,
+      BenchQueryCommand.class,
       RestartCommand.class
     })
 final class BenchCommand {

@@ -2,10 +2,12 @@ package org.blindrelay.cli;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import org.blindrelay.client.Device;
 import org.blindrelay.client.EnrolledDevice;
 import org.blindrelay.client.OrganizationView;
+import org.blindrelay.client.SalvageReport;
 import org.blindrelay.client.Unlock;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -68,6 +70,17 @@ final class DeviceCommand {
       table.row(each.name(), each.id().brief(), each.revoked() ? "revoked" : standing);
     }
     report.print(devices, table.lines());
+  }
+
+  @Command(description = "After a damaged row has stopped this device, keep all that is readable.")
+  void salvage(@Mixin Report report) {
+    Unlock unlock = Unlock.passphrase(Passphrase.existing(home.dir()));
+    SalvageReport result = Device.salvage(home.dir(), unlock, home.options());
+    List<String> lines = new ArrayList<>();
+    lines.add("Found " + Output.count(result.damagedRows(), "damaged row") + ".");
+    lines.addAll(result.notes());
+    result.toEnterAgain().forEach(edit -> lines.add("to enter again in " + edit));
+    report.print(result, lines);
   }
 
   @Command(

@@ -28,6 +28,9 @@ import picocli.CommandLine.Parameters;
     name = "doc",
     description = "Read and edit documents, online or not.",
     subcommands = {
+      DocEditCommands.Status.class,
+      DocEditCommands.Undo.class,
+      DocEditCommands.Redo.class,
       DocPastCommands.Export.class,
       DocPastCommands.Verify.class,
       DocPastCommands.Snapshots.class

@@ -16,6 +16,7 @@ import org.blindrelay.client.documents.Housekeeper;
 import org.blindrelay.client.internal.Core;
 import org.blindrelay.client.internal.DeviceHome;
 import org.blindrelay.client.internal.Names;
+import org.blindrelay.client.internal.Salvage;
 import org.blindrelay.client.query.Queries;
 import org.blindrelay.client.sync.Online;
 import org.blindrelay.client.sync.Syncer;
@@ -101,6 +102,18 @@ public final class Device implements AutoCloseable {
   /** Opens a device. The time this takes does not depend on what it holds. */
   public static Device open(Path home, Unlock unlock, DeviceOptions options) {
     return start(home, unlock, options, false, opening(options));
+  }
+
+  /**
+   * Gets a closed device going again after some rows that only it has have rotted, and keeps all
+   * that can still be read. It reads every such row. On a sound device it changes nothing.
+   */
+  public static SalvageReport salvage(Path home, Unlock unlock, DeviceOptions options) {
+    Random random = new SecureRandom();
+    DeviceHome.Mode mode = new DeviceHome.Mode(false, options.fsync, options.lockWait);
+    try (DeviceHome opened = DeviceHome.open(home, unlock.lock, mode, random)) {
+      return Salvage.run(opened.engine(), random);
+    }
   }
 
   private static BiFunction<Engine, Random, Core> opening(DeviceOptions options) {

@@ -45,7 +45,7 @@ public final class ChangeSummary {
         .findFirst();
   }
 
-  private static List<Operation> operations(byte[] plaintext) {
+  static List<Operation> operations(byte[] plaintext) {
     return OperationReader.read(plaintext, 0, (distance, rank) -> 0);
   }
 }

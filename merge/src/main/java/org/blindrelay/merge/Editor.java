@@ -82,6 +82,16 @@ final class Editor {
     emit(kind, path, Place.START, Ids.START, value);
   }
 
+  /** The node that the edit will be. */
+  int node() {
+    return context.node;
+  }
+
+  /** Makes an operation again. It may name only what this edit has made. */
+  void repeat(Operation made) {
+    emit(made.kind(), made.path(), made.place(), made.subject(), made.value());
+  }
+
   void set(Path path, JsonElement json) {
     emit(Kind.SET, path, Value.of(json));
     fill(path, json);

@@ -14,7 +14,7 @@ import org.blindrelay.merge.Operation.Kind;
  * that throws {@link BlindrelayException} has done nothing.
  */
 public final class Transaction {
-  private final Editor editor;
+  final Editor editor;
 
   Transaction(Editor editor) {
     this.editor = editor;

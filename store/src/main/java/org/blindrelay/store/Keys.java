@@ -6,6 +6,10 @@ import java.util.Arrays;
 public final class Keys {
   private Keys() {}
 
+  public static boolean startsWith(byte[] key, byte[] prefix) {
+    return key.length >= prefix.length && Arrays.equals(Arrays.copyOf(key, prefix.length), prefix);
+  }
+
   /** The first key that follows all keys with this prefix. */
   public static byte[] after(byte[] prefix) {
     int length = prefix.length;

@@ -97,6 +97,13 @@ public final class Coverage {
     batch.deleteAll(engine, PRIVATE, key(BARE_BUNDLE).id(space).toBytes());
   }
 
+  /** If an unreadable row is one of these, writes it again so that a sync leaves nothing out. */
+  public static void mend(byte[] key, Batch batch) {
+    if (key[0] == PREFIX) {
+      batch.put(PRIVATE, key, key[1] == BEHIND ? new byte[] {FOLLOWED_AGAIN} : new byte[0]);
+    }
+  }
+
   /** For a space that is being erased. */
   public void forget(Batch batch, Hash space) {
     dropBare(batch.delete(PRIVATE, key(BEHIND).id(space).toBytes()), space);

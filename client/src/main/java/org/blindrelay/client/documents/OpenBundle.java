@@ -115,13 +115,24 @@ final class OpenBundle {
     }
   }
 
-  private void loadPage(ChangeContext context, byte[] stored) {
-    Decoder in = new Decoder(stored);
-    while (in.remaining() > 0) {
+  /** A change as a page holds it. */
+  record Stored(Change change, List<Hash> sources, List<Hash> parts) {}
+
+  static List<Stored> decodePage(ChangeContext context, byte[] page) {
+    List<Stored> changes = new ArrayList<>();
+    for (Decoder in = new Decoder(page); in.remaining() > 0; ) {
       Change change =
           new Change(context, in.topic(), in.hashes(), in.raw(Change.NONCE_BYTES), in.bytes());
+      changes.add(new Stored(change, in.hashes(), in.hashes()));
+    }
+    return changes;
+  }
+
+  private void loadPage(ChangeContext context, byte[] stored) {
+    for (Stored each : decodePage(context, stored)) {
       FormatException.check(
-          add(change, in.hashes(), in.hashes()), "the unsealed changes do not fit in a bundle");
+          add(each.change, each.sources, each.parts),
+          "the unsealed changes do not fit in a bundle");
     }
     pageCount++;
     page.truncate(0).raw(stored);

@@ -6,6 +6,7 @@ import org.blindrelay.format.Decoder;
 import org.blindrelay.format.Encoder;
 import org.blindrelay.format.Hash;
 import org.blindrelay.store.Engine;
+import org.blindrelay.store.Keys;
 
 /** The kinds of private row that this package keeps, by the two letters that start their keys. */
 enum Rows {
@@ -15,6 +16,8 @@ enum Rows {
   OPEN_BUNDLE("uh"),
   /** A space and a page number, to some unsealed changes. */
   OPEN_PAGE("up"),
+  /** A space, to what a salvage could only spell out of its unsealed changes. */
+  LEFTOVERS("ul"),
   /** A document, to its local snapshot. */
   SNAPSHOT("sl"),
   /** A document and a digest, to a section of its local snapshot. */
@@ -52,6 +55,10 @@ enum Rows {
 
   Encoder key(Address document) {
     return key(document.space()).id(document.topic());
+  }
+
+  boolean isKindOf(byte[] key) {
+    return Keys.startsWith(key, key().toBytes());
   }
 
   /** The documents whose keys start with the prefix. */

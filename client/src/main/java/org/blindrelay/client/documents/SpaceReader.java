@@ -20,6 +20,8 @@ import org.blindrelay.merge.Document;
 import org.blindrelay.merge.Json;
 import org.blindrelay.merge.SnapshotException;
 import org.blindrelay.reconcile.SnapshotIndex;
+import org.blindrelay.store.Batch;
+import org.blindrelay.store.Engine;
 import org.blindrelay.store.SpaceStore;
 import org.blindrelay.store.Store;
 import org.jspecify.annotations.Nullable;
@@ -29,7 +31,7 @@ public final class SpaceReader {
   /**
    * What a document shows.
    *
-   * @param name null while no change in effect gives it
+   * @param name null while no change gives it
    * @param value null unless it exists
    * @param json the value as text, or nothing
    * @param digest differs whenever anything that a reader can see does
@@ -64,6 +66,19 @@ public final class SpaceReader {
    */
   public static Encoder indexesKey() {
     return new Encoder().u8('q').u8('i');
+  }
+
+  /** If a row belongs to a catalog, deletes all of that catalog. */
+  public static void dropCatalogOf(byte[] key, Engine engine) {
+    if (Rows.CATALOG.isKindOf(key)) {
+      dropCatalog(Rows.parse(key).hash(), engine);
+    }
+  }
+
+  public static void dropCatalog(Hash space, Engine engine) {
+    Batch batch = new Batch();
+    batch.deleteAll(engine, Engine.Table.PRIVATE, catalogKey(space).toBytes());
+    engine.write(batch);
   }
 
   /** The present view. Its cost follows the outbox and the held bundles, not the log. */
@@ -136,7 +151,8 @@ public final class SpaceReader {
         false,
         merged -> {
           String name = merged.name().orElse(null);
-          JsonObject value = name == null || merged.isDeleted() ? null : merged.value();
+          boolean exists = name != null && merged.exists() && !merged.isDeleted();
+          JsonObject value = exists ? merged.value() : null;
           String json = value == null ? "" : Json.print(value);
           List<Conflict> conflicts = value == null ? List.of() : conflicts(document, view, merged);
           Encoder seen = new Encoder().string(json).u8(name == null ? 0 : 1).ids(merged.heads());

@@ -14,6 +14,7 @@ import org.blindrelay.client.DeviceStatus;
 import org.blindrelay.client.documents.Documents;
 import org.blindrelay.client.sync.Following;
 import org.blindrelay.client.sync.Outbox;
+import org.blindrelay.client.sync.SyncActivity;
 import org.blindrelay.client.sync.SyncHost;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.ClusterMap;
@@ -41,6 +42,7 @@ public final class Core implements SyncHost {
 
   private final ReentrantLock lock = new ReentrantLock(true);
   private final LazySyncEngine engine;
+  private final SyncActivity syncActivity = new SyncActivity();
   private final Identity identity;
   private final Random random;
   private final int bundleLimit;
@@ -134,6 +136,16 @@ public final class Core implements SyncHost {
   /** Each is run, under the lock, when writes have become durable. The list is thread-safe. */
   public List<Runnable> writeListeners() {
     return engine.listeners;
+  }
+
+  /** Runs the observer, under the lock, at every write to the store, durable or not. */
+  public void observeWrites(Runnable observer) {
+    engine.writeObservers.add(observer);
+  }
+
+  @Override
+  public SyncActivity syncActivity() {
+    return syncActivity;
   }
 
   public String enrolmentRequest() {

@@ -140,12 +140,7 @@ final class Directory {
     int from = in.varint(Integer.MAX_VALUE);
     if (in.varint() != removals) {
       from = 0;
-      Batch batch = new Batch().delete(PRIVATE, ABSORBED);
-      for (Rows rows : List.of(Rows.DEVICE, Rows.DEVICE_NAME, Rows.ADMINISTRATOR, Rows.REVOKED)) {
-        rows.deleteAll(engine, batch);
-      }
-      engine.write(batch);
-      decode(Rows.UNSHARED.values(engine)).forEach(this::absorb);
+      startOver();
     }
     List<AccessRecord> records = access.records();
     int done = records.size();
@@ -164,6 +159,16 @@ final class Directory {
     }
     byte[] absorbed = new Encoder().varint(done).varint(removals).toBytes();
     engine.write(new Batch().put(PRIVATE, ABSORBED, absorbed));
+  }
+
+  /** Keeps only the entries not yet shared, so that every note is taken in again. */
+  void startOver() {
+    Batch batch = new Batch().delete(PRIVATE, ABSORBED);
+    for (Rows rows : List.of(Rows.DEVICE, Rows.DEVICE_NAME, Rows.ADMINISTRATOR, Rows.REVOKED)) {
+      rows.deleteAll(engine, batch);
+    }
+    engine.write(batch);
+    decode(Rows.UNSHARED.values(engine)).forEach(this::absorb);
   }
 
   private void absorb(DirectoryEntry entry) {

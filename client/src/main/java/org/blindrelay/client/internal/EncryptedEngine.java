@@ -56,7 +56,7 @@ final class EncryptedEngine extends ForwardingEngine {
     if (value == null) {
       throw new DamagedException(
           "A row of this device's store is damaged, or its key file belongs to another device."
-              + " Restore both from one backup, or enrol the device anew.",
+              + " Run 'device salvage' to keep all that can still be read.",
           new FormatException("the row does not decrypt"));
     }
     return value;

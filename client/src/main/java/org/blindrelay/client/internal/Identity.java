@@ -19,11 +19,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Who this device is and whom it trusts. Reads come from the engine, so nothing goes stale. */
 public final class Identity {
-  private static final byte[] SELF = Rows.config("self");
-  private static final byte[] ORGANIZATION = Rows.config("organization");
-  private static final byte[] CREDENTIAL = Rows.config("credential");
-  private static final byte[] CLUSTER = Rows.config("cluster");
-  private static final byte[] RECOVERY = Rows.config("recovery");
+  static final byte[] SELF = Rows.config("self");
+  static final byte[] ORGANIZATION = Rows.config("organization");
+  static final byte[] CREDENTIAL = Rows.config("credential");
+  static final byte[] CLUSTER = Rows.config("cluster");
+  static final byte[] RECOVERY = Rows.config("recovery");
 
   private final Engine engine;
   private final DeviceSecrets secrets;

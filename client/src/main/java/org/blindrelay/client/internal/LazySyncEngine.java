@@ -11,6 +11,9 @@ final class LazySyncEngine extends ForwardingEngine {
   /** Run after each sync that was not skipped. Thread-safe. */
   final List<Runnable> listeners = new CopyOnWriteArrayList<>();
 
+  /** Run at each write, durable or not. Thread-safe. */
+  final List<Runnable> writeObservers = new CopyOnWriteArrayList<>();
+
   private boolean dirty;
 
   LazySyncEngine(Engine engine) {
@@ -20,6 +23,7 @@ final class LazySyncEngine extends ForwardingEngine {
   @Override
   public void write(Batch batch) {
     dirty |= !batch.isRecomputable() && !batch.writes().isEmpty();
+    writeObservers.forEach(Runnable::run);
     super.write(batch);
   }
 

@@ -54,6 +54,10 @@ enum Rows {
     return out.toBytes();
   }
 
+  boolean isKindOf(byte[] key) {
+    return key[0] == tag;
+  }
+
   /** The values of the rows whose keys start with these ids. */
   List<byte[]> values(Engine engine, FixedBytes<?>... prefix) {
     List<byte[]> values = new ArrayList<>();

@@ -85,6 +85,21 @@ public final class Spaces {
     return states;
   }
 
+  /** Examines every space again, after some of their rows were lost. Known names stay. */
+  void startOver() {
+    Batch batch = new Batch().delete(PRIVATE, FEED_POSITION);
+    Rows.SPACE_NAME.deleteAll(engine, batch);
+    for (byte[] row : Rows.SPACE.values(engine)) {
+      SpaceState state = SpaceState.decode(row).unexamined();
+      batch.put(PRIVATE, Rows.SPACE.key(state.id()), state.encode());
+      if (!state.name().isEmpty()) {
+        batch.put(PRIVATE, nameKey(state.name()), state.id().toBytes());
+      }
+    }
+    engine.write(batch);
+    catchUp();
+  }
+
   /** Examines the spaces whose access records have changed since the last call. */
   void catchUp() {
     byte[] row = engine.get(PRIVATE, FEED_POSITION);

@@ -91,10 +91,4 @@ final class CatalogRows {
     engine.write(batch);
     unwritten.clear();
   }
-
-  void deleteAll() {
-    Batch batch = new Batch();
-    batch.deleteAll(engine, PRIVATE, SpaceReader.catalogKey(space).toBytes());
-    engine.write(batch);
-  }
 }

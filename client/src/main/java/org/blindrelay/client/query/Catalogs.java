@@ -1,8 +1,11 @@
 package org.blindrelay.client.query;
 
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
@@ -26,22 +29,34 @@ final class Catalogs {
   private final Map<Hash, Catalog> open = new LruMap<>(MAX_OPEN);
   private final SizedCache<Tree.PageId, Page> pages = new SizedCache<>(MAX_PAGE_BYTES);
 
+  /** The spaces whose catalogs were found right after the store's last write. */
+  private final Set<Hash> right = new HashSet<>();
+
   private long reloads;
 
   Catalogs(Core core) {
     this.core = core;
+    core.observeWrites(right::clear);
   }
 
   <T> T answer(Hash space, Function<Catalog, T> question) {
     return answerUnless(() -> false, space, question).orElseThrow(IllegalStateException::new);
   }
 
-  /** Gives up, keeping the work done so far, if the condition holds before a step. */
+  /**
+   * Gives up, keeping the work done so far, if the condition holds under the lock before a step.
+   */
   <T> Optional<T> answerUnless(BooleanSupplier stop, Hash space, Function<Catalog, T> question) {
     boolean remade = false;
-    while (!stop.getAsBoolean()) {
+    AtomicBoolean stopped = new AtomicBoolean();
+    while (!stopped.get()) {
       try {
-        Optional<T> answer = core.transact(() -> attempt(space, question));
+        Optional<T> answer =
+            core.transact(
+                () -> {
+                  stopped.set(stop.getAsBoolean());
+                  return stopped.get() ? Optional.empty() : rightCatalog(space).map(question);
+                });
         if (answer.isPresent()) {
           return answer;
         }
@@ -54,7 +69,7 @@ final class Catalogs {
         core.run(
             () -> {
               forget();
-              new CatalogRows(engine(), space).deleteAll();
+              SpaceReader.dropCatalog(space, engine());
             });
       }
     }
@@ -85,20 +100,24 @@ final class Catalogs {
     return new SpaceReader(core.documents(), space);
   }
 
-  private <T> Optional<T> attempt(Hash space, Function<Catalog, T> question) {
+  /** Takes one step if need be, and returns the catalog if it is then right. */
+  private Optional<Catalog> rightCatalog(Hash space) {
     SpaceReader reader = reader(space);
     if (reloads != core.documents().reloads()) {
       reloads = core.documents().reloads();
       forget();
     }
     Catalog catalog = open.get(space);
+    if (catalog != null && right.contains(space)) {
+      return Optional.of(catalog);
+    }
     boolean spent = true;
     try {
       catalog = catalog != null ? catalog : new Catalog(engine(), space, pages, core.random());
       open.put(space, catalog);
       boolean done = catalog.step(reader);
       spent = false;
-      return done ? Optional.of(question.apply(catalog)) : Optional.empty();
+      return done && right.add(space) ? Optional.of(catalog) : Optional.empty();
     } finally {
       if (spent) {
         forget();
@@ -109,6 +128,7 @@ final class Catalogs {
   private void forget() {
     open.clear();
     pages.clear();
+    right.clear();
   }
 
   private Engine engine() {

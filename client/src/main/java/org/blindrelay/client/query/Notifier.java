@@ -57,11 +57,11 @@ final class Notifier {
 
   Notifier(Core core, Catalogs catalogs) {
     this.catalogs = catalogs;
-    this.syncs = new SyncActivity();
+    this.syncs = core.syncActivity();
     worker.setKeepAliveTime(1, TimeUnit.SECONDS);
     worker.allowCoreThreadTimeOut(true);
     worker.setExecuteExistingDelayedTasksAfterShutdownPolicy(false);
-    core.writeListeners().add(this::written);
+    core.observeWrites(this::written);
     syncs.observeEnds(
         moved -> {
           tellSoon();

@@ -98,6 +98,11 @@ public final class ClusterSync {
     this.bytesSentBefore = connector.bytesSent();
     this.bytesReceivedBefore = connector.bytesReceived();
     this.deadline = new Deadline(loop, options.timeout(), tally, this::timedOut);
+    host.syncActivity().started(this);
+  }
+
+  boolean isMoving() {
+    return tally.progress > 0 && connector.isConnected();
   }
 
   Connector.Events events() {
@@ -112,6 +117,7 @@ public final class ClusterSync {
   /** Ends the sync with no result, and without touching the store. */
   public void abandon() {
     finished = true;
+    host.syncActivity().ended(this, tally.progress > 0);
     rounds.end();
     deadline.cancel();
     if (!staysOnline) {

@@ -180,6 +180,17 @@ public final class Outbox {
     return entries(space).stream().anyMatch(entry -> entry.kind == Kind.BUNDLE);
   }
 
+  /** If an unreadable row was an entry, queues its item again as unacked. */
+  public void requeue(byte[] key) {
+    if (key[0] == PREFIX) {
+      Decoder ids = new Decoder(key, 1, key.length - 1);
+      Entry entry = new Entry(ids.hash(), ids.hash(), Kind.BUNDLE, 0, false);
+      long position = holdings.store().space(entry.space).position(entry.id);
+      Item item = position == 0 ? null : holdings.item(entry.space, position);
+      engine().write(put(new Batch(), item == null ? entry : Entry.of(item, false)));
+    }
+  }
+
   /** Forgets a space's items, acked or not. */
   public void erase(Hash space) {
     remove(entries(space));

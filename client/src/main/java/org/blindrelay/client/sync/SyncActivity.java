@@ -1,36 +1,35 @@
 package org.blindrelay.client.sync;
 
 import java.util.List;
-import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
-/** Which syncs with the cluster are under way, for work that gives way to them. Thread-safe. */
+/** Which syncs with the cluster are under way, for work that gives way to them. */
 public final class SyncActivity {
-  private final Map<Object, BooleanSupplier> running = new ConcurrentHashMap<>();
+  private final Set<ClusterSync> running = ConcurrentHashMap.newKeySet();
   private final List<Consumer<Boolean>> observers = new CopyOnWriteArrayList<>();
 
-  /** Notes a sync, with a thread-safe test of whether it has stored or had acked anything. */
-  public void started(Object sync, BooleanSupplier hasMoved) {
-    running.put(sync, hasMoved);
+  void started(ClusterSync sync) {
+    running.add(sync);
   }
 
   /** Ending a sync again does nothing. */
-  public void ended(Object sync) {
-    BooleanSupplier hasMoved = running.remove(sync);
-    if (hasMoved != null) {
-      observers.forEach(observer -> observer.accept(hasMoved.getAsBoolean()));
+  void ended(ClusterSync sync, boolean moved) {
+    if (running.remove(sync)) {
+      observers.forEach(observer -> observer.accept(moved));
     }
   }
 
+  /** Thread-safe. */
   public boolean isRunning() {
     return !running.isEmpty();
   }
 
+  /** Whether one is connected, and has stored something or had it acked. Needs the lock. */
   public boolean isMoving() {
-    return running.values().stream().anyMatch(BooleanSupplier::getAsBoolean);
+    return running.stream().anyMatch(ClusterSync::isMoving);
   }
 
   /** Tells the observer, as each sync ends, whether it moved anything. It must not block. */

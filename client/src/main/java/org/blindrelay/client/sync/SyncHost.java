@@ -22,6 +22,9 @@ public interface SyncHost {
 
   Following following();
 
+  /** This one needs no transaction. */
+  SyncActivity syncActivity();
+
   Signer signer();
 
   /** The proof that the organization enrolled this device. */

@@ -45,7 +45,7 @@ class QueryModelTest {
   void answersEqualBruteForceAfterAnyEventsAndCrashes(int seed) {
     start(seed);
     mate = office.member("mate", Role.WRITER);
-    NAMES.forEach(name -> inspector.document(name).put(Model.document(random)));
+    NAMES.subList(3, 75).forEach(name -> inspector.document(name).put(Model.document(random)));
     backup = inspector.disk.copy();
     for (int step = 0; step < 150; step++) {
       act();

@@ -1,0 +1,115 @@
+package org.blindrelay.cli;
+
+import java.util.List;
+import java.util.Locale;
+import org.blindrelay.client.Changes;
+import org.blindrelay.client.DocumentChange;
+import org.blindrelay.client.Filter;
+import org.blindrelay.client.Index;
+import org.blindrelay.client.Space;
+import org.blindrelay.format.BlindrelayException;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** The commands that find documents on this device. */
+final class QueryCommands {
+  private QueryCommands() {}
+
+  @Command(name = "query", description = "Filter, sort and count documents by their indexes.")
+  static final class Find implements Runnable {
+    @Mixin QueryOptions options;
+
+    private final Home home;
+
+    Find(Home home) {
+      this.home = home;
+    }
+
+    @Override
+    public void run() {
+      options.run(home, space -> Filter.all());
+    }
+  }
+
+  @Command(name = "search", description = "Find the documents that have words starting so.")
+  static final class Search implements Runnable {
+    @Mixin QueryOptions options;
+
+    @Parameters(
+        index = "1..*",
+        arity = "1..*",
+        paramLabel = "WORD",
+        description = "Case, accents and punctuation are ignored.")
+    List<String> words;
+
+    @Option(names = "--index", paramLabel = "NAME", description = "Default: each text index.")
+    @Nullable String index;
+
+    private final Home home;
+
+    Search(Home home) {
+      this.home = home;
+    }
+
+    @Override
+    public void run() {
+      options.run(home, this::filter);
+    }
+
+    private Filter filter(Space space) {
+      List<String> indexes =
+          index != null
+              ? List.of(index)
+              : space.indexes().stream()
+                  .filter(each -> each.kind() == Index.Kind.TEXT)
+                  .map(Index::name)
+                  .toList();
+      if (indexes.isEmpty()) {
+        throw new BlindrelayException(
+            "This space has no text index here. Make one with 'index add SPACE words --text'.");
+      }
+      String text = String.join(" ", words);
+      return new Filter.Or(indexes.stream().map(each -> Filter.matches(each, text)).toList());
+    }
+  }
+
+  @Command(name = "feed", description = "List the documents that changed since an earlier call.")
+  static final class Feed implements Runnable {
+    @Parameters(paramLabel = "SPACE", description = IndexCommand.SPACE_HELP)
+    String space;
+
+    @Option(names = "--since", paramLabel = "TOKEN", description = "Default: the beginning.")
+    @Nullable String token;
+
+    @Option(names = "--limit", paramLabel = "N", description = "Default: ${DEFAULT-VALUE}.")
+    int limit = 1000;
+
+    @Mixin Report report;
+
+    private final Home home;
+
+    Feed(Home home) {
+      this.home = home;
+    }
+
+    @Override
+    public void run() {
+      Changes changes = home.get(device -> device.space(space).changes(token, limit));
+      if (changes.restarted()) {
+        Output.warn("that token is not from this feed, so it starts from the beginning");
+      }
+      report.print(changes, changes.documents().stream().map(Feed::describe).toList());
+      if (!report.json) {
+        Output.note((changes.more() ? "There is more. " : "") + "Next: --since " + changes.token());
+      }
+    }
+
+    private static String describe(DocumentChange change) {
+      String status = change.status().name().toLowerCase(Locale.ROOT);
+      return change.name() + "\t" + (change.exists() ? "exists" : "gone") + "\t" + status;
+    }
+  }
+}

@@ -1,0 +1,178 @@
+package org.blindrelay.cli;
+
+import com.google.gson.JsonElement;
+import com.google.gson.JsonPrimitive;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Function;
+import org.blindrelay.client.DocumentStatus;
+import org.blindrelay.client.Filter;
+import org.blindrelay.client.Group;
+import org.blindrelay.client.Query;
+import org.blindrelay.client.QueryResult;
+import org.blindrelay.client.Space;
+import org.blindrelay.format.FormatException;
+import org.blindrelay.merge.Json;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/**
+ * What {@code query} and {@code search} share. Each value is an argument of its own, so none is
+ * ever read as syntax.
+ */
+final class QueryOptions {
+  private static final String DESCENDING = ":desc";
+  private static final int CONDITION_WORDS = 3;
+
+  @Parameters(index = "0", paramLabel = "SPACE", description = IndexCommand.SPACE_HELP)
+  String spaceName;
+
+  @Option(
+      names = "--where",
+      arity = "3",
+      paramLabel = "INDEX OP TEXT",
+      hideParamSyntax = true,
+      description = "Compare with a string. OP is eq, ne, lt, le, gt, ge or starts.")
+  List<String> texts = new ArrayList<>();
+
+  @Option(
+      names = "--where-json",
+      arity = "3",
+      paramLabel = "INDEX OP JSON",
+      hideParamSyntax = true,
+      description = "The same with a number, true, false or null.")
+  List<String> values = new ArrayList<>();
+
+  @Option(names = "--has", paramLabel = "INDEX", description = "Only those with a value in it.")
+  List<String> present = new ArrayList<>();
+
+  @Option(names = "--status", paramLabel = "STATUS", description = "on_device, saved or held.")
+  @Nullable DocumentStatus status;
+
+  @Option(names = "--conflicts", description = "Only those with conflicts.")
+  boolean conflicts;
+
+  @Option(
+      names = "--sort",
+      paramLabel = "INDEX[:desc]",
+      description = "Sort by it. Repeat to break ties; the last go by name.")
+  List<String> sorts = new ArrayList<>();
+
+  @Option(names = "--limit", paramLabel = "N", description = "Rows. Default: ${DEFAULT-VALUE}.")
+  int limit = Query.DEFAULT_LIMIT;
+
+  @Option(names = "--after", paramLabel = "NEXT", description = "Go on from an earlier page.")
+  @Nullable String after;
+
+  @Option(
+      names = "--count-by",
+      paramLabel = "INDEX",
+      description = "Count the documents with each value, instead of listing them.")
+  @Nullable String countBy;
+
+  @Mixin Report report;
+
+  /** Prints the answer, once the device is closed again. */
+  void run(Home home, Function<Space, Filter> also) {
+    Query query = query();
+    String group = countBy;
+    if (group == null) {
+      print(
+          home.get(
+              device -> {
+                Space space = device.space(spaceName);
+                return space.query(query.where(also.apply(space)));
+              }));
+      return;
+    }
+    List<Group> groups =
+        home.get(
+            device -> {
+              Space space = device.space(spaceName);
+              space.query(Query.all().limit(0)).warnings().forEach(Output::warn);
+              return space.countBy(group, Filter.and(query.filter(), also.apply(space)));
+            });
+    report.print(
+        groups.stream()
+            .map(each -> new Count(each.value() != null, each.value(), each.count()))
+            .toList(),
+        groups.stream().map(QueryOptions::describe).toList());
+  }
+
+  /** In JSON, null could otherwise mean either a null value or none. */
+  private record Count(boolean hasValue, @Nullable JsonElement value, int count) {}
+
+  private static String describe(Group group) {
+    JsonElement value = group.value();
+    return group.count() + "\t" + (value == null ? "(none)" : Json.print(value));
+  }
+
+  private void print(QueryResult result) {
+    result.warnings().forEach(Output::warn);
+    report.print(
+        result, result.rows().stream().map(r -> r.name() + "\t" + Json.print(r.value())).toList());
+    if (!report.json && result.total() > result.rows().size()) {
+      String next = result.next() == null ? "" : " For more, add --after " + result.next();
+      Output.note(Output.count(result.total(), "document") + " in all." + next);
+    }
+    for (int i = CONDITION_WORDS - 1;
+        result.total() == 0 && i < texts.size();
+        i += CONDITION_WORDS) {
+      if (texts.get(i).matches("-?[0-9.]+|true|false|null")) {
+        Output.warn("--where took " + texts.get(i) + " as a string; see --where-json");
+      }
+    }
+  }
+
+  private Query query() {
+    Query query = Query.all().limit(limit).after(after);
+    List<Filter> filters = new ArrayList<>();
+    addConditions(texts, JsonPrimitive::new, filters);
+    addConditions(values, QueryOptions::parse, filters);
+    present.forEach(index -> filters.add(Filter.has(index)));
+    if (status != null) {
+      filters.add(Filter.status(status));
+    }
+    if (conflicts) {
+      filters.add(Filter.hasConflicts());
+    }
+    for (String sort : sorts) {
+      query =
+          sort.endsWith(DESCENDING)
+              ? query.orderByDescending(sort.substring(0, sort.length() - DESCENDING.length()))
+              : query.orderBy(sort);
+    }
+    return query.where(new Filter.And(filters));
+  }
+
+  private static JsonElement parse(String json) {
+    try {
+      return Json.parse(json);
+    } catch (FormatException e) {
+      throw new FormatException("--where-json " + json + ": " + e.getMessage(), e);
+    }
+  }
+
+  private static void addConditions(
+      List<String> words, Function<String, JsonElement> parser, List<Filter> filters) {
+    for (int i = 0; i < words.size(); i += CONDITION_WORDS) {
+      String index = words.get(i);
+      JsonElement value = parser.apply(words.get(i + 2));
+      filters.add(
+          switch (words.get(i + 1)) {
+            case "eq" -> Filter.equal(index, value);
+            case "ne" -> Filter.not(Filter.equal(index, value));
+            case "lt" -> Filter.less(index, value);
+            case "le" -> Filter.atMost(index, value);
+            case "gt" -> Filter.greater(index, value);
+            case "ge" -> Filter.atLeast(index, value);
+            case "starts" -> new Filter.Compare(index, Filter.Relation.STARTS_WITH, value);
+            default ->
+                throw new Exit.UsageException(
+                    "'" + words.get(i + 1) + "' is none of eq, ne, lt, le, gt, ge and starts.");
+          });
+    }
+  }
+}

@@ -1,0 +1,237 @@
+package org.blindrelay.client.documents;
+
+import static org.blindrelay.store.Engine.Table.PRIVATE;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import org.blindrelay.access.AccessRecord;
+import org.blindrelay.access.SpaceAccess;
+import org.blindrelay.format.BlindrelayException;
+import org.blindrelay.format.Change;
+import org.blindrelay.format.ChangeContext;
+import org.blindrelay.format.Decoder;
+import org.blindrelay.format.Encoder;
+import org.blindrelay.format.Hash;
+import org.blindrelay.format.PublicKey;
+import org.blindrelay.format.Topic;
+import org.blindrelay.merge.ChangeSummary;
+import org.blindrelay.merge.Leftover;
+import org.blindrelay.secrets.DocumentKey;
+import org.blindrelay.store.Batch;
+import org.blindrelay.store.DamagedException;
+import org.blindrelay.store.Engine;
+import org.blindrelay.store.Keys;
+import org.blindrelay.store.StoreException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Rebuilds one space's unsealed changes from the pages that can still be read. Needs the lock.
+ *
+ * <p>A change whose past is whole is kept as it is. One that follows a lost change could never be
+ * applied anywhere, so it is made again if it can stand alone, and is otherwise spelled out.
+ */
+public final class BacklogSalvage {
+  private final Documents documents;
+  private final DocumentSource.Shared shared;
+  private final Engine engine;
+  private final Hash space;
+  private final PublicKey self;
+  private final Consumer<String> notes;
+  private final List<byte[]> pages = new ArrayList<>();
+  private final Map<Topic, String> names = new HashMap<>();
+  private final Map<Topic, List<byte[]>> unusable = new LinkedHashMap<>();
+  private int lostPages;
+
+  public BacklogSalvage(Documents documents, Hash space, PublicKey self, Consumer<String> notes) {
+    this.documents = documents;
+    this.shared = documents.shared;
+    this.engine = shared.holdings().store().engine();
+    this.space = space;
+    this.self = self;
+    this.notes = notes;
+  }
+
+  /** Whether a private row holds unsealed changes, or says whose they are. */
+  public static boolean isBacklogRow(byte[] key) {
+    return Rows.OPEN_BUNDLE.isKindOf(key) || Rows.OPEN_PAGE.isKindOf(key);
+  }
+
+  /** The spaces that have unsealed changes, readable or not. */
+  public static Set<Hash> spaces(Engine engine) {
+    Set<Hash> spaces = new TreeSet<>();
+    keys(engine, Rows.OPEN_PAGE.key().toBytes()).forEach(key -> spaces.add(Rows.parse(key).hash()));
+    return spaces;
+  }
+
+  /** Does nothing unless some of the changes are unreadable, or are another identity's. */
+  public void run() {
+    for (byte[] key : keys(engine, Rows.OPEN_PAGE.key(space).toBytes())) {
+      byte[] page = read(key);
+      lostPages += page == null ? 1 : 0;
+      Optional.ofNullable(page).ifPresent(pages::add);
+    }
+    byte[] head = read(Rows.OPEN_BUNDLE.key(space).toBytes());
+    ChangeContext context = pages.isEmpty() ? null : findContext();
+    if (lostPages == 0 && head != null && context != null && context.author().equals(self)) {
+      return;
+    }
+    lostPages += context == null ? pages.size() : 0;
+    if (lostPages > 0) {
+      notes.accept(lostPages + " of the pages of unsynced edits could not be read, and are lost");
+    }
+    // Snapshots and indexes may show the lost changes.
+    Batch batch = new Batch();
+    for (Rows rows :
+        List.of(Rows.OPEN_BUNDLE, Rows.OPEN_PAGE, Rows.SNAPSHOT, Rows.SECTION, Rows.CATALOG)) {
+      batch.deleteAll(engine, PRIVATE, rows.key(space).toBytes());
+    }
+    engine.write(batch);
+    documents.reload();
+    if (context != null) {
+      List<OpenBundle.Stored> changes = new ArrayList<>();
+      pages.forEach(page -> changes.addAll(OpenBundle.decodePage(context, page)));
+      restore(changes);
+    }
+  }
+
+  private void restore(List<OpenBundle.Stored> changes) {
+    List<OpenBundle.Stored> orphans = new ArrayList<>();
+    for (OpenBundle.Stored stored : changes) {
+      Change change = stored.change();
+      boolean kept =
+          change.context().author().equals(self)
+              && hasWholePast(change)
+              && shared.backlog().append(change, stored.sources(), stored.parts());
+      if (!kept) {
+        orphans.add(stored);
+      }
+    }
+    Set<String> remade = new TreeSet<>();
+    int remadeChanges = 0;
+    for (OpenBundle.Stored orphan : orphans) {
+      Topic topic = orphan.change().document();
+      byte[] plaintext = Optional.ofNullable(decrypt(orphan.change())).orElse(new byte[0]);
+      String name = nameOf(topic, plaintext);
+      if (name != null && makeAgain(orphan, name, plaintext)) {
+        remade.add(name);
+        remadeChanges++;
+      } else if (!ChangeSummary.isEmpty(plaintext)) {
+        unusable.computeIfAbsent(topic, unused -> new ArrayList<>()).add(plaintext);
+      }
+    }
+    notes.accept((changes.size() - orphans.size()) + " unsynced edits are kept as they were");
+    if (remadeChanges > 0) {
+      notes.accept(remadeChanges + " that followed lost ones were made again; check " + remade);
+    }
+    keepLeftovers();
+  }
+
+  /** They stay in the store, so that a report which nobody read loses nothing. */
+  private void keepLeftovers() {
+    byte[] key = Rows.LEFTOVERS.key(space).toBytes();
+    Encoder row = new Encoder().raw(Optional.ofNullable(read(key)).orElse(new byte[0]));
+    unusable.forEach(
+        (topic, plaintexts) -> {
+          String name = names.getOrDefault(topic, "(a document whose name is lost)");
+          Leftover.spellOut(plaintexts).forEach(line -> row.string(name + ": " + line));
+        });
+    engine.write(new Batch().put(PRIVATE, key, row.toBytes()));
+  }
+
+  /** Every edit that a salvage of this device has spelled out. */
+  public static List<String> leftovers(Engine engine) {
+    List<String> lines = new ArrayList<>();
+    engine.scan(
+        PRIVATE,
+        Rows.LEFTOVERS.key().toBytes(),
+        (key, row) -> {
+          for (Decoder in = new Decoder(row); in.remaining() > 0; ) {
+            lines.add(in.string());
+          }
+          return true;
+        });
+    return lines;
+  }
+
+  private boolean hasWholePast(Change change) {
+    return documents.cache.with(
+        new Address(space, change.document()),
+        loaded -> change.dependencies().stream().allMatch(loaded.merged()::contains));
+  }
+
+  private @Nullable String nameOf(Topic topic, byte[] plaintext) {
+    return names.computeIfAbsent(
+        topic,
+        unused ->
+            documents
+                .cache
+                .with(new Address(space, topic), loaded -> loaded.merged().name())
+                .orElseGet(() -> ChangeSummary.name(plaintext).orElse(null)));
+  }
+
+  private boolean makeAgain(OpenBundle.Stored orphan, String name, byte[] plaintext) {
+    if (!Leftover.standsAlone(plaintext)) {
+      return false;
+    }
+    Address address = new Address(space, orphan.change().document());
+    try {
+      documents.committer.commit(
+          new Committer.Request(
+              address,
+              Leftover.repeat(plaintext).andThen(edit -> edit.name(name)),
+              orphan.parts(),
+              true,
+              null));
+      return true;
+    } catch (StoreException e) {
+      throw e;
+    } catch (BlindrelayException mayNotWrite) {
+      return false;
+    }
+  }
+
+  /** A change decrypts only under its own author, grant and epoch, so trying them finds them. */
+  private @Nullable ChangeContext findContext() {
+    SpaceAccess access = shared.holdings().access(space);
+    List<PublicKey> authors = new ArrayList<>(List.of(self));
+    authors.addAll(access.rights().everGranted());
+    for (PublicKey author : authors) {
+      for (AccessRecord grant : access.rights().allGrants(author)) {
+        for (AccessRecord epoch : access.epochs()) {
+          ChangeContext context = ChangeContext.of(space, author, grant.id(), epoch.id());
+          if (decrypt(OpenBundle.decodePage(context, pages.get(0)).get(0).change()) != null) {
+            return context;
+          }
+        }
+      }
+    }
+    return null;
+  }
+
+  private byte @Nullable [] decrypt(Change change) {
+    DocumentSource source = new DocumentSource(shared, new Address(space, change.document()));
+    DocumentKey key = source.keys.key(change.context().epoch());
+    return key == null ? null : shared.cipher().decrypt(key, change);
+  }
+
+  private byte @Nullable [] read(byte[] key) {
+    try {
+      return engine.get(PRIVATE, key);
+    } catch (DamagedException e) {
+      return null;
+    }
+  }
+
+  private static List<byte[]> keys(Engine engine, byte[] prefix) {
+    List<byte[]> keys = new ArrayList<>();
+    engine.scanKeys(PRIVATE, prefix, Keys.after(prefix), keys::add);
+    return keys;
+  }
+}

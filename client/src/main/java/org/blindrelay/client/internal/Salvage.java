@@ -1,0 +1,157 @@
+package org.blindrelay.client.internal;
+
+import static org.blindrelay.store.Engine.Table.PRIVATE;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import java.util.function.Consumer;
+import org.blindrelay.client.SalvageReport;
+import org.blindrelay.client.coverage.Coverage;
+import org.blindrelay.client.documents.BacklogSalvage;
+import org.blindrelay.client.documents.SpaceReader;
+import org.blindrelay.format.Hash;
+import org.blindrelay.secrets.ContentKey;
+import org.blindrelay.secrets.DeviceSecrets;
+import org.blindrelay.store.Batch;
+import org.blindrelay.store.DamagedException;
+import org.blindrelay.store.Engine;
+import org.blindrelay.store.ForwardingEngine;
+import org.blindrelay.store.Keys;
+
+/**
+ * Gets a device with rotten private rows going again. Most rows follow from the items in the store,
+ * and are made anew; the rest are given up, and the user is told what that costs.
+ *
+ * <p>It syncs the engine once, at the end.
+ */
+public final class Salvage {
+  private static final int PAGE_KEYS = 4096;
+  private static final byte[] EMPTY = {};
+
+  private final Engine engine;
+  private final Consumer<String> notes;
+  private final Random random;
+  private final List<byte[]> damaged = new ArrayList<>();
+
+  private Salvage(Engine engine, Random random, Consumer<String> notes) {
+    this.engine = engine;
+    this.random = random;
+    this.notes = notes;
+  }
+
+  /** Nothing else may be using the engine. */
+  public static SalvageReport run(Engine store, Random random) {
+    Engine unsynced =
+        new ForwardingEngine(store) {
+          @Override
+          public void sync() {}
+        };
+    List<String> notes = new ArrayList<>();
+    Salvage salvage = new Salvage(unsynced, random, notes::add);
+    salvage.findDamage();
+    if (!salvage.damaged.isEmpty()) {
+      salvage.mend();
+    }
+    store.sync();
+    boolean unfinished = salvage.isDamaged(Identity.ORGANIZATION);
+    return new SalvageReport(
+        salvage.damaged.size(), notes, unfinished ? List.of() : BacklogSalvage.leftovers(store));
+  }
+
+  private void findDamage() {
+    List<byte[]> keys = new ArrayList<>();
+    byte[] from = {0};
+    do {
+      keys.clear();
+      engine.scanKeys(
+          PRIVATE, from, new byte[] {-1}, key -> keys.add(key) && keys.size() < PAGE_KEYS);
+      for (byte[] key : keys) {
+        try {
+          engine.get(PRIVATE, key);
+        } catch (DamagedException e) {
+          damaged.add(key);
+        }
+        from = Arrays.copyOf(key, key.length + 1);
+      }
+    } while (keys.size() == PAGE_KEYS);
+  }
+
+  private void mend() {
+    boolean lostSelf = isDamaged(Identity.SELF);
+    if (lostSelf) {
+      DeviceSecrets secrets = new DeviceSecrets(ContentKey.generate(random));
+      String name = "salvaged-" + secrets.signer().publicKey().brief();
+      engine.write(new Identity(engine, secrets, name).putSelf(new Batch()));
+      notes.accept("the device's own keys are lost, so it has new ones and is now called " + name);
+    }
+    if (isDamaged(Identity.ORGANIZATION)) {
+      dropIfDamaged(Identity.CLUSTER);
+      unjoin(" Then salvage it once more.");
+      return;
+    }
+    Batch batch = new Batch();
+    damaged.stream().filter(key -> !Arrays.equals(key, Identity.SELF)).forEach(k -> drop(k, batch));
+    engine.write(batch);
+    Core core = Core.open(engine, random, Integer.MAX_VALUE);
+    if (core.hasJoined()) {
+      core.run(() -> rebuild(core));
+      if (lostSelf || isDamaged(Identity.CREDENTIAL)) {
+        unjoin(" Its documents and sealed work stay.");
+      }
+    }
+  }
+
+  /** Deletes a damaged row, or writes it again if its key says all. */
+  private void drop(byte[] key, Batch batch) {
+    if (BacklogSalvage.isBacklogRow(key)) {
+      return;
+    }
+    Coverage.mend(key, batch.delete(PRIVATE, key));
+    if (Rows.KEPT.isKindOf(key)) {
+      batch.put(PRIVATE, key, EMPTY);
+    } else if (Keys.startsWith(key, SpaceReader.indexesKey().toBytes())) {
+      notes.accept("a space's list of indexes is lost; declare them again");
+    } else if (Rows.UNSHARED.isKindOf(key)) {
+      notes.accept("an enrolment, promotion or revocation since the last sync is lost; repeat it");
+    } else if (Arrays.equals(key, Identity.CLUSTER)) {
+      notes.accept("the cluster's description is lost; run 'org connect' again");
+    } else if (Arrays.equals(key, Identity.RECOVERY)) {
+      notes.accept("this device's copy of the organization's recovery key is lost");
+    }
+  }
+
+  private void rebuild(Core core) {
+    Workspace parts = core.workspace();
+    for (byte[] key : damaged) {
+      parts.outbox.requeue(key);
+      SpaceReader.dropCatalogOf(key, engine);
+    }
+    parts.directory.startOver();
+    parts.spaces.startOver();
+    for (Hash space : BacklogSalvage.spaces(engine)) {
+      Consumer<String> named = note -> notes.accept("in " + core.describe(space) + ": " + note);
+      new BacklogSalvage(parts.documents, space, core.identity().id(), named).run();
+    }
+  }
+
+  private void unjoin(String then) {
+    engine.write(
+        new Batch().delete(PRIVATE, Identity.ORGANIZATION).delete(PRIVATE, Identity.CREDENTIAL));
+    Identity identity = Identity.load(engine);
+    notes.accept(
+        ("the device must join again: 'device request " + (identity == null ? "" : identity.name()))
+            + ("', then 'device enroll' on an administrator's, and 'device join'." + then));
+  }
+
+  private void dropIfDamaged(byte[] key) {
+    if (isDamaged(key)) {
+      engine.write(new Batch().delete(PRIVATE, key));
+    }
+  }
+
+  private boolean isDamaged(byte[] key) {
+    return damaged.stream().anyMatch(each -> Arrays.equals(each, key));
+  }
+}

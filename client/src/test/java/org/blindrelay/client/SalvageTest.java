@@ -1,0 +1,229 @@
+package org.blindrelay.client;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.blindrelay.store.Engine.Table.PRIVATE;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.blindrelay.access.Role;
+import org.blindrelay.client.internal.Office;
+import org.blindrelay.format.Hash;
+import org.blindrelay.store.Batch;
+import org.blindrelay.store.Engine;
+import org.blindrelay.store.sqlite.SqliteEngine;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** One bit of a real store's private row is flipped, and the device is salvaged. */
+class SalvageTest {
+  private static final Unlock KEY = Unlock.key(new byte[32]);
+  private static final DeviceOptions OPTIONS = DeviceOptions.defaults().withoutFsync();
+
+  @TempDir Path dir;
+  private Path home;
+  private Device admin;
+  private Hash space;
+
+  @BeforeEach
+  void enrol() {
+    home = dir.resolve("tablet");
+    admin = Device.createOrganization(dir.resolve("admin"), KEY, "Tidewater", OPTIONS);
+    space = admin.createSpace("aurora").id();
+    try (Device tablet = Device.request(home, KEY, "tablet", OPTIONS)) {
+      tablet.join(admin.enroll(tablet.enrolmentRequest()));
+      admin.space("aurora").add("tablet", Role.WRITER);
+      carry(admin, tablet);
+    }
+  }
+
+  @AfterEach
+  void close() {
+    admin.close();
+  }
+
+  private void carry(Device from, Device to) {
+    Office.deliver(from.core(), Office.items(from.core(), space), to.core());
+  }
+
+  private static List<String> keys(Path home) {
+    List<String> keys = new ArrayList<>();
+    try (Engine file = SqliteEngine.open(home.resolve("store.db"), false)) {
+      file.scanKeys(
+          PRIVATE, new byte[1], new byte[] {-1}, key -> keys.add(new String(key, ISO_8859_1)));
+    }
+    return keys;
+  }
+
+  private static void rot(Path home, String key) {
+    try (Engine file = SqliteEngine.open(home.resolve("store.db"), false)) {
+      byte[] row = file.get(PRIVATE, key.getBytes(ISO_8859_1));
+      row[row.length / 2] ^= 1;
+      file.write(new Batch().put(PRIVATE, key.getBytes(ISO_8859_1), row));
+    }
+  }
+
+  private Path copy(Path from, String name) throws IOException {
+    Path to = Files.createDirectory(dir.resolve(name));
+    try (var files = Files.list(from)) {
+      for (Path file : files.toList()) {
+        Files.copy(file, to.resolve(file.getFileName()));
+      }
+    }
+    return to;
+  }
+
+  private static Map<String, String> documents(Device device) {
+    Map<String, String> all = new TreeMap<>();
+    Space aurora = device.space("aurora");
+    aurora.documents().forEach(name -> all.put(name, aurora.document(name).json()));
+    return all;
+  }
+
+  @Test
+  void aRottenPageCostsOnlyItsOwnEditsAndTheRestSyncs() {
+    try (Device tablet = Device.open(home, KEY, OPTIONS)) {
+      Space aurora = tablet.space("aurora");
+      Document log = aurora.document("log");
+      log.put("{\"notes\": \"\"}");
+      for (int i = 0; i < 100; i++) {
+        String field = "/f" + i;
+        log.edit(edit -> edit.set(field, "sound"));
+        log.edit(edit -> edit.splice("/notes", edit.length("/notes"), 0, "x"));
+      }
+      log.edit(edit -> edit.splice("/notes", 100, 0, "the end"));
+      aurora.document("other").put("{\"late\": true}");
+      aurora.documents();
+    }
+    List<String> pages = keys(home).stream().filter(key -> key.startsWith("up")).toList();
+    assertThat(pages).hasSizeGreaterThan(4);
+    rot(home, pages.get(2));
+    try (Device tablet = Device.open(home, KEY, OPTIONS)) {
+      assertThatThrownBy(tablet::status).hasMessageContaining("device salvage");
+    }
+
+    SalvageReport report = Device.salvage(home, KEY, OPTIONS);
+
+    assertThat(report.damagedRows()).isEqualTo(1);
+    assertThat(report.notes()).anyMatch(note -> note.contains("made again; check [log]"));
+    assertThat(report.toEnterAgain())
+        .singleElement()
+        .asString()
+        .startsWith("log: type into \"/notes\" \"xxx")
+        .endsWith("xthe end\"");
+    assertThat(Device.salvage(home, KEY, OPTIONS))
+        .isEqualTo(new SalvageReport(0, List.of(), report.toEnterAgain()));
+    try (Device tablet = Device.open(home, KEY, OPTIONS)) {
+      carry(tablet, admin);
+      assertThat(documents(admin))
+          .isEqualTo(documents(tablet))
+          .containsEntry("other", "{\"late\":true}");
+      assertThat(tablet.space("aurora").document("log").read().keySet())
+          .contains("f0", "f99")
+          .hasSizeBetween(80, 100);
+    }
+  }
+
+  @Test
+  void noOtherRottenRowCostsADocumentOrAnUnackedEdit() throws IOException {
+    Map<String, String> before;
+    long unacked;
+    try (Device tablet = Device.open(home, KEY, OPTIONS);
+        Device leaver = Device.request(dir.resolve("leaver"), KEY, "leaver", OPTIONS)) {
+      leaver.join(admin.enroll(leaver.enrolmentRequest()));
+      admin.space("aurora").add("leaver", Role.WRITER);
+      carry(admin, leaver);
+      for (String name : List.of("kept", "kept too", "held")) {
+        carry(leaver, admin);
+        leaver.space("aurora").document(name).put("{}");
+      }
+      admin.space("aurora").remove("leaver");
+      carry(admin, tablet);
+      carry(leaver, tablet);
+      Space aurora = tablet.space("aurora");
+      aurora.declare(Index.text("words"));
+      aurora.document("sealed").put("{\"a\": 1}");
+      aurora.held();
+      aurora.document("unsealed").put("{\"b\": 2}");
+      aurora.document("unsealed").put("{\"b\": 3}");
+      aurora.document("unsealed").undo();
+      before = documents(tablet);
+      unacked = tablet.status().unackedChanges();
+    }
+    assertThat(before).containsOnlyKeys("kept", "kept too", "sealed", "unsealed");
+    List<String> keys = keys(home);
+    keys.removeIf(key -> key.startsWith("up") || key.endsWith("self"));
+    for (String key : keys) {
+      Path copy = copy(home, "copy" + keys.indexOf(key));
+      rot(copy, key);
+      SalvageReport report = Device.salvage(copy, KEY, OPTIONS);
+      assertThat(report.damagedRows()).isEqualTo(1);
+      if (report.notes().stream().anyMatch(note -> note.contains("join again"))) {
+        try (Device tablet = Device.request(copy, KEY, "tablet", OPTIONS)) {
+          tablet.join(admin.enroll(tablet.enrolmentRequest()));
+        }
+      }
+      try (Device tablet = Device.open(copy, KEY, OPTIONS)) {
+        assertThat(documents(tablet)).as(key).isEqualTo(before);
+        assertThat(tablet.status().unackedChanges()).as(key).isEqualTo(unacked);
+        tablet.space("aurora").document("next").put("{}");
+        assertThat(tablet.space("aurora").held()).hasSize(1);
+      }
+      assertThat(Device.salvage(copy, KEY, OPTIONS).damagedRows()).isZero();
+    }
+  }
+
+  @Test
+  void anAdministratorsDirectoryIsMadeAgainFromItsNotes() throws IOException {
+    admin.core().seal();
+    List<EnrolledDevice> before = admin.organization().devices();
+    admin.close();
+    Path original = dir.resolve("admin");
+    List<String> keys = keys(original);
+    keys.removeIf(key -> "iea".indexOf(key.charAt(0)) < 0 && !key.endsWith("directory"));
+    assertThat(keys).hasSizeGreaterThan(4);
+    for (String key : keys) {
+      Path copy = copy(original, "copy" + keys.indexOf(key));
+      rot(copy, key);
+      Device.salvage(copy, KEY, OPTIONS);
+      try (Device again = Device.open(copy, KEY, OPTIONS)) {
+        assertThat(again.organization().devices()).as(key).isEqualTo(before);
+        again.createSpace("borealis").add("tablet", Role.READER);
+      }
+    }
+  }
+
+  @Test
+  void aDeviceThatLostItsOwnKeysKeepsItsDocumentsUnderNewOnes() {
+    try (Device tablet = Device.open(home, KEY, OPTIONS)) {
+      tablet.space("aurora").document("sealed").put("{\"a\": 1}");
+      tablet.core().seal();
+      tablet.space("aurora").document("unsealed").put("{\"b\": [2]}");
+    }
+    rot(home, keys(home).stream().filter(key -> key.endsWith("self")).findFirst().orElseThrow());
+
+    SalvageReport report = Device.salvage(home, KEY, OPTIONS);
+
+    assertThat(report.toEnterAgain())
+        .containsExactly("unsealed: set \"/b\" []", "unsealed: insert into \"/b\" 2");
+    try (Device tablet = Device.open(home, KEY, OPTIONS)) {
+      assertThat(report.notes()).last().asString().contains("device request " + tablet.name());
+      tablet.join(admin.enroll(tablet.enrolmentRequest()));
+      assertThat(documents(tablet)).isEqualTo(Map.of("sealed", "{\"a\":1}"));
+      assertThat(tablet.status().unackedChanges()).isEqualTo(1);
+      admin.space("aurora").add(tablet.name(), Role.WRITER);
+      carry(admin, tablet);
+      tablet.space("aurora").document("new").put("{}");
+      carry(tablet, admin);
+      assertThat(documents(admin)).containsOnlyKeys("sealed", "new");
+    }
+  }
+}

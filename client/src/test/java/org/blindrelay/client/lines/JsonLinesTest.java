@@ -1,0 +1,198 @@
+package org.blindrelay.client.lines;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.gson.JsonArray;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.SequenceInputStream;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.blindrelay.client.Device;
+import org.blindrelay.client.DeviceOptions;
+import org.blindrelay.client.Document;
+import org.blindrelay.client.ExportResult;
+import org.blindrelay.client.ImportOptions;
+import org.blindrelay.client.ImportResult;
+import org.blindrelay.client.Space;
+import org.blindrelay.client.Unlock;
+import org.blindrelay.format.Hash;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class JsonLinesTest {
+  private static final ImportOptions EXPORTED = ImportOptions.defaults();
+  private static final ImportOptions PLAIN = EXPORTED.withNameAt("/id");
+
+  private Device device;
+  private Space from;
+  private Space to;
+
+  @BeforeEach
+  void open(@TempDir Path home) {
+    device =
+        Device.createOrganization(
+            home, Unlock.key(new byte[32]), "Tidewater", DeviceOptions.defaults().withoutFsync());
+    from = device.createSpace("from");
+    to = device.createSpace("to");
+  }
+
+  @AfterEach
+  void close() {
+    device.close();
+  }
+
+  private static String export(Space space) {
+    ByteArrayOutputStream out = new ByteArrayOutputStream();
+    assertThat(space.exportJsonLines(out).problems()).isEmpty();
+    return out.toString(UTF_8);
+  }
+
+  private ImportResult load(String text, ImportOptions options) {
+    return to.importJsonLines(new ByteArrayInputStream(text.getBytes(UTF_8)), options);
+  }
+
+  private static byte[] noise(int length) {
+    byte[] bytes = new byte[length];
+    new Random(length).nextBytes(bytes);
+    return bytes;
+  }
+
+  @Test
+  void anExportComesBackByteForByteAndASecondImportWritesNothing() {
+    from.document("Ærø \"1\"")
+        .put("{\"n\": [12345678901234567890.10, -0.0, 1E+400], \"t\": \"🚢\\n\\u2028\"}");
+    from.document("deep").put("{\"a\":".repeat(63) + "{}" + "}".repeat(63));
+    from.document("photos").put("{}");
+    from.document("photos").attach("empty", new byte[0]);
+    from.document("photos").attach("large", noise(2_500_000));
+    from.document("gone").put("{}");
+    from.document("gone").delete();
+    String exported = export(from);
+
+    assertThat(load(exported, EXPORTED)).isEqualTo(new ImportResult(3, 0, 0, List.of()));
+
+    assertThat(export(to)).isEqualTo(exported).contains("[12345678901234567890.10,-0.0,1E+400]");
+    ByteArrayOutputStream photo = new ByteArrayOutputStream();
+    to.document("photos").attachment("large", photo);
+    assertThat(photo.toByteArray()).isEqualTo(noise(2_500_000));
+    long changes = device.status().unackedChanges();
+    assertThat(load(exported, EXPORTED)).isEqualTo(new ImportResult(0, 3, 0, List.of()));
+    assertThat(device.status().unackedChanges()).isEqualTo(changes);
+  }
+
+  @Test
+  void aDocumentThatGrewPastTheSizeOfAChangeComesBackWhole() {
+    Document log = from.document("log");
+    log.put("{\"text\": \"\", \"lists\": []}");
+    JsonArray numbers = new JsonArray();
+    IntStream.range(0, 10_000).forEach(i -> numbers.add(i % 10));
+    for (int i = 0; i < 5; i++) {
+      log.edit(edit -> edit.splice("/text", 0, 0, "é🚢".repeat(20_000)));
+      log.edit(edit -> edit.insert("/lists", 0, numbers));
+    }
+    to.document("log").put("{\"old\": 1}");
+    assertThat(load(export(from), EXPORTED.withReplace(true)).problems()).isEmpty();
+    assertThat(to.document("log").json()).isEqualTo(log.json());
+  }
+
+  @Test
+  void badLinesAreNamedAndTheGoodOnesImported() {
+    to.document("taken").put("{\"id\": \"taken\", \"mine\": true}");
+    String text =
+        String.join(
+            "\r\n",
+            "\ufeff{\"id\": 1}",
+            "",
+            "{\"id\": 2,}",
+            "[1]",
+            "{\"name\": \"no id\"}",
+            "{\"id\": 1, \"again\": true}",
+            "{\"id\": \"taken\"}",
+            "{\"id\": \"\"}",
+            "{\"id\": 3, \"n\": 1e999}",
+            "{\"id\": 4, \"" + "k".repeat(200_000) + "\": 1}",
+            "{\"id\": 5}");
+    ImportResult checked = load(text, PLAIN.withCheckOnly(true));
+    assertThat(to.documents()).containsExactly("taken");
+
+    ImportResult result = load(text, PLAIN);
+
+    assertThat(result).isEqualTo(checked);
+    assertThat(result.problems())
+        .map(ImportResult.Problem::line)
+        .containsExactly(3L, 4L, 5L, 6L, 7L, 8L, 9L, 10L);
+    assertThat(to.documents()).containsExactly("1", "5", "taken");
+    assertThat(to.document("taken").json()).contains("mine");
+    byte[] latin = "{\"id\": \"é\"}".getBytes(ISO_8859_1);
+    assertThat(to.importJsonLines(new ByteArrayInputStream(latin), PLAIN).problems().toString())
+        .contains("line=1", "not UTF-8");
+  }
+
+  @Test
+  void aDocumentThatLacksAnyLineOfItsAttachmentIsLeftOutWhole() {
+    for (String name : List.of("a", "b")) {
+      from.document(name).put("{}");
+    }
+    from.document("a").attach("photo", noise(150_000));
+    List<String> lines = export(from).lines().toList();
+    assertThat(lines).hasSize(5);
+    for (int lost = 1; lost <= 3; lost++) {
+      List<String> rest = new ArrayList<>(lines);
+      rest.remove(lost);
+      ImportResult result = load(String.join("\n", rest), EXPORTED);
+      assertThat(result.problems()).singleElement().asString().contains("line=1", "photo");
+      assertThat(to.documents()).containsExactly("b");
+    }
+    assertThat(load(lines.get(2), EXPORTED).refused()).isEqualTo(1);
+  }
+
+  @Test
+  void anImportThatIsCutOffGoesOnWhenRunAgain() {
+    String text =
+        IntStream.range(0, 600).mapToObj(i -> "{\"id\":" + i + "}\n").collect(Collectors.joining());
+    InputStream failing =
+        new InputStream() {
+          @Override
+          public int read() throws IOException {
+            throw new IOException("the stick was pulled out");
+          }
+
+          @Override
+          public int read(byte[] into, int at, int length) throws IOException {
+            return read();
+          }
+        };
+    InputStream cut =
+        new SequenceInputStream(new ByteArrayInputStream(text.getBytes(UTF_8), 0, 4000), failing);
+    assertThatThrownBy(() -> to.importJsonLines(cut, PLAIN))
+        .hasMessageContainingAll("pulled out", "line 257");
+    assertThat(load(text, PLAIN)).isEqualTo(new ImportResult(344, 256, 0, List.of()));
+  }
+
+  @Test
+  void anExportNamesWhatItCannotReadAndKeepsTheRest() {
+    from.document("a").put("{}");
+    from.document("a").attach("photo", noise(100));
+    Hash part =
+        device.core().documents().attachmentRoots(device.core(), from.id(), "a", "photo").get(0);
+    device
+        .core()
+        .run(() -> device.core().holdings().store().space(from.id()).markPartDamaged(part));
+    ByteArrayOutputStream out = new ByteArrayOutputStream();
+    ExportResult result = from.exportJsonLines(out);
+    assertThat(result.problems()).singleElement().asString().contains("'photo' of 'a'");
+    assertThat(out.toString(UTF_8)).isEqualTo("{\"name\":\"a\",\"value\":{}}\n");
+  }
+}
