@@ -25,27 +25,32 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Fetches items by id, verifies them, and stores them in the order given, each after its parts.
- * Parts are stored as they come, so an interrupted attachment resumes. Memory is bounded by the
- * intake's window.
+ * Parts are asked for as soon as their item is here, and stored as they come, so the link stays
+ * full and an interrupted attachment resumes. Memory is bounded by the intake's window.
  */
 final class Fetcher {
   private static final int GET_BYTES = 512 * 1024;
   private static final int MIN_WEIGHT = 256;
+  private static final int PARTS_PER_GET = 8;
 
-  /** Kept low, since what is on its way when a link drops must be sent again. */
-  private static final int PARTS_PER_GET = 4;
-
-  private static final int MAX_OPEN_PARTS = 2 * PARTS_PER_GET;
+  /** Later items' parts are looked up only while fewer than this wait to be asked for. */
+  private static final int PARTS_AHEAD = 64;
 
   /** An item or part to fetch. */
   static final class Want {
     final Hash id;
-    private final int weight;
     private final boolean isPart;
+    private int weight;
     private boolean settled;
     private boolean rechecked;
     private @Nullable Item item;
     private String failure = "";
+
+    /** For a part, the item that first named it. */
+    private @Nullable Want owner;
+
+    /** For an item, how many of the parts that it first named are yet to come. */
+    private int partsToCome;
 
     private Want(Hash id, int weight, boolean isPart) {
       this.id = id;
@@ -68,33 +73,39 @@ final class Fetcher {
     }
   }
 
+  /** The end of one {@link #add}. */
+  private record Mark(long items, Consumer<Boolean> reached) {}
+
   private final Intake intake;
   private final Holdings holdings;
   private final Hash space;
   private final Source source;
-  private final Consumer<Boolean> done;
+  private final Deque<Mark> marks = new ArrayDeque<>();
   private final Deque<Want> unasked = new ArrayDeque<>();
   private final Deque<Want> asked = new ArrayDeque<>();
+
+  /** Items that are here, and may have parts to ask for. */
+  private final Deque<Want> unexamined = new ArrayDeque<>();
+
   private final Deque<Want> unaskedParts = new ArrayDeque<>();
   private final Set<Hash> triedParts = new HashSet<>();
+  private final Set<Hash> awaitedParts = new HashSet<>();
 
   /** What the source has never heard of. It may have lost its disk since it listed them. */
   private final Set<Hash> unknown = new HashSet<>();
 
+  private long itemsAdded;
+  private long itemsDone;
   private long askedBytes;
   private int openParts;
   private boolean withParts = true;
   private boolean passable = true;
-  private boolean finished;
 
-  /** {@code done} is told whether the reader may move its cursor past all these items. */
-  Fetcher(Intake intake, Hash space, Source source, List<Want> wants, Consumer<Boolean> done) {
+  Fetcher(Intake intake, Hash space, Source source) {
     this.intake = intake;
     this.holdings = intake.holdings();
     this.space = space;
     this.source = source;
-    this.done = done;
-    wants.forEach(want -> (want.isPart ? unaskedParts : unasked).add(want));
   }
 
   /** Leaves records' parts alone. A bundle is never stored without its attachments. */
@@ -103,43 +114,121 @@ final class Fetcher {
     return this;
   }
 
-  void pump() {
+  /**
+   * Fetches these after all that was added before. {@code reached} is then told whether the reader
+   * may move its cursor past everything so far.
+   */
+  void add(List<Want> wants, Consumer<Boolean> reached) {
+    for (Want want : wants) {
+      if (want.isPart) {
+        queuePart(want);
+      } else {
+        unasked.add(want);
+        itemsAdded++;
+      }
+    }
+    marks.add(new Mark(itemsAdded, reached));
+    pump();
+  }
+
+  private void pump() {
     do {
       askForItems();
-    } while (storeFirst());
-    while (!unaskedParts.isEmpty() && openParts + PARTS_PER_GET <= MAX_OPEN_PARTS) {
+    } while (passMark() || storeFirst());
+    while (unaskedParts.size() < PARTS_AHEAD && !unexamined.isEmpty()) {
+      queueParts(unexamined.remove());
+    }
+    int maxOpenParts = Math.max(PARTS_PER_GET, intake.windowBytes() / 2 / Part.MAX_BYTES);
+    while (!unaskedParts.isEmpty() && openParts + PARTS_PER_GET / 2 <= maxOpenParts) {
       List<Want> batch = new ArrayList<>();
-      while (batch.size() < PARTS_PER_GET && !unaskedParts.isEmpty()) {
+      while (batch.size() < PARTS_PER_GET && openParts < maxOpenParts && !unaskedParts.isEmpty()) {
         batch.add(unaskedParts.remove());
+        openParts++;
       }
-      openParts += batch.size();
       get(batch);
     }
-    if (!finished && asked.isEmpty() && openParts == 0) {
-      finished = true;
-      done.accept(passable);
+  }
+
+  /** The last mark also waits for parts that belong to no item. */
+  private boolean passMark() {
+    Mark mark = marks.peek();
+    if (mark == null || mark.items > itemsDone || (asked.isEmpty() && !awaitedParts.isEmpty())) {
+      return false;
     }
+    marks.remove().reached.accept(passable);
+    return true;
   }
 
   private void askForItems() {
     // Waiting for half the window to drain keeps requests large.
-    if (askedBytes > intake.windowBytes() / 2) {
+    int window = intake.windowBytes();
+    if (askedBytes > window / 2) {
       return;
     }
-    while (!unasked.isEmpty() && askedBytes < intake.windowBytes()) {
+    while (!unasked.isEmpty() && askedBytes < window) {
       List<Want> batch = new ArrayList<>();
-      long limit = Math.min(askedBytes + GET_BYTES, intake.windowBytes());
+      long limit = Math.min(askedBytes + GET_BYTES, window);
       while (!unasked.isEmpty() && askedBytes < limit && batch.size() < Shipment.MAX_IDS) {
         Want want = unasked.remove();
         asked.add(want);
         askedBytes += want.weight;
-        if (!want.settled) {
+        Item here = want.item != null ? want.item : intake.setAside(space, want.id);
+        if (here != null) {
+          arrived(want, here);
+        } else {
           batch.add(want);
         }
       }
       if (!batch.isEmpty()) {
         get(batch);
       }
+    }
+  }
+
+  /** From now on the item counts for its own size, and no longer for its parts. */
+  private void arrived(Want want, Item item) {
+    want.supply(item);
+    int weight = Math.max(MIN_WEIGHT, item.encoded().length);
+    askedBytes += weight - want.weight;
+    want.weight = weight;
+    if (!item.parts().isEmpty()) {
+      unexamined.add(want);
+    }
+  }
+
+  /** Queues those of an item's missing parts that have not been tried, and returns them all. */
+  private List<Hash> queueParts(Want want) {
+    Item item = want.item;
+    List<Hash> missing;
+    try {
+      missing = item == null || stored().holds(want.id) ? List.of() : missingParts(item);
+    } catch (FormatException e) {
+      want.failure = String.valueOf(e.getMessage());
+      want.item = null;
+      return List.of();
+    }
+    for (Hash id : missing) {
+      if (!triedParts.contains(id)) {
+        Want part = Want.part(id);
+        part.owner = want;
+        want.partsToCome++;
+        queuePart(part);
+      }
+    }
+    return missing;
+  }
+
+  private List<Hash> missingParts(Item item) {
+    return holdings.missingParts(
+        space,
+        withParts || item instanceof Bundle ? intake.wantedParts(item) : List.of(),
+        (part, children) -> intake.wantedChildren(item, part, children));
+  }
+
+  private void queuePart(Want part) {
+    if (triedParts.add(part.id)) {
+      awaitedParts.add(part.id);
+      unaskedParts.add(part);
     }
   }
 
@@ -212,10 +301,14 @@ final class Fetcher {
         Part part = Part.decode(encoded);
         check(part.id().equals(want.id), "its bytes do not match its id");
         storePart(part);
+        if (want.owner != null && !part.children().isEmpty()) {
+          unexamined.addFirst(want.owner);
+        }
       } else {
         Item item = holdings.verifier().verify(space, encoded);
         check(item.id().equals(want.id), "its bytes do not match its id");
-        want.item = item;
+        arrived(want, item);
+        intake.setAside(item);
       }
     } catch (FormatException e) {
       if (encoded.length > 0 && !want.rechecked) {
@@ -228,21 +321,27 @@ final class Fetcher {
     want.settled = true;
     if (want.isPart) {
       openParts--;
+      awaitedParts.remove(want.id);
+      if (want.owner != null) {
+        want.owner.partsToCome--;
+      }
     }
   }
 
   /** Stores or gives up on the oldest item, if its turn has come. */
   private boolean storeFirst() {
     Want want = asked.peek();
-    if (want == null || !want.settled || openParts > 0 || !unaskedParts.isEmpty()) {
+    if (want == null || !want.settled || want.partsToCome > 0) {
+      return false;
+    }
+    List<Hash> missing = new ArrayList<>(queueParts(want));
+    if (!Collections.disjoint(awaitedParts, missing)) {
       return false;
     }
     Item item = want.item;
     if (item != null && !stored().holds(want.id)) {
       try {
-        if (!storeWithParts(item)) {
-          return false;
-        }
+        store(item, missing);
       } catch (FormatException e) {
         want.failure = String.valueOf(e.getMessage());
       }
@@ -255,24 +354,12 @@ final class Fetcher {
     }
     want.item = null;
     askedBytes -= asked.remove().weight;
+    itemsDone++;
     return true;
   }
 
-  /** Returns false if parts must be fetched first. */
-  private boolean storeWithParts(Item item) {
-    List<Hash> missing =
-        holdings.missingParts(
-            space,
-            withParts || item instanceof Bundle ? intake.wantedParts(item) : List.of(),
-            (part, children) -> intake.wantedChildren(item, part, children));
-    for (Hash part : missing) {
-      if (triedParts.add(part)) {
-        unaskedParts.add(Want.part(part));
-      }
-    }
-    if (!unaskedParts.isEmpty()) {
-      return false;
-    }
+  /** {@code missing} are the parts that the source could not supply. */
+  private void store(Item item, List<Hash> missing) {
     for (Hash need : item.needs()) {
       check(stored().knows(need) || intake.excuses(need), "it needs an item that was not sent");
     }
@@ -291,7 +378,6 @@ final class Fetcher {
       check(intake.giveUpOnPart(item, part), "the source has no readable copy of one of its parts");
     }
     intake.store(item);
-    return true;
   }
 
   private SpaceStore stored() {

@@ -3,6 +3,7 @@ package org.blindrelay.reconcile;
 import java.util.List;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.Item;
+import org.jspecify.annotations.Nullable;
 
 /** What differs between those who pull: a replica, a device from the cluster, one from a peer. */
 public interface Intake {
@@ -17,6 +18,14 @@ public interface Intake {
   /** Whether a bundle's parts should come along with it, unasked. */
   default boolean takesRidingParts() {
     return true;
+  }
+
+  /** Hears of a verified item that may have to wait for its turn, and could keep it meanwhile. */
+  default void setAside(Item item) {}
+
+  /** An item that an earlier pull fetched but did not live to store. */
+  default @Nullable Item setAside(Hash space, Hash id) {
+    return null;
   }
 
   default List<Hash> wantedParts(Item item) {

@@ -37,6 +37,8 @@ public final class Pull {
   /** With no cursor and no more items than this, reading a whole log beats comparing trees. */
   private static final int NEARLY_EMPTY_ITEMS = 64;
 
+  private static final int MAX_PAGES_FETCHING = 3;
+
   /** How a pull ended. */
   public enum Outcome {
     /** Everything that the source had when it last answered is here. */
@@ -79,11 +81,16 @@ public final class Pull {
   private final Intake intake;
   private final Target target;
   private final Source unguarded;
+  private final Fetcher fetcher;
   private final Consumer<Pull> done;
   private @Nullable Outcome outcome;
   private String failure = "";
   private boolean passable = true;
   private long sourceLength;
+  private int pagesFetching;
+
+  /** Where the next listing starts, if it has been put off. */
+  private @Nullable Place nextPage;
 
   /** {@code done} is called once, perhaps before the call that starts the pull returns. */
   public Pull(Intake intake, Target target, Source source, Consumer<Pull> done) {
@@ -91,6 +98,7 @@ public final class Pull {
     this.target = target;
     this.unguarded = source;
     this.done = done;
+    this.fetcher = new Fetcher(intake, target.space, this::ask);
   }
 
   /** How it ended, or null while it runs. */
@@ -153,22 +161,32 @@ public final class Pull {
         for (Hash id : target.topic == null ? ids : List.<Hash>of()) {
           end = end.then(id);
         }
-        fetchUpTo(asked, end, wants(ids, listing), listing.getMore());
+        List<Want> wants = wants(ids, listing);
+        if (wants.isEmpty() && listing.getMore() && target.topic == null && hasRoot(listing)) {
+          fetchUpTo(asked, Wire.cursor(listing.getEnd()), wants, false);
+        } else {
+          fetchUpTo(asked, end, wants, listing.getMore());
+        }
       }
       case DIVERGED -> {
         check(target.topic == null, "a listing is malformed");
         Cursor end = Wire.cursor(listing.getEnd());
         Consumer<List<Want>> fetch = wants -> fetchUpTo(asked, end, wants, false);
-        if (stored().tree().root().equals(Wire.hash(listing.getRoot()))) {
+        if (hasRoot(listing)) {
           fetch.accept(List.of());
         } else {
           new TreeWalk(intake, target.space, this::ask, end, fetch).step();
         }
       }
       case NO_GRANT, REMOVED ->
-          fetcher(wants(ids, listing), () -> end(Outcome.TURNED_AWAY)).withoutParts().pump();
+          fetcher.withoutParts().add(wants(ids, listing), all -> end(Outcome.TURNED_AWAY));
       case UNRECOGNIZED -> throw new FormatException("a listing is of an unknown kind");
     }
+  }
+
+  /** Whether the source's whole set equals this one. */
+  private boolean hasRoot(Listing listing) {
+    return stored().tree().root().equals(Wire.hash(listing.getRoot()));
   }
 
   private List<Want> wants(List<Hash> ids, Listing listing) {
@@ -194,34 +212,43 @@ public final class Pull {
     return new ArrayList<>(wants.values());
   }
 
+  /** The next page is listed while this one is fetched. */
   private void fetchUpTo(Place asked, Cursor end, List<Want> wants, boolean more) {
+    Place reached = Wire.place(end);
+    pagesFetching++;
+    nextPage = more ? reached : null;
     fetch(
         wants,
         () -> {
-          Place reached = Wire.place(end);
+          pagesFetching--;
           sourceLength = end.position();
           if (passable && !reached.equals(asked)) {
             stored().saveCursor(target.cursorKey(), end);
           }
           if (more) {
-            list(reached);
+            listAhead();
           } else {
             complete();
           }
         });
+    listAhead();
+  }
+
+  private void listAhead() {
+    Place from = nextPage;
+    if (from != null && pagesFetching < MAX_PAGES_FETCHING && outcome == null) {
+      nextPage = null;
+      list(from);
+    }
   }
 
   private void fetch(List<Want> wants, Runnable next) {
-    fetcher(wants, next).pump();
-  }
-
-  private Fetcher fetcher(List<Want> wants, Runnable next) {
-    Consumer<Boolean> fetched =
+    fetcher.add(
+        wants,
         all -> {
           passable &= all;
           next.run();
-        };
-    return new Fetcher(intake, target.space, this::ask, wants, fetched);
+        });
   }
 
   private void ask(Frame.Builder request, Consumer<Frame> replies) {

@@ -104,6 +104,10 @@ public final class Responder {
     } else if (known) {
       entries = space.log(place.getPosition(), budget.ids);
       listing.setMore(place.getPosition() + entries.size() < space.end().position());
+      if (listing.getMore()) {
+        // A reader that has it all from another source need not page through the rest.
+        listing.setRoot(Wire.bytes(space.tree().root())).setEnd(Wire.place(space.end()));
+      }
     } else {
       listing.setStatus(Listing.Status.DIVERGED).setRoot(Wire.bytes(space.tree().root()));
       return listing.setEnd(Wire.place(space.end()));

@@ -31,6 +31,9 @@ final class TreeWalk {
   /** Stops a source that invents an endless tree. */
   private static final int MAX_DIFFERENCES = 1 << 21;
 
+  /** A reply is at most about 300 KB. */
+  private static final int MAX_OPEN_REQUESTS = 8;
+
   private final Intake intake;
   private final Hash space;
   private final Source source;
@@ -38,6 +41,7 @@ final class TreeWalk {
   private final Consumer<List<Want>> done;
   private final Deque<TreePath> differing = new ArrayDeque<>(List.of(TreePath.ROOT));
   private final SortedMap<Long, Want> missing = new TreeMap<>();
+  private int openRequests;
 
   /** {@code done} gets the missing items in the source's order, which puts needs first. */
   TreeWalk(Intake intake, Hash space, Source source, Cursor upTo, Consumer<List<Want>> done) {
@@ -49,11 +53,17 @@ final class TreeWalk {
   }
 
   void step() {
-    if (differing.isEmpty()) {
+    if (differing.isEmpty() && openRequests == 0) {
       done.accept(new ArrayList<>(missing.values()));
       return;
     }
     check(differing.size() + missing.size() <= MAX_DIFFERENCES, "the two stores differ too much");
+    while (!differing.isEmpty() && openRequests < MAX_OPEN_REQUESTS) {
+      descend();
+    }
+  }
+
+  private void descend() {
     List<TreePath> paths = new ArrayList<>();
     Descend.Builder request = Descend.newBuilder().setSpace(Wire.bytes(space));
     while (!differing.isEmpty() && paths.size() < Responder.MAX_DESCENDED_PATHS) {
@@ -61,6 +71,7 @@ final class TreeWalk {
       paths.add(path);
       request.addPaths(path.code());
     }
+    openRequests++;
     source.ask(
         Frame.newBuilder().setDescend(request.setPlace(Wire.place(upTo))),
         Pull.once(reply -> compare(paths, reply.getTreeNodes().getNodesList())));
@@ -77,6 +88,7 @@ final class TreeWalk {
         compareBranch(paths.get(i), tree, Wire.hashes(nodes.get(i).getChildren()));
       }
     }
+    openRequests--;
     step();
   }
 
