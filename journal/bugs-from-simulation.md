@@ -51,9 +51,10 @@ A replica answered a stranger's offer with "all missing", so that it would learn
 took that for a loss. Two special cases, for removed members and for damaged records, had told more
 devices the truth, and 59739 was a third way in. Telling everyone the truth is the least code, but
 then an id alone would buy a fact about a space that one cannot read. Now a stranger's offer is marked
-as withheld, and the reply to bodies says which of them were new, at a byte each. Both special cases
-are gone. A device whose grant was lost still warns, since that grant is new to two replicas. A removed
-device no longer warns: its upload is refused, which it reports.
+as withheld, and the reply to bodies says which of them were new, at a byte each. A device whose
+grant was lost still warns, since that grant is new to two replicas. We removed both special cases, and
+had to put one back: a removed device whose copy of an acked item was damaged could neither show it
+nor fetch it, and never finished a sync. Removed members are told the truth.
 
 ## A notice lost without its grant
 

@@ -1,13 +1,16 @@
 package org.blindrelay.reconcile;
 
+import java.util.concurrent.Executor;
+
 /** Runs tasks one at a time, and tells the time. Protocol classes have no other thread or clock. */
-public interface Loop {
+public interface Loop extends Executor {
   /** A task that has yet to run. */
   interface Timer {
     void cancel();
   }
 
   /** Queues a task behind those already queued. May be called from any thread. */
+  @Override
   void execute(Runnable task);
 
   /** Runs a task later. Call this, and cancel its result, only from the loop's own tasks. */

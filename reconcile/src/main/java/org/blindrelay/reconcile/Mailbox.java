@@ -1,5 +1,6 @@
 package org.blindrelay.reconcile;
 
+import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
 import org.blindrelay.wire.Frame;
 
@@ -8,11 +9,11 @@ public final class Mailbox {
   /** What a frame costs in memory besides its bytes, so that a flood of small ones also counts. */
   private static final int FRAME_OVERHEAD_BYTES = 1024;
 
-  private final Loop loop;
+  private final Executor loop;
   private final long maxBytes;
   private final AtomicLong queuedBytes = new AtomicLong();
 
-  public Mailbox(Loop loop, long maxBytes) {
+  public Mailbox(Executor loop, long maxBytes) {
     this.loop = loop;
     this.maxBytes = maxBytes;
   }

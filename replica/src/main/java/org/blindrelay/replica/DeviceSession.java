@@ -1,5 +1,6 @@
 package org.blindrelay.replica;
 
+import com.google.protobuf.ByteString;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Map;
@@ -8,6 +9,7 @@ import java.util.TreeSet;
 import org.blindrelay.format.ClusterMap;
 import org.blindrelay.format.FormatException;
 import org.blindrelay.format.Hash;
+import org.blindrelay.format.LruMap;
 import org.blindrelay.format.PublicKey;
 import org.blindrelay.reconcile.Link;
 import org.blindrelay.reconcile.Loop;
@@ -31,6 +33,7 @@ final class DeviceSession implements Link.Listener {
   /** Far above the windows that a client keeps to. */
   private static final int MAX_HELD_BYTES = 8 * 1024 * 1024;
 
+  private static final int REMEMBERED_PUSHES = 64;
   private static final int MAX_HELD_FRAMES = 8192;
   private static final int LINE_FULL_RETRY_MILLIS = 5000;
 
@@ -44,6 +47,7 @@ final class DeviceSession implements Link.Listener {
   private final Set<Integer> awaited = new TreeSet<>();
   private final Set<Integer> leasing = new TreeSet<>();
   private final Set<Integer> pushing = new TreeSet<>();
+  private final Map<ByteString, Integer> pushed = new LruMap<>(REMEMBERED_PUSHES);
   private Loop.@Nullable Timer pulseTimer;
   private long number;
 
@@ -211,6 +215,9 @@ final class DeviceSession implements Link.Listener {
   }
 
   void replied(int node, Frame frame) {
+    if (frame.hasPush() && pushed.put(frame.getPush().getId(), node) != null) {
+      return; // All three replicas push each item.
+    }
     gateway.allowance(device).spend(RequestCost.ofBytes(frame), loop.nowMillis());
     send(frame.toBuilder().clearSession().clearMapVersion().setNode(node));
     awaited.remove(node);

@@ -73,18 +73,31 @@ final class Leases {
     new ArrayList<>(byNonce.getOrDefault(nonce, Set.of())).forEach(this::end);
   }
 
-  /** Runs a task once no lease stands whose answer missed this position of the space's log. */
-  void whenClear(Hash space, long position, Runnable task) {
+  /** Whether no lease stands whose answer missed this position of the space's log. */
+  boolean isClear(Hash space, long position) {
+    return missing(space, position) == null;
+  }
+
+  private @Nullable Lease missing(Hash space, long position) {
     for (Lease lease : bySpace.getOrDefault(space, Set.of())) {
       if (lease.shown.getOrDefault(space, 0L) < position) {
-        if (lease.onEnd.isEmpty()) {
-          lease.stallingSince = loop.nowMillis();
-        }
-        lease.onEnd.add(() -> whenClear(space, position, task));
-        return;
+        return lease;
       }
     }
-    task.run();
+    return null;
+  }
+
+  /** Runs a task once that position {@link #isClear}. */
+  void whenClear(Hash space, long position, Runnable task) {
+    Lease lease = missing(space, position);
+    if (lease == null) {
+      task.run();
+      return;
+    }
+    if (lease.onEnd.isEmpty()) {
+      lease.stallingSince = loop.nowMillis();
+    }
+    lease.onEnd.add(() -> whenClear(space, position, task));
   }
 
   private void end(Lease lease) {

@@ -10,7 +10,6 @@ import org.blindrelay.format.Hash;
 import org.blindrelay.format.PublicKey;
 import org.blindrelay.reconcile.Calls;
 import org.blindrelay.reconcile.Loop;
-import org.blindrelay.reconcile.Mailbox;
 import org.blindrelay.reconcile.Refused;
 import org.blindrelay.reconcile.Responder;
 import org.blindrelay.reconcile.Wire;
@@ -25,7 +24,6 @@ import org.blindrelay.wire.Refusal;
 
 /** One loop, and the replicas that run on it. They share its fsyncs, leases and background work. */
 final class Shard {
-  private static final int MAX_QUEUED_BYTES = 64 * 1024 * 1024;
   private static final int BUSY_RETRY_MILLIS = 500;
 
   /**
@@ -48,8 +46,8 @@ final class Shard {
   final Calls calls = new Calls();
   final PullQueue pulls;
   final Seats seats;
-  private final Mailbox mailbox;
   private long deviceRequests;
+  private final Lanes lanes;
 
   Shard(Host host, Loop loop, Engine engine) {
     this.host = host;
@@ -59,7 +57,7 @@ final class Shard {
     this.watchers = new Watchers(loop);
     this.pulls = new PullQueue(loop);
     this.seats = new Seats(this, host.config.map());
-    this.mailbox = new Mailbox(loop, MAX_QUEUED_BYTES);
+    this.lanes = new Lanes(loop, disk);
   }
 
   /** Publishes a report once what it claims is durable. */
@@ -78,7 +76,7 @@ final class Shard {
   void offer(Frame frame, Consumer<Frame.Builder> back) {
     Consumer<Frame.Builder> reply =
         frame.hasReplica() ? back : new MeasuredReplies(host.events, loop, frame, back);
-    if (!mailbox.offer(frame, () -> handle(frame, reply)) && !frame.hasReplica()) {
+    if (!lanes.offer(frame, () -> handle(frame, reply)) && !frame.hasReplica()) {
       reply.accept(Wire.busy("the server is overloaded", BUSY_RETRY_MILLIS));
     }
   }

@@ -78,11 +78,14 @@ final class Writes {
     }
     stored.addAllIncarnations(replica.incarnations());
     stored.setMissingItems(reported(missingItems)).setMissingParts(reported(missingParts));
-    reply.accept(refused != null ? refused.frame() : Frame.newBuilder().setStored(stored));
+    Shard shard = replica.shard;
+    Hash id = space.id();
+    boolean together = refused == null && !held.isEmpty() && shard.leases.isClear(id, lastPosition);
+    if (!together) {
+      reply.accept(refused != null ? refused.frame() : Frame.newBuilder().setStored(stored));
+    }
     if (!held.isEmpty()) {
-      Shard shard = replica.shard;
-      Hash id = space.id();
-      Runnable sign = () -> shard.refusing(this::sendReceipt, reply);
+      Runnable sign = () -> shard.refusing(() -> sendReceipt(together), reply);
       shard.leases.whenClear(id, lastPosition, () -> shard.disk.whenDurable(sign));
     }
   }
@@ -102,11 +105,14 @@ final class Writes {
     }
   }
 
-  /** Whoever is no member learns nothing from an id. It has to show the item itself. */
+  /**
+   * A stranger learns nothing from an id, and has to show the item itself. A removed member may
+   * have no sound copy left to show, and no way to get one.
+   */
   private void answerOffers() {
     if (put.getOfferedItems().isEmpty() && put.getOfferedParts().isEmpty()) {
       return;
-    } else if (!isMember()) {
+    } else if (!isMember() && holdings.access(space.id()).removalEvidence(uploader).isEmpty()) {
       stored.setWithheld(true);
       return;
     }
@@ -211,7 +217,7 @@ final class Writes {
     quota.charge(body.length);
   }
 
-  private void sendReceipt() {
+  private void sendReceipt(boolean withStored) {
     replica.requireVoting(put.getEpoch());
     Node.Config config = replica.shard.host.config();
     Receipt.Builder receipt =
@@ -220,6 +226,6 @@ final class Writes {
     receipt.addAllPlacement(replica.quorums().signedPlacement());
     Hash digest = Vouching.receiptDigest(config.map().cluster(), receipt);
     receipt.setSignature(Wire.bytes(config.signer().sign(digest)));
-    reply.accept(Frame.newBuilder().setReceipt(receipt));
+    reply.accept(Frame.newBuilder().setReceipt(withStored ? receipt.setStored(stored) : receipt));
   }
 }

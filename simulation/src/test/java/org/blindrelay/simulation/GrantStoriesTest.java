@@ -57,6 +57,24 @@ class GrantStoriesTest {
   }
 
   @Test
+  void aRemovedDeviceCanConfirmAnAckedItemByItsIdAlone() {
+    Quay quay = new Quay(HONEST);
+    Hash space = quay.found(quay.anna);
+    quay.upToDate(quay.admin);
+    quay.upToDate(quay.anna);
+    quay.edit(quay.anna, space, 1);
+    quay.loses = (from, frame) -> frame.getRead().getLeaseMs() > 0;
+    assertThat(quay.sync(quay.anna).changesSent()).isOne();
+    quay.loses = (from, frame) -> false;
+    quay.upToDate(quay.admin);
+    core(quay.admin).remove(space, quay.anna.name);
+    quay.upToDate(quay.admin);
+
+    quay.loses = (from, frame) -> isPut(frame, space);
+    assertThat(quay.upToDate(quay.anna).warnings()).isEmpty();
+  }
+
+  @Test
   void aGrantThatWasRefusedTakesItsNoticeAlongAfterARestore() {
     Quay quay = new Quay(FORGETFUL);
     Hash space = quay.found();

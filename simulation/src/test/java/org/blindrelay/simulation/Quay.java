@@ -97,7 +97,7 @@ final class Quay {
 
   void meet(Tablet one, Tablet other) {
     new Meeting(one.run()).dial(other);
-    scheduler.sleep(15 * SECOND);
+    scheduler.sleep(30 * SECOND);
   }
 
   /** Returns what takes every server back to this moment. */

@@ -8,24 +8,30 @@ import org.blindrelay.format.Bundle;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.Item;
 import org.blindrelay.store.Batch;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Takes items from the cluster during one round. One that a replica cannot supply is named and
  * passed over, so that all else still syncs, but no cursor moves past it.
  */
 final class ClusterIntake extends DeviceIntake {
+  private static final int SHARED_WINDOW_BYTES = 16 * 1024 * 1024;
+
   private record Failure(Hash space, String cause) {}
 
   final Audits audits;
   private final Tally tally;
+  private final Shelf shelf;
   private final boolean linkHasDropped;
   private final boolean metered;
   private final Map<Hash, Failure> failures = new LinkedHashMap<>();
+  private int windowBytes = SHARED_WINDOW_BYTES;
 
-  ClusterIntake(SyncHost host, Tally tally, Audits audits, boolean linkHasDropped) {
+  ClusterIntake(SyncHost host, Findings findings, boolean linkHasDropped) {
     super(host);
-    this.audits = audits;
-    this.tally = tally;
+    this.audits = findings.audits;
+    this.tally = findings.tally;
+    this.shelf = findings.shelf;
     this.linkHasDropped = linkHasDropped;
     this.metered = host.following().coverage().isMetered();
   }
@@ -54,7 +60,28 @@ final class ClusterIntake extends DeviceIntake {
       }
     }
     holdings().admit(item, batch);
+    shelf.remove(item);
     tally.stored(item);
+  }
+
+  @Override
+  public void setAside(Item item) {
+    shelf.add(item);
+  }
+
+  @Override
+  public @Nullable Item setAside(Hash space, Hash id) {
+    return shelf.get(space, id);
+  }
+
+  /** Says how many spaces may be fetching at once from now on. */
+  void shareWindow(int spaces) {
+    windowBytes = SHARED_WINDOW_BYTES / Math.max(1, spaces);
+  }
+
+  @Override
+  public int windowBytes() {
+    return Math.min(super.windowBytes(), windowBytes);
   }
 
   @Override

@@ -193,12 +193,9 @@ public final class ClusterSync {
     }
 
     @Override
-    public void unfinished(Round round, boolean progressed) {
+    public void unfinished(Round round) {
       troubles.clear();
       troubles.addAll(round.troubles);
-      if (progressed) {
-        connector.madeProgress();
-      }
       if (round.troubles.isEmpty()) {
         startPass();
       } else if (round.gatewayCutOff) {

@@ -29,6 +29,7 @@ final class Connector implements Link.Listener {
   private static final int ATTEMPTS_BEFORE_SCOUTING = 5;
   private static final int MIN_RETRY_MILLIS = 25;
   private static final int MAX_RETRY_MILLIS = 500;
+  private static final int OUTAGE_FRACTION = 32;
   private static final int MIN_CHECK_MILLIS = 100;
   private static final int IDLE_CHECK_MILLIS = 1000;
   private static final int MAX_PATIENCE = 5;
@@ -36,8 +37,8 @@ final class Connector implements Link.Listener {
   /** Counted in checks rather than time, so that a pause of this device blames no gateway. */
   private static final int MAX_SILENT_CHECKS = 5;
 
-  /** TCP, TLS and the HTTP/2 settings. */
-  private static final int ROUND_TRIPS_TO_OPEN = 3;
+  /** TCP and TLS. */
+  private static final int ROUND_TRIPS_TO_OPEN = 2;
 
   interface Events {
     void connected();
@@ -71,6 +72,8 @@ final class Connector implements Link.Listener {
   private int patience;
   private int silentChecks;
   private long bytesAtCheck;
+  private long sentOnceDrained;
+  private long offlineSince;
   private long roundTripMillis;
   private long earlierBytesSent;
   private long earlierBytesReceived;
@@ -127,6 +130,7 @@ final class Connector implements Link.Listener {
   void start(Events listener) {
     events = listener;
     candidates = Gateways.inOrder(host);
+    offlineSince = loop.nowMillis();
     connect();
   }
 
@@ -166,8 +170,15 @@ final class Connector implements Link.Listener {
 
   void send(Frame.Builder frame) {
     if (link != null) {
-      link.send(frame.build());
+      Frame built = frame.build();
+      sentOnceDrained = Math.max(sentOnceDrained, link.bytesSent()) + built.getSerializedSize();
+      link.send(built);
     }
+  }
+
+  /** A little less than what waits in the link, which adds bytes of its own. */
+  long unsentBytes() {
+    return link == null ? 0 : Math.max(0, sentOnceDrained - link.bytesSent());
   }
 
   private void connect() {
@@ -209,15 +220,16 @@ final class Connector implements Link.Listener {
       link.abort();
       retire(link);
       link = null;
-      failed("node " + gateway + ": " + reason, notEnrolled);
+      offlineSince = loop.nowMillis();
+      failed("node " + gateway + ": " + reason, notEnrolled, MAX_RETRY_MILLIS);
     }
   }
 
-  private void failed(String reason, boolean notEnrolled) {
+  private void failed(String reason, boolean notEnrolled, long longestWait) {
     // The replicas of the busiest space are tried back to back; after that the fault is wider.
     int waits = ++failuresInARow - ClusterMap.REPLICAS;
     long delay = waits < 0 ? 0 : (long) MIN_RETRY_MILLIS << Math.min(waits, MAX_PATIENCE);
-    after(Math.min(delay, MAX_RETRY_MILLIS), this::connect);
+    after(Math.min(delay, longestWait), this::connect);
     requireNonNull(events).lost(scout.isSearching() ? reason + Scout.ADVICE : reason, notEnrolled);
   }
 
@@ -245,6 +257,7 @@ final class Connector implements Link.Listener {
     if (attempt != null) {
       abortAttempts();
       link = opened;
+      sentOnceDrained = 0;
       gateway = attempt.node;
       dialled = candidates.indexOf(gateway) + 1;
       hedges = 0;
@@ -287,7 +300,10 @@ final class Connector implements Link.Listener {
     Attempt attempt = attempts.remove(closed);
     if (attempt != null) {
       retire(closed);
-      failed("node " + attempt.node + ": " + reason, false);
+      // Such an attempt costs little, and waiting should add only a fraction to an outage.
+      long fraction = (loop.nowMillis() - offlineSince) / OUTAGE_FRACTION;
+      long wait = Math.min(MIN_RETRY_MILLIS + fraction, MAX_RETRY_MILLIS);
+      failed("node " + attempt.node + ": " + reason, false, wait);
     } else if (closed.equals(link)) {
       drop(reason);
     }

@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
 final class Download {
   private static final int NONCE_BYTES = 16;
   private static final int MAX_ASKS_PER_READ = 256;
-  private static final int MAX_SPACES_FETCHING = 8;
+  private static final int MAX_SPACES_FETCHING = 24;
 
   interface Events {
     /** Something must be fetched, so this round cannot be the last. */
@@ -37,6 +37,7 @@ final class Download {
   }
 
   private final Round round;
+  private final ClusterIntake intake;
   private final Events events;
   private final ByteString nonce;
   private final List<SpaceDownload> spaces = new ArrayList<>();
@@ -54,6 +55,7 @@ final class Download {
       Map<Hash, List<Hash>> held,
       Events events) {
     this.round = round;
+    this.intake = intake;
     this.events = events;
     byte[] random = new byte[NONCE_BYTES];
     round.host.random().nextBytes(random);
@@ -72,11 +74,6 @@ final class Download {
 
   List<SpaceDownload> spaces() {
     return spaces;
-  }
-
-  /** Whether the signed answers were all it took, with no further request. */
-  boolean tookOneTrip() {
-    return !fetched;
   }
 
   void start(int leaseMillis, boolean watch) {
@@ -137,6 +134,7 @@ final class Download {
   }
 
   private void startReady() {
+    intake.shareWindow(Math.min(unfinished, MAX_SPACES_FETCHING));
     while (running < MAX_SPACES_FETCHING && !ready.isEmpty()) {
       running++;
       ready.remove().pullNext();
@@ -154,7 +152,7 @@ final class Download {
     running--;
     if (--unfinished == 0) {
       events.done();
-    } else if (!ready.isEmpty()) {
+    } else {
       round.soon(this::startReady);
     }
   }

@@ -17,6 +17,8 @@ final class Findings {
   /** The spaces that turned the device away in the last round. */
   final Set<Hash> closedSpaces = new LinkedHashSet<>();
 
+  final Shelf shelf = new Shelf();
+
   private final SyncHost host;
   private Set<Hash> lacking = Set.of();
 

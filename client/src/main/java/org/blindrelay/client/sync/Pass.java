@@ -6,6 +6,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.blindrelay.client.sync.Outbox.Entry;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.Notice;
@@ -36,7 +37,7 @@ final class Pass implements Download.Events {
     void late();
 
     /** Another round is needed. */
-    void unfinished(Round round, boolean progressed);
+    void unfinished(Round round);
 
     /** No further round can mend these. */
     void failed(List<String> problems);
@@ -51,9 +52,9 @@ final class Pass implements Download.Events {
   private final Set<Hash> spaces;
   private final List<Store.Damage> damage;
   private final ClusterIntake intake;
-  private final long progressBefore;
   private final Download download;
   private final Upload upload;
+  private final ReadAhead readAhead;
   private final int leaseMillis;
   private long sentAt;
   private boolean leased;
@@ -69,13 +70,20 @@ final class Pass implements Download.Events {
     this.events = events;
     this.spaces = followed();
     this.damage = findings.damageIn(spaces);
-    this.intake = new ClusterIntake(host, round.tally, findings.audits, rounds.linkHasDropped());
-    this.progressBefore = round.tally.progress;
+    this.intake = new ClusterIntake(host, findings, rounds.linkHasDropped());
     List<Entry> pending = acks.pending(false);
     Map<Hash, List<Hash>> held = acks.hints();
     findings.pushes.addTo(held);
     download = new Download(round, intake, spaces, topic, held, this);
-    upload = new Upload(round, acks, pending, rounds.pacing.receiptWaitMillis(round), this::done);
+    Set<Hash> written = new LinkedHashSet<>(spaces);
+    written.retainAll(pending.stream().map(Entry::space).collect(Collectors.toSet()));
+    readAhead =
+        new ReadAhead(
+            round,
+            listener -> new Download(round, intake, written, topic, acks.hints(), listener),
+            this::jobDone);
+    long receiptWait = rounds.pacing.receiptWaitMillis(round);
+    upload = new Upload(round, acks, pending, receiptWait, readAhead::stop);
     boolean mayBeLast = pending.isEmpty() && damage.isEmpty();
     leaseMillis = mayBeLast ? rounds.pacing.leaseMillis(round, spaces.size()) : 0;
   }
@@ -93,7 +101,7 @@ final class Pass implements Download.Events {
     round.onEnd(this::release);
     download.start(leaseMillis, watch);
     upload.start();
-    new Repairs(round, intake, this::done).start(damage);
+    new Repairs(round, intake, this::jobDone).start(damage);
     rounds.watchForStall(round, upload);
   }
 
@@ -111,6 +119,11 @@ final class Pass implements Download.Events {
 
   @Override
   public void done() {
+    readAhead.start();
+    jobDone();
+  }
+
+  private void jobDone() {
     if (--jobsLeft == 0) {
       round.soon(this::decide);
     }
@@ -127,7 +140,7 @@ final class Pass implements Download.Events {
     boolean complete = download.spaces().stream().allMatch(SpaceDownload::isComplete);
     if (settled && complete && leaseMillis > 0 && needsAudit()) {
       acks.doubtConfirmed();
-      events.unfinished(round, false);
+      events.unfinished(round);
     } else if (leased && settled && complete && findings.damageIn(spaces).isEmpty()) {
       acks.retireConfirmed();
       tryToComplete();
@@ -136,7 +149,7 @@ final class Pass implements Download.Events {
       round.tally.makeDurable();
       List<String> problems = settled ? lastingDamage() : List.of();
       if (problems.isEmpty()) {
-        events.unfinished(round, round.tally.progress != progressBefore);
+        events.unfinished(round);
       } else {
         events.failed(problems);
       }

@@ -5,6 +5,8 @@ import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.Item;
 import org.blindrelay.reconcile.Holdings;
@@ -42,6 +44,21 @@ final class PutPlan {
 
   boolean isEmpty() {
     return plain.isEmpty() && withAttachments.isEmpty();
+  }
+
+  /** The first ids of the parts, or of the items, that are yet to be sent. */
+  List<Hash> upcoming(boolean parts, int limit) {
+    return Stream.concat(plain.stream(), withAttachments.stream())
+        .filter(step -> step.isPart == parts)
+        .limit(limit)
+        .map(Step::id)
+        .collect(Collectors.toList());
+  }
+
+  /** Leaves these out, and returns whether any was yet to be sent. */
+  boolean drop(Set<Hash> ids) {
+    boolean any = plain.removeIf(step -> ids.contains(step.id));
+    return withAttachments.removeIf(step -> ids.contains(step.id)) || any;
   }
 
   /**

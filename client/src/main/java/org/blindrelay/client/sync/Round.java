@@ -74,6 +74,11 @@ final class Round {
     return loop.nowMillis();
   }
 
+  /** About how much is waiting for the link to carry it. */
+  long unsentBytes() {
+    return connector.unsentBytes();
+  }
+
   /** Sends a frame that gets no reply. */
   void tell(Frame.Builder frame) {
     connector.send(frame);

@@ -28,7 +28,8 @@ final class Rounds implements Connector.Events {
   private final Connector connector;
   private final Events events;
   private @Nullable Round current;
-  private int connections;
+  private boolean fetchedAny;
+  private boolean droppedSinceFetch;
   private long usefulFrames;
 
   Rounds(SyncHost host, Loop loop, Tally tally, Connector connector, Events events) {
@@ -51,8 +52,9 @@ final class Rounds implements Connector.Events {
     return current;
   }
 
+  /** Whether a link was lost after it had brought objects. */
   boolean linkHasDropped() {
-    return connections > 1;
+    return droppedSinceFetch;
   }
 
   /** Ends the running round, and begins another. */
@@ -72,7 +74,6 @@ final class Rounds implements Connector.Events {
 
   @Override
   public void connected() {
-    connections++;
     events.connected();
   }
 
@@ -82,24 +83,31 @@ final class Rounds implements Connector.Events {
     if (round == null) {
       return;
     }
+    long progress = tally.progress;
     try {
       if (frame.hasPulse()) {
         usefulFrames += frame.getPulse().getHolding() ? 1 : 0;
         frame.getPulse().getUnreachableList().forEach(round::unreachable);
       } else if (connector.calls.deliver(frame)) {
         usefulFrames++;
+        fetchedAny |= frame.hasObjects();
         // Parts count too, or a long attachment would look like no progress.
         tally.progress +=
             frame.hasObjects() && frame.getSerializedSize() > MIN_PROGRESS_BYTES ? 1 : 0;
       }
     } catch (FormatException e) {
       connector.drop("it sent a malformed reply: " + e.getMessage());
+      return;
+    }
+    if (tally.progress != progress) {
+      connector.madeProgress();
     }
   }
 
   @Override
   public void lost(String reason, boolean notEnrolled) {
     end();
+    droppedSinceFetch = fetchedAny;
     events.lost(reason, notEnrolled);
   }
 

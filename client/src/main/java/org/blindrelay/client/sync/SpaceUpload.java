@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import org.blindrelay.client.sync.Outbox.Entry;
 import org.blindrelay.format.Bundle;
 import org.blindrelay.format.ClusterMap;
@@ -29,6 +30,7 @@ import org.blindrelay.wire.Put;
 import org.blindrelay.wire.Receipt;
 import org.blindrelay.wire.Refusal;
 import org.blindrelay.wire.Stored;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One pass over one space's outbox: offer ids, send what the replicas lack, and collect receipts.
@@ -56,7 +58,10 @@ final class SpaceUpload {
   private final Set<Integer> rejectingNodes = new HashSet<>();
   private final Set<String> refusals = new LinkedHashSet<>();
   private final PutPlan plan;
+  private final boolean othersMayHave;
+  private @Nullable Recheck recheck;
   private boolean offering;
+  private boolean sentBodies;
 
   private boolean withheld;
   private boolean finished;
@@ -82,6 +87,7 @@ final class SpaceUpload {
             Comparator.comparing(Entry::kind)
                 .thenComparing(e -> positions.getOrDefault(e.id(), 0L)))
         .forEach(entry -> unacked.put(entry.id(), entry));
+    othersMayHave = offering;
     if (offering) {
       prepareOffers(stored, positions);
     } else {
@@ -140,21 +146,70 @@ final class SpaceUpload {
   }
 
   /** Sends one frame, and returns whether there was one to send. */
-  boolean sendNext(boolean attachmentsToo) {
-    if (finished || (offering && offers.isEmpty())) {
+  boolean sendOffer() {
+    if (finished || offers.isEmpty()) {
       return false;
     }
-    Put.Builder put = offering ? offers.remove() : newPut();
+    send(offers.remove(), List.of());
+    return true;
+  }
+
+  /** Sends one frame, and returns whether there was one to send. */
+  boolean sendBodies(boolean attachmentsToo) {
+    Put.Builder put = newPut();
     List<Hash> items = new ArrayList<>();
-    if (!offering && !plan.next(put, items, attachmentsToo)) {
+    if (finished || offering || !plan.next(put, items, attachmentsToo)) {
       return false;
     }
+    send(put.setAlone(!sentBodies), items);
+    sentBodies = true;
+    return true;
+  }
+
+  private void send(Put.Builder put, List<Hash> items) {
     Put built = put.build();
     Sent sent = new Sent(built.getSerializedSize(), offering, items);
     open.add(sent);
     upload.inFlight(sent.bytes);
-    round.calls.ask(Frame.newBuilder().setPut(built), sent::replied);
-    return true;
+    round.calls.ask(
+        Frame.newBuilder().setPut(built),
+        reply -> replied(reply, stored -> sent.stored(reply.getNode(), stored)));
+  }
+
+  /** Asks whether a shipmate has meanwhile sent what is next in line. */
+  void recheck() {
+    if (finished || !othersMayHave || plan.isEmpty() || (recheck != null && !recheck.isOver())) {
+      return;
+    }
+    Put.Builder offer = newPut();
+    Recheck asked = new Recheck(plan, offer, this::areQuorum);
+    recheck = asked;
+    round.calls.ask(
+        Frame.newBuilder().setPut(offer),
+        reply ->
+            replied(
+                reply,
+                stored -> {
+                  if (asked.replied(reply.getNode(), stored)) {
+                    awaitReceiptsIfAllSent();
+                  }
+                }));
+  }
+
+  private void replied(Frame reply, Consumer<Stored> onStored) {
+    int node = reply.getNode();
+    if (finished || !replicas.contains(node)) {
+      return;
+    }
+    Receipt receipt = reply.getReceipt();
+    if (reply.hasRefusal()) {
+      refused(node, reply.getRefusal());
+    } else if (reply.hasStored() || receipt.hasStored()) {
+      onStored.accept(reply.hasStored() ? reply.getStored() : receipt.getStored());
+    }
+    if (!finished && Wire.hashes(receipt.getIds()).stream().anyMatch(unacked::containsKey)) {
+      receipt(node, receipt.toBuilder().clearStored().build());
+    }
   }
 
   /** One Put, until a quorum has said what they stored. */
@@ -173,22 +228,8 @@ final class SpaceUpload {
       this.bytes = bytes;
     }
 
-    void replied(Frame reply) {
-      int node = reply.getNode();
-      if (finished || !replicas.contains(node)) {
-        return;
-      }
-      if (reply.hasReceipt()) {
-        receipt(node, reply.getReceipt());
-      } else if (reply.hasRefusal()) {
-        refused(node, reply.getRefusal());
-      } else if (!isOffer || open.contains(this)) {
-        stored(node, reply.getStored());
-      }
-    }
-
-    private void stored(int node, Stored stored) {
-      if (!replied.add(node)) {
+    void stored(int node, Stored stored) {
+      if ((isOffer && !open.contains(this)) || !replied.add(node)) {
         return;
       }
       Vote vote = new Vote(replicas.indexOf(node), stored.getIncarnationsList());

@@ -6,17 +6,29 @@ import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import org.blindrelay.client.sync.Outbox.Entry;
 import org.blindrelay.format.Hash;
 
 /**
  * One round's attempt to get outbox entries acked, across spaces, within one window of bytes.
  * Notices go first and alone: a grant that was acked before its notice could be missed by a sync.
+ *
+ * <p>Little is left waiting in the link. So the download's requests are not held up, and a body
+ * that a shipmate sends meanwhile can still be left out.
  */
 final class Upload {
-  /** Enough to fill a mobile link, and little to send again when it drops. */
-  private static final int WINDOW_BYTES = 640 * 1024;
+  /** Enough to go on sending while the replies wait behind a download. */
+  private static final int WINDOW_BYTES = 2 * 1024 * 1024;
 
+  /** What may wait in the link at first. It doubles whenever the link has run dry. */
+  private static final int SLOW_QUEUE_BYTES = 64 * 1024;
+
+  private static final int FAST_QUEUE_BYTES = 512 * 1024;
+  private static final int FAST_ROUND_TRIP_MILLIS = 20;
+  private static final int MIN_POLL_MILLIS = 10;
+  private static final int POLLS_PER_ROUND_TRIP = 8;
+  private static final int RECHECK_MILLIS = 200;
   private static final int MAX_SPACES_AT_ONCE = 128;
 
   final Round round;
@@ -28,6 +40,9 @@ final class Upload {
   private final List<SpaceUpload> active = new ArrayList<>();
   private int inboxesLeft;
   private long bytesInFlight;
+  private int queueBytes;
+  private long recheckAt;
+  private boolean polling;
   private boolean allAcked = true;
   private boolean pumpQueued;
   private boolean finished;
@@ -45,6 +60,9 @@ final class Upload {
       (isInbox(group) ? inboxes : spaces).add(group);
     }
     inboxesLeft = inboxes.size();
+    queueBytes =
+        round.roundTripMillis < FAST_ROUND_TRIP_MILLIS ? FAST_QUEUE_BYTES : SLOW_QUEUE_BYTES;
+    recheckAt = round.nowMillis() + round.roundTripMillis + RECHECK_MILLIS;
   }
 
   private static boolean isInbox(List<Entry> group) {
@@ -71,18 +89,45 @@ final class Upload {
       List<Entry> group = waiting.remove();
       active.add(new SpaceUpload(this, group, isInbox(group)));
     }
-    for (boolean withAttachments : new boolean[] {false, true}) {
-      for (SpaceUpload space : new ArrayList<>(active)) {
-        boolean more = true;
-        while (more && bytesInFlight < WINDOW_BYTES) {
-          more = space.sendNext(withAttachments);
-        }
-      }
-    }
+    send(SpaceUpload::sendOffer);
+    send(space -> space.sendBodies(false));
+    send(space -> space.sendBodies(true));
     if (active.isEmpty() && inboxes.isEmpty() && spaces.isEmpty() && !finished) {
       finished = true;
       done.run();
     }
+  }
+
+  /** {@code step} sends one frame, and says whether there was one. */
+  private void send(Predicate<SpaceUpload> step) {
+    for (SpaceUpload space : new ArrayList<>(active)) {
+      boolean more = true;
+      while (more && bytesInFlight < WINDOW_BYTES && linkHasRoom()) {
+        more = step.test(space);
+      }
+    }
+  }
+
+  /** If not, it looks again soon: a link does not say when it has drained. */
+  private boolean linkHasRoom() {
+    boolean room = round.unsentBytes() < queueBytes;
+    if (!room && !polling) {
+      polling = true;
+      long millis = Math.max(MIN_POLL_MILLIS, round.roundTripMillis / POLLS_PER_ROUND_TRIP);
+      round.after(millis, this::poll);
+    }
+    return room;
+  }
+
+  private void poll() {
+    polling = false;
+    if (round.unsentBytes() == 0) {
+      queueBytes = Math.min(2 * queueBytes, WINDOW_BYTES);
+    } else if (round.nowMillis() >= recheckAt) {
+      recheckAt = round.nowMillis() + RECHECK_MILLIS;
+      active.forEach(SpaceUpload::recheck);
+    }
+    pump();
   }
 
   /** Bytes were sent or, if negative, accounted for. */

@@ -25,6 +25,7 @@ public final class Socket implements Link {
   private boolean open;
   private boolean closed;
   private long lastArrival;
+  private long drainedAt;
   private long bytesSent;
   private long bytesReceived;
 
@@ -87,6 +88,7 @@ public final class Socket implements Link {
       return;
     }
     bytesSent += frame.getSerializedSize();
+    drainedAt = Math.max(drainedAt, scheduler.now()) + frame.getSerializedSize() / BYTES_PER_MICRO;
     scheduler.mix(frame.toByteString().hashCode());
     List<Frame> frames = List.of(frame);
     for (Network.Tap tap : network.taps) {
@@ -183,7 +185,7 @@ public final class Socket implements Link {
 
   @Override
   public long bytesSent() {
-    return bytesSent;
+    return bytesSent - Math.max(0, drainedAt - scheduler.now()) * BYTES_PER_MICRO;
   }
 
   @Override

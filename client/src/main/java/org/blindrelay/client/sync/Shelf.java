@@ -1,0 +1,34 @@
+package org.blindrelay.client.sync;
+
+import java.util.HashMap;
+import java.util.Map;
+import org.blindrelay.format.Hash;
+import org.blindrelay.format.Item;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Verified items that wait for attachments, their own or an earlier item's. They are kept for the
+ * whole sync, while there is room, so that a dropped link does not lose them.
+ */
+final class Shelf {
+  private static final int MAX_BYTES = 8 * 1024 * 1024;
+
+  private final Map<Hash, Item> items = new HashMap<>();
+  private long bytes;
+
+  void add(Item item) {
+    if (bytes < MAX_BYTES && items.putIfAbsent(item.id(), item) == null) {
+      bytes += item.encoded().length;
+    }
+  }
+
+  void remove(Item item) {
+    Item removed = items.remove(item.id());
+    bytes -= removed == null ? 0 : removed.encoded().length;
+  }
+
+  @Nullable Item get(Hash space, Hash id) {
+    Item item = items.get(id);
+    return item != null && item.space().equals(space) ? item : null;
+  }
+}

@@ -1,0 +1,84 @@
+package org.blindrelay.replica;
+
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import org.blindrelay.reconcile.Loop;
+import org.blindrelay.reconcile.Mailbox;
+import org.blindrelay.wire.Frame;
+
+/**
+ * The two ways into a shard. A live edit, and the leased round that ends a sync, overtake the bulk
+ * that is queued, and have an fsync of their own. The bulk runs in between, so neither starves.
+ */
+final class Lanes {
+  private static final int MAX_BULK_BYTES = 64 * 1024 * 1024;
+  private static final int MAX_URGENT_BYTES = 16 * 1024 * 1024;
+  private static final int MAX_URGENT_PUT_BYTES = 16 * 1024;
+
+  /** Bounds what the extra fsyncs can take from the bulk. */
+  private static final int BULK_TURN_MILLIS = 8;
+
+  private static final int MAX_OVERTAKING = 64;
+
+  private final Loop loop;
+  private final GroupCommit disk;
+  private final Mailbox bulk;
+  private final Mailbox urgent;
+  private final Queue<Runnable> urgentTasks = new ConcurrentLinkedQueue<>();
+  private long nextTurnAt = Long.MIN_VALUE;
+
+  Lanes(Loop loop, GroupCommit disk) {
+    this.loop = loop;
+    this.disk = disk;
+    this.bulk = new Mailbox(loop, MAX_BULK_BYTES);
+    this.urgent = new Mailbox(this::queueUrgent, MAX_URGENT_BYTES);
+  }
+
+  /** Queues the task that handles a frame, or returns false if there is no room. Thread-safe. */
+  boolean offer(Frame frame, Runnable task) {
+    if (isUrgent(frame)) {
+      return urgent.offer(frame, task);
+    }
+    return bulk.offer(
+        frame,
+        () -> {
+          giveWay();
+          task.run();
+        });
+  }
+
+  /** A read that watches or leases keeps its order with the release that undoes it. */
+  private static boolean isUrgent(Frame frame) {
+    return frame.hasRelease()
+        || frame.getRead().getLeaseMs() > 0
+        || frame.getRead().getWatch()
+        || (frame.getPut().getAlone() && frame.getSerializedSize() <= MAX_URGENT_PUT_BYTES);
+  }
+
+  private void queueUrgent(Runnable task) {
+    urgentTasks.add(task);
+    loop.execute(this::runUrgent);
+  }
+
+  private boolean runUrgent() {
+    Runnable task = urgentTasks.poll();
+    if (task != null) {
+      task.run();
+    }
+    return task != null;
+  }
+
+  private void giveWay() {
+    if (loop.nowMillis() < nextTurnAt) {
+      return;
+    }
+    int ran = 0;
+    while (ran < MAX_OVERTAKING && runUrgent()) {
+      ran++;
+    }
+    if (ran > 0) {
+      disk.sync();
+      nextTurnAt = loop.nowMillis() + BULK_TURN_MILLIS;
+    }
+  }
+}
