@@ -54,6 +54,7 @@ public final class Device implements AutoCloseable {
     this.home = home;
     this.core = core;
     this.options = options;
+    core.setPlatform(options.platform);
     this.housekeeper = new Housekeeper(core, this::syncer);
     this.queries = new Queries(core);
   }
@@ -127,7 +128,8 @@ public final class Device implements AutoCloseable {
       boolean create,
       BiFunction<Engine, Random, Core> load) {
     Random random = new SecureRandom();
-    DeviceHome.Mode mode = new DeviceHome.Mode(create, options.fsync, options.lockWait);
+    DeviceHome.Mode mode =
+        new DeviceHome.Mode(create, options.fsync, options.lockWait, options.platform);
     return load(DeviceHome.open(directory, unlock.lock, mode, random), options, random, load);
   }
 

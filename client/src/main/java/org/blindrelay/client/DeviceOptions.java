@@ -8,19 +8,25 @@ import org.jspecify.annotations.Nullable;
 /** How to open a device. Immutable; the defaults are the safe choice. */
 public final class DeviceOptions {
   private static final DeviceOptions DEFAULTS =
-      new DeviceOptions(null, Integer.MAX_VALUE, true, Duration.ofSeconds(5));
+      new DeviceOptions(null, Integer.MAX_VALUE, true, Duration.ofSeconds(5), null);
 
   final @Nullable SocketFactory sockets;
   final int bundleLimit;
   final boolean fsync;
   final Duration lockWait;
+  final @Nullable Platform platform;
 
   private DeviceOptions(
-      @Nullable SocketFactory sockets, int bundleLimit, boolean fsync, Duration lockWait) {
+      @Nullable SocketFactory sockets,
+      int bundleLimit,
+      boolean fsync,
+      Duration lockWait,
+      @Nullable Platform platform) {
     this.sockets = sockets;
     this.bundleLimit = bundleLimit;
     this.fsync = fsync;
     this.lockWait = lockWait;
+    this.platform = platform;
   }
 
   public static DeviceOptions defaults() {
@@ -29,7 +35,12 @@ public final class DeviceOptions {
 
   /** Makes outgoing connections with this factory, for instance to bind them to one network. */
   public DeviceOptions withSocketFactory(SocketFactory factory) {
-    return new DeviceOptions(factory, bundleLimit, fsync, lockWait);
+    return new DeviceOptions(factory, bundleLimit, fsync, lockWait, platform);
+  }
+
+  /** Takes the store and the clock from another system than a plain JVM. */
+  public DeviceOptions withPlatform(Platform other) {
+    return new DeviceOptions(sockets, bundleLimit, fsync, lockWait, other);
   }
 
   /** Signs at most this many changes together. By default only a bundle's size limits it. */
@@ -37,16 +48,16 @@ public final class DeviceOptions {
     if (changes < 1) {
       throw new BlindrelayException("A bundle limit must be at least 1 change.");
     }
-    return new DeviceOptions(sockets, changes, fsync, lockWait);
+    return new DeviceOptions(sockets, changes, fsync, lockWait, platform);
   }
 
   /** Skips fsync, so that a power cut can lose edits. Only for building test data. */
   public DeviceOptions withoutFsync() {
-    return new DeviceOptions(sockets, bundleLimit, false, lockWait);
+    return new DeviceOptions(sockets, bundleLimit, false, lockWait, platform);
   }
 
   /** How long to wait for another process to close the device. The default is 5 seconds. */
   public DeviceOptions withLockWait(Duration wait) {
-    return new DeviceOptions(sockets, bundleLimit, fsync, wait);
+    return new DeviceOptions(sockets, bundleLimit, fsync, wait, platform);
   }
 }

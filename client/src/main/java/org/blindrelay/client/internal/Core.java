@@ -11,6 +11,7 @@ import org.blindrelay.access.DeviceKeys;
 import org.blindrelay.access.Organization;
 import org.blindrelay.access.Role;
 import org.blindrelay.client.DeviceStatus;
+import org.blindrelay.client.Platform;
 import org.blindrelay.client.documents.Documents;
 import org.blindrelay.client.sync.Following;
 import org.blindrelay.client.sync.Outbox;
@@ -53,6 +54,7 @@ public final class Core implements SyncHost {
   private boolean stale;
 
   private boolean closed;
+  private volatile @Nullable Platform platform;
 
   private Core(LazySyncEngine engine, Identity identity, Random random, int bundleLimit) {
     this.engine = engine;
@@ -280,6 +282,15 @@ public final class Core implements SyncHost {
       engine.write(Identity.putCluster(new Batch(), ClusterMapJson.print(other)));
       map = other;
     }
+  }
+
+  public void setPlatform(@Nullable Platform now) {
+    platform = now;
+  }
+
+  @Override
+  public @Nullable Platform platform() {
+    return platform;
   }
 
   @Override

@@ -5,12 +5,14 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Random;
+import org.blindrelay.client.Platform;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.secrets.ContentKey;
 import org.blindrelay.secrets.KeyLock;
 import org.blindrelay.store.Engine;
 import org.blindrelay.store.StoreException;
 import org.blindrelay.store.sqlite.SqliteEngine;
+import org.jspecify.annotations.Nullable;
 
 /** A device's directory, locked and unlocked: its key file and its encrypted store. */
 public final class DeviceHome implements AutoCloseable {
@@ -21,7 +23,8 @@ public final class DeviceHome implements AutoCloseable {
    *
    * @param create whether to start a store if there is none
    */
-  public record Mode(boolean create, boolean fsync, Duration lockWait) {}
+  public record Mode(
+      boolean create, boolean fsync, Duration lockWait, @Nullable Platform platform) {}
 
   /** Finds the store key, once the directory is locked. */
   private interface KeySource {
@@ -40,7 +43,11 @@ public final class DeviceHome implements AutoCloseable {
     this.lock = HomeLock.acquire(directory, mode.lockWait);
     try {
       this.storeKey = key.get();
-      Engine file = SqliteEngine.open(directory.resolve(STORE_FILE), mode.fsync);
+      Path path = directory.resolve(STORE_FILE);
+      Engine file =
+          mode.platform == null
+              ? SqliteEngine.open(path, mode.fsync)
+              : mode.platform.openStore(path, mode.fsync);
       this.engine = new EncryptedEngine(file, storeKey, random);
     } catch (IOException | RuntimeException e) {
       lock.close();

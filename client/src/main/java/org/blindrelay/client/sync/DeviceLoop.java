@@ -45,7 +45,7 @@ final class DeviceLoop implements Loop {
     }
   }
 
-  private final LeaseClock clock = new LeaseClock();
+  private final LeaseClock clock;
   private final SyncHost host;
   private final BlockingQueue<Runnable> tasks = new LinkedBlockingQueue<>();
   private final PriorityQueue<Scheduled> timers =
@@ -59,6 +59,7 @@ final class DeviceLoop implements Loop {
 
   DeviceLoop(SyncHost host) {
     this.host = host;
+    this.clock = new LeaseClock(host.platform());
     this.coverage = host.following().coverage();
     this.coverageVersion = coverage.version();
   }

@@ -1,6 +1,8 @@
 package org.blindrelay.client.sync;
 
 import java.time.Instant;
+import org.blindrelay.client.Platform;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A clock for leases. {@link System#nanoTime} stops while a tablet sleeps, and the wall clock can
@@ -13,12 +15,21 @@ final class LeaseClock {
 
   private static final long NANOS_PER_MILLI = 1_000_000;
 
+  private final @Nullable Platform platform;
   private ClusterSync.Moment last = read();
   private long offsetMillis = offset(last);
   private long sleptMillis;
 
+  /** A platform's own clock counts sleep, and needs none of this. */
+  LeaseClock(@Nullable Platform platform) {
+    this.platform = platform;
+  }
+
   long nowMillis() {
     last = read();
+    if (platform != null) {
+      return platform.elapsedMillis();
+    }
     long jump = offset(last) - offsetMillis;
     if (Math.abs(jump) >= MIN_JUMP_MILLIS) {
       sleptMillis += Math.max(0, jump);

@@ -3,10 +3,12 @@ package org.blindrelay.client.sync;
 import java.util.List;
 import java.util.Random;
 import java.util.function.Supplier;
+import org.blindrelay.client.Platform;
 import org.blindrelay.format.ClusterMap;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.Signer;
 import org.blindrelay.reconcile.Holdings;
+import org.jspecify.annotations.Nullable;
 
 /** What a sync needs from its device. The other methods are called inside {@link #transact}. */
 public interface SyncHost {
@@ -36,6 +38,9 @@ public interface SyncHost {
   void adopt(ClusterMap other);
 
   Random random();
+
+  /** Whose clock to use, if not the JVM's. It needs no lock. */
+  @Nullable Platform platform();
 
   /** Puts every unsealed change in a bundle, and so in the outbox. */
   void seal();

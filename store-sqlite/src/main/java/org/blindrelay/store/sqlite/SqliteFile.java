@@ -1,5 +1,8 @@
 package org.blindrelay.store.sqlite;
 
+import static org.blindrelay.store.sqlite.SqliteSchema.LOG_BYTES;
+import static org.blindrelay.store.sqlite.SqliteSchema.PAGE_BYTES;
+
 import java.io.File;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -7,19 +10,14 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.Properties;
-import org.blindrelay.store.Engine.Table;
 import org.blindrelay.store.NativeLibraries;
 import org.sqlite.JDBC;
 import org.sqlite.SQLiteErrorCode;
 import org.sqlite.SQLiteJDBCLoader;
 import org.sqlite.util.LibraryLoaderUtil;
 
-/** The file's settings and schema, and its errors in a user's words. */
+/** Opens and shrinks the file through JDBC. */
 final class SqliteFile {
-  private static final int SCHEMA_VERSION = 1;
-  private static final int PAGE_BYTES = 16_384;
-  private static final int LOG_BYTES = 8 << 20;
-  private static final int CACHE_KIB = 8192;
   private static final int LOCK_WAIT_MILLIS = 1000;
 
   static {
@@ -43,22 +41,14 @@ final class SqliteFile {
     settings.setProperty("jdbc.get_generated_keys", "false");
     Connection connection = JDBC.createConnection("jdbc:sqlite:" + file.toUri(), settings);
     try (Statement sql = connection.createStatement()) {
-      // Before the first read, so that the log's index lives in memory and not in a third file.
-      sql.executeUpdate("PRAGMA locking_mode = EXCLUSIVE; PRAGMA page_size = " + PAGE_BYTES);
+      sql.executeUpdate(SqliteSchema.LOCK);
       if (number(sql, "page_count") == 0) {
-        sql.executeUpdate("PRAGMA auto_vacuum = INCREMENTAL");
+        sql.executeUpdate(String.join(";", SqliteSchema.PAGES));
       }
-      sql.executeUpdate("PRAGMA synchronous = " + (fsync ? "FULL" : "OFF"));
-      sql.executeUpdate(
-          "PRAGMA fullfsync = ON; PRAGMA journal_mode = WAL; PRAGMA temp_store = MEMORY"
-              // Erased spaces and keys must not linger in free pages.
-              + "; PRAGMA secure_delete = ON"
-              + ("; PRAGMA cache_size = -" + CACHE_KIB)
-              + ("; PRAGMA wal_autocheckpoint = " + LOG_BYTES / PAGE_BYTES)
-              + ("; PRAGMA journal_size_limit = " + 2 * LOG_BYTES));
+      sql.executeUpdate(String.join(";", SqliteSchema.settings(fsync)));
       if (recovering) {
         // The last process may have died between writing a commit and fsyncing it.
-        sql.executeUpdate("PRAGMA wal_checkpoint(TRUNCATE)");
+        sql.executeUpdate(SqliteSchema.EMPTY_LOG);
       }
       ensureSchema(sql);
       connection.setAutoCommit(false);
@@ -78,13 +68,13 @@ final class SqliteFile {
       long free = number(sql, "freelist_count");
       if (number(sql, "auto_vacuum") != 0) {
         for (int step = LOG_BYTES / PAGE_BYTES; free > 0; free -= step) {
-          sql.executeUpdate("PRAGMA incremental_vacuum(" + step + ")");
+          sql.executeUpdate(SqliteSchema.SHRINK);
         }
       } else if (usableBytes > 2 * (number(sql, "page_count") - free) * PAGE_BYTES + LOG_BYTES) {
         sql.executeUpdate("PRAGMA auto_vacuum = INCREMENTAL; PRAGMA temp_store = FILE; VACUUM");
         sql.executeUpdate("PRAGMA temp_store = MEMORY");
       }
-      sql.executeUpdate("PRAGMA wal_checkpoint(TRUNCATE)");
+      sql.executeUpdate(SqliteSchema.EMPTY_LOG);
     } finally {
       connection.setAutoCommit(false);
     }
@@ -96,41 +86,30 @@ final class SqliteFile {
     }
   }
 
-  static String nameOf(Table table) {
-    return switch (table) {
-      case INDEX -> "indexes";
-      case BODIES -> "bodies";
-      case PRIVATE -> "private";
-    };
-  }
-
   static boolean is(SQLException e, SQLiteErrorCode code) {
     return (e.getErrorCode() & 0xff) == code.code;
   }
 
   static String explain(Path file, SQLException e) {
+    return trouble(e).explain(file, e.getMessage());
+  }
+
+  private static SqliteTrouble trouble(SQLException e) {
     if (is(e, SQLiteErrorCode.SQLITE_BUSY)) {
-      return "the store " + file + " is open elsewhere; close that program or wait for it to end";
+      return SqliteTrouble.BUSY;
     } else if (is(e, SQLiteErrorCode.SQLITE_FULL)) {
-      return "the disk that holds " + file + " is full; free some space and try again";
-    } else if (is(e, SQLiteErrorCode.SQLITE_CORRUPT) || is(e, SQLiteErrorCode.SQLITE_NOTADB)) {
-      return "the store " + file + " is damaged; restore it, or enrol this device anew";
+      return SqliteTrouble.FULL;
     }
-    return "cannot use the store " + file + " (" + e.getMessage() + "); check its disk";
+    return is(e, SQLiteErrorCode.SQLITE_CORRUPT) || is(e, SQLiteErrorCode.SQLITE_NOTADB)
+        ? SqliteTrouble.DAMAGED
+        : SqliteTrouble.OTHER;
   }
 
   private static void ensureSchema(Statement sql) throws SQLException {
     long version = number(sql, "user_version");
     if (version == 0) {
-      sql.executeUpdate("BEGIN");
-      for (Table table : Table.values()) {
-        // Large rows stay out of the key's tree, where they would leave few keys to a page.
-        sql.executeUpdate(
-            ("CREATE TABLE " + nameOf(table) + " (k BLOB NOT NULL PRIMARY KEY, v BLOB NOT NULL)")
-                + (table == Table.INDEX ? " WITHOUT ROWID" : ""));
-      }
-      sql.executeUpdate("PRAGMA user_version = " + SCHEMA_VERSION + "; COMMIT");
-    } else if (version != SCHEMA_VERSION) {
+      sql.executeUpdate("BEGIN;" + String.join(";", SqliteSchema.tables()) + "; COMMIT");
+    } else if (version != SqliteSchema.VERSION) {
       throw new SQLException("it was written by a newer version of this program");
     }
   }

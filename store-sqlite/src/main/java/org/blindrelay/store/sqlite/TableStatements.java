@@ -25,7 +25,7 @@ final class TableStatements {
 
   TableStatements(Connection connection, Table table) {
     this.connection = connection;
-    this.name = SqliteFile.nameOf(table);
+    this.name = SqliteSchema.nameOf(table);
   }
 
   PreparedStatement get() throws SQLException {

@@ -1,0 +1,71 @@
+package org.blindrelay.client.internal;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.blindrelay.access.Role;
+import org.blindrelay.format.Hash;
+import org.blindrelay.format.Item;
+import org.blindrelay.format.Part;
+import org.blindrelay.store.Batch;
+import org.blindrelay.store.ForwardingEngine;
+import org.blindrelay.store.MemoryEngine;
+import org.blindrelay.store.SpaceStore;
+import org.junit.jupiter.api.Test;
+
+class FreeingTest {
+  private final Office office = new Office(1);
+  private final Hash space = office.space;
+
+  @Test
+  void aCrashAfterAnyWriteLeavesOnlyGapsThatASyncWouldFill() {
+    MemoryEngine disk = new MemoryEngine();
+    List<MemoryEngine> crashes = new ArrayList<>();
+    ForwardingEngine recording =
+        new ForwardingEngine(disk) {
+          @Override
+          public void write(Batch batch) {
+            super.write(batch);
+            disk.sync();
+            crashes.add(disk.copy());
+          }
+        };
+    Core tablet = Core.request(recording, office.fork(), Office.BUNDLE_LIMIT, "tablet");
+    tablet.join(office.admin.enroll(tablet.enrolmentRequest()));
+    office.admin.grant(space, Map.of("tablet", Role.WRITER));
+    office.write(office.admin, "hull");
+    office.report(office.admin).attach("photo", new byte[150_000]);
+    office.carry(office.admin, tablet);
+    List<Item> items = Office.items(office.admin, space);
+    Item withPhoto = items.get(items.size() - 1);
+    withPhoto
+        .parts()
+        .forEach(id -> stored(tablet).addPart(Part.decode(stored(office.admin).part(id))));
+    stored(tablet).saveCursor(office.admin.identity().id(), stored(office.admin).end());
+
+    crashes.clear();
+    tablet.run(() -> new Freeing(tablet.workspace(), space).run());
+    assertThat(office.fields(tablet)).isEmpty();
+    assertThat(crashes).hasSizeGreaterThan(8);
+    for (MemoryEngine crashed : crashes) {
+      Core device = Core.open(crashed, office.fork(), Office.BUNDLE_LIMIT);
+      assertThat(device.following().coverage().isFollowed(space)).isFalse();
+      device.keyring().setFollowed(space, true);
+      if (!stored(device).holds(withPhoto.id())) {
+        assertThat(stored(device).cursor(office.admin.identity().id())).isNull();
+      } else if (!device.holdings().missingParts(withPhoto).isEmpty()) {
+        assertThat(device.following().coverage().bareAfter(null, 9)).hasSize(1);
+      }
+      office.carry(office.admin, device);
+      assertThat(device.spaceId("aurora")).isEqualTo(space);
+      office.write(device, "deck");
+      assertThat(office.fields(device)).containsExactlyInAnyOrder("hull", "deck");
+    }
+  }
+
+  private SpaceStore stored(Core device) {
+    return device.holdings().store().space(space);
+  }
+}

@@ -1,0 +1,62 @@
+package org.blindrelay.store.sqlite;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.blindrelay.store.Engine.Table;
+
+/** The file's layout and settings, whichever driver opens it. Each string is one statement. */
+public final class SqliteSchema {
+  public static final int VERSION = 1;
+  public static final int PAGE_BYTES = 16_384;
+  public static final int LOG_BYTES = 8 << 20;
+
+  /** Takes the lock before the first read, so that the log's index needs no third file. */
+  public static final String LOCK = "PRAGMA locking_mode = EXCLUSIVE";
+
+  /** For a file without tables. */
+  public static final List<String> PAGES =
+      List.of("PRAGMA page_size = " + PAGE_BYTES, "PRAGMA auto_vacuum = INCREMENTAL");
+
+  /** Gives back as many free pages as fit in the log. */
+  public static final String SHRINK = "PRAGMA incremental_vacuum(" + LOG_BYTES / PAGE_BYTES + ")";
+
+  public static final String EMPTY_LOG = "PRAGMA wal_checkpoint(TRUNCATE)";
+
+  private static final int CACHE_KIB = 8192;
+
+  private SqliteSchema() {}
+
+  public static List<String> settings(boolean fsync) {
+    return List.of(
+        "PRAGMA synchronous = " + (fsync ? "FULL" : "OFF"),
+        "PRAGMA fullfsync = ON",
+        "PRAGMA journal_mode = WAL",
+        "PRAGMA temp_store = MEMORY",
+        // Erased spaces and keys must not linger in free pages.
+        "PRAGMA secure_delete = ON",
+        "PRAGMA cache_size = -" + CACHE_KIB,
+        "PRAGMA wal_autocheckpoint = " + LOG_BYTES / PAGE_BYTES,
+        "PRAGMA journal_size_limit = " + 2 * LOG_BYTES);
+  }
+
+  /** To be run in one transaction. */
+  public static List<String> tables() {
+    List<String> statements = new ArrayList<>();
+    for (Table table : Table.values()) {
+      // Large rows stay out of the key's tree, where they would leave few keys to a page.
+      statements.add(
+          ("CREATE TABLE " + nameOf(table) + " (k BLOB NOT NULL PRIMARY KEY, v BLOB NOT NULL)")
+              + (table == Table.INDEX ? " WITHOUT ROWID" : ""));
+    }
+    statements.add("PRAGMA user_version = " + VERSION);
+    return statements;
+  }
+
+  public static String nameOf(Table table) {
+    return switch (table) {
+      case INDEX -> "indexes";
+      case BODIES -> "bodies";
+      case PRIVATE -> "private";
+    };
+  }
+}

@@ -1,0 +1,42 @@
+package org.blindrelay.store.sqlite;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.blindrelay.store.Engine.Table.BODIES;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import java.sql.Statement;
+import org.blindrelay.store.Batch;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class SqliteShrinkTest {
+  private static final byte[] GONE = {1};
+  private static final byte[] KEPT = {2};
+
+  @ParameterizedTest
+  @ValueSource(strings = {"INCREMENTAL", "NONE"})
+  void deletedRowsGiveTheirRoomBackInOlderFilesToo(String vacuum, @TempDir Path dir)
+      throws IOException, SQLException {
+    Path file = dir.resolve("store.db");
+    SqliteEngine.open(file, false).close();
+    try (Connection plain = DriverManager.getConnection("jdbc:sqlite:" + file);
+        Statement sql = plain.createStatement()) {
+      sql.executeUpdate("PRAGMA auto_vacuum = " + vacuum + "; VACUUM");
+    }
+    try (SqliteEngine engine = SqliteEngine.open(file, false)) {
+      engine.write(new Batch().put(BODIES, GONE, new byte[20 << 20]).put(BODIES, KEPT, KEPT));
+      engine.sync();
+      engine.write(new Batch().delete(BODIES, GONE));
+      engine.shrink();
+      assertThat(Files.size(file) + Files.size(dir.resolve("store.db-wal"))).isLessThan(1 << 20);
+      assertThat(engine.get(BODIES, KEPT)).isEqualTo(KEPT);
+      engine.write(new Batch().delete(BODIES, KEPT));
+    }
+  }
+}
