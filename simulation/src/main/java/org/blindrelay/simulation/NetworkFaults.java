@@ -12,6 +12,7 @@ import java.util.function.BiPredicate;
 import java.util.function.Predicate;
 import org.blindrelay.simulation.machine.Program;
 import org.blindrelay.simulation.machine.Scheduler;
+import org.blindrelay.simulation.machine.Socket;
 import org.blindrelay.simulation.machine.Weather;
 import org.blindrelay.simulation.machine.Weather.Effect;
 import org.blindrelay.wire.Frame;
@@ -37,6 +38,18 @@ final class NetworkFaults {
   NetworkFaults(World world) {
     this.world = world;
     this.dice = world.scheduler;
+    world.network.tap(this::breakOffUploads);
+  }
+
+  /**
+   * Parts arrive and their items do not, which leaves the reclaimer something to be wrong about.
+   */
+  private List<Frame> breakOffUploads(Socket from, Frame frame) {
+    if (frame.getPut().getPartsCount() == 0 || !world.isStormy() || !dice.chance(0.2)) {
+      return List.of(frame);
+    }
+    world.note("upload broken off", from.program().host());
+    return List.of(frame.toBuilder().setPut(frame.getPut().toBuilder().clearItems()).build());
   }
 
   List<Runnable> all() {

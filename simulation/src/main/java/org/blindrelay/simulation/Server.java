@@ -10,7 +10,9 @@ import java.util.Set;
 import org.blindrelay.access.Organization;
 import org.blindrelay.format.Hash;
 import org.blindrelay.reconcile.Loop;
+import org.blindrelay.replica.Measure;
 import org.blindrelay.replica.Node;
+import org.blindrelay.replica.scrub.ScrubPolicy;
 import org.blindrelay.simulation.check.Durability;
 import org.blindrelay.simulation.machine.Disk;
 import org.blindrelay.simulation.machine.Network;
@@ -164,6 +166,12 @@ final class Server implements Durability.Replica {
       Hash tlsPin = world.map.nodes().get(node()).tlsPin();
       world.network.listen(new Network.Service(program, tlsPin, node::accept));
       node.start();
+      if (world.scheduler.chance(0.5)) {
+        // So hasty that it meets uploads, pulls and repairs half way.
+        node.scrub(
+            new ScrubPolicy(
+                1 << 20, world.scheduler.between(100, 2000), world.scheduler.between(0, 500)));
+      }
     }
 
     private void guard(Runnable turn) {
@@ -194,6 +202,15 @@ final class Server implements Durability.Replica {
         world.note("replica rebuilt", Server.this);
         recovering = false;
         world.checkAckedItemsSurvive();
+      }
+    }
+
+    @Override
+    public void measured(Measure what, long amount) {
+      if (amount > 0 && what == Measure.RECLAIMED_PARTS) {
+        world.note("part reclaimed", Server.this);
+      } else if (amount > 0 && what == Measure.SCRUB_FINDS) {
+        world.note("scrub finds damage", Server.this);
       }
     }
 

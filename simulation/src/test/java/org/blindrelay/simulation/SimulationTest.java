@@ -38,6 +38,8 @@ class SimulationTest {
             "server disk full",
             "server exit on a failed write",
             "server body rots",
+            "scrub finds damage",
+            "part reclaimed",
             "old process outlives its replacement",
             "server exit when superseded",
             "replica rebuilt",
