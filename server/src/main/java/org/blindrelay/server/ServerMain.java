@@ -91,10 +91,12 @@ public final class ServerMain {
       throw notInMap(directory);
     }
     String listen = supervisor.settings().listen();
+    String monitor = supervisor.settings().monitor();
     InetSocketAddress address = Addresses.resolve(listen);
     CompletableFuture<Void> running =
         CompletableFuture.runAsync(supervisor, task -> new Thread(task, "supervisor").start());
-    try {
+    try (Monitor unusedMonitor =
+        monitor == null ? null : new Monitor(monitor, supervisor, directory.data())) {
       Polling.result(CompletableFuture.anyOf(supervisor.firstAttempt(), running));
       network.listen(address, tls, membership::accept, supervisor::behindGateway);
       Disk.write(directory.pid(), ProcessHandle.current().pid() + "\n");

@@ -39,6 +39,7 @@ final class Supervisor implements Runnable, Node.Events {
   private volatile CompletableFuture<@Nullable Throwable> interruption = new CompletableFuture<>();
   private volatile @Nullable NodeRun current;
   private volatile ClusterMap newestMap;
+  private volatile boolean leaving;
   private volatile boolean stopping;
   private volatile boolean superseded;
 
@@ -53,6 +54,15 @@ final class Supervisor implements Runnable, Node.Events {
 
   NodeSettings settings() {
     return settings;
+  }
+
+  Meters meters() {
+    return meters;
+  }
+
+  /** Whether the node votes in all its partitions, and is not stopping. */
+  boolean isServing() {
+    return !leaving && node().filter(Node::votesEverywhere).isPresent();
   }
 
   /** Completes once the node has first started, or has failed to. */
@@ -88,6 +98,7 @@ final class Supervisor implements Runnable, Node.Events {
 
   /** Sends devices on to other gateways, lets running syncs end, and then stops. */
   void stopGracefully() {
+    leaving = true;
     NodeRun run = current;
     if (run != null && !stopping) {
       Log.line("stopping, once the running syncs have ended");
@@ -140,6 +151,7 @@ final class Supervisor implements Runnable, Node.Events {
           new NodeRun(config, meters.timing(engine), dialer, network, this, ended::complete);
       try {
         run.start();
+        Optional.ofNullable(settings.scrub()).ifPresent(run.node()::scrub);
         current = run;
         run.node().adopt(newestMap);
         firstAttempt.complete(null);

@@ -8,6 +8,7 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.blindrelay.access.DeviceKeys;
@@ -20,6 +21,7 @@ import org.blindrelay.format.Statement;
 import org.blindrelay.format.Topic;
 import org.blindrelay.reconcile.Holdings;
 import org.blindrelay.reconcile.SnapshotIndex;
+import org.blindrelay.replica.ManualLoop;
 import org.blindrelay.replica.Measure;
 import org.blindrelay.replica.Node;
 import org.blindrelay.store.Batch;
@@ -147,6 +149,22 @@ class ScrubTest {
       scrub = open();
     } while (scrub.progress() < 1);
     assertThat(totals).containsEntry(Measure.SCRUBBED_BYTES, bytes);
+  }
+
+  @Test
+  void itKeepsToItsPaceAndGivesWayToDevicesWithoutStopping() {
+    Stream.generate(this::part).limit(1000).forEach(unused -> {});
+    ManualLoop loop = new ManualLoop();
+    ScrubPolicy aStepASecond = new ScrubPolicy(64 * 1024, 1000, GRACE);
+    // The count of requests rises from the tenth second on.
+    LongSupplier requests = () -> Math.max(0, loop.nowMillis() - 10_500);
+    new Scrubber(loop, aStepASecond, () -> List.of(scrub), requests).start();
+    loop.advance(10_500);
+    long idle = totals.getOrDefault(Measure.SCRUBBED_BYTES, 0L);
+    loop.advance(20_000);
+    long busy = totals.getOrDefault(Measure.SCRUBBED_BYTES, 0L) - idle;
+    long step = 16L * part().encoded().length;
+    assertThat(List.of(idle, busy)).containsExactly(10 * step, 2 * step);
   }
 
   @Test

@@ -1,0 +1,73 @@
+package org.blindrelay.server;
+
+import com.sun.management.UnixOperatingSystemMXBean;
+import java.io.File;
+import java.lang.management.GarbageCollectorMXBean;
+import java.lang.management.ManagementFactory;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import org.blindrelay.replica.Health;
+
+/** The metrics that are read when they are asked for, and so cost nothing in between. */
+final class Gauges {
+  private Gauges() {}
+
+  static void ofReplicas(Exposition out, List<Health> replicas) {
+    out.gauge("blindrelay_partitions", "Partitions that this node holds.", replicas.size());
+    out.gauge(
+        "blindrelay_partitions_voting",
+        "Of those, the ones in whose quorums it counts.",
+        replicas.stream().filter(Health::voting).count());
+    out.gauge(
+        "blindrelay_lag_seconds",
+        "The longest time since a replica here had all that one of its peers had.",
+        replicas.stream().mapToLong(Health::lagMillis).max().orElse(0) / 1e3);
+    out.gauge(
+        "blindrelay_damaged_objects",
+        "Items and parts that wait for a sound copy from a peer.",
+        replicas.stream().mapToLong(Health::damaged).sum());
+    out.gauge(
+        "blindrelay_scrub_progress_ratio",
+        "How much of the current pass is done. It is 1 between passes.",
+        replicas.stream().mapToDouble(Health::scrubProgress).average().orElse(1));
+    out.gauge(
+        "blindrelay_scrub_age_seconds",
+        "The longest running time since a partition's scrub ended.",
+        replicas.stream().mapToLong(Health::millisSinceScrub).max().orElse(0) / 1e3);
+  }
+
+  static void ofDisk(Exposition out, Path data) {
+    File folder = data.toFile();
+    File[] files = folder.listFiles();
+    out.gauge(
+        "blindrelay_store_bytes",
+        "The size of the store's files.",
+        files == null ? 0 : Arrays.stream(files).mapToLong(File::length).sum());
+    out.gauge("blindrelay_disk_free_bytes", "Room on the store's disk.", folder.getUsableSpace());
+    out.gauge("blindrelay_disk_size_bytes", "The size of that disk.", folder.getTotalSpace());
+  }
+
+  static void ofProcess(Exposition out) {
+    Runtime heap = Runtime.getRuntime();
+    out.gauge("jvm_heap_used_bytes", "Heap in use.", heap.totalMemory() - heap.freeMemory());
+    out.gauge("jvm_heap_max_bytes", "The most that the heap can grow to.", heap.maxMemory());
+    out.counter(
+        "jvm_gc_seconds_total",
+        "Time spent collecting garbage.",
+        ManagementFactory.getGarbageCollectorMXBeans().stream()
+                .mapToLong(GarbageCollectorMXBean::getCollectionTime)
+                .sum()
+            / 1e3);
+    out.gauge("jvm_threads", "Live threads.", ManagementFactory.getThreadMXBean().getThreadCount());
+    out.gauge(
+        "process_start_time_seconds",
+        "When the process started, in Unix time.",
+        ManagementFactory.getRuntimeMXBean().getStartTime() / 1000);
+    if (ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean unix) {
+      out.counter("process_cpu_seconds_total", "CPU time.", unix.getProcessCpuTime() / 1e9);
+      out.gauge("process_open_fds", "Open files and sockets.", unix.getOpenFileDescriptorCount());
+      out.gauge("process_max_fds", "The limit on those.", unix.getMaxFileDescriptorCount());
+    }
+  }
+}

@@ -1,0 +1,110 @@
+package org.blindrelay.server;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpServer;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import org.blindrelay.format.BlindrelayException;
+import org.blindrelay.replica.Health;
+import org.blindrelay.transport.Addresses;
+
+/**
+ * Serves /metrics, /healthz and /readyz over plain HTTP. It changes nothing, and tells only totals.
+ * None of its classes is loaded unless node.json asks for it.
+ */
+final class Monitor implements AutoCloseable {
+  private static final int THREADS = 4;
+  private static final int SURVEY_LIMIT_SECONDS = 2;
+  private static final String MAX_CONNECTIONS = "64";
+  private static final String MAX_EXCHANGE_SECONDS = "10";
+
+  private record Page(int status, String text) {}
+
+  private final Supervisor supervisor;
+  private final Path data;
+  private final HttpServer server;
+  private final ExecutorService threads =
+      Executors.newFixedThreadPool(THREADS, task -> new Thread(task, "monitor"));
+
+  Monitor(String address, Supervisor supervisor, Path data) {
+    this.supervisor = supervisor;
+    this.data = data;
+    System.setProperty("jdk.httpserver.maxConnections", MAX_CONNECTIONS);
+    System.setProperty("sun.net.httpserver.maxReqTime", MAX_EXCHANGE_SECONDS);
+    System.setProperty("sun.net.httpserver.maxRspTime", MAX_EXCHANGE_SECONDS);
+    try {
+      server = HttpServer.create(Addresses.resolve(address), 0);
+    } catch (IOException e) {
+      throw new BlindrelayException(
+          "cannot serve metrics on " + address + " (" + e + "); change 'monitor' in node.json", e);
+    }
+    server.createContext("/", this::answer);
+    server.setExecutor(threads);
+    server.start();
+  }
+
+  private void answer(HttpExchange exchange) throws IOException {
+    try (exchange) {
+      Page page =
+          switch (exchange.getRequestURI().getPath()) {
+            case "/metrics" -> metrics();
+            case "/healthz" -> survey().map(all -> new Page(200, "ok\n")).orElse(silent());
+            case "/readyz" -> survey().map(this::readiness).orElse(silent());
+            default -> new Page(404, "try /metrics, /healthz or /readyz\n");
+          };
+      byte[] body = page.text.getBytes(UTF_8);
+      boolean headOnly = exchange.getRequestMethod().equals("HEAD");
+      exchange.getResponseHeaders().set("Content-Type", Exposition.CONTENT_TYPE);
+      exchange.sendResponseHeaders(page.status, headOnly ? -1 : body.length);
+      if (!headOnly) {
+        exchange.getResponseBody().write(body);
+      }
+    }
+  }
+
+  /** Empty if the store is not open, or if a loop does not answer in time. */
+  private Optional<List<Health>> survey() {
+    return supervisor
+        .node()
+        .map(node -> node.survey().thenApply(Optional::of))
+        .map(answer -> answer.completeOnTimeout(Optional.empty(), SURVEY_LIMIT_SECONDS, SECONDS))
+        .flatMap(CompletableFuture::join);
+  }
+
+  private static Page silent() {
+    return new Page(503, "the store is not open, or the node is stuck; see its log\n");
+  }
+
+  private Page readiness(List<Health> replicas) {
+    long voting = replicas.stream().filter(Health::voting).count();
+    return supervisor.isServing()
+        ? new Page(200, "serving\n")
+        : new Page(
+            503, "starting or stopping; votes in " + voting + " of " + replicas.size() + "\n");
+  }
+
+  private Page metrics() {
+    Exposition out = new Exposition();
+    Optional<List<Health>> replicas = survey();
+    out.gauge("blindrelay_healthy", "What /healthz says, as 1 or 0.", replicas.isPresent() ? 1 : 0);
+    replicas.ifPresent(all -> Gauges.ofReplicas(out, all));
+    supervisor.meters().describe(out);
+    Gauges.ofDisk(out, data);
+    Gauges.ofProcess(out);
+    return new Page(200, out.toString());
+  }
+
+  @Override
+  public void close() {
+    server.stop(0);
+    threads.shutdownNow();
+  }
+}
