@@ -1,6 +1,7 @@
 package org.blindrelay.format;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -12,12 +13,15 @@ public final class Bundle implements Item {
 
   private final BundleHeader header;
   private final List<Change> changes;
+  private final List<Topic> documents;
   private final byte[] encoded;
   private final Hash id;
 
-  Bundle(BundleHeader header, List<Change> changes, byte[] encoded, Hash id) {
+  Bundle(
+      BundleHeader header, List<Change> changes, List<Topic> documents, byte[] encoded, Hash id) {
     this.header = header;
     this.changes = changes;
+    this.documents = Collections.unmodifiableList(documents);
     this.encoded = encoded;
     this.id = id;
   }
@@ -30,7 +34,7 @@ public final class Bundle implements Item {
       BiFunction<BundleHeader, List<Change>, T> result) {
     Decoder in = new Decoder(encoded);
     BundleHeader header = BundleHeader.decode(space, in);
-    return result.apply(header, BundleCodec.decodeChanges(header, in, document));
+    return result.apply(header, BundleCodec.decodeChanges(header, in, document, new ArrayList<>()));
   }
 
   /** Whether a stored item is a bundle, without parsing it. */
@@ -90,9 +94,7 @@ public final class Bundle implements Item {
 
   @Override
   public List<Topic> topics() {
-    Set<Topic> documents = new LinkedHashSet<>();
-    changes.forEach(change -> documents.add(change.document()));
-    return new ArrayList<>(documents);
+    return documents;
   }
 
   @Override

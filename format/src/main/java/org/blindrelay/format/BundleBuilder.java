@@ -79,6 +79,6 @@ public final class BundleBuilder {
             .raw(body.out.toBytes())
             .raw(author.sign(id))
             .toBytes();
-    return new Bundle(header, List.copyOf(changes), encoded, id);
+    return new Bundle(header, List.copyOf(changes), body.documents(), encoded, id);
   }
 }

@@ -7,6 +7,7 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -33,9 +34,13 @@ final class BundleCodec {
   /** Appends changes to a bundle's body. */
   static final class Writer {
     final Encoder out = new Encoder(1024);
-    private final Map<Topic, Integer> places = new HashMap<>();
+    private final Map<Topic, Integer> places = new LinkedHashMap<>();
     private final Map<Topic, Hash> latest = new HashMap<>();
     private byte @Nullable [] nextNonce;
+
+    List<Topic> documents() {
+      return new ArrayList<>(places.keySet());
+    }
 
     void write(Change change) {
       Topic document = change.document();
@@ -63,16 +68,20 @@ final class BundleCodec {
   static Bundle decode(Hash space, byte[] encoded) {
     Decoder in = new Decoder(encoded);
     BundleHeader header = BundleHeader.decode(space, in);
-    List<Change> changes = decodeChanges(header, in, null);
+    List<Topic> documents = new ArrayList<>();
+    List<Change> changes = decodeChanges(header, in, null, documents);
     in.skip(PublicKey.SIGNATURE_BYTES);
     in.finish();
-    return new Bundle(header, changes, encoded, header.id(ChangeTree.root(changes)));
+    return new Bundle(header, changes, documents, encoded, header.id(ChangeTree.root(changes)));
   }
 
-  /** Reads the body, keeping the changes of one document or, given null, of all. */
-  static List<Change> decodeChanges(BundleHeader header, Decoder in, @Nullable Topic only) {
+  /**
+   * Reads the body, keeping the changes of one document or, given null, of all. Every document is
+   * added to {@code documents}, which must be empty.
+   */
+  static List<Change> decodeChanges(
+      BundleHeader header, Decoder in, @Nullable Topic only, List<Topic> documents) {
     List<Change> changes = new ArrayList<>();
-    List<Topic> documents = new ArrayList<>();
     Set<Topic> seen = new HashSet<>();
     List<List<Hash>> latest = new ArrayList<>();
     Encoder scratch = new Encoder();

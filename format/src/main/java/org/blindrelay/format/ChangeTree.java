@@ -11,11 +11,11 @@ final class ChangeTree {
   private ChangeTree() {}
 
   static Hash root(List<Change> changes) {
-    List<Hash> level = leaves(changes);
-    while (level.size() > 1) {
+    Hash[] level = leaves(changes);
+    while (level.length > 1) {
       level = parents(level);
     }
-    return level.get(0);
+    return level[0];
   }
 
   /** For each change, the siblings on its way to the root. */
@@ -23,11 +23,11 @@ final class ChangeTree {
     List<List<Hash>> paths = new ArrayList<>();
     changes.forEach(change -> paths.add(new ArrayList<>()));
     int height = 0;
-    for (List<Hash> level = leaves(changes); level.size() > 1; level = parents(level), height++) {
+    for (Hash[] level = leaves(changes); level.length > 1; level = parents(level), height++) {
       for (int i = 0; i < paths.size(); i++) {
         int sibling = (i >> height) ^ 1;
-        if (sibling < level.size()) {
-          paths.get(i).add(level.get(sibling));
+        if (sibling < level.length) {
+          paths.get(i).add(level[sibling]);
         }
       }
     }
@@ -50,18 +50,19 @@ final class ChangeTree {
     return hash;
   }
 
-  private static List<Hash> leaves(List<Change> changes) {
-    List<Hash> leaves = new ArrayList<>(changes.size());
-    changes.forEach(change -> leaves.add(change.id()));
+  private static Hash[] leaves(List<Change> changes) {
+    Hash[] leaves = new Hash[changes.size()];
+    for (int i = 0; i < leaves.length; i++) {
+      leaves[i] = changes.get(i).id();
+    }
     return leaves;
   }
 
-  private static List<Hash> parents(List<Hash> level) {
-    List<Hash> parents = new ArrayList<>((level.size() + 1) / 2);
+  private static Hash[] parents(Hash[] level) {
+    Hash[] parents = new Hash[(level.length + 1) / 2];
     Encoder scratch = new Encoder();
-    for (int i = 0; i < level.size(); i += 2) {
-      parents.add(
-          i + 1 < level.size() ? join(scratch, level.get(i), level.get(i + 1)) : level.get(i));
+    for (int i = 0; i < level.length; i += 2) {
+      parents[i / 2] = i + 1 < level.length ? join(scratch, level[i], level[i + 1]) : level[i];
     }
     return parents;
   }

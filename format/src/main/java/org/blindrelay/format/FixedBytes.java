@@ -32,7 +32,7 @@ public abstract class FixedBytes<T extends FixedBytes<T>> implements Comparable<
 
   /** Returns a copy of the bytes. */
   public final byte[] toBytes() {
-    return bytes.clone();
+    return Arrays.copyOf(bytes, bytes.length);
   }
 
   /** Returns one byte, unsigned. */

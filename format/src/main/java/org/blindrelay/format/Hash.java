@@ -1,14 +1,15 @@
 package org.blindrelay.format;
 
 import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
+import java.util.Arrays;
 
 /** A SHA-256 value: the id of a space, an item, a part or a change. */
 public final class Hash extends FixedBytes<Hash> {
   public static final int BYTES = 32;
   public static final Hash ZERO = new Hash(new byte[BYTES]);
 
-  private static final ThreadLocal<MessageDigest> SHA256 = ThreadLocal.withInitial(Hash::sha256);
+  private static final ThreadLocal<MessageDigest> SHA256 =
+      ThreadLocal.withInitial(Primitives::sha256);
 
   Hash(byte[] bytes) {
     super(bytes, BYTES);
@@ -16,11 +17,17 @@ public final class Hash extends FixedBytes<Hash> {
 
   /** Wraps a copy of 32 bytes that already are a hash. */
   public static Hash fromBytes(byte[] bytes) {
-    return new Hash(bytes.clone());
+    return new Hash(Arrays.copyOf(bytes, bytes.length));
   }
 
   public static Hash fromHex(String hex) {
     return new Hash(unhex(hex));
+  }
+
+  /** Hashes a large value without copying it. */
+  static Hash of(Domain domain, byte[] value) {
+    SHA256.get().update((byte) domain.tag);
+    return of(value, value.length);
   }
 
   /** Hashes what the encoder holds, which must start with a {@link Domain}. */
@@ -28,13 +35,5 @@ public final class Hash extends FixedBytes<Hash> {
     MessageDigest digest = SHA256.get();
     digest.update(buffer, 0, length);
     return new Hash(digest.digest());
-  }
-
-  private static MessageDigest sha256() {
-    try {
-      return MessageDigest.getInstance("SHA-256");
-    } catch (NoSuchAlgorithmException e) {
-      throw new IllegalStateException(e);
-    }
   }
 }

@@ -1,12 +1,14 @@
 package org.blindrelay.format;
 
+import java.util.Arrays;
+
 /** The order in which nonces count up. A bundle spells out only those that break it. */
 public final class Nonces {
   private Nonces() {}
 
   /** Returns the big-endian successor, wrapping around. */
   public static byte[] next(byte[] nonce) {
-    byte[] next = nonce.clone();
+    byte[] next = Arrays.copyOf(nonce, nonce.length);
     int at = next.length - 1;
     while (at >= 0 && ++next[at] == 0) {
       at--;

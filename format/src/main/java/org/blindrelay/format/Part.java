@@ -22,7 +22,7 @@ public final class Part {
     this.encoded = encoded;
     this.children = in.hashes();
     this.payloadOffset = in.position();
-    this.id = new Encoder(encoded.length + 1).u8(Domain.PART.tag).raw(encoded).hash();
+    this.id = Hash.of(Domain.PART, encoded);
   }
 
   public static Part of(List<Hash> children, byte[] payload) {

@@ -18,7 +18,7 @@ final class GroupCommit extends ForwardingEngine {
   private boolean dirty;
 
   GroupCommit(Engine engine, Loop loop) {
-    super(engine);
+    super(new RecentRows(engine));
     this.loop = loop;
   }
 

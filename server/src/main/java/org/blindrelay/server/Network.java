@@ -28,7 +28,6 @@ import org.blindrelay.transport.Acceptor;
 import org.blindrelay.transport.PinnedTrust;
 import org.blindrelay.transport.Tls;
 import org.blindrelay.transport.TlsIdentity;
-import org.conscrypt.Conscrypt;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,7 +40,7 @@ final class Network implements Dialer, AutoCloseable {
   private static final int BACKLOG = 4096;
   private static final int ACCEPT_RETRY_MILLIS = 100;
 
-  private final Provider provider = Conscrypt.newProvider();
+  private final Provider provider = BoringSsl.load();
   private final CompletableFuture<Void> broken = new CompletableFuture<>();
   private final List<Reactor> reactors;
   private final AtomicInteger links = new AtomicInteger();

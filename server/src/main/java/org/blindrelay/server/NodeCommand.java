@@ -1,7 +1,11 @@
 package org.blindrelay.server;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.io.File;
+import java.io.IOException;
 import java.io.InputStream;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -18,15 +22,7 @@ final class NodeCommand {
   static final String OWNED_PROPERTY = "blindrelay.owned";
 
   private static final String MAIN = "org.blindrelay.server.ServerMain";
-  private static final String JIT_DIRECTIVES = "jit-directives.json";
-  private static final List<String> JVM_FLAGS =
-      List.of(
-          // Little survives a request, so young collections are short, and cheaper than G1's.
-          "-XX:+UseParallelGC",
-          "-XX:ParallelGCThreads=2",
-          "-Xms160m",
-          "-Xmn96m",
-          "-XX:+ExitOnOutOfMemoryError");
+  private static final String JVM_OPTIONS = "jvm.options";
 
   private NodeCommand() {}
 
@@ -47,11 +43,8 @@ final class NodeCommand {
       }
       wrappers.addAll(List.of("taskset", "-c", options.cpuSets().get(number)));
     }
-    List<String> command = new ArrayList<>(JVM_FLAGS);
-    // Half for the heap; the rest is RocksDB's and the page cache's.
+    List<String> command = new ArrayList<>(jvmOptions());
     command.add("-Xmx" + options.memoryMib() / 2 + "m");
-    command.add("-XX:+UnlockDiagnosticVMOptions");
-    command.add("-XX:CompilerDirectivesFile=" + writeJitDirectives(node));
     command.addAll(options.jvmOptions());
     command.addAll(properties);
     command.addAll(List.of(MAIN, node.path().toString()));
@@ -62,17 +55,12 @@ final class NodeCommand {
         .redirectOutput(ProcessBuilder.Redirect.appendTo(node.log().toFile()));
   }
 
-  /** The JVM reads them only from a file. */
-  private static Path writeJitDirectives(NodeDirectory node) {
-    Path file = node.path().resolve(JIT_DIRECTIVES).toAbsolutePath();
-    return Disk.attempt(
-        "write",
-        file,
-        () -> {
-          try (InputStream directives = NodeCommand.class.getResourceAsStream(JIT_DIRECTIVES)) {
-            return Files.write(file, directives.readAllBytes());
-          }
-        });
+  private static List<String> jvmOptions() {
+    try (InputStream in = NodeCommand.class.getResourceAsStream(JVM_OPTIONS)) {
+      return new String(in.readAllBytes(), UTF_8).lines().filter(l -> l.startsWith("-")).toList();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   private static boolean isInstalled(String program) {
