@@ -24,7 +24,11 @@ public final class DeviceHome implements AutoCloseable {
    * @param create whether to start a store if there is none
    */
   public record Mode(
-      boolean create, boolean fsync, Duration lockWait, @Nullable Platform platform) {}
+      boolean create, boolean fsync, Duration lockWait, @Nullable Platform platform) {
+    public Mode(boolean create, boolean fsync, Duration lockWait) {
+      this(create, fsync, lockWait, null);
+    }
+  }
 
   /** Finds the store key, once the directory is locked. */
   private interface KeySource {
