@@ -111,7 +111,8 @@ public final class Device implements AutoCloseable {
    */
   public static SalvageReport salvage(Path home, Unlock unlock, DeviceOptions options) {
     Random random = new SecureRandom();
-    DeviceHome.Mode mode = new DeviceHome.Mode(false, options.fsync, options.lockWait);
+    DeviceHome.Mode mode =
+        new DeviceHome.Mode(false, options.fsync, options.lockWait, options.platform);
     try (DeviceHome opened = DeviceHome.open(home, unlock.lock, mode, random)) {
       return Salvage.run(opened.engine(), random);
     }
