@@ -28,6 +28,7 @@
     <module>secrets</module>
     <module>client</module>
     <module>discovery</module>
+    <module>app</module>
     <module>fleet</module>
     <module>chaos</module>
     <module>simulation</module>
@@ -86,6 +87,11 @@
         <groupId>org.conscrypt</groupId>
         <artifactId>conscrypt-openjdk-uber</artifactId>
         <version>2.9.0</version>
+      </dependency>
+      <dependency>
+        <groupId>org.seleniumhq.selenium</groupId>
+        <artifactId>selenium-chrome-driver</artifactId>
+        <version>4.38.0</version>
       </dependency>
       <dependency>
         <groupId>info.picocli</groupId>

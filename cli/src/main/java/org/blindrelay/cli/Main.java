@@ -79,6 +79,7 @@ public final class Main {
         new QueryCommands.Feed(home),
         new LinesCommands.Import(home),
         new LinesCommands.Export(home),
+        new AppCommand(home),
         new SyncCommand(home),
         new PeerCommand(home),
         new StatusCommand(home),

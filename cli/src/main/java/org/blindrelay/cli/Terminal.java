@@ -41,9 +41,18 @@ final class Terminal {
     }
   }
 
+  /** Whether standard output is a terminal, whatever standard input is. */
+  static boolean isOutput() {
+    return succeeds(new ProcessBuilder("sh", "-c", "test -t 1").inheritIO());
+  }
+
   private static boolean stty(String setting) {
+    return succeeds(new ProcessBuilder("stty", setting).redirectInput(DEVICE));
+  }
+
+  private static boolean succeeds(ProcessBuilder command) {
     try {
-      return new ProcessBuilder("stty", setting).redirectInput(DEVICE).start().waitFor() == 0;
+      return command.start().waitFor() == 0;
     } catch (IOException e) {
       return false;
     } catch (InterruptedException e) {

@@ -1,0 +1,83 @@
+package org.blindrelay.app;
+
+import java.nio.file.Path;
+import java.util.List;
+import org.blindrelay.app.api.LocalApi;
+import org.blindrelay.app.http.LocalServer;
+import org.blindrelay.app.http.Pages;
+import org.blindrelay.client.BackgroundSync;
+import org.blindrelay.client.Device;
+import org.blindrelay.format.BlindrelayException;
+import org.jspecify.annotations.Nullable;
+
+/** Serves a device's web app and JSON API on loopback, and keeps it in sync, until closed. */
+public final class App implements AutoCloseable {
+  /**
+   * How to serve.
+   *
+   * @param port 0 for any; null for that of the last run if it is free, so that open pages carry on
+   * @param online whether to start syncing with the cluster
+   * @param parents the origins that may show the app in a frame
+   */
+  public record Options(@Nullable Integer port, boolean online, List<String> parents) {
+    public static Options defaults() {
+      return new Options(null, true, List.of());
+    }
+  }
+
+  private final AppFolder folder;
+  private final LocalServer server;
+  private final LocalApi api;
+
+  /** Starts serving. The folder gets the address and the token, and is made private. */
+  public App(Device device, Path dir, Options options) {
+    folder = new AppFolder(dir);
+    api = new LocalApi(device, options.online());
+    try {
+      server = listen(folder, options.port());
+    } catch (RuntimeException e) {
+      api.close();
+      throw e;
+    }
+    server.start(new Pages(List.of(Pages.APP), options.parents(), List.of()), api.routes());
+    try {
+      folder.announce(server);
+    } catch (RuntimeException e) {
+      close();
+      throw e;
+    }
+  }
+
+  private static LocalServer listen(AppFolder folder, @Nullable Integer port) {
+    String key = folder.key();
+    if (port != null) {
+      return new LocalServer(port, key);
+    }
+    int last = folder.lastPort();
+    try {
+      return new LocalServer(last, key);
+    } catch (BlindrelayException taken) {
+      return new LocalServer(0, key);
+    }
+  }
+
+  public LocalServer server() {
+    return server;
+  }
+
+  public AppFolder folder() {
+    return folder;
+  }
+
+  public BackgroundSync sync() {
+    return api.sync();
+  }
+
+  /** Leaves the device open. */
+  @Override
+  public void close() {
+    server.close();
+    api.close();
+    folder.withdraw();
+  }
+}

@@ -1,0 +1,91 @@
+package org.blindrelay.app;
+
+import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
+
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.Optional;
+import org.blindrelay.app.http.Credentials;
+import org.blindrelay.app.http.LocalServer;
+import org.blindrelay.format.BlindrelayException;
+
+/** The files through which a user's own programs find a server. Only that user can read them. */
+public final class AppFolder {
+  private final Path dir;
+
+  public AppFolder(Path dir) {
+    this.dir = dir.toAbsolutePath();
+    try {
+      Files.createDirectories(dir);
+      Files.setPosixFilePermissions(dir, PosixFilePermissions.fromString("rwx------"));
+    } catch (IOException e) {
+      throw unusable(e);
+    }
+  }
+
+  /** A page that leads a browser to the server, so that no token stands in its arguments. */
+  public Path openingPage() {
+    return dir.resolve("open.html");
+  }
+
+  public void announce(LocalServer server) {
+    write("url", server.url());
+    write("header", "Authorization: Bearer " + server.token());
+    write(
+        "open.html",
+        "<!doctype html><meta http-equiv=\"refresh\" content=\"0; url=" + server.link() + "\">");
+  }
+
+  /** Removes the token, so that no script sends it, or its data, to the port's next owner. */
+  void withdraw() {
+    try {
+      Files.deleteIfExists(dir.resolve("header"));
+      Files.deleteIfExists(openingPage());
+    } catch (IOException e) {
+      throw unusable(e);
+    }
+  }
+
+  String key() {
+    return read("key")
+        .filter(key -> key.matches("[0-9a-f]{64}"))
+        .orElseGet(() -> write("key", Credentials.newSecret()));
+  }
+
+  /** The port of the last run, or 0. */
+  int lastPort() {
+    return read("url")
+        .filter(url -> url.matches("http://127\\.0\\.0\\.1:\\d{1,5}"))
+        .map(url -> URI.create(url).getPort())
+        .filter(port -> port <= 0xFFFF)
+        .orElse(0);
+  }
+
+  private Optional<String> read(String name) {
+    Path file = dir.resolve(name);
+    try {
+      return Files.exists(file) ? Optional.of(Files.readString(file).strip()) : Optional.empty();
+    } catch (IOException e) {
+      throw unusable(e);
+    }
+  }
+
+  private String write(String name, String line) {
+    try {
+      // A temporary file is private to its owner from the start.
+      Path draft = Files.writeString(Files.createTempFile(dir, name, ".new"), line + "\n");
+      Files.move(draft, dir.resolve(name), ATOMIC_MOVE);
+      return line;
+    } catch (IOException e) {
+      throw unusable(e);
+    }
+  }
+
+  private BlindrelayException unusable(IOException e) {
+    return new BlindrelayException(
+        "cannot use " + dir + " (" + e + "); check that it is yours and that its disk has room", e);
+  }
+}

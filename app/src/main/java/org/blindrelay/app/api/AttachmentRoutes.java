@@ -1,0 +1,56 @@
+package org.blindrelay.app.api;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.util.Map;
+import org.blindrelay.app.api.Targets.Written;
+import org.blindrelay.app.http.Call;
+import org.blindrelay.app.http.HttpError;
+import org.blindrelay.app.http.HttpError.Code;
+import org.blindrelay.app.http.Routes;
+import org.blindrelay.client.Document;
+
+/** Attachments, streamed both ways. Whatever one holds, it is served as bytes and never a page. */
+final class AttachmentRoutes {
+  private static final String PATH = Targets.DOCUMENT + "/attachments/{attachment}";
+  private static final Map<String, String> DOWNLOAD =
+      Map.of("Content-Type", "application/octet-stream", "Content-Disposition", "attachment");
+
+  private final Targets targets;
+
+  AttachmentRoutes(Targets targets) {
+    this.targets = targets;
+  }
+
+  void addTo(Routes routes) {
+    routes.addStream(PATH, this::download);
+    routes.add("PUT", PATH, this::upload);
+    routes.add("DELETE", PATH, this::detach);
+  }
+
+  private void download(Call call) throws IOException {
+    OutputStream out = call.stream(DOWNLOAD);
+    holder(call).attachment(call.name("attachment"), out);
+    out.flush();
+  }
+
+  private Written upload(Call call) {
+    InputStream content = call.body(Document.MAX_ATTACHMENT_BYTES);
+    return new Written(targets.existing(call).attach(call.name("attachment"), content));
+  }
+
+  private Written detach(Call call) {
+    String name = call.name("attachment");
+    return new Written(holder(call).edit(transaction -> transaction.detach(name)));
+  }
+
+  private Document holder(Call call) {
+    Document document = targets.existing(call);
+    String name = call.name("attachment");
+    if (!document.attachments().contains(name)) {
+      throw new HttpError(Code.NOT_FOUND, "the document has no attachment '" + name + "'");
+    }
+    return document;
+  }
+}

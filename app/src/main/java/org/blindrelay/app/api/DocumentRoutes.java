@@ -1,0 +1,133 @@
+package org.blindrelay.app.api;
+
+import static org.blindrelay.app.api.Targets.DOCUMENT;
+
+import com.google.gson.JsonElement;
+import com.google.gson.JsonObject;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Consumer;
+import org.blindrelay.app.api.Targets.Written;
+import org.blindrelay.app.http.Call;
+import org.blindrelay.app.http.Fields;
+import org.blindrelay.app.http.HttpError;
+import org.blindrelay.app.http.HttpError.Code;
+import org.blindrelay.app.http.Routes;
+import org.blindrelay.client.Conflict;
+import org.blindrelay.client.Document;
+import org.blindrelay.client.DocumentStatus;
+import org.blindrelay.client.Revision;
+import org.blindrelay.format.Hash;
+import org.blindrelay.merge.Transaction;
+
+/** Reading and writing one document, and its past. */
+final class DocumentRoutes {
+  private static final int MAX_READ_ATTEMPTS = 100;
+  private static final int MAX_REVISIONS = 10_000;
+
+  /** One version of a document: {@code heads} names exactly the value and conflicts beside it. */
+  private record View(
+      String name,
+      JsonObject value,
+      List<Hash> heads,
+      DocumentStatus status,
+      List<Conflict> conflicts,
+      List<String> attachments,
+      List<String> warnings) {}
+
+  private record Past(List<Revision> revisions, int total) {}
+
+  private final Targets targets;
+
+  DocumentRoutes(Targets targets) {
+    this.targets = targets;
+  }
+
+  void addTo(Routes routes) {
+    routes.add("GET", DOCUMENT, this::view);
+    routes.add("PUT", DOCUMENT, this::put);
+    routes.add("DELETE", DOCUMENT, call -> new Written(targets.existing(call).delete()));
+    routes.add("POST", DOCUMENT + "/edits", this::edit);
+    routes.add(
+        "POST", DOCUMENT + "/restore", call -> new Written(targets.document(call).restore()));
+    routes.add("POST", DOCUMENT + "/undo", this::undo);
+    routes.add("POST", DOCUMENT + "/redo", call -> new Written(targets.document(call).redo()));
+    routes.add("GET", DOCUMENT + "/history", this::history);
+    routes.add("GET", DOCUMENT + "/history/{changes}", this::version);
+  }
+
+  /** Each read takes the device's lock anew, so a change may land between two of them. */
+  private View view(Call call) {
+    for (int attempt = 0; attempt < MAX_READ_ATTEMPTS; attempt++) {
+      Document document = targets.existing(call);
+      List<Hash> heads = document.heads();
+      View view =
+          new View(
+              document.name(),
+              document.read(),
+              heads,
+              document.status(),
+              document.conflicts(),
+              document.attachments(),
+              document.warnings());
+      if (document.heads().equals(heads)) {
+        return view;
+      }
+    }
+    throw new HttpError(Code.BUSY, "the document is changing too fast to read; try again");
+  }
+
+  private Written put(Call call) throws IOException {
+    Document document = targets.document(call);
+    if (!(call.json() instanceof JsonObject value)) {
+      throw HttpError.badRequest("a document is a JSON object; wrap it in { }");
+    }
+    return new Written(document.put(value));
+  }
+
+  private Written edit(Call call) throws IOException {
+    Document document = targets.document(call);
+    Fields body = call.fields("patch", "seen", "repeat");
+    JsonElement patch = body.required("patch");
+    Consumer<Transaction> edit = transaction -> transaction.patch(patch);
+    Optional<List<Hash>> seen = body.texts("seen").map(DocumentRoutes::changes);
+    if (body.flag("repeat")) {
+      List<Hash> version =
+          seen.orElseThrow(() -> HttpError.badRequest("\"repeat\" needs \"seen\"; add it"));
+      return new Written(document.repeatEditAt(version, edit));
+    }
+    return new Written(seen.isEmpty() ? document.edit(edit) : document.editAt(seen.get(), edit));
+  }
+
+  private Written undo(Call call) throws IOException {
+    Document document = targets.document(call);
+    Optional<List<Hash>> changes =
+        call.fields("changes").texts("changes").map(DocumentRoutes::changes);
+    return new Written(changes.isEmpty() ? document.undo() : document.undo(changes.get()));
+  }
+
+  private Past history(Call call) {
+    Fields wanted = call.parameters("skip", "limit");
+    int skip = wanted.number("skip", 0, 999_999_999, 0);
+    int limit = wanted.number("limit", 1, MAX_REVISIONS, 100);
+    List<Revision> all = new ArrayList<>(targets.document(call).history());
+    Collections.reverse(all);
+    return new Past(all.stream().skip(skip).limit(limit).toList(), all.size());
+  }
+
+  private Object version(Call call) {
+    List<Hash> changes = changes(List.of(call.name("changes").split(",", -1)));
+    return Map.of("value", targets.document(call).readAt(changes));
+  }
+
+  private static List<Hash> changes(List<String> ids) {
+    if (!ids.stream().allMatch(id -> id.matches("[0-9a-f]{64}"))) {
+      throw HttpError.badRequest("a change's id is 64 hex digits; take it from heads or history");
+    }
+    return ids.stream().map(Hash::fromHex).toList();
+  }
+}

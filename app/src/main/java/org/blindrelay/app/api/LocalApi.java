@@ -1,0 +1,45 @@
+package org.blindrelay.app.api;
+
+import org.blindrelay.app.http.Routes;
+import org.blindrelay.client.BackgroundOptions;
+import org.blindrelay.client.BackgroundSync;
+import org.blindrelay.client.Device;
+
+/** All the routes for one device, and the background sync that they report on. */
+public final class LocalApi implements AutoCloseable {
+  private final Routes routes = new Routes();
+  private final EventStreams events;
+  private final BackgroundSync sync;
+
+  public LocalApi(Device device, boolean online) {
+    events = new EventStreams(device);
+    PushConfirmer confirmer = new PushConfirmer(this::sync);
+    sync =
+        device.syncInBackground(
+            BackgroundOptions.defaults()
+                .withOnline(online)
+                .withListener(confirmer)
+                .withStateListener(state -> events.statusChanged()));
+    Targets targets = new Targets(device);
+    SyncRoutes syncRoutes = new SyncRoutes(device, sync);
+    syncRoutes.addTo(routes);
+    new DocumentRoutes(targets).addTo(routes);
+    new AttachmentRoutes(targets).addTo(routes);
+    new QueryRoutes(targets).addTo(routes);
+    routes.addStream("/v1/events", call -> events.stream(call, syncRoutes::status));
+  }
+
+  public Routes routes() {
+    return routes;
+  }
+
+  public BackgroundSync sync() {
+    return sync;
+  }
+
+  @Override
+  public void close() {
+    events.close();
+    sync.close();
+  }
+}

@@ -1,0 +1,91 @@
+package org.blindrelay.app.api;
+
+import static org.blindrelay.app.api.Targets.SPACE;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.blindrelay.app.http.Call;
+import org.blindrelay.app.http.Fields;
+import org.blindrelay.app.http.HttpError;
+import org.blindrelay.app.http.Routes;
+import org.blindrelay.client.Filter;
+import org.blindrelay.client.Index;
+import org.blindrelay.client.Query;
+import org.blindrelay.client.QueryResult;
+import org.blindrelay.client.Space;
+
+/** Indexes, queries and the change feed of one space. */
+final class QueryRoutes {
+  private static final int MAX_ROWS = 1000;
+  private static final int USUAL_ROWS = 100;
+
+  private final Targets targets;
+
+  QueryRoutes(Targets targets) {
+    this.targets = targets;
+  }
+
+  void addTo(Routes routes) {
+    routes.add("GET", SPACE + "/indexes", call -> indexes(targets.space(call)));
+    routes.add("PUT", SPACE + "/indexes/{index}", this::declare);
+    routes.add("DELETE", SPACE + "/indexes/{index}", this::drop);
+    routes.add("POST", SPACE + "/query", this::query);
+    routes.add("POST", SPACE + "/count", this::count);
+    routes.add("GET", SPACE + "/changes", this::changes);
+  }
+
+  private Object declare(Call call) throws IOException {
+    Space space = targets.space(call);
+    Fields body = call.fields("field", "text");
+    Optional<List<String>> text = body.texts("text");
+    if (text.isPresent() == body.value("field").isPresent()) {
+      throw HttpError.badRequest("give either \"field\", a pointer, or \"text\", a list of them");
+    }
+    String name = call.name("index");
+    space.declare(
+        text.isPresent()
+            ? Index.text(name, text.get().toArray(String[]::new))
+            : Index.field(name, body.requiredText("field")));
+    return indexes(space);
+  }
+
+  private Object drop(Call call) {
+    Space space = targets.space(call);
+    space.dropIndex(call.name("index"));
+    return indexes(space);
+  }
+
+  private static Object indexes(Space space) {
+    return Map.of("indexes", space.indexes());
+  }
+
+  private QueryResult query(Call call) throws IOException {
+    Fields body = call.fields("where", "order_by", "descending", "limit", "after", "select");
+    Query query =
+        Query.all().where(where(body)).limit(body.number("limit", 1, MAX_ROWS, USUAL_ROWS));
+    String order = body.text("order_by").orElse(Index.NAME);
+    query = body.flag("descending") ? query.orderByDescending(order) : query.orderBy(order);
+    query = body.text("after").map(query::after).orElse(query);
+    Optional<List<String>> keys = body.texts("select");
+    QueryResult result = targets.space(call).query(query);
+    keys.ifPresent(kept -> result.rows().forEach(row -> row.value().keySet().retainAll(kept)));
+    return result;
+  }
+
+  private Object count(Call call) throws IOException {
+    Fields body = call.fields("by", "where");
+    return Map.of("groups", targets.space(call).countBy(body.requiredText("by"), where(body)));
+  }
+
+  private Object changes(Call call) {
+    Fields wanted = call.parameters("token", "limit");
+    int limit = wanted.number("limit", 1, MAX_ROWS, USUAL_ROWS);
+    return targets.space(call).changes(wanted.text("token").orElse(null), limit);
+  }
+
+  private static Filter where(Fields body) {
+    return body.value("where").map(Filters::parse).orElse(Filter.all());
+  }
+}

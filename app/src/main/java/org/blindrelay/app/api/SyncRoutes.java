@@ -1,0 +1,87 @@
+package org.blindrelay.app.api;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import org.blindrelay.access.Role;
+import org.blindrelay.app.http.Call;
+import org.blindrelay.app.http.HttpError;
+import org.blindrelay.app.http.HttpError.Code;
+import org.blindrelay.app.http.Routes;
+import org.blindrelay.client.BackgroundSync;
+import org.blindrelay.client.Device;
+import org.blindrelay.client.DeviceStatus;
+import org.blindrelay.client.SyncOptions;
+import org.blindrelay.client.SyncResult;
+import org.blindrelay.client.SyncState;
+import org.jspecify.annotations.Nullable;
+
+/** Where the device stands, and control of its syncing. */
+final class SyncRoutes {
+  private static final int MAX_TIMEOUT_SECONDS = 3600;
+
+  record SpaceInfo(String name, @Nullable Role role) {}
+
+  record Status(
+      String device,
+      List<SpaceInfo> spaces,
+      long unackedChanges,
+      long heldChanges,
+      List<String> notices,
+      SyncState sync) {}
+
+  private record Outcome(
+      boolean upToDate,
+      @Nullable Instant asOf,
+      long changesSent,
+      long changesReceived,
+      List<String> problems,
+      List<String> warnings) {}
+
+  private final Device device;
+  private final BackgroundSync sync;
+
+  SyncRoutes(Device device, BackgroundSync sync) {
+    this.device = device;
+    this.sync = sync;
+  }
+
+  void addTo(Routes routes) {
+    routes.add("GET", "/v1/status", call -> status());
+    routes.add("PUT", "/v1/online", this::setOnline);
+    routes.add("POST", "/v1/sync", this::syncAndWait);
+  }
+
+  Status status() {
+    DeviceStatus status = device.status();
+    return new Status(
+        device.name(),
+        device.spaces().stream().map(space -> new SpaceInfo(space.name(), space.role())).toList(),
+        status.unackedChanges(),
+        status.heldChanges(),
+        status.notices(),
+        sync.state());
+  }
+
+  private Status setOnline(Call call) throws IOException {
+    sync.setOnline(call.fields("online").requiredFlag("online"));
+    return status();
+  }
+
+  private Outcome syncAndWait(Call call) throws IOException {
+    int seconds = call.fields("timeout_s").number("timeout_s", 1, MAX_TIMEOUT_SECONDS, 60);
+    if (sync.state().phase() == SyncState.Phase.OFFLINE) {
+      throw new HttpError(Code.REFUSED, "the device is set to work offline; PUT /v1/online first");
+    }
+    SyncResult result =
+        device.sync(SyncOptions.defaults().withTimeout(Duration.ofSeconds(seconds)));
+    return new Outcome(
+        result.upToDate(),
+        result.asOf(),
+        result.changesSent(),
+        result.changesReceived(),
+        result.problems(),
+        result.warnings());
+  }
+}

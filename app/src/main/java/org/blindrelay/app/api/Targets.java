@@ -1,0 +1,47 @@
+package org.blindrelay.app.api;
+
+import org.blindrelay.app.http.Call;
+import org.blindrelay.app.http.HttpError;
+import org.blindrelay.app.http.HttpError.Code;
+import org.blindrelay.client.Device;
+import org.blindrelay.client.Document;
+import org.blindrelay.client.Space;
+import org.blindrelay.format.Hash;
+
+/** Finds the space or document that a call's path names. */
+record Targets(Device device) {
+  static final String SPACE = "/v1/spaces/{space}";
+  static final String DOCUMENT = SPACE + "/documents/{document}";
+
+  /** The answer to a write. */
+  record Written(Hash change) {}
+
+  Space space(Call call) {
+    String name = call.name("space");
+    return device.spaces().stream()
+        .filter(space -> space.name().equals(name))
+        .findFirst()
+        .orElseThrow(
+            () ->
+                new HttpError(
+                    Code.NOT_FOUND,
+                    "this device has no space '" + name + "'; see /v1/status, or sync"));
+  }
+
+  Document document(Call call) {
+    return space(call).document(call.name("document"));
+  }
+
+  Document existing(Call call) {
+    Document document = document(call);
+    if (document.exists()) {
+      return document;
+    }
+    String quoted = "document '" + document.name() + "'";
+    if (document.heads().isEmpty()) {
+      String warnings = String.join("", document.warnings().stream().map(w -> "; " + w).toList());
+      throw new HttpError(Code.NOT_FOUND, "this device has no " + quoted + warnings);
+    }
+    throw new HttpError(Code.DELETED, quoted + " is deleted; restore it, or put a new value");
+  }
+}

@@ -1,0 +1,125 @@
+package org.blindrelay.app.http;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.gson.JsonElement;
+import com.google.gson.JsonObject;
+import com.sun.net.httpserver.HttpExchange;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.net.URLDecoder;
+import java.nio.ByteBuffer;
+import java.nio.charset.CharacterCodingException;
+import java.util.Map;
+import java.util.Objects;
+import org.blindrelay.app.http.HttpError.Code;
+import org.blindrelay.merge.Json;
+
+/** One request that has been let in. Whatever it reads is bounded. */
+public final class Call {
+  public static final int MAX_JSON_BYTES = 4 << 20;
+
+  private final HttpExchange exchange;
+  private final Map<String, String> names;
+
+  Call(HttpExchange exchange, Map<String, String> names) {
+    this.exchange = exchange;
+    this.names = names;
+  }
+
+  /** The part of the path that stands where the route has <code>{name}</code>. */
+  public String name(String name) {
+    return decode(Objects.requireNonNull(names.get(name)).replace("+", "%2B"));
+  }
+
+  /** The query string, which may have only these keys. */
+  public Fields parameters(String... keys) {
+    JsonObject given = new JsonObject();
+    String query = exchange.getRequestURI().getRawQuery();
+    if (query != null && !query.isEmpty()) {
+      for (String pair : query.split("&", -1)) {
+        String[] sides = pair.split("=", 2);
+        given.addProperty(decode(sides[0]), sides.length == 2 ? decode(sides[1]) : "");
+      }
+    }
+    return new Fields(given, keys);
+  }
+
+  /** The body, which may have only these keys. An empty one has none. */
+  public Fields fields(String... keys) throws IOException {
+    String text = text();
+    return new Fields(text.isEmpty() ? new JsonObject() : Json.parse(text), keys);
+  }
+
+  public JsonElement json() throws IOException {
+    return Json.parse(text());
+  }
+
+  /** The body. One that says it is longer is refused at once; the reader must bound any other. */
+  public InputStream body(long maxBytes) {
+    String length = exchange.getRequestHeaders().getFirst("Content-Length");
+    if (length != null && Long.parseLong(length) > maxBytes) {
+      throw tooLarge(maxBytes);
+    }
+    return exchange.getRequestBody();
+  }
+
+  /**
+   * A response of unknown length, which starts at the first write: until then a failure is still
+   * reported as an error. A later one cuts the connection, so that no part passes for the whole.
+   */
+  public OutputStream stream(Map<String, String> headers) {
+    return new OutputStream() {
+      @Override
+      public void write(int b) throws IOException {
+        started().write(b);
+      }
+
+      @Override
+      public void write(byte[] bytes, int offset, int length) throws IOException {
+        started().write(bytes, offset, length);
+      }
+
+      @Override
+      public void flush() throws IOException {
+        started().flush();
+      }
+
+      private OutputStream started() throws IOException {
+        if (exchange.getResponseCode() < 0) {
+          headers.forEach(exchange.getResponseHeaders()::set);
+          exchange.sendResponseHeaders(200, 0);
+        }
+        return exchange.getResponseBody();
+      }
+    };
+  }
+
+  private String text() throws IOException {
+    byte[] bytes = body(MAX_JSON_BYTES).readNBytes(MAX_JSON_BYTES + 1);
+    if (bytes.length > MAX_JSON_BYTES) {
+      throw tooLarge(MAX_JSON_BYTES);
+    }
+    return utf8(bytes);
+  }
+
+  /** The server has checked the escapes, and gives each other byte as one character. */
+  private static String decode(String escaped) {
+    return utf8(URLDecoder.decode(escaped, ISO_8859_1).getBytes(ISO_8859_1));
+  }
+
+  private static String utf8(byte[] bytes) {
+    try {
+      return UTF_8.newDecoder().decode(ByteBuffer.wrap(bytes)).toString();
+    } catch (CharacterCodingException e) {
+      throw HttpError.badRequest("the request is not valid UTF-8; encode it as that");
+    }
+  }
+
+  private static HttpError tooLarge(long maxBytes) {
+    return new HttpError(
+        Code.TOO_LARGE, "this body may have " + maxBytes + " bytes at most; nothing was written");
+  }
+}

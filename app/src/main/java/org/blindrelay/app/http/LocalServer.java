@@ -1,0 +1,139 @@
+package org.blindrelay.app.http;
+
+import com.sun.net.httpserver.Headers;
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpServer;
+import java.io.IOException;
+import java.lang.System.Logger.Level;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import org.blindrelay.app.http.HttpError.Code;
+import org.blindrelay.format.BlindrelayException;
+import org.blindrelay.format.FormatException;
+
+/** Serves pages and an API on 127.0.0.1. No route is reached except through the {@link Guard}. */
+public final class LocalServer implements AutoCloseable {
+  private static final String LOOPBACK = "127.0.0.1";
+  private static final int MAX_CONNECTIONS = 256;
+  private static final int MAX_REQUEST_SECONDS = 300;
+
+  static {
+    // The JDK's server takes these settings in no other way, and reads them once.
+    Map.of(
+            "sun.net.httpserver.nodelay",
+            true,
+            "sun.net.httpserver.maxReqTime",
+            MAX_REQUEST_SECONDS,
+            // A browser shows no refusal unless the body that it was sending is read.
+            "sun.net.httpserver.drainAmount",
+            4 * Call.MAX_JSON_BYTES,
+            "jdk.httpserver.maxConnections",
+            MAX_CONNECTIONS)
+        .forEach((name, value) -> System.getProperties().putIfAbsent(name, value.toString()));
+  }
+
+  private record Failure(Code error, String message) {}
+
+  private final HttpServer server;
+  private final ExecutorService threads = Executors.newCachedThreadPool();
+  private final Credentials credentials;
+  private final Guard guard;
+
+  /**
+   * Takes a port, or any free one for 0, but answers only after {@link #start}.
+   *
+   * @param key a secret; pages that are open carry on with the next server that has it and the port
+   */
+  public LocalServer(int port, String key) {
+    try {
+      server =
+          HttpServer.create(
+              new InetSocketAddress(InetAddress.getByAddress(new byte[] {127, 0, 0, 1}), port), 0);
+    } catch (IOException e) {
+      throw new BlindrelayException(
+          "cannot listen on port " + port + " (" + e.getMessage() + "); choose another", e);
+    }
+    credentials = new Credentials(key, port());
+    guard = new Guard(LOOPBACK + ":" + port(), credentials);
+  }
+
+  public void start(Pages pages, Routes routes) {
+    routes.add("GET", "/v1/key", call -> Map.of("key", credentials.key));
+    server.createContext("/", exchange -> handle(exchange, pages, routes));
+    server.setExecutor(threads);
+    server.start();
+  }
+
+  public int port() {
+    return server.getAddress().getPort();
+  }
+
+  /** The origin, with no slash after it. */
+  public String url() {
+    return "http://" + LOOPBACK + ":" + port();
+  }
+
+  public String token() {
+    return credentials.token;
+  }
+
+  /** An address that lets a browser in. Browsers do not send the part that holds the token. */
+  public String link() {
+    return url() + "/#token=" + token();
+  }
+
+  /** Cuts every connection. A call that is running goes on to its end. */
+  @Override
+  public void close() {
+    server.stop(0);
+    threads.shutdown();
+  }
+
+  private void handle(HttpExchange exchange, Pages pages, Routes routes) throws IOException {
+    Guard.markAsData(exchange.getResponseHeaders());
+    try {
+      answer(exchange, pages, routes);
+    } catch (RuntimeException e) {
+      if (exchange.getResponseCode() >= 0) {
+        throw e; // The server then drops the connection, without the mark that ends a body.
+      }
+      Failure failure = describe(e);
+      Replies.sendJson(exchange, failure.error.status, failure);
+    }
+    exchange.close();
+  }
+
+  private void answer(HttpExchange exchange, Pages pages, Routes routes) throws IOException {
+    Headers request = exchange.getRequestHeaders();
+    String path = exchange.getRequestURI().getRawPath();
+    guard.requireOurHost(request);
+    if (!path.startsWith("/v1/")) {
+      pages.serve(exchange, path);
+      return;
+    }
+    guard.requireOurOrigin(request);
+    if (path.equals("/v1/hello")) {
+      String nonce = new Call(exchange, Map.of()).parameters("nonce").requiredText("nonce");
+      Replies.sendJson(exchange, 200, credentials.hello(nonce));
+      return;
+    }
+    guard.requireToken(request);
+    routes.dispatch(exchange, path);
+  }
+
+  private static Failure describe(RuntimeException e) {
+    String message = Objects.requireNonNullElse(e.getMessage(), "");
+    if (e instanceof HttpError error) {
+      return new Failure(error.code, message);
+    }
+    if (e instanceof BlindrelayException) {
+      return new Failure(e instanceof FormatException ? Code.BAD_REQUEST : Code.REFUSED, message);
+    }
+    System.getLogger(LocalServer.class.getName()).log(Level.ERROR, "a request failed", e);
+    return new Failure(Code.BUG, "this is a bug; please report it with what the app has logged");
+  }
+}

@@ -1,0 +1,60 @@
+package org.blindrelay.app.http;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.gson.FieldNamingPolicy;
+import com.google.gson.Gson;
+import com.google.gson.GsonBuilder;
+import com.google.gson.JsonPrimitive;
+import com.google.gson.JsonSerializer;
+import com.sun.net.httpserver.HttpExchange;
+import java.io.IOException;
+import java.time.Instant;
+import java.util.Locale;
+import org.blindrelay.format.Hash;
+import org.blindrelay.format.PublicKey;
+
+/**
+ * Writes responses. Records become objects with snake_case keys, and constants lower-case words.
+ */
+public final class Replies {
+  private static final JsonSerializer<Object> AS_TEXT =
+      (value, type, context) -> new JsonPrimitive(value.toString());
+  private static final JsonSerializer<Enum<?>> AS_WORD =
+      (value, type, context) -> new JsonPrimitive(word(value));
+  private static final Gson GSON =
+      new GsonBuilder()
+          .serializeNulls()
+          .setFieldNamingPolicy(FieldNamingPolicy.LOWER_CASE_WITH_UNDERSCORES)
+          .registerTypeAdapter(Hash.class, AS_TEXT)
+          .registerTypeAdapter(PublicKey.class, AS_TEXT)
+          .registerTypeAdapter(Instant.class, AS_TEXT)
+          .registerTypeHierarchyAdapter(Enum.class, AS_WORD)
+          .disableHtmlEscaping()
+          .create();
+
+  private Replies() {}
+
+  /** One line of JSON. */
+  public static String json(Object value) {
+    return GSON.toJson(value);
+  }
+
+  static String word(Enum<?> constant) {
+    return constant.name().toLowerCase(Locale.ROOT);
+  }
+
+  static void sendJson(HttpExchange exchange, int status, Object value) throws IOException {
+    send(exchange, status, "application/json", (json(value) + "\n").getBytes(UTF_8));
+  }
+
+  static void send(HttpExchange exchange, int status, String type, byte[] body) throws IOException {
+    exchange.getResponseHeaders().set("Content-Type", type + "; charset=utf-8");
+    if (exchange.getRequestMethod().equals("HEAD")) {
+      exchange.sendResponseHeaders(status, -1);
+    } else {
+      exchange.sendResponseHeaders(status, body.length);
+      exchange.getResponseBody().write(body);
+    }
+  }
+}

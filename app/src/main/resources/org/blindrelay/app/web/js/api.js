@@ -1,0 +1,60 @@
+// Calls to the local JSON API. Every failure is an ApiError.
+
+import { ApiError, authorization, lostTouch } from './session.js';
+
+/** Joins names into a path under /v1. */
+export function path(...names) {
+  return `/v1/${names.map(encodeURIComponent).join('/')}`;
+}
+
+/** Sends JSON or a Blob, and returns the JSON answer. */
+export async function call(method, target, body) {
+  const response = await send(method, target, body);
+  return JSON.parse(await whole(response.text()), keepDigits);
+}
+
+/** Returns bytes with no type, so that a browser never runs them as a page. */
+export async function download(target) {
+  return whole((await send('GET', target)).blob());
+}
+
+/** Calls back with each event's name and data. It ends only by throwing. */
+export async function listen(onEvent, signal) {
+  const response = await send('GET', '/v1/events', undefined, signal);
+  const reader = response.body.pipeThrough(new TextDecoderStream()).getReader();
+  for (let unread = ''; ; ) {
+    const { done, value } = await whole(reader.read());
+    if (done) throw lostTouch();
+    const blocks = (unread + value).split('\n\n');
+    unread = blocks.pop();
+    for (const block of blocks) {
+      const event = block.match(/^event: (\w+)\ndata: (.*)$/s);
+      if (event) onEvent(event[1], JSON.parse(event[2]));
+    }
+  }
+}
+
+async function send(method, target, body, signal) {
+  if (/\/\.\.?(\/|$)/.test(target)) {
+    throw new ApiError('refused', 'A browser cannot address the name "." or "..".');
+  }
+  const headers = { Authorization: await authorization() };
+  const content = body === undefined || body instanceof Blob ? body : JSON.stringify(body);
+  const response = await whole(fetch(target, { method, headers, body: content, signal }));
+  if (response.status === 401) throw lostTouch();
+  if (!response.ok) {
+    const { error, message } = await whole(response.json());
+    throw new ApiError(error, message);
+  }
+  return response;
+}
+
+function whole(promise) {
+  return promise.catch(() => Promise.reject(lostTouch()));
+}
+
+/** Keeps a number that a double would round, so that it is shown and written back as it was. */
+function keepDigits(key, value, context) {
+  const rounded = typeof value === 'number' && context && String(value) !== context.source;
+  return rounded ? JSON.rawJSON(context.source) : value;
+}

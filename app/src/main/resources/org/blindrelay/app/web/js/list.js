@@ -1,0 +1,118 @@
+// The searchable list of a space's reports, newest first.
+
+import { call, path } from './api.js';
+import { button, count, h, icon, keyed, redraw, sentence } from './dom.js';
+import { PRIVATE } from './fields.js';
+import { asText, openFindings, titleOf } from './layout.js';
+import { badge } from './status.js';
+
+const PAGE = 50;
+const MAX_ROWS = 1000;
+const PAUSE_MS = 100;
+const INDEXES = { 'app-words': { text: [''] }, 'app-date': { field: '/date' } };
+const FILTERS = { All: {}, 'Not saved': { not: { status: 'saved' } }, 'To decide': { has_conflicts: true } };
+
+export function reportList({ onOpen, onNew }) {
+  const declared = new Set();
+  let [space, current, filter, limit] = [null, null, 'All', PAGE];
+  let [rows, stale, loading] = [[], false, false];
+
+  const restart = () => {
+    limit = PAGE;
+    refresh();
+  };
+  const search = h('input', { ...PRIVATE, type: 'search', placeholder: 'Search reports', 'aria-label': 'Search reports', oninput: restart });
+  const chips = Object.keys(FILTERS).map((name) => {
+    const onchange = () => {
+      filter = name;
+      restart();
+    };
+    return h('label', {}, h('input', { type: 'radio', name: 'filter', checked: name === filter, onchange }), h('span', {}, name));
+  });
+  const list = h('div.rows');
+  const show = keyed(list, (name) => ({ element: h('button.row', { type: 'button', onclick: () => onOpen(name) }) }));
+  const footer = h('p.muted', { role: 'status' });
+  const more = button('plain', 'Show more', () => {
+    limit += PAGE;
+    refresh();
+  });
+  more.hidden = true;
+  const adder = button('primary', 'New report', onNew, 'plus');
+  const element = h(
+    'nav.list',
+    { 'aria-label': 'Reports' },
+    h('header', {}, h('h1', {}, 'Reports'), adder),
+    h('label.search', {}, icon('search'), search),
+    h('div.segments', { role: 'radiogroup', 'aria-label': 'Show' }, chips),
+    h('div.scroll', {}, list, footer, more),
+  );
+
+  async function refresh() {
+    stale = true;
+    if (loading) return;
+    loading = true;
+    while (stale && space !== null) {
+      stale = false;
+      await load(space).catch((error) => (footer.textContent = sentence(error.message)));
+      await new Promise((resume) => setTimeout(resume, PAUSE_MS));
+    }
+    loading = false;
+  }
+
+  async function load(asked) {
+    if (!declared.has(asked)) {
+      for (const [name, index] of Object.entries(INDEXES)) {
+        await call('PUT', path('spaces', asked, 'indexes', name), index);
+      }
+      declared.add(asked);
+    }
+    const result = await call('POST', path('spaces', asked, 'query'), {
+      where: { index: 'app-words', matches: search.value.toWellFormed(), ...FILTERS[filter] },
+      order_by: 'app-date',
+      descending: true,
+      limit,
+      select: ['title', 'vessel', 'date', 'findings'],
+    });
+    if (asked !== space) return;
+    rows = result.rows;
+    more.hidden = rows.length >= result.total || limit >= MAX_ROWS;
+    footer.textContent = [tally(result.total), ...result.warnings.map(sentence)].join(' ');
+    draw();
+  }
+
+  function tally(total) {
+    if (total > rows.length) return `${rows.length} of ${count(total, 'report')}.`;
+    if (total > 0) return `${count(total, 'report')}.`;
+    return search.value || filter !== 'All' ? 'No report matches.' : 'No reports yet.';
+  }
+
+  function draw() {
+    show(rows.map((row) => row.name)).forEach(({ element: item }, index) => {
+      const row = rows[index];
+      item.setAttribute('aria-current', row.name === current);
+      redraw(item, row, () => summary(row));
+    });
+  }
+
+  /** Shows a space, with one report marked as open. */
+  function select(newSpace, name, canWrite) {
+    const moved = newSpace !== space;
+    [space, current] = [newSpace, name];
+    adder.hidden = !canWrite;
+    if (moved) rows = [];
+    if (moved) restart();
+    draw();
+  }
+
+  return { element, select, refresh };
+}
+
+function summary({ name, value, status, has_conflicts: disputed }) {
+  const open = openFindings(value).length;
+  const facts = [asText(value.vessel), asText(value.date), open > 0 && count(open, 'open finding')];
+  return [
+    h('strong', {}, titleOf(name, value)),
+    h('span.muted', {}, facts.filter(Boolean).join(' · ')),
+    h('span.badges', {}, badge(status), disputed && badge('undecided')),
+  ];
+}

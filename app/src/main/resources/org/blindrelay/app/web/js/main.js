@@ -1,0 +1,125 @@
+// Puts the page together, and feeds it the device's events.
+// Which report is open is kept out of the address, since browsers record addresses unencrypted.
+
+import { listen } from './api.js';
+import { fill, h, icon, redraw } from './dom.js';
+import { Editor } from './editor.js';
+import { blankReport } from './layout.js';
+import { reportList } from './list.js';
+import { reportView } from './report.js';
+import { acceptLink } from './session.js';
+import { syncStatus } from './status.js';
+import { unsentWarnings } from './unsent.js';
+
+const RECONNECT_MS = 500;
+
+/** The open report's editor, and any others with edits to send or to undo. */
+let editors = [];
+let status = null;
+let space = null;
+let view = null;
+
+const sync = syncStatus();
+const unsent = unsentWarnings(() => editors);
+const list = reportList({ onOpen: open, onNew: create });
+const device = h('span.device');
+const spaces = h('select', { 'aria-label': 'Space', hidden: true, onchange: () => enter(spaces.value) });
+const pane = h('main');
+
+function canWrite() {
+  return ['writer', 'admin'].includes(status?.spaces.find((each) => each.name === space)?.role);
+}
+
+function enter(name) {
+  space = name;
+  open(null);
+}
+
+function open(name) {
+  view?.dispose();
+  editors = editors.filter((editor) => !editor.outbox.isEmpty || editor.steps.undo.length > 0);
+  view = name === null ? null : reportView(editorOf(name), { onBack: () => open(null), canWrite });
+  fill(pane, view?.element ?? placeholder('Choose a report, or start a new one.'));
+  document.body.classList.toggle('reading', view !== null);
+  view?.editor.refresh();
+  update();
+}
+
+function editorOf(name) {
+  let editor = editors.find((each) => each.space === space && each.name === name);
+  if (!editor) {
+    editor = new Editor(space, name);
+    editor.addEventListener('change', unsent.update);
+    editors.push(editor);
+  }
+  return editor;
+}
+
+function create() {
+  const report = blankReport(status.device);
+  const name = `report-${report.date}-${crypto.randomUUID().slice(0, 13)}`;
+  editorOf(name).create(report);
+  open(name);
+  pane.querySelector('input').focus();
+}
+
+function placeholder(text) {
+  return h('div.placeholder', {}, icon('tablet'), h('p', {}, text));
+}
+
+function update() {
+  list.select(space, view?.editor.name, canWrite());
+  view?.update();
+}
+
+function showStatus(latest) {
+  status = latest;
+  sync.update(status);
+  device.textContent = status.device;
+  const names = status.spaces.map((each) => each.name);
+  redraw(spaces, names, () => names.map((name) => h('option', { value: name }, name)));
+  spaces.hidden = names.length === 0;
+  document.body.classList.toggle('shut', names.length === 0);
+  if (!names.includes(space)) enter(names[0] ?? null);
+  if (space === null) fill(pane, placeholder('This device is in no space yet. Ask an administrator to add it to one.'));
+  spaces.value = space;
+  update();
+}
+
+function refresh(documents) {
+  list.refresh();
+  if (view && (!documents || documents.some(({ name }) => name === view.editor.name))) view.editor.refresh();
+}
+
+function showFailure(error) {
+  sync.update(null);
+  sync.element.hidden = error.code === 'unauthorized';
+  if (error.code === 'unauthorized' && !view) {
+    document.body.classList.add('shut');
+    fill(pane, placeholder('To unlock this page, open the link or the file that “blindrelay app” printed.'));
+  }
+}
+
+/** A browser allows a server six connections, so a tab that is out of sight gives up its stream. */
+async function follow() {
+  for (;;) {
+    const hidden = new AbortController();
+    document.onvisibilitychange = () => document.hidden && hidden.abort();
+    let first = true;
+    const onEvent = (event, data) => {
+      if (event === 'status') showStatus(data);
+      if (first) refresh();
+      else if (event === 'changes' && data.space === space) refresh(data.documents);
+      sync.element.hidden = first = false;
+    };
+    if (!document.hidden) await listen(onEvent, hidden.signal).catch((error) => hidden.signal.aborted || showFailure(error));
+    await new Promise((resume) => setTimeout(resume, RECONNECT_MS));
+  }
+}
+
+sync.element.hidden = true;
+const brand = h('span.brand', {}, h('img', { src: '/icon.svg', alt: '' }), device);
+document.body.append(h('header.top', {}, brand, spaces, sync.element), unsent.element, h('div.panes', {}, list.element, pane));
+addEventListener('hashchange', acceptLink);
+acceptLink();
+follow();

@@ -1,0 +1,77 @@
+// A report's attachments. They are only ever shown in an <img>, or saved as files.
+
+import { download } from './api.js';
+import { button, h, icon, keyed, saveAs, sentence, sheet } from './dom.js';
+
+const MAX_FILE_BYTES = 1_000_000_000;
+const PICTURE = /\.(jpe?g|png|webp|gif|avif|bmp)$/i;
+const PREFIX = /^\d{13}-[0-9a-f]{4} /;
+
+export function photosSection(editor) {
+  const grid = h('div.photos');
+  const problem = h('p.problem', { role: 'alert' });
+  const show = keyed(grid, (name) => tile(editor, name));
+  const onchange = () => {
+    const files = [...picker.files];
+    const large = files.find((file) => file.size > MAX_FILE_BYTES);
+    problem.textContent = large ? `${large.name} is over 1 GB, so nothing was added.` : '';
+    if (!large) files.forEach((file) => editor.attach(uniqueName(file), file));
+    picker.value = '';
+  };
+  const picker = h('input', { type: 'file', accept: 'image/*', multiple: true, hidden: true, onchange });
+  const adder = button('add', 'Add photo', () => picker.click(), 'camera');
+  return {
+    element: h('section.card', {}, h('h2', {}, 'Photos'), grid, problem, adder, picker),
+    update: () => show(editor.attachments),
+    dispose: () => show([]),
+  };
+}
+
+/** Cameras reuse names, and a second attachment of one name would hide the first. */
+function uniqueName(file) {
+  const name = file.name.replace(/\p{Cc}/gu, ' ').slice(-100).toWellFormed();
+  return `${Date.now()}-${crypto.randomUUID().slice(0, 4)} ${name}`;
+}
+
+export function captionOf(name) {
+  return name.replace(PREFIX, '');
+}
+
+function tile(editor, name) {
+  const caption = captionOf(name);
+  const target = editor.path('attachments', name);
+  const image = h('img', { alt: '', hidden: true, onload: () => (image.hidden = false) });
+  const element = h('button.photo', { type: 'button', onclick: open }, icon('camera'), image, h('span', {}, caption));
+  const watcher = new IntersectionObserver(async (entries) => {
+    if (image.src || !PICTURE.test(name) || !entries.at(-1).isIntersecting) return;
+    // On failure the tile stays plain. It tries again when it next comes into view.
+    const bytes = await download(target).catch(() => null);
+    if (bytes && element.isConnected && !image.src) image.src = URL.createObjectURL(bytes);
+  });
+  watcher.observe(element);
+
+  function open() {
+    const problem = h('p.problem', { role: 'alert' });
+    const save = () =>
+      download(target).then(
+        (bytes) => saveAs(caption, bytes),
+        (error) => (problem.textContent = sentence(error.message)),
+      );
+    const remove = () => {
+      editor.detach(name);
+      dialog.close();
+    };
+    const dialog = sheet(
+      caption,
+      !image.hidden && h('img.full', { src: image.src, alt: caption }),
+      problem,
+      h('div.actions', {}, button('plain', 'Save a copy', save), button('danger', 'Remove from report', remove, 'trash')),
+    );
+  }
+
+  const dispose = () => {
+    watcher.disconnect();
+    URL.revokeObjectURL(image.src);
+  };
+  return { element, dispose };
+}

@@ -1,0 +1,62 @@
+// The open report: its toolbar and its form.
+
+import { conflictsSection } from './conflicts.js';
+import { button, h, iconButton, redraw, sentence } from './dom.js';
+import { reportForm } from './form.js';
+import { showHistory } from './history.js';
+import { photosSection } from './photos.js';
+import { badge } from './status.js';
+
+const HELD = 'Some edits here have no effect, because their author was removed from this space. An administrator can admit them.';
+
+export function reportView(editor, { onBack, canWrite }) {
+  const form = reportForm(editor, { above: [conflictsSection(editor)], below: [photosSection(editor)] });
+  const state = h('span.state', { role: 'status' });
+  const notes = h('div.report-notes');
+  const remove = button('danger', 'Delete report', () => confirm('Delete this report for everyone?') && editor.delete(), 'trash');
+  const back = button('back', 'Reports', onBack, 'back');
+  const past = iconButton('History', 'clock', () => showHistory(editor, canWrite()));
+  const undo = iconButton('Undo', 'undo', () => editor.reverse('undo'));
+  const redo = iconButton('Redo', 'redo', () => editor.reverse('redo'));
+  // A field's own undo would take back shipmates' typing too.
+  const onkeydown = (event) => {
+    if (!(event.ctrlKey || event.metaKey) || event.key.toLowerCase() !== 'z') return;
+    event.preventDefault();
+    (event.shiftKey ? redo : undo).click();
+  };
+  const element = h(
+    'article.report',
+    { onkeydown },
+    h('header.toolbar', {}, back, state, undo, redo, past),
+    h('div.scroll', {}, h('div.page', {}, notes, form.element, remove)),
+  );
+
+  function update() {
+    const { absence, outbox } = editor;
+    const status = outbox.problem ? 'unsent' : editor.status;
+    const shown = editor.loaded && !absence;
+    redraw(state, [shown, status], () => [shown && badge(status)]);
+    form.element.hidden = !shown;
+    form.element.disabled = !canWrite() || outbox.isRefused;
+    undo.disabled = form.element.disabled || editor.steps.undo.length === 0;
+    redo.disabled = form.element.disabled || editor.steps.redo.length === 0;
+    remove.hidden = !shown || !canWrite();
+    const deleted = absence?.code === 'deleted';
+    const lines = absence
+      ? [deleted ? 'This report is deleted.' : absence.message]
+      : [status === 'held' && HELD, !canWrite() && 'This device can read this report, but not edit it.', ...editor.warnings];
+    redraw(notes, [lines, canWrite()], () => [
+      ...lines.filter(Boolean).map((line) => h('p.note', {}, sentence(line))),
+      deleted && canWrite() && button('primary', 'Restore report', () => editor.restore()),
+    ]);
+    form.update();
+  }
+
+  editor.addEventListener('change', update);
+  const dispose = () => {
+    editor.removeEventListener('change', update);
+    editor.setComposing(false);
+    form.dispose();
+  };
+  return { editor, element, update, dispose };
+}

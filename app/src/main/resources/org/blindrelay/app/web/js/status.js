@@ -1,0 +1,64 @@
+// Where the work stands, in plain words: each report's, and the whole device's.
+
+import { call } from './api.js';
+import { button, count, h, icon, redraw, sentence, sheet } from './dom.js';
+
+const BADGES = {
+  saved: ['Saved', 'check'],
+  on_device: ['On this device only', 'tablet'],
+  held: ['Held', 'lock'],
+  unsent: ['Not stored yet', 'alert'],
+  undecided: ['Needs a decision', 'alert'],
+};
+
+export function badge(status) {
+  const [words, symbol] = BADGES[status];
+  return h(`span.badge.${status}`, {}, icon(symbol), words);
+}
+
+/** The button that tells how syncing goes, and the sheet that it opens. */
+export function syncStatus() {
+  const pill = h('button.sync', { type: 'button', onclick: () => sheet('Sync', details) });
+  const details = h('div.sync-details');
+  const update = (status) => {
+    const { tone, title, detail } = summarize(status);
+    pill.dataset.tone = tone;
+    redraw(pill, title, () => [h('i'), h('span', {}, title)]);
+    const notes = status ? [...status.sync.problems, ...status.notices] : [];
+    const last = status?.sync.up_to_date_as_of;
+    const paused = status?.sync.phase === 'offline';
+    redraw(details, [title, detail, notes, last], () => [
+      h('h3', {}, title),
+      h('p', {}, detail),
+      last && h('p.muted', {}, `Last up to date: ${new Date(last).toLocaleString()}`),
+      ...notes.map((note) => h('p.note', {}, sentence(note))),
+      status && h('div.actions', {}, controls(paused)),
+    ]);
+  };
+  return { element: pill, update };
+}
+
+function controls(paused) {
+  // A failure also ends the event stream, which then says so.
+  const setOnline = (online) => () => call('PUT', '/v1/online', { online }).catch(() => {});
+  return paused
+    ? [button('primary', 'Go online', setOnline(true))]
+    : [button('primary', 'Sync now', setOnline(true)), button('plain', 'Work offline', setOnline(false))];
+}
+
+function summarize(status) {
+  if (!status) {
+    return { tone: 'bad', title: 'App not running', detail: 'Start “blindrelay app” again. This page then carries on by itself.' };
+  }
+  const waiting = status.unacked_changes;
+  const toSend = waiting > 0 ? ` · ${waiting.toLocaleString()} to send` : '';
+  const detail =
+    waiting > 0
+      ? `On this device only: ${count(waiting, 'change')}. They are sent as soon as the servers can be reached.`
+      : 'Everything on this device is saved on two servers.';
+  if (status.sync.phase === 'offline') return { tone: 'idle', title: `Working offline${toSend}`, detail };
+  if (status.sync.phase === 'waiting') return { tone: 'idle', title: `Not synced${toSend}`, detail };
+  if (status.sync.phase !== 'up_to_date' || waiting > 0) return { tone: 'busy', title: 'Syncing…', detail };
+  if (status.notices.length > 0) return { tone: 'idle', title: 'Up to date · see notice', detail };
+  return { tone: 'good', title: 'Up to date', detail };
+}

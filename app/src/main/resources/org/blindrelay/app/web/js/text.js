@@ -1,0 +1,73 @@
+// Differences between two versions of a text. The API counts code points; fields count UTF-16.
+
+const MAX_DIFFERENCES = 1500;
+
+/**
+ * The one splice that turns `before` into `after`, in code points. Where repeated letters leave a
+ * choice, it ends at the caret, which is where the user typed.
+ */
+export function spliceBetween(before, after, caret) {
+  const [a, b] = [[...before], [...after]];
+  const shorter = Math.min(a.length, b.length);
+  const afterCaret = [...after.slice(caret)].length;
+  let tail = 0;
+  while (tail < Math.min(shorter, afterCaret) && a.at(-1 - tail) === b.at(-1 - tail)) tail++;
+  let at = 0;
+  while (at < shorter - tail && a[at] === b[at]) at++;
+  return { at, delete: a.length - tail - at, insert: b.slice(at, b.length - tail) };
+}
+
+/** Where a caret in `before` belongs in `after`: behind the last character before it that stayed. */
+export function moveCaret(before, after, caret) {
+  const shorter = Math.min(before.length, after.length);
+  let head = 0;
+  while (head < shorter && before[head] === after[head]) head++;
+  if (isSecondHalf(before[head])) head--;
+  if (caret <= head) return caret;
+  let tail = 0;
+  while (tail < shorter - head && before.at(-1 - tail) === after.at(-1 - tail)) tail++;
+  if (isSecondHalf(before[before.length - tail])) tail--;
+  if (caret > before.length - tail) return caret + after.length - before.length;
+  // Whole words are compared, since single letters match by chance.
+  const words = (text) => text.slice(head, text.length - tail).match(/[\p{L}\p{N}]+|./gsu) ?? [];
+  const [a, b] = [words(before), words(after)];
+  const kept = commonItems(a, b);
+  let [from, to, next] = [head, head, 0];
+  for (let i = 0; i < a.length && from < caret; from += a[i++].length) {
+    if (!kept.has(i)) continue;
+    while (next <= kept.get(i)) to += b[next++].length;
+    if (from + a[i].length > caret) return to - (from + a[i].length - caret);
+  }
+  return to;
+}
+
+function isSecondHalf(unit = '') {
+  return /[\udc00-\udfff]/.test(unit);
+}
+
+/** Maps the index of each item of `a` that stays in `b` to its index there (Myers's algorithm). */
+function commonItems(a, b) {
+  // For each diagonal, the furthest point reached, and the chain of matching runs that leads there.
+  const reach = new Map([[1, { x: 0, runs: null }]]);
+  for (let edits = 0; edits <= MAX_DIFFERENCES; edits++) {
+    for (let k = -edits; k <= edits; k += 2) {
+      const [left, above] = [reach.get(k - 1), reach.get(k + 1)];
+      const inserted = k === -edits || (k !== edits && left.x < above.x);
+      let { x, runs } = inserted ? above : left;
+      const start = inserted ? x : ++x;
+      while (x < a.length && x - k < b.length && a[x] === b[x - k]) x++;
+      if (x > start) runs = { start, end: x, k, earlier: runs };
+      if (x >= a.length && x - k >= b.length) return pairs(runs);
+      reach.set(k, { x, runs });
+    }
+  }
+  return new Map();
+}
+
+function pairs(runs) {
+  const kept = new Map();
+  for (let run = runs; run; run = run.earlier) {
+    for (let x = run.start; x < run.end; x++) kept.set(x, x - run.k);
+  }
+  return kept;
+}

@@ -1,0 +1,148 @@
+package org.blindrelay.app;
+
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import java.io.File;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Supplier;
+import org.openqa.selenium.By;
+import org.openqa.selenium.OutputType;
+import org.openqa.selenium.WebDriverException;
+import org.openqa.selenium.WebElement;
+import org.openqa.selenium.chrome.ChromeDriver;
+import org.openqa.selenium.chrome.ChromeDriverService;
+import org.openqa.selenium.chrome.ChromeOptions;
+
+/**
+ * Headless Chromium, from the PATH, which can reach only this machine. Naming both programs keeps
+ * Selenium from running its manager, which would download them and report usage.
+ */
+public final class Browser implements AutoCloseable {
+  private static final Duration PATIENCE = Duration.ofSeconds(60);
+
+  public final ChromeDriver driver;
+
+  /** Skips the test if the browser is not installed. */
+  public Browser(Path downloads) {
+    ChromeOptions options = new ChromeOptions().setBinary(program("chromium"));
+    options.addArguments(
+        "--headless",
+        "--disable-gpu",
+        "--disable-quic",
+        "--disable-dev-shm-usage",
+        "--no-first-run",
+        "--no-proxy-server",
+        "--disable-background-networking",
+        "--disable-component-update",
+        "--disable-sync",
+        "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1");
+    if (System.getProperty("user.name").equals("root")) {
+      options.addArguments("--no-sandbox"); // It does not start as root otherwise.
+    }
+    options.setExperimentalOption(
+        "prefs", Map.of("download.default_directory", downloads.toString()));
+    options.setCapability("goog:loggingPrefs", Map.of("browser", "SEVERE"));
+    driver =
+        new ChromeDriver(
+            new ChromeDriverService.Builder()
+                .usingDriverExecutable(program("chromedriver"))
+                .build(),
+            options);
+  }
+
+  private static File program(String name) {
+    Optional<File> found =
+        Arrays.stream(System.getenv("PATH").split(File.pathSeparator, -1))
+            .map(dir -> new File(dir, name))
+            .filter(File::canExecute)
+            .findFirst();
+    assumeTrue(found.isPresent(), name + " is not installed");
+    return found.orElseThrow();
+  }
+
+  public void resize(int width, int height) {
+    driver.executeCdpCommand(
+        "Emulation.setDeviceMetricsOverride",
+        Map.of("width", width, "height", height, "deviceScaleFactor", 1, "mobile", false));
+  }
+
+  /** Repeats a check until it passes. */
+  public static void eventually(Runnable check) {
+    retry(
+        () -> {
+          check.run();
+          return true;
+        });
+  }
+
+  private static <T> T retry(Supplier<T> attempt) {
+    for (long end = System.nanoTime() + PATIENCE.toNanos(); ; LockSupport.parkNanos(20_000_000)) {
+      try {
+        return attempt.get();
+      } catch (AssertionError | WebDriverException e) {
+        if (System.nanoTime() - end > 0) {
+          throw e;
+        }
+      }
+    }
+  }
+
+  /** Waits for an element to be shown. */
+  public WebElement find(String css) {
+    return retry(() -> shown(By.cssSelector(css)));
+  }
+
+  public WebElement field(String pointer) {
+    return find("[name='" + pointer + "']");
+  }
+
+  /** Clicks the button whose label has these words. */
+  public void press(String words) {
+    String path = "//button[contains(., '%1$s') or @aria-label='%1$s']".formatted(words);
+    eventually(() -> shown(By.xpath(path)).click());
+  }
+
+  public void rate(String item, String rating) {
+    find("[aria-label='%s'] label.%s".formatted(item, rating)).click();
+  }
+
+  public void awaitText(String css, String words) {
+    eventually(
+        () -> {
+          String text = shown(By.cssSelector(css)).getText();
+          if (!text.contains(words)) {
+            throw new AssertionError(css + " should say \"" + words + "\", but says: " + text);
+          }
+        });
+  }
+
+  private WebElement shown(By what) {
+    return driver.findElements(what).stream()
+        .filter(WebElement::isDisplayed)
+        .findFirst()
+        .orElseThrow(() -> new AssertionError("nothing is shown " + what));
+  }
+
+  /** Saves the screen under target/screenshots, to be looked at. */
+  public void screenshot(String name) {
+    try {
+      Path dir = Files.createDirectories(Path.of("target/screenshots"));
+      Files.write(dir.resolve(name + ".png"), driver.getScreenshotAs(OutputType.BYTES));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  @Override
+  public void close() {
+    driver.quit();
+  }
+}

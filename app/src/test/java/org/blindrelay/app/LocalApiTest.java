@@ -1,0 +1,223 @@
+package org.blindrelay.app;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.gson.JsonElement;
+import com.google.gson.JsonObject;
+import java.io.ByteArrayInputStream;
+import java.net.http.HttpRequest.BodyPublisher;
+import java.net.http.HttpRequest.BodyPublishers;
+import java.net.http.HttpResponse.BodyHandlers;
+import java.nio.file.Path;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.Stream;
+import org.blindrelay.access.Role;
+import org.blindrelay.app.http.Call;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class LocalApiTest {
+  private static final String SPACE = "/v1/spaces/aurora";
+  private static final String DOCS = SPACE + "/documents/";
+
+  private static Ship ship;
+  private final Caller api = ship.caller();
+
+  @BeforeAll
+  static void sail(@TempDir Path dir) {
+    ship = new Ship(dir);
+  }
+
+  @AfterAll
+  static void dock() {
+    ship.close();
+  }
+
+  @Test
+  void aDocumentKeepsAnyNameAndEveryDigit() {
+    String path = DOCS + "a%2Fb%20+%C3%A5%3F";
+    api.ok("PUT", path, "{'n': 12345678901234567890.10, 'gone': null}");
+    api.ok("POST", path + "/edits", "{'patch': [{'op': 'add', 'path': '/s', 'value': '<é>'}]}");
+    String json = "{\"gone\":null,\"n\":12345678901234567890.10,\"s\":\"<é>\"}";
+    assertThat(ship.ours("a/b +å?").json()).isEqualTo(json);
+    assertThat(api.send("GET", path, "").body()).contains(json, "\"status\":\"on_device\"");
+  }
+
+  @Test
+  void anEditOfTheVersionSeenMergesAndIsMadeOnceWhenRepeated() {
+    api.ok("PUT", DOCS + "race", "{'notes': 'hull sound', 'bow': '?'}");
+    JsonElement seen = api.get(DOCS + "race").get("heads");
+    ship.meet();
+    ship.theirs("race").edit(edit -> edit.splice("/notes", 0, 0, "The "));
+    ship.theirs("race").edit(edit -> edit.set("/bow", "pitted"));
+    ship.meet();
+
+    String edit =
+        """
+        {'seen': %s, 'repeat': true, 'patch': [
+          {'op': 'splice', 'path': '/notes', 'at': 5, 'insert': 'is '},
+          {'op': 'replace', 'path': '/bow', 'value': 'sound'}]}"""
+            .formatted(seen);
+    assertThat(api.ok("POST", DOCS + "race/edits", edit))
+        .isEqualTo(api.ok("POST", DOCS + "race/edits", edit));
+    JsonObject view = api.get(DOCS + "race");
+    assertThat(view.get("value").toString()).contains("\"The hull is sound\"");
+    assertThat(view.get("conflicts").toString()).contains("/bow", "admin", "tablet-1");
+  }
+
+  @Test
+  void historyIsPagedLatestFirstAndLeadsToPastVersions() {
+    for (int n = 1; n <= 3; n++) {
+      api.ok("PUT", DOCS + "past", "{'n': " + n + "}");
+    }
+    JsonObject page = api.get(DOCS + "past/history?skip=2&limit=1");
+    assertThat(page.get("total").getAsInt()).isEqualTo(3);
+    String first = column(page, "revisions", "id").get(0);
+    assertThat(api.get(DOCS + "past/history/" + first).toString())
+        .isEqualTo("{\"value\":{\"n\":1}}");
+  }
+
+  @Test
+  void aDeletedDocumentSaysSoAndCanBeRestored() {
+    api.ok("PUT", DOCS + "bin", "{'n': 1}");
+    api.ok("DELETE", DOCS + "bin", "");
+    api.fails(410, "GET", DOCS + "bin", "", "restore");
+    api.ok("POST", DOCS + "bin/restore", "");
+    assertThat(ship.ours("bin").json()).isEqualTo("{\"n\":1}");
+  }
+
+  @Test
+  void undoTakesBackTheLatestEditOrNamedOnes() {
+    api.ok("PUT", DOCS + "oops", "{'a': 1}");
+    JsonElement second = api.ok("PUT", DOCS + "oops", "{'a': 2}").get("change");
+    api.ok("PUT", DOCS + "oops", "{'a': 2, 'b': 3}");
+    api.ok("POST", DOCS + "oops/undo", "");
+    assertThat(ship.ours("oops").json()).isEqualTo("{\"a\":2}");
+    api.ok("POST", DOCS + "oops/redo", "");
+    api.ok("POST", DOCS + "oops/undo", "{'changes': [" + second + "]}");
+    assertThat(ship.ours("oops").json()).isEqualTo("{\"a\":1,\"b\":3}");
+  }
+
+  @Test
+  void attachmentsComeBackByteForByte() {
+    api.ok("PUT", DOCS + "album", "{}");
+    String path = DOCS + "album/attachments/bow.jpg";
+    for (int size : List.of(0, 3_000_000)) {
+      byte[] photo = new byte[size];
+      new Random(size).nextBytes(photo);
+      api.send("PUT", path, BodyPublishers.ofByteArray(photo), BodyHandlers.discarding());
+      assertThat(api.send("GET", path, BodyPublishers.noBody(), BodyHandlers.ofByteArray()).body())
+          .isEqualTo(photo);
+    }
+    api.ok("DELETE", path, "");
+    api.fails(404, "GET", path, "", "no attachment");
+  }
+
+  @Test
+  void queriesFilterSortPageAndCount() {
+    for (int n = 1; n <= 5; n++) {
+      api.ok(
+          "PUT",
+          DOCS + "tank-" + n,
+          "{'depth': %d, 'wet': %b, 'say': 'corroded'}".formatted(n, n > 3));
+    }
+    api.ok("PUT", SPACE + "/indexes/depth", "{'field': '/depth'}");
+    api.ok("PUT", SPACE + "/indexes/wet", "{'field': '/wet'}");
+    assertThat(api.ok("PUT", SPACE + "/indexes/words", "{'text': ['']}").toString())
+        .contains("wet");
+    String query =
+        """
+        {'where': {'and': [{'index': 'words', 'matches': 'corro'}, {'index': 'depth', 'greater': 1}],
+                   'not': {'index': 'depth', 'equal': 4}, 'status': 'on_device'},
+         'order_by': 'depth', 'descending': true, 'limit': 2, 'select': ['depth'], 'after': %s}""";
+    JsonObject first = api.ok("POST", SPACE + "/query", query.formatted("null"));
+    assertThat(column(first, "rows", "name")).containsExactly("tank-5", "tank-3");
+    assertThat(first.toString()).doesNotContain("corroded");
+    String next = first.get("next").toString();
+    JsonObject second = api.ok("POST", SPACE + "/query", query.formatted(next));
+    assertThat(column(second, "rows", "name")).containsExactly("tank-2");
+
+    String count = "{'by': 'wet', 'where': {'index': 'wet', 'has': true}}";
+    assertThat(column(api.ok("POST", SPACE + "/count", count), "groups", "count"))
+        .containsExactlyInAnyOrder("3", "2");
+    assertThat(api.ok("DELETE", SPACE + "/indexes/wet", "").toString()).doesNotContain("wet");
+    assertThat(ship.ours("tank-5").json()).contains("corroded");
+  }
+
+  @Test
+  void eventsTellOfAShipmatesEditsAndOfNewSpacesAndTheFeedResumesFromThem() {
+    try (Stream<String> stream =
+        api.send("GET", "/v1/events", BodyPublishers.noBody(), BodyHandlers.ofLines()).body()) {
+      Iterator<String> lines = stream.iterator();
+      assertThat(next(lines, "tablet-1")).contains("\"phase\":\"offline\"", "\"role\":\"writer\"");
+      ship.theirs("news").put("{\"n\": 1}");
+      ship.meet();
+      String token = next(lines, "\"news\"").replaceAll(".*\"token\":\"([^\"]*)\".*", "$1");
+
+      ship.ours("later").put("{\"n\": 1}");
+      assertThat(column(api.get(SPACE + "/changes?token=" + token), "documents", "name"))
+          .containsExactly("later");
+
+      ship.shipmate.createSpace("borealis").add("tablet-1", Role.READER);
+      ship.meet();
+      ship.ours("later").put("{\"n\": 2}"); // Saves waiting for the heartbeat.
+      next(lines, "borealis");
+      ship.shipmate.space("borealis").document("first").put("{}");
+      ship.meet();
+      assertThat(next(lines, "\"first\"")).contains("borealis");
+    }
+    api.fails(409, "PUT", "/v1/spaces/borealis/documents/first", "{'n': 1}", "'reader'");
+  }
+
+  @Test
+  void badRequestsSayWhatIsWrongAndChangeNothing() {
+    String doc = DOCS + "safe";
+    api.ok("PUT", doc, "{'n': 1}");
+    api.fails(400, "PUT", doc, "{'n': ", "malformed");
+    api.fails(400, "PUT", doc, "[]", "object");
+    api.fails(400, "PUT", doc, "[".repeat(100_000), "deep");
+    api.fails(400, "PUT", DOCS + "%FF", "{}", "UTF-8");
+    api.fails(400, "POST", doc + "/edits", "{'patch': [], 'sen': []}", "\"sen\" is unknown");
+    api.fails(400, "POST", doc + "/edits", "{'patch': [], 'seen': ['ab']}", "64 hex");
+    api.fails(400, "POST", doc + "/edits", "{'patch': [], 'repeat': true}", "needs \"seen\"");
+    api.fails(400, "GET", doc + "/history?limit=0", "", "from 1 to");
+    api.fails(400, "POST", SPACE + "/query", "{'where': {'equal': 1}}", "\"index\" is missing");
+    api.fails(400, "POST", SPACE + "/query", "{'where': {'status': 'lost'}}", "on_device");
+    api.fails(400, "PUT", "/v1/online", "{'online': 'yes'}", "true or false");
+    api.fails(404, "GET", DOCS + "absent", "", "no document");
+    api.fails(404, "GET", "/v1/spaces/absent/indexes", "", "no space");
+    api.fails(404, "DELETE", doc + "/", "", "no such path");
+    api.fails(405, "POST", doc, "", "GET, PUT, DELETE");
+    api.fails(409, "POST", SPACE + "/query", "{'order_by': 'absent'}", "absent");
+    api.fails(409, "POST", "/v1/sync", "", "offline");
+    api.fails(409, "PUT", doc, "{'n': '" + "x".repeat(300_000) + "'}", "nothing was written");
+    String half = "{'patch': [{'op': 'remove', 'path': '/n'}, {'op': 'remove', 'path': '/n'}]}";
+    api.fails(409, "POST", doc + "/edits", half, "operation 2");
+
+    byte[] endless = new byte[Call.MAX_JSON_BYTES + 1];
+    BodyPublisher unmeasured =
+        BodyPublishers.ofInputStream(() -> new ByteArrayInputStream(endless));
+    assertThat(api.send("PUT", doc, unmeasured, BodyHandlers.ofString()).statusCode())
+        .isEqualTo(413);
+    assertThat(ship.ours("safe").history()).hasSize(1);
+  }
+
+  private static String next(Iterator<String> lines, String text) {
+    return Stream.generate(lines::next)
+        .filter(line -> line.contains(text))
+        .findFirst()
+        .orElseThrow();
+  }
+
+  private static List<String> column(JsonObject answer, String list, String key) {
+    return answer.getAsJsonArray(list).asList().stream()
+        .map(row -> row.getAsJsonObject().get(key).getAsString())
+        .toList();
+  }
+}

@@ -1,0 +1,75 @@
+package org.blindrelay.app;
+
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.util.List;
+import org.blindrelay.access.Role;
+import org.blindrelay.client.Device;
+import org.blindrelay.client.DeviceOptions;
+import org.blindrelay.client.Document;
+import org.blindrelay.client.PeerServer;
+import org.blindrelay.client.SyncOptions;
+import org.blindrelay.client.Unlock;
+
+/** At sea, with no cluster: a tablet that serves the app, and a shipmate called "admin". */
+final class Ship implements AutoCloseable {
+  static final String SPACE = "aurora";
+  private static final Unlock UNLOCK = Unlock.key(new byte[32]);
+
+  final Path folder;
+  final Device shipmate;
+  private final Path home;
+  private final PeerServer peers;
+  Device tablet;
+  App app;
+
+  Ship(Path dir) {
+    home = dir.resolve("tablet");
+    folder = home.resolve("app");
+    DeviceOptions options = DeviceOptions.defaults();
+    shipmate = Device.createOrganization(dir.resolve("admin"), UNLOCK, "Tidewater", options);
+    tablet = Device.request(home, UNLOCK, "tablet-1", options);
+    tablet.join(shipmate.enroll(tablet.enrolmentRequest()));
+    shipmate.createSpace(SPACE).add("tablet-1", Role.WRITER);
+    peers = shipmate.servePeers(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
+    meet();
+    serve();
+  }
+
+  Document ours(String name) {
+    return tablet.space(SPACE).document(name);
+  }
+
+  Document theirs(String name) {
+    return shipmate.space(SPACE).document(name);
+  }
+
+  /** Exchanges changes both ways. */
+  void meet() {
+    tablet.syncWithPeer("127.0.0.1:" + peers.port(), SyncOptions.defaults());
+  }
+
+  void serve() {
+    app = new App(tablet, folder, new App.Options(null, false, List.of()));
+  }
+
+  /** Stops the app, and opens the device afresh as a new process would. */
+  void stop() {
+    app.close();
+    tablet.close();
+    tablet = Device.open(home, UNLOCK, DeviceOptions.defaults());
+  }
+
+  Caller caller() {
+    return new Caller(folder);
+  }
+
+  @Override
+  public void close() {
+    app.close();
+    peers.close();
+    tablet.close();
+    shipmate.close();
+  }
+}

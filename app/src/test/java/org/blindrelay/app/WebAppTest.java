@@ -1,0 +1,393 @@
+package org.blindrelay.app;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.blindrelay.app.Browser.eventually;
+
+import com.sun.net.httpserver.HttpServer;
+import java.awt.image.BufferedImage;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicBoolean;
+import javax.imageio.ImageIO;
+import org.blindrelay.access.Role;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.openqa.selenium.By;
+import org.openqa.selenium.Keys;
+import org.openqa.selenium.WebElement;
+import org.openqa.selenium.logging.LogEntry;
+
+/** The app as an inspector uses it, in a real browser. */
+class WebAppTest {
+  private static final String SURVEY = "survey";
+
+  @TempDir static Path downloads;
+  private static Browser browser;
+
+  @TempDir Path dir;
+  private Ship ship;
+
+  @BeforeAll
+  static void startBrowser() {
+    browser = new Browser(downloads);
+  }
+
+  @AfterAll
+  static void stopBrowser() {
+    if (browser != null) {
+      browser.close();
+    }
+  }
+
+  @BeforeEach
+  void openTheSurvey() {
+    ship = new Ship(dir);
+    ship.theirs(SURVEY)
+        .put(
+            """
+            {"title": "Annual survey", "vessel": "MV Aurora", "date": "2027-01-05", "hull": {},
+             "notes": "Bow sound. Stern dry.",
+             "findings": [{"id": "a", "text": "Worn anode", "severity": "minor"},
+                          {"id": "b", "text": "Cracked weld", "severity": "major"}]}""");
+    ship.meet();
+    browser.resize(1180, 820);
+    browser.driver.get(ship.app.folder().openingPage().toUri().toString());
+    browser.press("Annual survey");
+    browser.field("/notes");
+  }
+
+  @AfterEach
+  void nothingBrokeOrBreachedThePolicy() {
+    browser.driver.get("about:blank");
+    ship.close();
+    assertThat(browser.driver.manage().logs().get("browser"))
+        .extracting(LogEntry::getMessage)
+        .filteredOn(message -> !message.matches(".*(Failed to load resource|beforeunload).*"))
+        .isEmpty();
+  }
+
+  @Test
+  void anInspectorWritesAReportAndFindsItAgain() throws IOException {
+    browser.press("New report");
+    browser.driver.switchTo().activeElement().sendKeys("Tank check");
+    browser.rate("Ballast tanks", "defect");
+    browser.press("Add finding");
+    browser.driver.switchTo().activeElement().sendKeys("Blistered coating");
+    Path photo = dir.resolve("tank.png");
+    ImageIO.write(new BufferedImage(40, 30, BufferedImage.TYPE_INT_RGB), "png", photo.toFile());
+    browser.driver.findElement(By.cssSelector("[type=file]")).sendKeys(photo.toString());
+    assertThat(browser.find(".photo img").getDomProperty("naturalWidth")).isEqualTo("40");
+    browser.awaitText(".state", "On this device only");
+    browser.awaitText(".sync", "Working offline");
+    browser.screenshot("findings");
+
+    String name = ship.tablet.space(Ship.SPACE).documents().get(0);
+    assertThat(ship.ours(name).json()).contains("Tank check", "Blistered coating", "defect");
+    ByteArrayOutputStream stored = new ByteArrayOutputStream();
+    ship.ours(name).attachment(ship.ours(name).attachments().get(0), stored);
+    assertThat(photo).hasBinaryContent(stored.toByteArray());
+
+    browser.resize(768, 1024);
+    browser.driver.navigate().refresh();
+    browser.awaitText(".list", "2 reports");
+    browser.screenshot("portrait-list");
+    browser.find("[type=search]").sendKeys("blister");
+    browser.awaitText(".list", "1 report.");
+    browser.press("Tank check");
+    assertThat(value(browser.field("/findings/0/text"))).isEqualTo("Blistered coating");
+    browser.screenshot("portrait-report");
+    assertThat(browser.driver.getCurrentUrl()).isEqualTo(ship.app.server().url() + "/");
+  }
+
+  @Test
+  void typingWhileAShipmateTypesOnBothSidesOfTheCaretLosesNothing() {
+    ship.theirs(SURVEY).edit(edit -> edit.splice("/notes", 0, 0, "🚢"));
+    ship.meet();
+    WebElement notes = browser.field("/notes");
+    eventually(() -> assertThat(value(notes)).startsWith("🚢"));
+    notes.sendKeys(Keys.ARROW_LEFT.toString().repeat("Stern dry.".length()));
+
+    AtomicBoolean typing = new AtomicBoolean(true);
+    CompletableFuture<Integer> shipmate = CompletableFuture.supplyAsync(() -> typeAround(typing));
+    String typed = "Frame 12 needs all its welds. ";
+    try {
+      typed.chars().forEach(letter -> notes.sendKeys(Character.toString(letter)));
+    } finally {
+      typing.set(false);
+    }
+    int edits = shipmate.join();
+    String merged =
+        "< ".repeat(edits) + "🚢Bow sound. " + typed + "Stern dry." + " >".repeat(edits);
+    eventually(() -> assertThat(value(notes)).isEqualTo(merged));
+    eventually(() -> assertThat(stored("/notes")).isEqualTo(merged));
+  }
+
+  private int typeAround(AtomicBoolean typing) {
+    int edits = 0;
+    do {
+      ship.theirs(SURVEY)
+          .edit(
+              edit -> {
+                edit.splice("/notes", 0, 0, "< ");
+                edit.splice("/notes", edit.length("/notes"), 0, " >");
+              });
+      ship.meet();
+      edits++;
+    } while (typing.get());
+    return edits;
+  }
+
+  @Test
+  void aWordBeingComposedSurvivesAShipmatesEdit() {
+    WebElement notes = browser.field("/notes");
+    notes.sendKeys(" ");
+    browser.driver.executeCdpCommand(
+        "Input.imeSetComposition", Map.of("text", "sabi", "selectionStart", 4, "selectionEnd", 4));
+    ship.theirs(SURVEY).edit(edit -> edit.splice("/notes", 0, 0, "Seen: "));
+    ship.theirs(SURVEY).edit(edit -> edit.set("/vessel", "MV Borealis"));
+    ship.meet();
+    browser.awaitText(".list", "MV Borealis");
+    browser.driver.executeCdpCommand("Input.insertText", Map.of("text", "錆"));
+    eventually(() -> assertThat(value(notes)).isEqualTo("Seen: Bow sound. Stern dry. 錆"));
+  }
+
+  @Test
+  void typingStaysInItsFindingWhenAShipmateRemovesTheOneAbove() {
+    WebElement weld = browser.field("/findings/1/text");
+    weld.sendKeys(" in");
+    ship.theirs(SURVEY).edit(edit -> edit.remove("/findings/0"));
+    ship.meet();
+    eventually(() -> assertThat(weld.getDomAttribute("name")).isEqualTo("/findings/0/text"));
+    browser.driver.switchTo().activeElement().sendKeys(" tank 3");
+    eventually(() -> assertThat(stored("/findings/0/text")).isEqualTo("Cracked weld in tank 3"));
+  }
+
+  @Test
+  void aConflictShowsItsAuthorsAndIsSettledInOneClick() {
+    ship.theirs(SURVEY).edit(edit -> edit.set("/hull/plating", "defect"));
+    browser.rate("Shell plating", "monitor");
+    eventually(() -> assertThat(ship.ours(SURVEY).json()).contains("monitor"));
+    ship.meet();
+    browser.awaitText(".conflict", "Defect\nby admin");
+    browser.awaitText(".conflict", "Monitor\nby tablet-1");
+    browser.awaitText(".list", "Needs a decision");
+    browser.screenshot("conflict");
+
+    browser.press("by admin");
+    eventually(() -> assertThat(ship.ours(SURVEY).conflicts()).isEmpty());
+    assertThat(stored("/hull/plating")).isEqualTo("defect");
+  }
+
+  @Test
+  void undoTakesBackOurOwnStepsAndLeavesAShipmatesTyping() {
+    WebElement notes = browser.field("/notes");
+    browser.driver.executeScript("performance.now = () => 0"); // However slowly keys come.
+    notes.sendKeys(" Keel bent.");
+    browser.press("Remove finding");
+    ship.theirs(SURVEY).edit(edit -> edit.splice("/notes", 0, 0, "Seen: "));
+    ship.meet();
+    eventually(() -> assertThat(value(notes)).startsWith("Seen: "));
+
+    browser.press("Undo");
+    eventually(() -> assertThat(value(browser.field("/findings/0/text"))).isEqualTo("Worn anode"));
+    notes.sendKeys(Keys.chord(Keys.CONTROL, "z"));
+    eventually(() -> assertThat(value(notes)).isEqualTo("Seen: Bow sound. Stern dry."));
+    browser.press("Redo");
+    eventually(() -> assertThat(value(notes)).isEqualTo("Seen: Bow sound. Stern dry. Keel bent."));
+  }
+
+  @Test
+  void aReportThatAShipmateDeletedCanBeRestored() {
+    ship.theirs(SURVEY).delete();
+    browser.field("/notes").sendKeys(" Keel bent.");
+    ship.meet();
+    browser.press("Restore report");
+    assertThat(value(browser.field("/notes"))).endsWith("Keel bent.");
+  }
+
+  @Test
+  void historyNamesAuthorsAndBringsBackAVersion() {
+    browser.field("/notes").sendKeys(" Wrong.");
+    eventually(() -> assertThat(stored("/notes")).endsWith("Wrong."));
+    browser.press("History");
+    browser.awaitText(".history", "Typed in Notes\ntablet-1");
+    browser.screenshot("history");
+    browser.press("Created the report");
+    assertThat(value(browser.find(".sheet [name='/notes']"))).isEqualTo("Bow sound. Stern dry.");
+    browser.screenshot("past-version");
+    browser.press("Go back to this version");
+    eventually(() -> assertThat(stored("/notes")).isEqualTo("Bow sound. Stern dry."));
+  }
+
+  @Test
+  void editsMadeWhileTheAppIsDownAreFlaggedKeptFromAStrangerAndStoredOnItsReturn()
+      throws IOException {
+    int port = ship.app.server().port();
+    ship.stop();
+    browser.awaitText(".sync", "App not running");
+    List<String> overheard = new CopyOnWriteArrayList<>();
+    HttpServer stranger = serve(port, "{\"run\": \"1\", \"proof\": \"2\"}", overheard);
+    try {
+      browser.field("/notes").sendKeys(" Keel bent.");
+      browser.awaitText(".unsent-warning", "not stored");
+      browser.awaitText(".state", "Not stored yet");
+      browser.screenshot("app-down");
+      eventually(() -> assertThat(overheard).hasSizeGreaterThan(1));
+    } finally {
+      stranger.stop(0);
+    }
+    assertThat(overheard).containsOnly("/v1/hello null");
+
+    ship.theirs(SURVEY).edit(edit -> edit.splice("/notes", 0, 0, "Seen: "));
+    ship.meet();
+    ship.serve();
+    String merged = "Seen: Bow sound. Stern dry. Keel bent.";
+    eventually(() -> assertThat(value(browser.field("/notes"))).isEqualTo(merged));
+    assertThat(stored("/notes")).isEqualTo(merged);
+    assertThat(browser.driver.findElements(By.cssSelector(".unsent-warning"))).isEmpty();
+  }
+
+  @Test
+  void anEditWhoseAnswerIsLostIsMadeOnce() {
+    browser.driver.executeScript(
+        """
+        const real = window.fetch;
+        window.fetch = async (target, options) => {
+          const response = await real(target, options);
+          if (!target.endsWith('/edits')) return response;
+          window.fetch = real;
+          throw new TypeError('lost');
+        };""");
+    browser.field("/notes").sendKeys("12");
+    eventually(() -> assertThat(stored("/notes")).isEqualTo("Bow sound. Stern dry.12"));
+  }
+
+  @Test
+  void aRefusedEditIsKeptUntilTheUserDecides() {
+    ship.stop();
+    browser.field("/notes").sendKeys(" Keel bent.");
+    ship.shipmate.space(Ship.SPACE).add("tablet-1", Role.READER);
+    ship.meet();
+    ship.serve();
+    browser.awaitText(".unsent-warning", "Try again");
+    browser.screenshot("refused");
+    browser.press("Save a copy");
+    Path copy = downloads.resolve(SURVEY + ".json");
+    eventually(() -> assertThat(copy).content(UTF_8).contains("Keel bent."));
+
+    ship.shipmate.space(Ship.SPACE).add("tablet-1", Role.WRITER);
+    ship.meet();
+    browser.press("Try again");
+    eventually(() -> assertThat(stored("/notes")).isEqualTo("Bow sound. Stern dry. Keel bent."));
+  }
+
+  @Test
+  void aPasteTooLongForOneChangeIsStoredWhole() {
+    browser.field("/notes").sendKeys(" ");
+    String log = "Ångström 🚢 reading\n".repeat(11_000);
+    browser.driver.executeScript(
+        "arguments[0].value += arguments[1]; arguments[0].dispatchEvent(new Event('input'))",
+        browser.field("/notes"),
+        log);
+    eventually(() -> assertThat(stored("/notes").equals("Bow sound. Stern dry. " + log)).isTrue());
+  }
+
+  @Test
+  void markupAndOddValuesFromAShipmateStayText() {
+    String markup = "<img src=x onerror=alert(1)>";
+    ship.theirs(SURVEY)
+        .put(
+            """
+            {"title": "%1$s", "vessel": {"a": 1}, "hull": "%1$s", "__proto__": {"x": "%1$s"},
+             "findings": ["%1$s", null, {"id": 1}, {"id": 1}], "big": 12345678901234567890.10}"""
+                .formatted(markup));
+    ship.theirs(SURVEY).attach(markup + ".png", "<svg onload='alert(1)'/>".getBytes(UTF_8));
+    ship.meet();
+    browser.awaitText(".row", markup);
+    browser.awaitText("pre", "12345678901234567890.10");
+    browser.awaitText(".photo", markup);
+    assertThat(value(browser.field("/findings/0"))).isEqualTo(markup);
+    assertThat(browser.driver.findElements(By.cssSelector("[onerror], [onload]"))).isEmpty();
+    browser.rate("Shell plating", "good");
+    eventually(() -> assertThat(ship.ours(SURVEY).json()).contains("{\"plating\":\"good\"}"));
+  }
+
+  @Test
+  void aPageOnAnotherPortCanNeitherCallNorFrameTheApp() throws IOException {
+    String app = ship.app.server().url();
+    HttpServer other = serve(0, "<iframe src='" + ship.app.server().link() + "'></iframe>", null);
+    try {
+      browser.driver.get("http://127.0.0.1:" + other.getAddress().getPort());
+      Object outcome =
+          browser.driver.executeScript(
+              """
+              const headers = { Authorization: 'Bearer ' + arguments[1] };
+              return fetch(arguments[0], { method: 'DELETE', headers }).then(() => 'done', () => 'refused');""",
+              app + "/v1/spaces/aurora/documents/survey",
+              ship.app.server().token());
+      assertThat(outcome).isEqualTo("refused");
+      assertThat(ship.ours(SURVEY).exists()).isTrue();
+      assertThat(browser.driver.manage().logs().get("browser"))
+          .anyMatch(entry -> entry.getMessage().contains("frame-ancestors"));
+    } finally {
+      other.stop(0);
+    }
+  }
+
+  @Test
+  void everyControlHasALabelAndIsLargeEnoughToTouch() {
+    Object faults =
+        browser.driver.executeScript(
+            """
+            return [...document.querySelectorAll('button, input, textarea, select')]
+              .filter((control) => control.checkVisibility())
+              .filter((control) => {
+                const target = control.labels[0] ?? control;
+                const { width, height } = target.getBoundingClientRect();
+                return Math.min(width, height) < 44 || !(control.ariaLabel ?? target.textContent);
+              })
+              .map((control) => control.outerHTML);""");
+    assertThat((List<?>) faults).isEmpty();
+  }
+
+  /** Another program's server, which notes each request's path and credentials. */
+  private static HttpServer serve(int port, String answer, List<String> requests)
+      throws IOException {
+    HttpServer server =
+        HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), port), 0);
+    server.createContext(
+        "/",
+        exchange -> {
+          if (requests != null) {
+            String token = exchange.getRequestHeaders().getFirst("Authorization");
+            requests.add(exchange.getRequestURI().getPath() + " " + token);
+          }
+          exchange.getResponseHeaders().set("Content-Type", "text/html");
+          exchange.sendResponseHeaders(200, 0);
+          exchange.getResponseBody().write(answer.getBytes(UTF_8));
+          exchange.close();
+        });
+    server.start();
+    return server;
+  }
+
+  private String stored(String pointer) {
+    return ship.ours(SURVEY).get(pointer).orElseThrow().getAsString();
+  }
+
+  private static String value(WebElement field) {
+    return field.getDomProperty("value");
+  }
+}

@@ -1,0 +1,50 @@
+package org.blindrelay.cli;
+
+import java.util.List;
+import java.util.concurrent.Callable;
+import org.blindrelay.app.App;
+import org.blindrelay.client.Device;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** Serves the inspector's web app. */
+@Command(
+    name = "app",
+    description = {
+      "Serve the inspection app and a JSON API, to this user of this machine only.",
+      "It syncs in the background. Programs find the address and the token in the files",
+      "app/url and app/header in the device's folder. Other commands cannot use the device",
+      "until it is stopped."
+    })
+final class AppCommand implements Callable<Integer> {
+  @Option(
+      names = "--port",
+      paramLabel = "P",
+      converter = Converters.Port.class,
+      description = "The port. Default: the same as last time if that is free, or any other.")
+  @Nullable Integer port;
+
+  @Option(names = "--offline", description = "Start without syncing.")
+  boolean offline;
+
+  @Mixin Invitation invitation;
+
+  private final Home home;
+
+  AppCommand(Home home) {
+    this.home = home;
+  }
+
+  @Override
+  public Integer call() throws InterruptedException {
+    App.Options options = new App.Options(port, !offline, List.of());
+    try (Device device = home.open();
+        App app = new App(device, home.dir().resolve("app"), options)) {
+      Runtime.getRuntime().addShutdownHook(new Thread(app::close));
+      invitation.showAndWait(app.server(), app.folder());
+    }
+    return Exit.OK;
+  }
+}

@@ -1,0 +1,100 @@
+package org.blindrelay.cli.demo;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HexFormat;
+import java.util.List;
+import org.blindrelay.app.http.HttpError;
+import org.blindrelay.fleet.bench.Sandbox;
+import org.blindrelay.format.BlindrelayException;
+import org.blindrelay.format.Change;
+import org.blindrelay.format.Hash;
+import org.blindrelay.server.Disk;
+
+/** What a running server has stored, read from a copy of its files. No tablet has a part in it. */
+final class LiveHostView {
+  private static final int NODE = 0;
+  private static final int SHOWN_CHANGES = 12;
+  private static final int SHOWN_BYTES = 48;
+
+  record Stored(int number, String document, String author, int bytes, String ciphertext) {}
+
+  record Latest(String node, String space, int total, List<Stored> changes) {}
+
+  /** {@code ciphertextMatches} counts the latest change's bytes, to show that the search works. */
+  record Found(int files, long bytes, int matches, int ciphertextMatches) {}
+
+  private final Sandbox sandbox;
+  private final Hash space;
+  private final Path copy;
+  private List<Long> sizes = List.of();
+  private List<Change> changes = List.of();
+
+  LiveHostView(Sandbox sandbox, Hash space, Path copy) {
+    this.sandbox = sandbox;
+    this.space = space;
+    this.copy = copy;
+  }
+
+  Latest latest() {
+    List<Change> all = changes();
+    List<Stored> shown = new ArrayList<>();
+    for (int i = Math.max(0, all.size() - SHOWN_CHANGES); i < all.size(); i++) {
+      Change change = all.get(i);
+      byte[] bytes = change.ciphertext();
+      shown.add(
+          new Stored(
+              i + 1,
+              change.document().brief(),
+              change.context().author().brief(),
+              bytes.length,
+              HexFormat.ofDelimiter(" ").formatHex(bytes, 0, Math.min(bytes.length, SHOWN_BYTES))));
+    }
+    Collections.reverse(shown);
+    return new Latest("node-" + NODE, space.brief(), all.size(), shown);
+  }
+
+  Found search(String text) throws IOException {
+    List<Change> all = changes();
+    if (text.isEmpty() || all.isEmpty()) {
+      throw HttpError.badRequest("give some text to search for, once a change has been stored");
+    }
+    byte[] control = all.get(all.size() - 1).ciphertext();
+    HostDisks.Search found =
+        HostDisks.search(sandbox.clusterDir(), List.of(text.getBytes(UTF_8), control));
+    return new Found(found.files(), found.bytes(), found.matches().get(0), found.matches().get(1));
+  }
+
+  /** Holds the sandbox's lock, so that no copy is made while everything is being deleted. */
+  private List<Change> changes() {
+    synchronized (sandbox) {
+      Path store = sandbox.cluster().dataDir(NODE);
+      List<Path> files = Disk.tree(store).stream().filter(Files::isRegularFile).toList();
+      List<Long> now = files.stream().map(file -> file.toFile().length()).toList();
+      if (!now.equals(sizes)) {
+        changes = readCopy(files);
+        sizes = now;
+      }
+      return changes;
+    }
+  }
+
+  private List<Change> readCopy(List<Path> files) {
+    try {
+      Files.createDirectory(copy);
+      for (Path file : files) {
+        Files.copy(file, copy.resolve(file.getFileName()));
+      }
+      return HostDisks.changes(sandbox.cluster(), copy, space);
+    } catch (IOException e) {
+      throw new BlindrelayException("cannot copy the server's store (" + e + "); try again", e);
+    } finally {
+      Disk.deleteTree(copy);
+    }
+  }
+}
