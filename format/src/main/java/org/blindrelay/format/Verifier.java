@@ -3,14 +3,18 @@ package org.blindrelay.format;
 import java.util.Arrays;
 import java.util.Map;
 
-/** Checks signatures for one store, remembering which keys it has validated. Not thread-safe. */
+/** Checks signatures for one store, remembering which keys it has validated. Thread-safe. */
 public final class Verifier {
   private static final int MAX_REMEMBERED_KEYS = 2048;
 
   private final Map<PublicKey, PublicKey> keys = new LruMap<>(MAX_REMEMBERED_KEYS);
 
   public boolean signed(PublicKey signer, Hash hash, byte[] signature) {
-    return keys.computeIfAbsent(signer, key -> key).signed(hash, signature);
+    return remembered(signer).signed(hash, signature);
+  }
+
+  private synchronized PublicKey remembered(PublicKey signer) {
+    return keys.computeIfAbsent(signer, key -> key);
   }
 
   /**

@@ -291,27 +291,27 @@ final class Fetcher {
   }
 
   private void take(Want want, Objects.Body body) {
-    byte[] encoded = body.getEncoded().toByteArray();
-    if (encoded.length == 0 && !body.getDamaged()) {
+    ByteString encoded = body.getEncoded();
+    if (encoded.isEmpty() && !body.getDamaged()) {
       unknown.add(want.id);
     }
     try {
-      check(encoded.length > 0, "the source has no readable copy");
+      check(!encoded.isEmpty(), "the source has no readable copy");
       if (want.isPart) {
-        Part part = Part.decode(encoded);
+        Part part = Part.decode(encoded.toByteArray());
         check(part.id().equals(want.id), "its bytes do not match its id");
         storePart(part);
         if (want.owner != null && !part.children().isEmpty()) {
           unexamined.addFirst(want.owner);
         }
       } else {
-        Item item = holdings.verifier().verify(space, encoded);
+        Item item = intake.verify(space, encoded);
         check(item.id().equals(want.id), "its bytes do not match its id");
         arrived(want, item);
         intake.setAside(item);
       }
     } catch (FormatException e) {
-      if (encoded.length > 0 && !want.rechecked) {
+      if (!encoded.isEmpty() && !want.rechecked) {
         want.rechecked = true;
         get(List.of(want));
         return;

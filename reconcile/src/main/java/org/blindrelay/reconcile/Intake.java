@@ -1,5 +1,6 @@
 package org.blindrelay.reconcile;
 
+import com.google.protobuf.ByteString;
 import java.util.List;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.Item;
@@ -8,6 +9,11 @@ import org.jspecify.annotations.Nullable;
 /** What differs between those who pull: a replica, a device from the cluster, one from a peer. */
 public interface Intake {
   Holdings holdings();
+
+  /** Parses an item and checks its signature, or throws. */
+  default Item verify(Hash space, ByteString encoded) {
+    return holdings().verifier().verify(space, encoded.toByteArray());
+  }
 
   /** Admits a verified item whose needs and wanted parts are here. */
   void store(Item item);

@@ -61,6 +61,13 @@ final class Shipment {
     for (Hash id : parts) {
       add(index++, id, part(id));
     }
+    sendFrame();
+  }
+
+  private void sendFrame() {
+    if (request.getParts().isEmpty()) {
+      frame.setItemsOf(request.getSpace());
+    }
     reply.accept(Frame.newBuilder().setObjects(frame));
   }
 
@@ -124,7 +131,7 @@ final class Shipment {
 
   private void makeRoom(int bytes) {
     if (frameBytes > 0 && frameBytes + bytes > FRAME_BYTES) {
-      reply.accept(Frame.newBuilder().setObjects(frame));
+      sendFrame();
       frame = Objects.newBuilder();
       frameBytes = 0;
     }

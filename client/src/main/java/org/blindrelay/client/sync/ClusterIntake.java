@@ -1,5 +1,6 @@
 package org.blindrelay.client.sync;
 
+import com.google.protobuf.ByteString;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -22,13 +23,15 @@ final class ClusterIntake extends DeviceIntake {
   final Audits audits;
   private final Tally tally;
   private final Shelf shelf;
+  private final Forecheck forecheck;
   private final boolean linkHasDropped;
   private final boolean metered;
   private final Map<Hash, Failure> failures = new LinkedHashMap<>();
   private int windowBytes = SHARED_WINDOW_BYTES;
 
-  ClusterIntake(SyncHost host, Findings findings, boolean linkHasDropped) {
-    super(host);
+  ClusterIntake(Round round, Findings findings, boolean linkHasDropped) {
+    super(round.host);
+    this.forecheck = round.forecheck;
     this.audits = findings.audits;
     this.tally = findings.tally;
     this.shelf = findings.shelf;
@@ -47,6 +50,11 @@ final class ClusterIntake extends DeviceIntake {
           }
         });
     return messages;
+  }
+
+  @Override
+  public Item verify(Hash space, ByteString encoded) {
+    return forecheck.verify(space, encoded);
   }
 
   @Override

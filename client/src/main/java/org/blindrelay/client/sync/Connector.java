@@ -13,7 +13,6 @@ import org.blindrelay.reconcile.Dialer;
 import org.blindrelay.reconcile.Hellos;
 import org.blindrelay.reconcile.Link;
 import org.blindrelay.reconcile.Loop;
-import org.blindrelay.reconcile.LoopListener;
 import org.blindrelay.reconcile.Wire;
 import org.blindrelay.wire.Frame;
 import org.blindrelay.wire.Refusal;
@@ -52,6 +51,7 @@ final class Connector implements Link.Listener {
   private record Attempt(int node, long startedAt) {}
 
   final Calls calls = new Calls();
+  final Forecheck forecheck;
   private final SyncHost host;
   private final Loop loop;
   private final Dialer dialer;
@@ -84,6 +84,7 @@ final class Connector implements Link.Listener {
     this.host = host;
     this.loop = loop;
     this.dialer = dialer;
+    this.forecheck = new Forecheck(loop, host.holdings().verifier(), this);
     this.news = new MapNews(host, new NewsEvents());
     this.scout = new Scout(host, loop, dialer, this::scouted);
   }
@@ -196,7 +197,7 @@ final class Connector implements Link.Listener {
     int node = insistOn >= 0 ? insistOn : candidates.get(dialled++ % candidates.size());
     // Another connection of this device may have gone back to a map without that node.
     ClusterMap.Node target = map.nodes().get(Math.min(node, map.nodes().size() - 1));
-    Link attempt = dialer.dial(target.address(), target.tlsPin(), new LoopListener(loop, this));
+    Link attempt = dialer.dial(target.address(), target.tlsPin(), forecheck);
     attempts.put(attempt, new Attempt(node, loop.nowMillis()));
     Frame.Builder hello =
         Hellos.ofDevice(host.credential(), host.signer(), target.tlsPin()).toBuilder();

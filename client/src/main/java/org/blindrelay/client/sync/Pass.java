@@ -70,7 +70,7 @@ final class Pass implements Download.Events {
     this.events = events;
     this.spaces = followed();
     this.damage = findings.damageIn(spaces);
-    this.intake = new ClusterIntake(host, findings, rounds.linkHasDropped());
+    this.intake = new ClusterIntake(round, findings, rounds.linkHasDropped());
     List<Entry> pending = acks.pending(false);
     Map<Hash, List<Hash>> held = acks.hints();
     findings.pushes.addTo(held);

@@ -27,6 +27,7 @@ final class Round {
   final SyncHost host;
   final Tally tally;
   final Calls.Group calls;
+  final Forecheck forecheck;
   final int gateway;
   final long roundTripMillis;
 
@@ -53,6 +54,7 @@ final class Round {
     this.tally = tally;
     this.connector = connector;
     this.calls = connector.calls.group(connector::send);
+    this.forecheck = connector.forecheck;
     this.gateway = connector.gateway();
     this.roundTripMillis = connector.roundTripMillis();
   }

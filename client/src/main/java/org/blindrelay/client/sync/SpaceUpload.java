@@ -359,7 +359,8 @@ final class SpaceUpload {
       // What the replicas said that they need, this device may hold: it goes up next round.
       lacked.forEach(id -> round.host.outbox().doubt(space, id));
     }
-    if (areQuorum(rejectingNodes)) {
+    if (quorums.canForm(slot -> true)
+        && !quorums.canForm(slot -> !rejectingNodes.contains(replicas.get(slot)))) {
       upload.acks.rejected(space, String.join("; ", refusals));
     }
     round.noQuorum(space, "save the changes to", refusals);
