@@ -59,7 +59,7 @@ final class ChannelLink extends FramedLink {
     this.reactor = reactor;
     this.tls = tls;
     this.tlsPin = tlsPin;
-    this.pace = reactor::execute;
+    this.pace = reactor;
   }
 
   private ChannelLink(Reactor reactor, SSLEngine tls, Hash pin, Acceptor acceptor, Executor pace) {
