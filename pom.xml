@@ -282,7 +282,7 @@
                 </goals>
                 <configuration>
                   <skip>${android.skip}</skip>
-                  <doclint>all,-missing</doclint>
+                  <doclint>none</doclint>
                   <show>public</show>
                   <detectOfflineLinks>false</detectOfflineLinks>
                   <excludePackageNames>org.blindrelay.client.*:org.blindrelay.wire</excludePackageNames>

@@ -1,0 +1,208 @@
+package org.blindrelay.android;
+
+import static org.blindrelay.store.sqlite.SqliteSchema.nameOf;
+
+import android.database.Cursor;
+import android.database.sqlite.SQLiteDatabaseCorruptException;
+import android.database.sqlite.SQLiteDatabaseLockedException;
+import android.database.sqlite.SQLiteException;
+import android.database.sqlite.SQLiteFullException;
+import java.io.ByteArrayOutputStream;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Function;
+import org.blindrelay.store.Batch;
+import org.blindrelay.store.DamagedException;
+import org.blindrelay.store.DiskRoom;
+import org.blindrelay.store.Engine;
+import org.blindrelay.store.StoreException;
+import org.blindrelay.store.sqlite.SqliteSchema;
+import org.blindrelay.store.sqlite.SqliteTrouble;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An engine over Android's SQLite, in the same file format as on a desktop. All writes since the
+ * last {@link #sync} form one transaction. A failure drops them, and the next call reconnects.
+ *
+ * <p>Android passes rows through a window of 2 MB, so scans go by pages and long values in slices.
+ */
+final class AndroidEngine implements Engine {
+  private static final long RESERVE_BYTES = 32L << 20;
+  private static final int SLICE_BYTES = 512 * 1024;
+  private static final int FIRST_PAGE_ROWS = 8;
+  private static final int MAX_PAGE_ROWS = 256;
+  private static final int MAX_SCANNED_VALUE_BYTES = 4096;
+
+  private final Path file;
+  private final boolean fsync;
+  private final DiskRoom room;
+  private @Nullable Connection connection;
+  private boolean closed;
+
+  AndroidEngine(Path file, boolean fsync) {
+    this.file = file.toAbsolutePath();
+    this.fsync = fsync;
+    use(opened -> true);
+    this.room = new DiskRoom(this.file.toFile(), RESERVE_BYTES);
+  }
+
+  @Override
+  public synchronized byte @Nullable [] get(Table table, byte[] key) {
+    boolean wasClean = connection == null || !connection.hasUncommitted();
+    ByteArrayOutputStream value = new ByteArrayOutputStream();
+    try {
+      return use(database -> read(database, table, key, value)) ? value.toByteArray() : null;
+    } catch (StoreException e) {
+      if (wasClean && e.getCause() instanceof SQLiteDatabaseCorruptException cause) {
+        throw new DamagedException(String.valueOf(e.getMessage()), cause);
+      }
+      throw e;
+    }
+  }
+
+  private static boolean read(
+      Connection database, Table table, byte[] key, ByteArrayOutputStream value) {
+    for (int from = 0; value.size() == from; from += SLICE_BYTES) {
+      String slice = "substr(v, " + (from + 1) + ", " + SLICE_BYTES + ")";
+      try (Cursor row =
+          database.query("SELECT " + slice + " FROM " + nameOf(table) + " WHERE k = ?", key)) {
+        if (!row.moveToFirst()) {
+          return false;
+        }
+        byte[] bytes = row.isNull(0) ? new byte[0] : row.getBlob(0);
+        value.write(bytes, 0, bytes.length);
+      }
+    }
+    return true;
+  }
+
+  @Override
+  public synchronized void scan(Table table, byte[] from, byte[] to, Visitor visitor) {
+    byte[] next = from;
+    for (int limit = FIRST_PAGE_ROWS; ; limit = Math.min(MAX_PAGE_ROWS, 4 * limit)) {
+      List<Batch.Write> page = page(table, next, to, limit);
+      for (Batch.Write row : page) {
+        byte[] value = row.value() != null ? row.value() : get(table, row.key());
+        if (value != null && !visitor.row(row.key(), value)) {
+          return;
+        }
+        next = Arrays.copyOf(row.key(), row.key().length + 1);
+      }
+      if (page.size() < limit) {
+        return;
+      }
+    }
+  }
+
+  /** Rows whose values are long come without them. */
+  private List<Batch.Write> page(Table table, byte[] from, byte[] to, int limit) {
+    String sql =
+        ("SELECT k, CASE WHEN length(v) <= " + MAX_SCANNED_VALUE_BYTES + " THEN v END FROM ")
+            + (nameOf(table) + " WHERE k >= ? AND k < ? ORDER BY k LIMIT " + limit);
+    return use(
+        database -> {
+          List<Batch.Write> page = new ArrayList<>();
+          try (Cursor rows = database.query(sql, from, to)) {
+            while (rows.moveToNext()) {
+              byte[] value = rows.isNull(1) ? null : rows.getBlob(1);
+              page.add(new Batch.Write(table, rows.getBlob(0), value));
+            }
+          }
+          return page;
+        });
+  }
+
+  @Override
+  public synchronized void write(Batch batch) {
+    use(
+        database -> {
+          for (Batch.Write write : batch.writes()) {
+            String table = nameOf(write.table());
+            byte[] value = write.value();
+            if (value == null) {
+              database.write("DELETE FROM " + table + " WHERE k = ?", write.key());
+            } else {
+              database.write("REPLACE INTO " + table + " VALUES (?, ?)", write.key(), value);
+            }
+          }
+          return true;
+        });
+  }
+
+  @Override
+  public synchronized void sync() {
+    use(
+        database -> {
+          database.commit();
+          return true;
+        });
+  }
+
+  @Override
+  public synchronized void shrink() {
+    sync();
+    use(
+        database -> {
+          long before = Long.MAX_VALUE;
+          for (long free; (free = database.number("PRAGMA freelist_count")) < before; ) {
+            database.number(SqliteSchema.SHRINK);
+            before = free;
+          }
+          return database.number(SqliteSchema.EMPTY_LOG);
+        });
+  }
+
+  @Override
+  public boolean hasRoom() {
+    return room.hasRoom();
+  }
+
+  /** Keeps what was written, and releases the file. */
+  @Override
+  public synchronized void close() {
+    try {
+      if (connection != null) {
+        sync();
+      }
+    } finally {
+      closed = true;
+      disconnect();
+    }
+  }
+
+  private <T> T use(Function<Connection, T> work) {
+    if (closed) {
+      throw new StoreException("the store " + file + " has been closed; open it again");
+    }
+    try {
+      if (connection == null) {
+        connection = new Connection(file, fsync);
+      }
+      return work.apply(connection);
+    } catch (SQLiteException e) {
+      disconnect();
+      throw new StoreException(trouble(e).explain(file, e.getMessage()), e);
+    }
+  }
+
+  private void disconnect() {
+    Connection open = connection;
+    connection = null;
+    if (open != null) {
+      open.close();
+    }
+  }
+
+  private static SqliteTrouble trouble(SQLiteException e) {
+    if (e instanceof SQLiteDatabaseLockedException) {
+      return SqliteTrouble.BUSY;
+    } else if (e instanceof SQLiteFullException) {
+      return SqliteTrouble.FULL;
+    }
+    return e instanceof SQLiteDatabaseCorruptException
+        ? SqliteTrouble.DAMAGED
+        : SqliteTrouble.OTHER;
+  }
+}

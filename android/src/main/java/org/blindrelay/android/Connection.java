@@ -1,0 +1,102 @@
+package org.blindrelay.android;
+
+import android.database.Cursor;
+import android.database.sqlite.SQLiteCursor;
+import android.database.sqlite.SQLiteDatabase;
+import android.database.sqlite.SQLiteException;
+import android.database.sqlite.SQLiteProgram;
+import android.database.sqlite.SQLiteStatement;
+import java.nio.file.Path;
+import java.util.List;
+import org.blindrelay.store.sqlite.SqliteSchema;
+
+/**
+ * One connection to the store's file. Its transactions are savepoints, because Android ties those
+ * that start with BEGIN to one thread. Closing it drops what was not committed.
+ */
+final class Connection implements AutoCloseable {
+  private final SQLiteDatabase database;
+  private boolean inTransaction;
+
+  Connection(Path file, boolean fsync) {
+    int flags = SQLiteDatabase.CREATE_IF_NECESSARY | SQLiteDatabase.NO_LOCALIZED_COLLATORS;
+    // Android's own handler of damage would delete the file, with all its unsent work.
+    database = SQLiteDatabase.openDatabase(file.toString(), null, flags, damaged -> {});
+    try {
+      prepare(fsync);
+    } catch (SQLiteException e) {
+      database.close();
+      throw e;
+    }
+  }
+
+  private void prepare(boolean fsync) {
+    number(SqliteSchema.LOCK);
+    long version = number("PRAGMA user_version");
+    if (version == 0) {
+      // Android has written the first page already, with settings of its own.
+      number("PRAGMA journal_mode = TRUNCATE");
+      SqliteSchema.PAGES.forEach(this::number);
+      database.execSQL("VACUUM");
+    } else if (version != SqliteSchema.VERSION) {
+      throw new SQLiteException("it was written by a newer version of this program");
+    }
+    SqliteSchema.settings(fsync).forEach(this::number);
+    number(SqliteSchema.EMPTY_LOG);
+    for (String statement : version == 0 ? SqliteSchema.tables() : List.<String>of()) {
+      write(statement);
+    }
+    commit();
+  }
+
+  /** Runs a statement to its end, and returns its first value, or 0. */
+  long number(String sql) {
+    try (Cursor rows = query(sql)) {
+      return rows.moveToFirst() && rows.getColumnCount() > 0 ? rows.getLong(0) : 0;
+    }
+  }
+
+  Cursor query(String sql, byte[]... arguments) {
+    return database.rawQueryWithFactory(
+        (unused, driver, table, query) -> {
+          bind(query, arguments);
+          return new SQLiteCursor(driver, table, query);
+        },
+        sql,
+        null,
+        null);
+  }
+
+  void write(String sql, byte[]... arguments) {
+    if (!inTransaction) {
+      database.execSQL("SAVEPOINT unsynced");
+      inTransaction = true;
+    }
+    try (SQLiteStatement statement = database.compileStatement(sql)) {
+      bind(statement, arguments);
+      statement.execute();
+    }
+  }
+
+  boolean hasUncommitted() {
+    return inTransaction;
+  }
+
+  void commit() {
+    if (inTransaction) {
+      database.execSQL("RELEASE unsynced");
+      inTransaction = false;
+    }
+  }
+
+  private static void bind(SQLiteProgram program, byte[]... arguments) {
+    for (int i = 0; i < arguments.length; i++) {
+      program.bindBlob(i + 1, arguments[i]);
+    }
+  }
+
+  @Override
+  public void close() {
+    database.close();
+  }
+}
