@@ -21,7 +21,8 @@ import picocli.CommandLine.Option;
       BenchMembersCommand.class,
       BenchFetchCommand.class,
       BenchQueryCommand.class,
-      RestartCommand.class
+      RestartCommand.class,
+      RebuildCommand.class
     })
 final class BenchCommand {
   @Command(

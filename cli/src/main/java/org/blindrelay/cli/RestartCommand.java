@@ -46,12 +46,15 @@ final class RestartCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     RestartBench.Settings settings = new RestartBench.Settings(store, changes, bundleLimit, OUTAGE);
-    RestartBench.Result result = RestartBench.run(settings, dir, new Progress(System.err));
+    print(report, RestartBench.run(settings, dir, new Progress(System.err)));
+    return Exit.OK;
+  }
+
+  static void print(Report report, Record result) {
     Table table = new Table("FIGURE", "VALUE");
     Report.toTree(result)
         .asMap()
         .forEach((name, value) -> table.row(name, value.isJsonNull() ? "-" : value.getAsString()));
     report.print(result, table.lines());
-    return Exit.OK;
   }
 }

@@ -73,6 +73,38 @@ public final class RestartBench {
 
   /** Works in a new folder under {@code dir}, which it deletes afterwards. */
   public static Result run(Settings settings, Path dir, Progress progress) throws IOException {
+    return onStage(settings, dir, progress, RestartBench::restart);
+  }
+
+  private static Result restart(Stage stage) throws IOException {
+    Settings settings = stage.settings;
+    Reopening after =
+        settings.store == Kind.SERVER
+            ? new ServerRestart(stage).run()
+            : new DeviceRestart(stage).run();
+    return new Result(
+        settings.store,
+        stage.changes.get(),
+        stage.bundles.get(),
+        stage.history.fleet.spaces(),
+        after.diskBytes,
+        Math.round(10.0 * after.diskBytes / stage.changes.get()) / 10.0,
+        after.openMs,
+        after.rssBytes / 1_000_000,
+        after.votingMs,
+        after.missedChanges,
+        after.firstReadMs,
+        after.firstSyncMs,
+        after.peakRssBytes / 1_000_000);
+  }
+
+  /** What is measured on a stage. */
+  interface Play<T> {
+    T on(Stage stage) throws IOException;
+  }
+
+  static <T> T onStage(Settings settings, Path dir, Progress progress, Play<T> play)
+      throws IOException {
     if (settings.changes < MIN_CHANGES || settings.changes > MAX_CHANGES) {
       throw new BlindrelayException(
           "choose from " + MIN_CHANGES + " to " + MAX_CHANGES + " changes");
@@ -88,24 +120,7 @@ public final class RestartBench {
     }
     Path work = Files.createTempDirectory(dir, "restart-");
     try (Stage stage = new Stage(settings, work, progress)) {
-      Reopening after =
-          settings.store == Kind.SERVER
-              ? new ServerRestart(stage).run()
-              : new DeviceRestart(stage).run();
-      return new Result(
-          settings.store,
-          stage.changes.get(),
-          stage.bundles.get(),
-          stage.history.fleet.spaces(),
-          after.diskBytes,
-          Math.round(10.0 * after.diskBytes / stage.changes.get()) / 10.0,
-          after.openMs,
-          after.rssBytes / 1_000_000,
-          after.votingMs,
-          after.missedChanges,
-          after.firstReadMs,
-          after.firstSyncMs,
-          after.peakRssBytes / 1_000_000);
+      return play.on(stage);
     } finally {
       Disk.deleteTree(work);
     }
