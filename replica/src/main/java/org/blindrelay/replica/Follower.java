@@ -23,6 +23,7 @@ import org.blindrelay.store.Store;
 import org.blindrelay.wire.Feed;
 import org.blindrelay.wire.Follow;
 import org.blindrelay.wire.Frame;
+import org.blindrelay.wire.Listing;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,6 +39,14 @@ final class Follower {
 
   /** A reply to any of this many polls counts, so a peer slower than the timeout is still heard. */
   private static final int MAX_OPEN_POLLS = 16;
+
+  /** A space of which the peer has more than is here. */
+  private record Grown(Hash id, Cursor end, List<Hash> tail) {
+    /** Like an inbox: there are many, and each takes a round trip but few bytes. */
+    boolean isSmall() {
+      return end.position() <= tail.size();
+    }
+  }
 
   private final Replica replica;
   private final Loop loop;
@@ -157,7 +166,7 @@ final class Follower {
     if (!reply.hasFeed()) {
       return;
     }
-    List<Hash> spaces;
+    List<Grown> spaces;
     try {
       spaces = grownSpaces(reply.getFeed());
     } catch (FormatException e) {
@@ -184,21 +193,32 @@ final class Follower {
           }
         };
     pullsLeft = spaces.size() + 1;
-    for (Hash space : spaces) {
-      replica.shard.pulls.add(job(space, Pull::start, current, pulled));
+    for (Grown space : spaces) {
+      PullQueue.Job job = job(space.id, pull -> startUnlessHere(space, pull), current, pulled);
+      replica.shard.pulls.add(job, space.isSmall());
     }
     pulled.accept(true);
   }
 
-  private List<Hash> grownSpaces(Feed feed) {
-    List<Hash> spaces = new ArrayList<>();
+  private List<Grown> grownSpaces(Feed feed) {
+    List<Grown> spaces = new ArrayList<>();
     for (Feed.Entry entry : feed.getEntriesList()) {
-      Hash space = Wire.hash(entry.getSpace());
-      if (!advance(store.space(space), Wire.cursor(entry.getEnd()), Wire.hashes(entry.getTail()))) {
+      Hash id = Wire.hash(entry.getSpace());
+      Grown space = new Grown(id, Wire.cursor(entry.getEnd()), Wire.hashes(entry.getTail()));
+      if (!advance(store.space(id), space.end, space.tail)) {
         spaces.add(space);
       }
     }
     return spaces;
+  }
+
+  /** While it waited its turn, the other peer may have supplied the space. */
+  private void startUnlessHere(Grown space, Pull pull) {
+    if (advance(store.space(space.id), space.end, space.tail)) {
+      pull.start(Wire.place(space.end), Listing.getDefaultInstance());
+    } else {
+      pull.start();
+    }
   }
 
   /** Moves the cursor to the peer's end if the tail shows that all before it is here already. */
@@ -269,7 +289,8 @@ final class Follower {
         (space, damage) -> {
           String what = damage.size() + " damaged objects in space " + space;
           replica.shard.host.events().log(what + ", such as " + damage.get(0).id());
-          replica.shard.pulls.add(job(space, pull -> pull.repair(damage), () -> true, answered));
+          replica.shard.pulls.add(
+              job(space, pull -> pull.repair(damage), () -> true, answered), false);
         });
     answered.accept(true);
   }

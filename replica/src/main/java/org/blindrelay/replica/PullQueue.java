@@ -18,10 +18,12 @@ import org.blindrelay.wire.Frame;
 
 /**
  * A shard's pulls from its peers, a few at a time, so that rebuilding a node takes bounded memory.
- * Two background pulls of one space never overlap, or both peers would send the same bytes.
+ * Small spaces go hundreds at a time, for as long as they need no more than their listing. Two
+ * background pulls of one space never overlap, or both peers would send the same bytes.
  */
 final class PullQueue {
   private static final int MAX_BACKGROUND = 8;
+  private static final int MAX_SMALL = 256;
   private static final int MAX_URGENT = 32;
   private static final int CHECK_MILLIS = 500;
   private static final int MAX_SILENT_CHECKS = 8;
@@ -42,28 +44,41 @@ final class PullQueue {
       BooleanSupplier abandoned,
       Consumer<Boolean> done) {}
 
+  /** Jobs of one size, in order. */
+  private static final class Lane {
+    final Deque<Job> waiting = new ArrayDeque<>();
+    int free;
+
+    Lane(int places) {
+      free = places;
+    }
+  }
+
   private final Loop loop;
-  private final Deque<Job> waiting = new ArrayDeque<>();
+  private final BooleanSupplier mayTimeOut;
+  private final Lane large = new Lane(MAX_BACKGROUND);
+  private final Lane small = new Lane(MAX_SMALL);
   private final Set<Hash> background = new HashSet<>();
   private final Set<Run> running = new LinkedHashSet<>();
   private int urgent;
+  private boolean startDue;
 
-  PullQueue(Loop loop) {
+  /** {@code mayTimeOut} is false while replies may be waiting on this side. */
+  PullQueue(Loop loop, BooleanSupplier mayTimeOut) {
     this.loop = loop;
+    this.mayTimeOut = mayTimeOut;
   }
 
-  void add(Job job) {
-    waiting.add(job);
-    if (background.size() < MAX_BACKGROUND) {
-      loop.execute(this::startNext);
-    }
+  void add(Job job, boolean isSmall) {
+    (isSmall ? small : large).waiting.add(job);
+    startSoon();
   }
 
   /** Starts at once, or not at all: the uploader who needs it will ask again. */
   void addUrgent(Job job) {
     if (urgent < MAX_URGENT) {
       urgent++;
-      new Run(job, () -> urgent--).start();
+      new Run(job, () -> urgent--, false).start();
     }
   }
 
@@ -76,21 +91,35 @@ final class PullQueue {
     }
   }
 
-  private void startNext() {
-    Iterator<Job> jobs = waiting.iterator();
-    while (background.size() < MAX_BACKGROUND && jobs.hasNext()) {
+  private void startSoon() {
+    if (!startDue) {
+      startDue = true;
+      loop.execute(
+          () -> {
+            startDue = false;
+            startNext(small);
+            startNext(large);
+          });
+    }
+  }
+
+  private void startNext(Lane lane) {
+    Iterator<Job> jobs = lane.waiting.iterator();
+    while (lane.free > 0 && jobs.hasNext()) {
       Job job = jobs.next();
       Hash space = job.target.space();
       if (!job.wanted.getAsBoolean() || job.abandoned.getAsBoolean()) {
         jobs.remove();
       } else if (background.add(space)) {
         jobs.remove();
+        lane.free--;
         Runnable ended =
             () -> {
               background.remove(space);
-              loop.execute(this::startNext);
+              lane.free++;
+              startSoon();
             };
-        loop.execute(new Run(job, ended)::start);
+        loop.execute(new Run(job, ended, lane.equals(small))::start);
       }
     }
   }
@@ -98,9 +127,12 @@ final class PullQueue {
   private final class Run {
     private final Job job;
     private final Pull pull;
+    private final boolean isSmall;
+    private boolean outgrown;
     private int silentChecks;
 
-    Run(Job job, Runnable ended) {
+    Run(Job job, Runnable ended, boolean isSmall) {
+      this.isSmall = isSmall;
       this.job = job;
       this.pull =
           new Pull(
@@ -111,7 +143,11 @@ final class PullQueue {
                 running.remove(this);
                 job.calls.forget();
                 ended.run();
-                job.done.accept(result.outcome() == Pull.Outcome.COMPLETE);
+                if (outgrown) {
+                  add(job, false);
+                } else {
+                  job.done.accept(result.outcome() == Pull.Outcome.COMPLETE);
+                }
               });
       running.add(this);
     }
@@ -124,6 +160,12 @@ final class PullQueue {
     }
 
     private void ask(Frame.Builder request, Consumer<Frame> replies) {
+      if (isSmall && request.hasGet()) {
+        // Few items, but heavy ones: it starts again among those whose memory is counted.
+        outgrown = true;
+        pull.fail("it is not small");
+        return;
+      }
       job.calls.ask(
           request,
           reply -> {
@@ -143,7 +185,8 @@ final class PullQueue {
     }
 
     private void check() {
-      if (++silentChecks > MAX_SILENT_CHECKS) {
+      silentChecks += mayTimeOut.getAsBoolean() ? 1 : 0;
+      if (silentChecks > MAX_SILENT_CHECKS) {
         pull.fail("the peer does not answer");
       } else if (pull.outcome() == null) {
         loop.after(CHECK_MILLIS, this::check);

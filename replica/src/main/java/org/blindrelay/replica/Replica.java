@@ -13,9 +13,11 @@ import org.blindrelay.reconcile.Holdings;
 import org.blindrelay.reconcile.Quorums;
 import org.blindrelay.reconcile.Refused;
 import org.blindrelay.reconcile.Responder;
+import org.blindrelay.reconcile.Wire;
 import org.blindrelay.replica.PartitionReport.Phase;
 import org.blindrelay.replica.scrub.Scrub;
 import org.blindrelay.store.Batch;
+import org.blindrelay.store.Cursor;
 import org.blindrelay.store.Store;
 import org.blindrelay.wire.Frame;
 import org.blindrelay.wire.Refusal;
@@ -30,6 +32,7 @@ import org.blindrelay.wire.ReplicaHeader;
  */
 final class Replica {
   private static final String INCARNATIONS = "incarnations";
+  private static final int INLINE_BYTES = 32 * 1024;
   private static final int TIDY_MILLIS = 1000;
 
   final Shard shard;
@@ -141,6 +144,7 @@ final class Replica {
     if (!isVoting()) {
       throw new Refused(Refusal.Reason.NOT_READY, "the replica is catching up");
     }
+    shard.slowLane.yieldForAWhile();
   }
 
   /** The numbers to put in a receipt or an answer. Read them after the data is durable. */
@@ -203,7 +207,7 @@ final class Replica {
       shard.refusing(
           () -> {
             if (shard.host.config().map().partitionNumber(Responder.spaceOf(frame)) == partition) {
-              new Responder(holdings, null).serve(frame, reply);
+              serve(frame, reply);
             }
           },
           reply);
@@ -211,6 +215,17 @@ final class Replica {
       heardWhileStarting(header);
     } else {
       shard.calls.deliver(frame);
+    }
+  }
+
+  /** A peer that starts on a small space gets it whole with the listing. */
+  private void serve(Frame frame, Consumer<Frame.Builder> reply) {
+    Responder responder = new Responder(holdings, null);
+    if (frame.getList().getPlacesList().equals(List.of(Wire.place(Cursor.START)))) {
+      Responder.Budget budget = new Responder.Budget(Responder.MAX_LISTED_IDS, INLINE_BYTES);
+      reply.accept(Frame.newBuilder().setListing(responder.list(frame.getList(), 0, budget)));
+    } else {
+      responder.serve(frame, reply);
     }
   }
 

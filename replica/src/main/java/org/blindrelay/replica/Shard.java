@@ -45,6 +45,7 @@ final class Shard {
   final Watchers watchers;
   final Calls calls = new Calls();
   final PullQueue pulls;
+  final SlowLane slowLane;
   final Seats seats;
   private long deviceRequests;
   private final Lanes lanes;
@@ -55,7 +56,8 @@ final class Shard {
     this.disk = new GroupCommit(engine, loop);
     this.leases = new Leases(loop, host.events);
     this.watchers = new Watchers(loop);
-    this.pulls = new PullQueue(loop);
+    this.slowLane = new SlowLane(loop);
+    this.pulls = new PullQueue(loop, slowLane::isEmpty);
     this.seats = new Seats(this, host.config.map());
     this.lanes = new Lanes(loop, disk);
   }
@@ -76,9 +78,28 @@ final class Shard {
   void offer(Frame frame, Consumer<Frame.Builder> back) {
     Consumer<Frame.Builder> reply =
         frame.hasReplica() ? back : new MeasuredReplies(host.events, loop, frame, back);
-    if (!lanes.offer(frame, () -> handle(frame, reply)) && !frame.hasReplica()) {
+    if (!lanes.offer(frame, () -> sort(frame, reply)) && !frame.hasReplica()) {
       reply.accept(Wire.busy("the server is overloaded", BUSY_RETRY_MILLIS));
     }
+  }
+
+  private void sort(Frame frame, Consumer<Frame.Builder> reply) {
+    if (isCopying(frame)) {
+      slowLane.add(frame.getSerializedSize(), () -> handle(frame, reply));
+    } else {
+      handle(frame, reply);
+    }
+  }
+
+  /** Whether a frame is part of a pull by a replica that has yet to vote. */
+  private boolean isCopying(Frame frame) {
+    if (!frame.hasReplica() || frame.hasFollow() || frame.hasFeed()) {
+      return false;
+    }
+    Replica replica = seats.replica(frame.getReplica().getPartition());
+    return Responder.serves(frame)
+        ? !frame.getReplica().getVoting()
+        : replica != null && !replica.isVoting();
   }
 
   private void handle(Frame frame, Consumer<Frame.Builder> unsyncedReply) {
