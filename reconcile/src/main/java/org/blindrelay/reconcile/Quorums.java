@@ -13,8 +13,9 @@ import org.blindrelay.reconcile.Vouching.Vote;
  * Who makes a quorum of one partition in one epoch. Members go by slot.
  *
  * <p>A move leaves two replicas in place. So a quorum of both the old and the new replicas is those
- * two, or one of them with the leaver and the newcomer. The leaver and the newcomer are in no
- * quorum of three together, and never speak. A lost node is in none at all.
+ * two, or one of them with the leaver and the newcomer. The leaver and the newcomer are in no set
+ * of three together, and never speak, unless the newcomer must copy from the leaver because a
+ * stayer is lost. A lost node is in no quorum at all.
  */
 public final class Quorums {
   /** The slot of the node that a move brings in. */
@@ -66,12 +67,10 @@ public final class Quorums {
     return numbers;
   }
 
-  /** Whether two members are among the old replicas together, or among the new. */
+  /** Whether two members must catch up from each other. */
   public boolean arePeers(int one, int other) {
-    return one != other
-        && counts(one)
-        && counts(other)
-        && !(Math.min(one, other) == leaver && Math.max(one, other) == NEWCOMER);
+    boolean movers = Math.min(one, other) == leaver && Math.max(one, other) == NEWCOMER;
+    return one != other && counts(one) && counts(other) && (!movers || !canForm(this::stays));
   }
 
   public List<Integer> peersOf(int slot) {

@@ -54,6 +54,13 @@ class QuorumsTest {
   }
 
   @Test
+  void aNewcomerCopiesFromTheLeaverOnlyIfAStayerIsLost() {
+    assertThat(new Quorums(moving, 0).peersOf(Quorums.NEWCOMER)).containsExactly(0, 2);
+    ClusterMap lost = moving.edit().setState(0, ClusterMap.State.LOST).build();
+    assertThat(new Quorums(lost, 0).peersOf(Quorums.NEWCOMER)).containsExactly(1, 2);
+  }
+
+  @Test
   void aLostNodeIsNobodysPeerAndItsVoteCountsForNothing() {
     ClusterMap lost = founded.edit().setState(2, ClusterMap.State.LOST).build();
     List<Long> same = List.of(1L, 1L, 1L);

@@ -1,8 +1,12 @@
 package org.blindrelay.replica;
 
+import static org.blindrelay.format.FormatException.check;
+
+import com.google.protobuf.ByteString;
 import org.blindrelay.format.ClusterMap;
 import org.blindrelay.format.FormatException;
 import org.blindrelay.format.Hash;
+import org.blindrelay.format.MapCodec;
 import org.blindrelay.format.PublicKey;
 import org.blindrelay.format.Verifier;
 import org.blindrelay.reconcile.Hellos;
@@ -12,6 +16,7 @@ import org.blindrelay.reconcile.LoopListener;
 import org.blindrelay.reconcile.Refused;
 import org.blindrelay.reconcile.Wire;
 import org.blindrelay.wire.Frame;
+import org.blindrelay.wire.Hello;
 import org.blindrelay.wire.MapRequest;
 import org.blindrelay.wire.Pulse;
 import org.blindrelay.wire.Refusal;
@@ -29,6 +34,7 @@ final class Inbound implements Link.Listener {
   private Link.@Nullable Listener deviceSession;
   private @Nullable PublicKey nodeKey;
   private Hash tlsPin = Hash.ZERO;
+  private ByteString introduction = ByteString.EMPTY;
   private int node;
   private boolean turnedAway;
 
@@ -55,6 +61,8 @@ final class Inbound implements Link.Listener {
       turnedAway = true;
       sendMap(link, frame.getMapRequest());
       link.finish();
+    } else if (!turnedAway && frame.hasMapUpdate() && introduction.isEmpty()) {
+      introduction = frame.getMapUpdate();
     } else if (!turnedAway && gateway.reception.sendsOn(frame.getHello())) {
       turnedAway = true;
       gateway.sendOn(link);
@@ -89,10 +97,26 @@ final class Inbound implements Link.Listener {
     }
   }
 
+  /**
+   * A node that is new, or has a new key, may be the only one with the map that says so. It sends
+   * that ahead of its hello, and dials again once this node has adopted it.
+   */
+  private void introduce(Hello hello, ClusterMap known) {
+    ClusterMap newer = MapCodec.apply(known, introduction.toByteArray());
+    known.checkVouchesFor(newer);
+    int sender = Hellos.node(hello, newer, tlsPin, verifier);
+    check(sender >= known.nodes().size() || !known.isGone(sender), "that node has left");
+    gatewayLoop.execute(() -> gateway.neighbours.news.adopt(newer));
+  }
+
   private void authenticate(Link link, Frame frame) {
     ClusterMap map = gateway.maps.current();
     try {
-      if (frame.getHello().hasNode()) {
+      if (!introduction.isEmpty()) {
+        turnedAway = true;
+        introduce(frame.getHello(), map);
+        link.finish();
+      } else if (frame.getHello().hasNode()) {
         node = Hellos.node(frame.getHello(), map, tlsPin, verifier);
         nodeKey = map.nodes().get(node).key();
       } else {
@@ -107,7 +131,8 @@ final class Inbound implements Link.Listener {
         gateway.neighbours.news.askAround(); // It may have joined, or have a new key.
       }
       String cause = String.valueOf(e.getMessage());
-      link.send(Wire.refusal(Refusal.Reason.UNAUTHENTICATED, cause).build());
+      Frame.Builder refusal = Wire.refusal(Refusal.Reason.UNAUTHENTICATED, cause);
+      link.send(refusal.setMapVersion(map.version()).build());
       link.finish();
     }
   }

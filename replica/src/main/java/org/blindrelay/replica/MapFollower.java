@@ -60,7 +60,7 @@ final class MapFollower {
         () -> {
           if (loop.nowMillis() >= mayAskAroundAt) {
             mayAskAroundAt = loop.nowMillis() + MIN_ASK_GAP_MILLIS;
-            askNext(maps.newest());
+            askNext(maps.current());
           }
         });
   }
@@ -69,7 +69,7 @@ final class MapFollower {
     for (int tried = 0; tried < map.nodes().size(); tried++) {
       lastAsked = (lastAsked + 1) % map.nodes().size();
       if (lastAsked != config.self() && !map.isGone(lastAsked)) {
-        ask(lastAsked, map.version());
+        ask(lastAsked, maps.newest().version());
         return;
       }
     }

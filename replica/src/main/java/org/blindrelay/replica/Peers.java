@@ -13,6 +13,7 @@ import org.blindrelay.reconcile.Loop;
 import org.blindrelay.reconcile.LoopListener;
 import org.blindrelay.wire.Frame;
 import org.blindrelay.wire.Ping;
+import org.blindrelay.wire.Refusal;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -85,6 +86,9 @@ final class Peers {
     private int silentChecks;
     private long bytesAtWatch;
 
+    /** The version of a map in which the peer did not find this node's key, or zero. */
+    private long turnedAwayBy;
+
     Peer(int node) {
       this.node = node;
       this.entry = maps.current().nodes().get(node);
@@ -104,6 +108,10 @@ final class Peers {
             environment
                 .dialer()
                 .dial(entry.address(), entry.tlsPin(), new LoopListener(loop, this));
+        if (turnedAwayBy != 0 && turnedAwayBy < maps.current().version()) {
+          link.send(maps.update(turnedAwayBy).build());
+          turnedAwayBy = 0;
+        }
         link.send(Hellos.ofNode(config.self(), config.signer(), entry.tlsPin()));
         link.send(PING);
         silentChecks = 0;
@@ -153,7 +161,9 @@ final class Peers {
 
     @Override
     public void received(Link from, Frame frame) {
-      if (suspect && from.equals(link)) {
+      if (frame.getRefusal().getReason() == Refusal.Reason.UNAUTHENTICATED) {
+        turnedAwayBy = frame.getMapVersion();
+      } else if (suspect && from.equals(link)) {
         suspect = false;
         environment.events().log("node " + node + " is reachable");
       }

@@ -14,9 +14,10 @@ import org.blindrelay.replica.PartitionReport.Phase;
  * peers have recorded its incarnation; it has then read all their feeds to the end; and any lease
  * that an earlier process gave has run out.
  *
- * <p>A newcomer must have read its two peers' feeds while they voted in the joint epoch and agreed
- * on each other's incarnations, and it waits out the lease cap from then. They are a quorum of the
- * old replicas, so nothing more can be acked or read in an earlier epoch, and the move may finish.
+ * <p>A newcomer must have read two old replicas' feeds while they voted in the joint epoch and
+ * agreed on each other's incarnations, and it waits out the lease cap from then. They are a quorum
+ * of the old replicas, so nothing more can be acked or read in an earlier epoch, and the move may
+ * finish.
  */
 final class Startup {
   private final Replica replica;

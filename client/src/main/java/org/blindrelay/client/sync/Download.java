@@ -123,7 +123,8 @@ final class Download {
     if (answer.getListingsCount() == 0) {
       return false;
     }
-    PublicKey key = map.nodes().get(node).key();
+    SpaceDownload first = batch.get(answer.getListings(0).getIndex());
+    PublicKey key = first.quorums().node(first.slotOf(node)).key();
     return key.signed(signed.hash(), answer.getSignature().toByteArray());
   }
 

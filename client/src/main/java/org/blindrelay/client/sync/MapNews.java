@@ -15,6 +15,7 @@ import org.blindrelay.wire.Frame;
  */
 final class MapNews {
   private static final int GATEWAYS_TO_GO_BACK = 4;
+  private static final int ROUNDS_TO_COMPARE = 8;
 
   /** What the connection must do. */
   interface Events {
@@ -28,7 +29,9 @@ final class MapNews {
   private final SyncHost host;
   private final Events events;
   private int gatewaysBehind;
+  private int failedRounds;
   private boolean asking;
+  private boolean comparing;
 
   MapNews(SyncHost host, Events events) {
     this.host = host;
@@ -36,6 +39,7 @@ final class MapNews {
   }
 
   void connected() {
+    comparing = false;
     asking = false;
   }
 
@@ -53,6 +57,17 @@ final class MapNews {
     }
   }
 
+  /**
+   * A round has failed. After a few, the map is compared with the gateway's, which costs some 100
+   * bytes if they are the same. One that a lying gateway left behind would fail every round.
+   */
+  void doubt() {
+    if (++failedRounds % ROUNDS_TO_COMPARE == 0) {
+      comparing = true;
+      ask(host.map().version());
+    }
+  }
+
   private void ask(long since) {
     asking = true;
     events.send(Wire.mapRequest(host.map(), since));
@@ -61,16 +76,15 @@ final class MapNews {
   void updated(Frame frame) {
     ClusterMap known = host.map();
     byte[] update = frame.getMapUpdate().toByteArray();
-    boolean whole = MapCodec.isWhole(update);
-    boolean goesBack = whole && asking && gatewaysBehind >= GATEWAYS_TO_GO_BACK;
+    boolean mayGoBack = asking && (comparing || gatewaysBehind >= GATEWAYS_TO_GO_BACK);
     asking = false;
-    if (frame.getMapVersion() > known.version() || goesBack) {
+    if (frame.getMapVersion() > known.version() || mayGoBack) {
       ClusterMap map;
       try {
         map = MapCodec.apply(known, update);
         known.checkVouchesFor(map);
       } catch (FormatException e) {
-        if (whole) {
+        if (MapCodec.isWhole(update)) {
           events.drop("its cluster map cannot be used: " + e.getMessage() + Scout.ADVICE);
         } else {
           ask(0);
@@ -78,6 +92,7 @@ final class MapNews {
         return;
       }
       gatewaysBehind = 0;
+      comparing = false;
       host.adopt(map);
     }
     // Also if another connection of this device has brought the same map first.

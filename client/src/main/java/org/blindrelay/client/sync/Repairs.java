@@ -50,7 +50,7 @@ final class Repairs {
     Pull pull =
         new Pull(
             intake,
-            new Pull.Target(space, round.host.map().nodes().get(node).key(), null),
+            new Pull.Target(space, round.quorums(space).node(slot).key(), null),
             (request, replies) -> round.calls.ask(request.setNode(node), replies),
             ended -> repair(space, objects, slot + 1));
     round.onUnreachable(

@@ -112,19 +112,25 @@ final class Scout implements Link.Listener {
     ClusterMap map;
     try {
       map = MapCodec.decode(frame.getMapUpdate().toByteArray());
-      map = map.version() > known.version() ? map : known;
+      map = map.version() > known.version() || presentNode(known, tlsPin) < 0 ? map : known;
       known.checkVouchesFor(map);
     } catch (FormatException e) {
       return; // Somebody else has the address now.
     }
+    int node = presentNode(map, tlsPin);
+    if (node >= 0 && !(node < known.nodes().size() && known.isGone(node))) {
+      host.adopt(map);
+      found.accept(node);
+    }
+  }
+
+  private static int presentNode(ClusterMap map, Hash tlsPin) {
     for (int node = 0; node < map.nodes().size(); node++) {
-      boolean knownGone = node < known.nodes().size() && known.isGone(node);
-      if (map.nodes().get(node).tlsPin().equals(tlsPin) && !map.isGone(node) && !knownGone) {
-        host.adopt(map);
-        found.accept(node);
-        return;
+      if (map.nodes().get(node).tlsPin().equals(tlsPin) && !map.isGone(node)) {
+        return node;
       }
     }
+    return -1;
   }
 
   @Override
