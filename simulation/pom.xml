@@ -19,6 +19,11 @@
       <artifactId>blindrelay-replica</artifactId>
       <version>${project.version}</version>
     </dependency>
+    <dependency>
+      <groupId>org.blindrelay</groupId>
+      <artifactId>blindrelay-membership</artifactId>
+      <version>${project.version}</version>
+    </dependency>
   </dependencies>
   <build>
     <plugins>

@@ -25,6 +25,7 @@ import org.blindrelay.simulation.check.Freshness;
 import org.blindrelay.simulation.check.Ledger;
 import org.blindrelay.simulation.machine.Disk;
 import org.blindrelay.simulation.machine.Violation;
+import org.jspecify.annotations.Nullable;
 
 /**
  * After the storm, with no operator's help: every replica must vote, every device must get up to
@@ -47,7 +48,14 @@ final class Calm {
   }
 
   void demandProgress() {
+    demandProgress(null);
+  }
+
+  void demandProgress(@Nullable Moves moves) {
     world.note("calm", "");
+    if (moves != null) {
+      moves.stormEnded(this::await);
+    }
     noteLostNotices();
     await(() -> world.servers.stream().allMatch(Server::isVoting), () -> "a replica never votes");
     await(
@@ -56,6 +64,10 @@ final class Calm {
     syncEveryone();
     if (world.scenario.host().lies()) {
       noteLostNotices(); // Forged receipts may have been on their way.
+    }
+    if (moves != null) {
+      moves.settle(this::await);
+      noteLostNotices();
     }
     onEveryTablet(this::editOnce);
     int passes = 0;

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.Set;
 import org.blindrelay.format.ClusterMap;
+import org.blindrelay.format.Hash;
 
 /**
  * The only limits on faults: those past which no protocol could keep P1. Everything that destroys
@@ -18,6 +19,9 @@ final class FaultModel {
    * In that second case neither may have an old process still running, or leave one.
    */
   static boolean mayLoseDisk(World world, Server server, boolean leavingGhost) {
+    if (world.scenario.moves()) {
+      return !server.isDead() && areOthersSound(world, server);
+    }
     for (ClusterMap.Partition partition : world.map.partitions()) {
       List<Server> others =
           partition.replicas().stream()
@@ -40,10 +44,41 @@ final class FaultModel {
     return true;
   }
 
+  /**
+   * While the map changes, any node may have been a replica beside any other, and an old epoch's
+   * replicas must not all forget its end. So one disk at a time is lost. A dead or lost node counts
+   * as one until it has been replaced everywhere.
+   */
+  private static boolean areOthersSound(World world, Server server) {
+    return world.servers.stream()
+        .filter(other -> !other.equals(server))
+        .noneMatch(other -> other.isMissed() || (other.hasLostDisk() && !other.isDead()));
+  }
+
+  /** Enough nodes must be left to serve. */
+  static boolean mayLoseForGood(World world, Server server) {
+    long left =
+        world.servers.stream().filter(s -> !s.isDead() && !world.map.isGone(s.node())).count();
+    return left > ClusterMap.REPLICAS && mayLoseDisk(world, server, false);
+  }
+
   /** A body may rot, on a server or a device, while all three replicas have a sound copy. */
   static boolean mayRot(World world, ByteString body) {
+    if (world.scenario.moves()) {
+      return world.scenario.host().keepsAcks()
+          && world.ledger.entries().stream()
+              .filter(entry -> entry.bodies().contains(body))
+              .findFirst()
+              .filter(entry -> allHoldIntact(world, entry.item().space(), body))
+              .isPresent();
+    }
     return world.scenario.host().keepsAcks()
         && world.servers.stream().filter(server -> server.disk().holdsIntact(body)).count() == 3;
+  }
+
+  private static boolean allHoldIntact(World world, Hash space, ByteString body) {
+    return world.map.partitionOf(space).members().stream()
+        .allMatch(n -> !world.map.isGone(n) && world.servers.get(n).disk().holdsIntact(body));
   }
 
   private static boolean holdsAllOf(

@@ -1,12 +1,15 @@
 package org.blindrelay.simulation;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.blindrelay.format.ClusterMap;
 import org.blindrelay.format.Encoder;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.Item;
+import org.blindrelay.format.MapCodec;
 import org.blindrelay.reconcile.Quorums;
 import org.blindrelay.reconcile.Vouching;
 import org.blindrelay.reconcile.Wire;
@@ -128,6 +131,7 @@ final class Liar implements Network.Tap {
       case TREE_NODES -> lie.setTreeNodes(forger.tree(frame.getTreeNodes()));
       case PUSH ->
           lie.setPush(frame.getPush().toBuilder().setItem(forger.body(frame.getPush().getItem())));
+      case MAP_UPDATE -> forgedMap(lie);
       case STORED -> lie.setStored(Stored.getDefaultInstance());
       case ANSWER -> read == null ? lie : lie.setAnswer(answer(reader, read, frame));
       case RECEIPT -> {
@@ -139,6 +143,25 @@ final class Liar implements Network.Tap {
       }
       default -> lie;
     };
+  }
+
+  /** A map from far in the future, which places partitions anyhow or brings in the liar's key. */
+  private Frame.Builder forgedMap(Frame.Builder lie) {
+    ClusterMap truth = dice.pick(world.maps);
+    List<ClusterMap.Node> nodes = new ArrayList<>(truth.nodes());
+    if (dice.chance(0.3)) {
+      nodes.set(0, world.newEntry(0, forger.key));
+    }
+    List<ClusterMap.Partition> partitions = new ArrayList<>();
+    for (ClusterMap.Partition partition : truth.partitions()) {
+      List<Integer> members = new ArrayList<>(partition.members());
+      Collections.shuffle(members, dice.random);
+      ClusterMap.Move move =
+          members.size() > 3 ? new ClusterMap.Move(members.get(0), members.remove(3)) : null;
+      partitions.add(new ClusterMap.Partition(partition.epoch(), members, move));
+    }
+    ClusterMap forged = new ClusterMap(truth.cluster(), 1000, nodes, partitions, truth.seeds());
+    return lie.setMapUpdate(Wire.bytes(MapCodec.encode(forged))).setMapVersion(forged.version());
   }
 
   private Answer.Builder answer(Tablet reader, Read read, Frame frame) {

@@ -30,7 +30,7 @@ final class NetworkFaults {
           Frame::hasRelease,
           Frame::hasFollow,
           Frame::hasFeed,
-          Frame::hasObjects);
+          NetworkFaults::carriesItems);
 
   private final World world;
   private final Scheduler dice;
@@ -50,6 +50,11 @@ final class NetworkFaults {
     }
     world.note("upload broken off", from.program().host());
     return List.of(frame.toBuilder().setPut(frame.getPut().toBuilder().clearItems()).build());
+  }
+
+  /** Whether a frame is a reply with items in it, as a small space's listing is. */
+  static boolean carriesItems(Frame frame) {
+    return frame.hasObjects() || frame.getListing().getItemsCount() > 0;
   }
 
   List<Runnable> all() {

@@ -20,7 +20,22 @@ record Scenario(
     int devices,
     long actionGap,
     long faultGap,
-    long storm) {
+    long storm,
+    boolean moves) {
+  /** From this seed on, the map changes during a run. */
+  static final long FIRST_SEED_WITH_MOVES = 100_000_000;
+
+  Scenario(
+      Host host,
+      int nodes,
+      int partitions,
+      int shards,
+      int devices,
+      long actionGap,
+      long faultGap,
+      long storm) {
+    this(host, nodes, partitions, shards, devices, actionGap, faultGap, storm, false);
+  }
 
   /** How far the host can be trusted during the storm, and so which promises apply. */
   enum Host {
@@ -40,6 +55,20 @@ record Scenario(
     boolean lies() {
       return this == LYING_GATEWAY || this == LYING_CLUSTER;
     }
+  }
+
+  /** Long enough for a partition to leave all its first replicas, and to return to one. */
+  static Scenario drawWithMoves(Scheduler dice) {
+    return new Scenario(
+        dice.chance(0.8) ? Host.HONEST : Host.values()[dice.between(1, 3)],
+        dice.between(4, 6),
+        dice.between(1, 3),
+        dice.between(1, 2),
+        dice.between(3, 4),
+        dice.span(900 * MILLI, 4 * SECOND),
+        dice.span(700 * MILLI, 12 * SECOND),
+        dice.span(12 * SECOND, 45 * SECOND),
+        true);
   }
 
   /** Most runs are long enough for replicas to restart twice. Some are short and busy instead. */

@@ -8,10 +8,14 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import org.blindrelay.access.Organization;
+import org.blindrelay.format.ClusterMap;
 import org.blindrelay.format.Hash;
+import org.blindrelay.reconcile.Link;
 import org.blindrelay.reconcile.Loop;
 import org.blindrelay.replica.Measure;
 import org.blindrelay.replica.Node;
+import org.blindrelay.replica.PartitionReport;
+import org.blindrelay.replica.PartitionReport.Phase;
 import org.blindrelay.replica.scrub.ScrubPolicy;
 import org.blindrelay.simulation.check.Durability;
 import org.blindrelay.simulation.machine.Disk;
@@ -20,11 +24,11 @@ import org.blindrelay.simulation.machine.Program;
 import org.blindrelay.simulation.machine.TaskLoop;
 import org.blindrelay.simulation.machine.Violation;
 import org.blindrelay.store.StoreException;
+import org.jspecify.annotations.Nullable;
 
 /** One node of the map, with its supervisor, through all its disks and processes. */
 final class Server implements Durability.Replica {
   private final World world;
-  private final Node.Config config;
   private final boolean holdsPartitions;
   private final List<Disk> disks = new ArrayList<>();
   private final List<Disk> backups = new ArrayList<>();
@@ -32,8 +36,13 @@ final class Server implements Durability.Replica {
   /** Processes that have been replaced, and live on with their old disks. */
   private final List<Run> ghosts = new ArrayList<>();
 
+  private Node.Config config;
   private Run current;
   private boolean recovering;
+  private boolean dead;
+
+  /** The newest version of the map when it last lost a disk. */
+  private long versionAtLoss;
 
   Server(World world, int node, Organization organization) {
     this.world = world;
@@ -43,6 +52,15 @@ final class Server implements Durability.Replica {
     disks.add(world.newDisk());
     backUp();
     current = new Run();
+  }
+
+  /** Gives its next process the present map, and the node's keys in it. */
+  void configure() {
+    config = new Node.Config(world.map, node(), world.nodeKeys.get(node()), organization());
+  }
+
+  Organization organization() {
+    return config.organization();
   }
 
   static String host(int node) {
@@ -58,7 +76,72 @@ final class Server implements Durability.Replica {
   }
 
   boolean isVoting() {
+    if (world.scenario.moves()) {
+      return dead || world.map.isGone(node()) || current.votesByItsOwnMap();
+    }
     return current.program.isAlive() && (current.voted || !holdsPartitions);
+  }
+
+  /** Whether it has the newest map, votes wherever that says, and holds nothing else. */
+  boolean isSettled() {
+    return dead
+        || world.map.isGone(node())
+        || (current.votesByItsOwnMap()
+            && current.node.map().version() == world.map.version()
+            && current.node.report().stream().allMatch(one -> one.phase() == Phase.VOTING));
+  }
+
+  boolean hasLostDisk() {
+    return recovering;
+  }
+
+  boolean isDead() {
+    return dead;
+  }
+
+  boolean isMember() {
+    return world.map.partitions().stream().anyMatch(one -> one.members().contains(node()));
+  }
+
+  /** Whether it will never serve again, and a partition has yet to replace it. */
+  boolean isMissed() {
+    return (dead || world.map.isGone(node())) && isMember();
+  }
+
+  /** What one of its processes says, or null if that one cannot answer. */
+  @Nullable List<PartitionReport> report() {
+    Run run = anyRun();
+    return run.program.isAlive() && !run.program.isPaused() ? run.node.report() : null;
+  }
+
+  Link.Listener accept() {
+    return current.node.accept();
+  }
+
+  void adopt(ClusterMap map) {
+    Run run = anyRun();
+    if (run.node.map().version() < map.version()) {
+      run.node.adopt(map);
+    }
+  }
+
+  private Run anyRun() {
+    return ghosts.isEmpty() || world.scheduler.chance(0.5) ? current : world.scheduler.pick(ghosts);
+  }
+
+  /** With moves, a lost disk is made good only once the node also knows all the epochs it knew. */
+  void noteIfRecovered() {
+    if (recovering && current.node.map().version() >= versionAtLoss && current.votesByItsOwnMap()) {
+      current.voted = true;
+      current.caughtUp();
+    }
+  }
+
+  /** The machine and its disk are gone. */
+  void die() {
+    dead = true;
+    List.copyOf(ghosts).forEach(Run::exit);
+    replaceDisk(world.newDisk(), 0);
   }
 
   boolean hasGhost() {
@@ -72,7 +155,7 @@ final class Server implements Durability.Replica {
 
   @Override
   public boolean isRecovering() {
-    return recovering;
+    return recovering || world.map.isGone(node());
   }
 
   @Override
@@ -123,15 +206,16 @@ final class Server implements Durability.Replica {
 
   private void use(Disk disk) {
     disks.add(disk);
-    recovering = holdsPartitions;
+    recovering = holdsPartitions || world.scenario.moves();
+    versionAtLoss = world.map.version();
   }
 
   private void restart(long time) {
-    Run dead = current;
+    Run ended = current;
     world.scheduler.at(
-        time,
+        Math.max(time, world.scheduler.now()),
         () -> {
-          if (current.equals(dead)) {
+          if (current.equals(ended) && !dead) {
             world.note("server start", this);
             current = new Run();
           }
@@ -148,6 +232,7 @@ final class Server implements Durability.Replica {
     final Program program = new Program(world.scheduler, host(node()), world.soundClockRate());
     final Disk disk = disk();
     final List<Run> contenders = ghosts.stream().filter(ghost -> !ghost.voted).toList();
+    final Node node;
     boolean voted;
 
     Run() {
@@ -162,8 +247,8 @@ final class Server implements Durability.Replica {
               world.network.dialer(program),
               world.newRandom(),
               this);
-      Node node = new Node(config, disk.open(program), environment);
-      Hash tlsPin = world.map.nodes().get(node()).tlsPin();
+      node = new Node(config, disk.open(program), environment);
+      Hash tlsPin = config.map().nodes().get(node()).tlsPin();
       world.network.listen(new Network.Service(program, tlsPin, node::accept));
       node.start();
       if (world.scheduler.chance(0.5)) {
@@ -172,6 +257,20 @@ final class Server implements Durability.Replica {
             new ScrubPolicy(
                 1 << 20, world.scheduler.between(100, 2000), world.scheduler.between(0, 500)));
       }
+    }
+
+    boolean votesByItsOwnMap() {
+      List<ClusterMap.Partition> partitions = node.map().partitions();
+      List<PartitionReport> reports = node.report();
+      for (int number = 0; number < partitions.size(); number++) {
+        ClusterMap.Partition placement = partitions.get(number);
+        if (placement.members().contains(node())
+            && !reports.contains(
+                new PartitionReport(number, placement.epoch(), Phase.VOTING, List.of()))) {
+          return false;
+        }
+      }
+      return program.isAlive();
     }
 
     private void guard(Runnable turn) {
@@ -188,9 +287,9 @@ final class Server implements Durability.Replica {
     @Override
     public void log(String line) {
       world.scheduler.log(() -> Server.this + " logs: " + line);
-      if (line.startsWith("a request failed")) {
+      if (line.startsWith("a request failed") || line.startsWith("refused version")) {
         throw new Violation("crash: " + Server.this + " logs: " + line);
-      } else if (line.startsWith("caught up")) {
+      } else if (line.startsWith("caught up") && !world.scenario.moves()) {
         voted = true;
         disk.whenSynced(this::caughtUp);
       }
@@ -198,11 +297,16 @@ final class Server implements Durability.Replica {
 
     /** A ghost that was still starting can take the node back, so none may have been about. */
     private void caughtUp() {
-      if (equals(current) && program.isAlive() && contenders.isEmpty() && recovering) {
+      if (equals(current) && program.isAlive() && isUncontended() && recovering) {
         world.note("replica rebuilt", Server.this);
         recovering = false;
         world.checkAckedItemsSurvive();
       }
+    }
+
+    /** A new epoch can make any ghost start afresh, for as long as it lives. */
+    private boolean isUncontended() {
+      return world.scenario.moves() ? ghosts.isEmpty() : contenders.isEmpty();
     }
 
     @Override

@@ -101,14 +101,14 @@ final class ServerFaults {
         new Weather(
             Weather.Effect.LOSE,
             (from, to) -> hosts.contains(from.host()) && to.host().equals(server.toString()),
-            Frame::hasObjects,
+            NetworkFaults::carriesItems,
             1,
             world.endOfFault(4 * SECOND, 12 * SECOND)));
   }
 
   /** New acks then rest on two copies, and one of them goes. */
   private void loseDiskWhileAnotherLags(Server server) {
-    Predicate<Frame> data = frame -> frame.hasPut() || frame.hasObjects();
+    Predicate<Frame> data = frame -> frame.hasPut() || NetworkFaults.carriesItems(frame);
     long until = world.endOfFault(6 * SECOND, 14 * SECOND);
     world.network.add(new Weather(Weather.Effect.LOSE, toAnother(server), data, 1, until));
     dice.after(dice.span(100 * MILLI, 3 * SECOND), world.ifStormy(() -> loseDisk(server)));

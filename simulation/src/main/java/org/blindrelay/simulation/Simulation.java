@@ -24,7 +24,12 @@ public final class Simulation {
   /** {@code trace}, if there is one, gets a line for everything that happens. */
   public static Outcome run(long seed, @Nullable Consumer<String> trace) {
     Scheduler scheduler = new Scheduler(seed, trace);
-    World world = new World(scheduler, Scenario.draw(scheduler));
+    World world =
+        new World(
+            scheduler,
+            seed < Scenario.FIRST_SEED_WITH_MOVES
+                ? Scenario.draw(scheduler)
+                : Scenario.drawWithMoves(scheduler));
     world.note("host " + world.scenario.host(), world.scenario);
     Violation violation = null;
     try {
@@ -32,8 +37,12 @@ public final class Simulation {
       Workload workload = new Workload(world);
       workload.start();
       Storm.start(world, workload);
+      Moves moves = world.scenario.moves() ? new Moves(world) : null;
+      if (moves != null) {
+        moves.start(workload);
+      }
       scheduler.sleep(world.scenario.storm() + MILLI - scheduler.now());
-      new Calm(world).demandProgress();
+      new Calm(world).demandProgress(moves);
     } catch (Violation e) {
       violation = e;
     } catch (RuntimeException e) {

@@ -6,6 +6,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Random;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -30,13 +31,22 @@ import org.jspecify.annotations.Nullable;
 
 /** Everything in one run: the cluster, the devices, and the record that judges them. */
 final class World {
+  private static final String SEED_HOST = "cluster";
+
   /** The most that a sound clock runs fast or slow. The lease's margin covers two such clocks. */
   private static final double MAX_DRIFT = 0.05;
 
   final Scheduler scheduler;
   final Scenario scenario;
   final Network network;
-  final ClusterMap map;
+  final Signer operator;
+
+  /** Every version of the map that has been decided, in order. */
+  final List<ClusterMap> maps = new ArrayList<>();
+
+  /** The last of them. */
+  ClusterMap map;
+
   final List<Signer> nodeKeys = new ArrayList<>();
   final List<Server> servers = new ArrayList<>();
   final List<Tablet> tablets = new ArrayList<>();
@@ -65,9 +75,7 @@ final class World {
     List<ClusterMap.Node> nodes = new ArrayList<>();
     for (int node = 0; node < scenario.nodes(); node++) {
       nodeKeys.add(Signer.generate(scheduler.random));
-      Hash tlsPin = Hash.fromBytes(scheduler.bytes(Hash.BYTES));
-      String address = Server.host(node) + ":1";
-      nodes.add(new ClusterMap.Node(address, "", nodeKeys.get(node).publicKey(), tlsPin));
+      nodes.add(newEntry(node, nodeKeys.get(node)));
       network.place(Server.host(node), scheduler.span(100, 3 * MILLI));
     }
     List<ClusterMap.Partition> partitions = new ArrayList<>();
@@ -77,7 +85,39 @@ final class World {
       List<Integer> replicas = List.of(first % count, (first + 1) % count, (first + 2) % count);
       partitions.add(new ClusterMap.Partition(1, replicas));
     }
-    this.map = new ClusterMap(Signer.generate(scheduler.random).publicKey(), nodes, partitions);
+    this.operator = Signer.generate(scheduler.random);
+    List<String> seeds = scenario.moves() ? List.of(SEED_HOST + ":1") : List.of();
+    this.map = new ClusterMap(operator.publicKey(), 1, nodes, partitions, seeds);
+    maps.add(map);
+    network.alias(SEED_HOST, () -> scheduler.pick(servers).toString());
+  }
+
+  ClusterMap.Node newEntry(int node, Signer key) {
+    Hash tlsPin = Hash.fromBytes(scheduler.bytes(Hash.BYTES));
+    return new ClusterMap.Node(Server.host(node) + ":1", "", key.publicKey(), tlsPin);
+  }
+
+  /** Starts the node that the map has just gained. */
+  void addServer() {
+    int node = servers.size();
+    network.place(Server.host(node), scheduler.span(100, 3 * MILLI));
+    servers.add(new Server(this, node, servers.get(0).organization()));
+  }
+
+  /** The replicas that it names answer for P1 from now on. */
+  void decided(ClusterMap next) {
+    for (int number = 0; number < next.partitions().size(); number++) {
+      ClusterMap.Partition old = map.partitions().get(number);
+      ClusterMap.Partition now = next.partitions().get(number);
+      if (!Objects.equals(old.move(), now.move())) {
+        String ended = now.replicas().equals(old.replicas()) ? "move called off" : "move finished";
+        note(now.move() != null ? "move started" : ended, number + " " + now);
+      }
+    }
+    map = next;
+    maps.add(next);
+    scheduler.log(() -> "map " + next.version() + ": " + next.partitions());
+    checkAckedItemsSurvive();
   }
 
   List<Server> replicasOf(Hash space) {
@@ -85,7 +125,8 @@ final class World {
   }
 
   Quorums quorumsOf(Ask ask) {
-    return new Quorums(map, map.partitionNumber(Wire.hash(ask.getSpace())));
+    ClusterMap then = maps.get(Math.floorMod(ask.getEpoch() - 1, maps.size()));
+    return new Quorums(then, map.partitionNumber(Wire.hash(ask.getSpace())));
   }
 
   /** The tablet that runs, or ran, a program. */

@@ -19,6 +19,8 @@ final class FrameText {
         frame.hasReplica()
             ? "partition "
                 + frame.getReplica().getPartition()
+                + " epoch "
+                + frame.getReplica().getEpoch()
                 + frame.getReplica().getIncarnationsList().stream()
                     .map(Incarnation::getNumber)
                     .toList()
@@ -45,6 +47,7 @@ final class FrameText {
               + " bytes";
       case PULSE -> "unreachable " + frame.getPulse().getUnreachableList();
       case REFUSAL -> frame.getRefusal().getDetail();
+      case MAP_UPDATE -> "version " + frame.getMapVersion();
       default -> "";
     };
   }

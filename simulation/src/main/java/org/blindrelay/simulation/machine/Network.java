@@ -29,6 +29,8 @@ public final class Network {
   private final Map<String, List<Service>> services = new HashMap<>();
   private final Map<String, Long> distances = new HashMap<>();
 
+  private final Map<String, Supplier<String>> aliases = new HashMap<>();
+
   public Network(Scheduler scheduler) {
     this.scheduler = scheduler;
   }
@@ -43,11 +45,19 @@ public final class Network {
     services.computeIfAbsent(service.program.host(), unused -> new ArrayList<>()).add(service);
   }
 
+  /** Adds a name that may resolve to another host each time. */
+  public void alias(String name, Supplier<String> host) {
+    aliases.put(name, host);
+  }
+
   /** A host's address is its name, with any port. */
   public Dialer dialer(Program program) {
     return (address, tlsPin, listener) -> {
       Socket socket = new Socket(this, program, listener);
-      socket.connect(find(address.replaceFirst(":.*", "")));
+      String host = address.replaceFirst(":.*", "");
+      Service service = find(aliases.getOrDefault(host, () -> host).get());
+      boolean trusted = service != null && (tlsPin == null || tlsPin.equals(service.tlsPin));
+      socket.connect(trusted ? service : null);
       return socket;
     };
   }

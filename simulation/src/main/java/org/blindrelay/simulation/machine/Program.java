@@ -47,6 +47,10 @@ public final class Program {
     pausedUntil = Math.max(pausedUntil, time);
   }
 
+  public boolean isPaused() {
+    return pausedUntil > scheduler.now();
+  }
+
   long pausedUntil() {
     return pausedUntil;
   }

@@ -1,0 +1,109 @@
+package org.blindrelay.simulation;
+
+import static org.blindrelay.simulation.machine.Scheduler.SECOND;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+import org.blindrelay.format.ClusterMap;
+import org.blindrelay.simulation.check.Ledger;
+import org.blindrelay.simulation.machine.Scheduler;
+
+/** The part of a run that changes the map: all through the storm, and to the end of it after. */
+final class Moves {
+  /** Waits for a condition, or fails the run. */
+  interface Patience {
+    void await(BooleanSupplier condition, Supplier<String> failure);
+  }
+
+  private static final int MIN_ACTIVE_NODES = 4;
+
+  private final World world;
+  private final Scheduler dice;
+  private final Authority authority;
+  private final Operator operator;
+
+  Moves(World world) {
+    this.world = world;
+    this.dice = world.scheduler;
+    this.authority = new Authority(world);
+    this.operator = new Operator(world, authority);
+  }
+
+  void start(Workload workload) {
+    authority.start();
+    List<Runnable> all = new ArrayList<>(operator.all());
+    all.addAll(new MoveFaults(world, authority, operator, workload).all());
+    double share = dice.pick(List.of(0.15, 0.4, 1.0));
+    List<Runnable> mix = new ArrayList<>(List.of(dice.pick(all), dice.pick(all)));
+    all.stream().filter(fault -> dice.chance(share)).forEach(mix::add);
+    strikeLater(mix, dice.span(SECOND / 2, 4 * SECOND));
+  }
+
+  private void strikeLater(List<Runnable> mix, long gap) {
+    Runnable strike =
+        () -> {
+          strikeLater(mix, gap);
+          dice.pick(mix).run();
+        };
+    dice.after(dice.random.nextInt((int) (2 * gap)), world.ifStormy(strike));
+  }
+
+  /**
+   * If every member is there, the cluster must serve with the authority down, in whatever epochs
+   * the storm left. Otherwise it gets the help that it is entitled to.
+   */
+  void stormEnded(Patience patience) {
+    if (world.servers.stream().noneMatch(Server::isMissed) && dice.chance(0.5)) {
+      world.note("calm with the authority down", "");
+      authority.downUntil(Long.MAX_VALUE);
+    } else {
+      settle(patience);
+    }
+  }
+
+  /** All moves must end, and each node that left a partition must drop it. */
+  void settle(Patience patience) {
+    authority.downUntil(0);
+    while (activeNodes() < MIN_ACTIVE_NODES) {
+      operator.add();
+    }
+    long giveUpAt = dice.now() + 30 * SECOND;
+    patience.await(
+        () -> {
+          if (dice.now() > giveUpAt) {
+            world.servers.stream().filter(Server::isMissed).forEach(operator::declareLost);
+          }
+          return authority.isSettled()
+              && world.servers.stream().noneMatch(Server::isMissed)
+              && world.servers.stream().allMatch(Server::isSettled);
+        },
+        () -> "moves never end: " + world.map.partitions() + " " + reports());
+    patience.await(
+        () -> world.servers.stream().noneMatch(this::keepsWhatItLeft),
+        () -> "a node keeps data of a partition that it has left");
+  }
+
+  private long activeNodes() {
+    return world.servers.stream()
+        .filter(server -> !server.isDead())
+        .filter(server -> world.map.nodes().get(server.node()).state() == ClusterMap.State.ACTIVE)
+        .count();
+  }
+
+  private List<String> reports() {
+    return world.servers.stream().map(server -> server + " " + server.report()).toList();
+  }
+
+  private boolean keepsWhatItLeft(Server server) {
+    for (Ledger.Entry entry : world.ledger.entries()) {
+      if (!world.map.isGone(server.node())
+          && !world.replicasOf(entry.item().space()).contains(server)
+          && server.disk().bodies().contains(entry.body())) {
+        return true;
+      }
+    }
+    return false;
+  }
+}

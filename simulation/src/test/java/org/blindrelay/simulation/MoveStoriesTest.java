@@ -1,0 +1,165 @@
+package org.blindrelay.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.blindrelay.simulation.machine.Scheduler.SECOND;
+
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import org.blindrelay.client.SyncResult;
+import org.blindrelay.format.ClusterMap;
+import org.blindrelay.format.Hash;
+import org.blindrelay.format.MapEdit;
+import org.blindrelay.format.Signer;
+import org.blindrelay.replica.PartitionReport;
+import org.blindrelay.replica.PartitionReport.Phase;
+import org.blindrelay.simulation.machine.Network;
+import org.blindrelay.simulation.machine.Program;
+import org.blindrelay.transport.ClusterMapJson;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** One partition on nodes 0, 1 and 2, moved step by step. Anna is at sea throughout. */
+class MoveStoriesTest {
+  private final Quay quay = new Quay(Scenario.Host.HONEST);
+  private final World world = quay.world;
+  private Hash space = Hash.ZERO;
+
+  @BeforeEach
+  void sail() {
+    space = quay.found(quay.anna, quay.ben);
+    quay.edit(quay.admin, space, 300);
+    List.of(quay.admin, quay.anna, quay.ben).forEach(quay::upToDate);
+    quay.scheduler.sleep(3 * SECOND);
+    quay.upToDate(quay.anna);
+  }
+
+  @Test
+  void afterEveryReplicaIsReplacedASyncMovesOnlyWhatIsNew() {
+    List.of(0, 1, 2).forEach(this::replace);
+    quay.edit(quay.ben, space, 2);
+    quay.upToDate(quay.ben);
+    quay.edit(quay.anna, space, 1);
+
+    SyncResult result = quay.upToDate(quay.anna);
+
+    assertThat(result.changesReceived()).isEqualTo(2);
+    assertThat(result.warnings()).isEmpty();
+    assertThat(result.bytesReceived() + result.bytesSent()).isLessThan(16_000);
+    assertThat(Quay.core(quay.anna).map()).isEqualTo(world.map);
+    await(() -> world.servers.get(0).disk().bodies().isEmpty());
+  }
+
+  @Test
+  void aTabletWhoseNodesAreAllGoneFindsAnEndorsedNodeAtAnOldAddress() {
+    List.of(0, 1, 2).forEach(this::replaceAndSwitchOff);
+    assertThat(quay.sync(quay.anna).problems()).anyMatch(p -> p.contains("'org connect'"));
+
+    world.network.alias(Server.host(1), () -> Server.host(5));
+
+    quay.upToDate(quay.anna);
+    assertThat(Quay.core(quay.anna).map()).isEqualTo(world.map);
+  }
+
+  @Test
+  void aStrangerAtAnOldAddressCannotPassOffEvenTheTrueMap() {
+    List.of(0, 1, 2).forEach(this::replaceAndSwitchOff);
+    Program stranger = new Program(quay.scheduler, Server.host(1), 1);
+    world.network.listen(new Network.Service(stranger, Hash.ZERO, world.servers.get(5)::accept));
+
+    assertThat(quay.sync(quay.anna).upToDate()).isFalse();
+    assertThat(Quay.core(quay.anna).map().version()).isEqualTo(1);
+
+    Quay.core(quay.anna).connect(ClusterMapJson.print(world.map));
+    quay.upToDate(quay.anna);
+  }
+
+  @Test
+  void aWipedLeaverLearnsTheEpochFromItsOldPeersWithNoAuthority() {
+    replace(2);
+    Server leaver = world.servers.get(2);
+    leaver.replaceDisk(world.newDisk(), quay.scheduler.now());
+    quay.scheduler.sleep(SECOND / 10);
+
+    await(leaver::isSettled);
+    assertThat(leaver.report()).isEmpty();
+  }
+
+  @Test
+  void aRestartBesideADeadNodeWaitsUntilItIsDeclaredLost() {
+    world.servers.get(2).die();
+    world.servers.get(0).kill(quay.scheduler.now());
+    assertThat(quay.sync(quay.anna).upToDate()).isFalse();
+    assertThat(world.servers.get(0).report())
+        .containsExactly(new PartitionReport(0, 1, Phase.ANNOUNCING, List.of(2)));
+
+    decide(edit -> edit.setState(2, ClusterMap.State.LOST));
+
+    quay.edit(quay.anna, space, 1);
+    quay.upToDate(quay.anna);
+    replace(2);
+  }
+
+  @Test
+  void whatOnlyTheLeaverAndALostStayerHadSurvivesTheMove() {
+    quay.loses =
+        (from, frame) ->
+            from.other().program().host().equals(Server.host(1))
+                && (frame.hasPut() || NetworkFaults.carriesItems(frame));
+    quay.edit(quay.ben, space, 1);
+    quay.upToDate(quay.ben);
+    world.servers.get(0).die();
+    decide(edit -> edit.setState(0, ClusterMap.State.LOST));
+
+    replace(2);
+
+    assertThat(quay.upToDate(quay.anna).changesReceived()).isEqualTo(1);
+  }
+
+  @Test
+  void aClusterRestoredToBeforeAMoveTakesItsTabletsBackWithIt() {
+    ClusterMap founded = world.map;
+    Runnable restore = quay.backUp();
+    replace(2);
+    quay.upToDate(quay.anna);
+    world.servers.remove(3).die();
+    world.map = founded;
+    restore.run();
+
+    quay.upToDate(quay.anna);
+    assertThat(Quay.core(quay.anna).map()).isEqualTo(founded);
+  }
+
+  private void replaceAndSwitchOff(int node) {
+    replace(node);
+    decide(edit -> edit.setState(node, ClusterMap.State.RETIRED));
+    world.servers.get(node).die();
+  }
+
+  private void replace(int leaver) {
+    int node = world.servers.size();
+    Signer key = Signer.generate(quay.scheduler.random);
+    decide(edit -> edit.putNode(node, world.newEntry(node, key).endorsed(world.operator, node, 1)));
+    world.nodeKeys.add(key);
+    world.addServer();
+    decide(edit -> edit.startMove(0, leaver, node));
+    await(
+        () -> {
+          List<PartitionReport> report = world.servers.get(node).report();
+          return report != null && report.stream().anyMatch(r -> r.allowsFinish(node, world.map));
+        });
+    decide(edit -> edit.finishMove(0, world.map.partitions().get(0).epoch()));
+    quay.scheduler.sleep(SECOND);
+  }
+
+  private void decide(Consumer<MapEdit> step) {
+    MapEdit edit = world.map.edit();
+    step.accept(edit);
+    world.decided(edit.build());
+    world.servers.forEach(server -> server.adopt(world.map));
+  }
+
+  private void await(BooleanSupplier condition) {
+    assertThat(quay.scheduler.await(60 * SECOND, condition)).isTrue();
+  }
+}
