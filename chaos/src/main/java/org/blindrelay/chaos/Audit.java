@@ -2,10 +2,11 @@ package org.blindrelay.chaos;
 
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import org.blindrelay.chaos.load.Waiting;
 import org.blindrelay.chaos.record.Event.Acked;
 import org.blindrelay.chaos.record.Event.Audited;
@@ -17,62 +18,95 @@ import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.ClusterMap;
 import org.blindrelay.format.Hash;
 import org.blindrelay.server.ClusterLayout;
+import org.blindrelay.server.ClusterStatus;
+import org.blindrelay.server.ClusterStatus.Member;
 import org.blindrelay.server.Inspector;
-import org.blindrelay.wire.NodeStatus;
+import org.blindrelay.server.LocalCluster.State;
+import org.blindrelay.server.Operator;
 
 /**
  * Asks nodes, on this machine or others, whether they vote and whether they hold what was acked.
+ * For one thread.
  */
 final class Audit implements AutoCloseable {
   static final Duration RECOVERY_LIMIT = Duration.ofMinutes(2);
-  private static final Duration STATUS_LIMIT = Duration.ofSeconds(5);
 
   private final RecordFile record;
-  private final List<Inspector> inspectors;
+  private final Operator operator;
+  private final Map<Hash, Inspector> inspectors = new HashMap<>();
 
-  Audit(Path clusterDir, ClusterMap map, RecordFile record) {
+  Audit(Path clusterDir, RecordFile record) {
     this.record = record;
-    this.inspectors =
-        IntStream.range(0, map.nodes().size())
-            .mapToObj(node -> new Inspector(map, node, ClusterLayout.node(clusterDir, node)))
-            .toList();
+    this.operator = new Operator(clusterDir);
   }
 
-  boolean votes(int node) {
-    try {
-      NodeStatus status = inspectors.get(node).status(STATUS_LIMIT);
-      return status.getVoting() == status.getPartitions();
-    } catch (BlindrelayException e) {
-      return false;
-    }
+  ClusterStatus status() {
+    return operator.status();
   }
 
-  /** Records what a node that has just begun to vote lacks of what was acked before it started. */
-  void restarted(int node, long startedAt) {
-    for (Founded space : record.events(Founded.class)) {
-      if (space.replicas().contains(node)) {
-        List<String> missing = missing(node, space, startedAt);
-        record.add(new Audited(record.now(), startedAt, node, space.space(), missing, true));
-      }
-    }
+  /** Where a space is, by the last status. */
+  ClusterMap.Partition placement(Founded space) {
+    return operator.charter().map().partitionOf(Hash.fromHex(space.id()));
   }
 
   /**
-   * With the devices idle, records what each replica lacks once repair has had its time.
+   * If a node votes, records what it lacks of what was acked before it started.
    *
-   * @return false if some node does not come back
+   * @return false if that has to be tried again
    */
-  boolean everyReplica() {
-    for (int node = 0; node < inspectors.size(); node++) {
-      int asked = node;
-      if (!Waiting.until(RECOVERY_LIMIT, () -> votes(asked))) {
-        record.add(new Failed(record.now(), "node " + node, "it did not come back to vote"));
+  boolean restarted(int node, long startedAt) {
+    for (Founded space : record.events(Founded.class)) {
+      Member member = status().node(node);
+      if (member.state() != State.SERVING
+          || (placement(space).replicas().contains(node)
+              && !whileVoting(member, space, startedAt))) {
         return false;
       }
     }
+    return true;
+  }
+
+  /**
+   * Records what a replica lacks of what was acked before some time, provided that the same process
+   * votes in the same epoch before and after it is asked. Returns whether it did.
+   */
+  boolean whileVoting(Member before, Founded space, long since) {
+    long epoch = placement(space).epoch();
+    List<String> missing;
+    try {
+      missing = missing(before.node(), space, since);
+    } catch (BlindrelayException e) {
+      return false;
+    }
+    Member after = status().node(before.node());
+    boolean steady =
+        before.state() == State.SERVING
+            && after.state() == State.SERVING
+            && after.pid() == before.pid()
+            && placement(space).epoch() == epoch;
+    if (steady) {
+      record.add(new Audited(record.now(), since, before.node(), space.space(), missing, true));
+    }
+    return steady;
+  }
+
+  /**
+   * With the devices idle, records what each replica lacks once moves and repair have had their
+   * time.
+   *
+   * @return false if the cluster does not settle
+   */
+  boolean everyReplica() {
+    if (!Waiting.until(RECOVERY_LIMIT, () -> isSettled(status()))) {
+      ClusterStatus status = status();
+      String what =
+          "it did not settle: " + status.movesLeft() + " moves left, " + status.troubles();
+      record.add(new Failed(record.now(), "the cluster", what));
+      return false;
+    }
     long since = record.now();
     for (Founded space : record.events(Founded.class)) {
-      for (int node : space.replicas()) {
+      for (int node : placement(space).replicas()) {
         Duration left = RECOVERY_LIMIT.minusNanos(record.now() - since);
         Waiting.until(left, () -> missing(node, space, since).isEmpty());
         List<String> missing = missing(node, space, since);
@@ -80,6 +114,12 @@ final class Audit implements AutoCloseable {
       }
     }
     return true;
+  }
+
+  private static boolean isSettled(ClusterStatus status) {
+    return status.movesLeft() == 0
+        && status.troubles().isEmpty()
+        && status.nodes().stream().noneMatch(node -> node.absent() && node.answers());
   }
 
   private List<String> missing(int node, Founded space, long ackedBefore) {
@@ -96,13 +136,21 @@ final class Audit implements AutoCloseable {
             .distinct()
             .map(Hash::fromHex)
             .toList();
-    return inspectors.get(node).missing(Hash.fromHex(space.id()), acked).stream()
+    return inspector(node).missing(Hash.fromHex(space.id()), acked).stream()
         .map(Hash::toString)
         .toList();
   }
 
+  private Inspector inspector(int node) {
+    ClusterMap map = operator.charter().map();
+    return inspectors.computeIfAbsent(
+        map.nodes().get(node).tlsPin(),
+        unused -> new Inspector(map, node, ClusterLayout.node(operator.dir(), node)));
+  }
+
   @Override
   public void close() {
-    inspectors.forEach(Inspector::close);
+    inspectors.values().forEach(Inspector::close);
+    operator.close();
   }
 }

@@ -19,6 +19,7 @@ import org.blindrelay.format.ClusterMap;
 import org.blindrelay.server.ClusterLayout;
 import org.blindrelay.server.Disk;
 import org.blindrelay.server.LocalCluster;
+import org.blindrelay.server.Operator;
 import org.blindrelay.transport.ClusterMapJson;
 
 /**
@@ -28,6 +29,7 @@ import org.blindrelay.transport.ClusterMapJson;
  */
 public final class Chaos {
   private static final int NODE_MEMORY_MIB = 1024;
+  private static final int MAX_SPARE_PORTS = 100;
 
   private final Path dir;
   private final Consumer<String> progress;
@@ -39,22 +41,36 @@ public final class Chaos {
 
   /** Starts a local cluster, inflicts faults on it under load, and checks the record. */
   public Verdict run(int nodes, int faultCount, long seed) throws IOException {
+    return run(nodes, faultCount, seed, false);
+  }
+
+  /** With {@code moves}, nodes are also added, removed and lost while the faults go on. */
+  public Verdict run(int nodes, int faultCount, long seed, boolean moves) throws IOException {
+    int ports = moves ? nodes + Math.min(faultCount, MAX_SPARE_PORTS) : nodes;
     LocalCluster.Options options =
         LocalCluster.Options.defaults().withIsolatable(true).withMemoryMib(NODE_MEMORY_MIB);
     create(
         organization ->
             LocalCluster.create(
-                    clusterDir(), nodes, LocalCluster.freeBasePort(nodes), organization, options)
+                    clusterDir(), nodes, LocalCluster.freeBasePort(ports), organization, options)
                 .clusterJson());
     LocalCluster cluster = LocalCluster.open(clusterDir(), options);
     try (RecordFile record = new RecordFile(recordFile());
         Load load = new Load(homes(), record);
-        Audit audit = new Audit(clusterDir(), map(), record)) {
+        Audit audit = new Audit(clusterDir(), record)) {
       cluster.up();
       Random random = new Random(seed);
       Faults faults = new Faults(cluster, audit, record, new Random(random.nextLong()));
       faults.backUpAll();
-      load.during(random.nextLong(), () -> new Schedule(faults, random, progress).run(faultCount));
+      try (Placements unusedPlacements = moves ? new Placements(clusterDir(), record) : null;
+          Operator operator = new Operator(clusterDir())) {
+        Reshaping reshaping =
+            moves
+                ? new Reshaping(cluster, operator, faults, record, new Random(~seed), progress)
+                : null;
+        Schedule schedule = new Schedule(faults, reshaping, random, progress);
+        load.during(random.nextLong(), () -> schedule.run(faultCount));
+      }
       finish(load, audit);
       faults.noticeLoggedBugs();
     } finally {
@@ -65,15 +81,15 @@ public final class Chaos {
 
   /** Makes the organization, its devices and spaces, and a directory for each node to run from. */
   public void layOut(List<String> addresses) throws IOException {
-    List<ClusterLayout.Host> hosts =
-        addresses.stream().map(address -> ClusterLayout.Host.of(address, "")).toList();
+    List<ClusterLayout.Host> hosts = addresses.stream().map(ClusterLayout.Host::parse).toList();
     create(org -> ClusterMapJson.print(ClusterLayout.create(clusterDir(), hosts, org)));
   }
 
   /** Runs the devices for a while, adding to the record. */
   public void load(Duration time, long seed) throws IOException {
     try (RecordFile record = new RecordFile(existingRecord());
-        Load load = new Load(homes(), record)) {
+        Load load = new Load(homes(), record);
+        Placements unusedPlacements = new Placements(clusterDir(), record)) {
       load.during(seed, () -> Waiting.sleep(time));
     }
   }
@@ -84,7 +100,7 @@ public final class Chaos {
   public Verdict check() throws IOException {
     try (RecordFile record = new RecordFile(existingRecord());
         Load load = new Load(homes(), record);
-        Audit audit = new Audit(clusterDir(), map(), record)) {
+        Audit audit = new Audit(clusterDir(), record)) {
       finish(load, audit);
     }
     return judge();

@@ -11,11 +11,11 @@ import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.IntStream;
 import org.blindrelay.chaos.load.Waiting;
 import org.blindrelay.chaos.record.Event.Failed;
 import org.blindrelay.chaos.record.Event.Fault;
 import org.blindrelay.chaos.record.RecordFile;
+import org.blindrelay.server.ClusterStatus;
 import org.blindrelay.server.LocalCluster;
 
 /**
@@ -45,23 +45,51 @@ final class Faults {
   private final Map<Integer, Long> catchingUpSince = new HashMap<>();
   private final Set<Integer> down = new HashSet<>();
   private int lostData = -1;
+  private boolean repairing;
 
   Faults(LocalCluster cluster, Audit audit, RecordFile record, Random random) {
     this.cluster = cluster;
     this.audit = audit;
     this.record = record;
     this.random = random;
-    this.all = IntStream.range(0, cluster.map().nodes().size()).boxed().toList();
+    this.all = new ArrayList<>(cluster.present());
   }
 
   List<Active> active() {
     return List.copyOf(active);
   }
 
-  Active inflict(Kind kind) {
+  /** The nodes that faults can strike. */
+  List<Integer> nodes() {
+    return List.copyOf(all);
+  }
+
+  /** Backs a node up, and starts it. Call it only with no fault active. */
+  void admit(int node) {
+    if (!all.contains(node)) {
+      all.add(node);
+    }
+    cluster.backup(node);
+    catchingUpSince.put(node, record.now());
+    cluster.start(node);
+  }
+
+  /** Leaves a node alone from now on. Call it only with no fault active. */
+  void forget(int node) {
+    all.remove(Integer.valueOf(node));
+    catchingUpSince.remove(node);
+  }
+
+  /** While the data of a node that is gone has no third copy, no other disk is harmed. */
+  void setRepairing(boolean on) {
+    repairing = on;
+  }
+
+  Active inflict(Kind drawn) {
     noticeExits();
+    Kind kind = repairing && (drawn == Kind.WIPE || drawn == Kind.ROLL_BACK) ? Kind.KILL : drawn;
     int node = victim(kind);
-    List<Integer> nodes = kind == Kind.RESTART_ALL ? all : List.of(node);
+    List<Integer> nodes = kind == Kind.RESTART_ALL ? nodes() : List.of(node);
     switch (kind) {
       case PAUSE -> cluster.pause(node);
       case ISOLATE -> cluster.isolate(node);
@@ -107,20 +135,26 @@ final class Faults {
     noticeExits();
     for (Map.Entry<Integer, Long> entry : Map.copyOf(catchingUpSince).entrySet()) {
       int node = entry.getKey();
-      if (audit.votes(node)) {
-        audit.restarted(node, entry.getValue());
+      if (audit.restarted(node, entry.getValue())) {
         catchingUpSince.remove(node);
-        lostData = lostData == node ? -1 : lostData;
       }
     }
-    return catchingUpSince.isEmpty();
+    if (lostData >= 0 && !catchingUpSince.containsKey(lostData) && allVotersReturned()) {
+      lostData = -1;
+    }
+    return catchingUpSince.isEmpty() && lostData < 0;
+  }
+
+  private boolean allVotersReturned() {
+    ClusterStatus status = audit.status();
+    return status.votersReady() == status.voters().stream().filter(all::contains).count();
   }
 
   private int victim(Kind kind) {
     if (kind != Kind.WIPE && kind != Kind.ROLL_BACK) {
-      return random.nextInt(all.size());
+      return all.get(random.nextInt(all.size()));
     }
-    lostData = lostData < 0 ? random.nextInt(all.size()) : lostData;
+    lostData = lostData < 0 ? all.get(random.nextInt(all.size())) : lostData;
     return lostData;
   }
 
@@ -142,10 +176,11 @@ final class Faults {
 
   /** A node starts afresh after a bug with no exit, so only its log tells. */
   void noticeLoggedBugs() throws IOException {
-    for (int node : all) {
+    for (int node = 0; node < cluster.map().nodes().size(); node++) {
+      String name = "node " + node;
       Files.readAllLines(cluster.logFile(node)).stream()
-          .filter(line -> line.contains("hit a bug"))
-          .forEach(line -> record.add(new Failed(record.now(), "node " + node, line)));
+          .filter(line -> line.contains("hit a bug") || line.contains("membership failed"))
+          .forEach(line -> record.add(new Failed(record.now(), name, line)));
     }
   }
 

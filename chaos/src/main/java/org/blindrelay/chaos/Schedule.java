@@ -10,6 +10,7 @@ import java.util.function.Consumer;
 import org.blindrelay.chaos.Faults.Active;
 import org.blindrelay.chaos.Faults.Kind;
 import org.blindrelay.chaos.load.Waiting;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Draws faults in bursts that overlap, and lifts them in any order. Some bursts strike while nodes
@@ -24,12 +25,14 @@ final class Schedule {
   private static final int PERCENT_UNRECOVERED = 25;
 
   private final Faults faults;
+  private final @Nullable Reshaping reshaping;
   private final Random random;
   private final Consumer<String> progress;
   private final List<Kind> pack = new ArrayList<>();
 
-  Schedule(Faults faults, Random random, Consumer<String> progress) {
+  Schedule(Faults faults, @Nullable Reshaping reshaping, Random random, Consumer<String> progress) {
     this.faults = faults;
+    this.reshaping = reshaping;
     this.random = random;
     this.progress = progress;
   }
@@ -38,9 +41,13 @@ final class Schedule {
   void run(int count) {
     int done = 0;
     boolean recovering = true;
+    boolean recovered = true;
     while (done < count && recovering) {
       Waiting.sleep(Duration.ofMillis(MAX_CALM_MILLIS / 4));
       waitUpTo(MAX_CALM_MILLIS);
+      if (reshaping != null && recovered) {
+        reshaping.step();
+      }
       int burst = Math.min(count - done, 1 + random.nextInt(MAX_OVERLAP));
       for (int i = 0; i < burst; i++) {
         Active fault = faults.inflict(deal());
@@ -55,10 +62,21 @@ final class Schedule {
         faults.lift(fault);
         waitUpTo(MAX_GAP_MILLIS);
       }
-      if (random.nextInt(100) >= PERCENT_UNRECOVERED || done == count) {
-        recovering = Waiting.until(Audit.RECOVERY_LIMIT, faults::allCaughtUp);
+      recovered = random.nextInt(100) >= PERCENT_UNRECOVERED || done == count;
+      if (recovered) {
+        recovering = Waiting.until(Audit.RECOVERY_LIMIT, this::hasRecovered);
       }
     }
+    if (reshaping != null) {
+      reshaping.finish();
+    }
+  }
+
+  private boolean hasRecovered() {
+    if (reshaping != null) {
+      reshaping.unblock();
+    }
+    return faults.allCaughtUp();
   }
 
   private Kind deal() {

@@ -31,6 +31,11 @@ final class ChaosCommand implements Callable<Integer> {
   int nodes = 3;
 
   @Option(
+      names = "--moves",
+      description = "Also add, remove, replace, rotate and lose servers while the faults go on.")
+  boolean moves;
+
+  @Option(
       names = "--dir",
       paramLabel = "DIR",
       description =
@@ -57,7 +62,7 @@ final class ChaosCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     requirePositive("--faults", faults);
     Path place = dir == null ? Files.createTempDirectory("blindrelay-chaos") : dir;
-    Verdict verdict = chaos(place).run(nodes, faults, seed.announce());
+    Verdict verdict = chaos(place).run(nodes, faults, seed.announce(), moves);
     if (dir == null && verdict.violations() == 0) {
       Disk.deleteTree(place);
     } else {
@@ -78,7 +83,7 @@ final class ChaosCommand implements Callable<Integer> {
               names = "--hosts",
               required = true,
               split = ",",
-              paramLabel = "HOST:PORT",
+              paramLabel = "HOST:PORT[/ZONE]",
               description = "Where each server will listen; at least three.")
           List<String> hosts)
       throws IOException {

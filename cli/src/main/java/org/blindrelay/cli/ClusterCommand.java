@@ -135,15 +135,10 @@ final class ClusterCommand {
           List<String> hosts)
       throws IOException {
     ClusterLayout.create(
-        dir.path, hosts.stream().map(ClusterCommand::host).toList(), organization(org));
+        dir.path, hosts.stream().map(ClusterLayout.Host::parse).toList(), organization(org));
     Output.note(
         ("Copy each " + dir.path.resolve("node-I") + " to its host, ")
             + "and run 'blindrelay server --dir node-I' there.");
-  }
-
-  static ClusterLayout.Host host(String text) {
-    String[] parts = text.split("/", 2);
-    return ClusterLayout.Host.of(parts[0], parts.length == 2 ? parts[1] : "");
   }
 
   private static String organization(Path file) throws IOException {

@@ -74,7 +74,7 @@ final class MembershipCommands {
       List<ClusterLayout.Host> places =
           hosts.isEmpty()
               ? cluster.spareHosts(local)
-              : hosts.stream().map(ClusterCommand::host).toList();
+              : hosts.stream().map(ClusterLayout.Host::parse).toList();
       List<Integer> numbers = admin.add(places, replaced);
       cluster.refresh();
       for (int i = 0; i < numbers.size(); i++) {

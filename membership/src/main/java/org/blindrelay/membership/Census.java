@@ -52,12 +52,17 @@ public final class Census {
     return reports.getOrDefault(node, Map.of()).size();
   }
 
-  /** Whether the node counts in a partition's quorums, in that map's epoch or a later one. */
+  /** Whether the node counts in a partition's quorums, or will once it has heard of this map. */
   public boolean votes(int node, int partition, ClusterMap map) {
     PartitionReport report = report(node, partition);
+    return report != null && !map.isGone(node) && report.phase() == PartitionReport.Phase.VOTING;
+  }
+
+  /** Whether it is known to vote in this map's epoch of the partition. */
+  boolean votesInEpoch(int node, int partition, ClusterMap map) {
+    PartitionReport report = report(node, partition);
     return report != null
-        && !map.isGone(node)
-        && report.phase() == PartitionReport.Phase.VOTING
-        && report.epoch() >= map.partitions().get(partition).epoch();
+        && votes(node, partition, map)
+        && report.epoch() == map.partitions().get(partition).epoch();
   }
 }

@@ -176,7 +176,8 @@ public final class Controller {
     return census.answers(move.to())
         && map.nodes().get(move.to()).state() == State.ACTIVE
         && map.partitions().get(partition).replicas().stream()
-            .allMatch(n -> n == move.from() || map.isGone(n) || census.votes(n, partition, map));
+            .allMatch(
+                n -> n == move.from() || map.isGone(n) || census.votesInEpoch(n, partition, map));
   }
 
   private static Charter with(Charter charter, MapEdit edit, List<Integer> absent) {

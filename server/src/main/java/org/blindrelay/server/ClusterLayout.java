@@ -37,6 +37,12 @@ public final class ClusterLayout {
     public static Host of(String address, String zone) {
       return new Host(address, "0.0.0.0:" + Addresses.parse(address).getPort(), zone);
     }
+
+    /** Takes {@code HOST:PORT} or {@code HOST:PORT/ZONE}. */
+    public static Host parse(String text) {
+      String[] parts = text.split("/", 2);
+      return of(parts[0], parts.length == 2 ? parts[1] : "");
+    }
   }
 
   private ClusterLayout() {}

@@ -53,10 +53,17 @@ public final class Operator implements AutoCloseable {
     ClusterLayout.require(dir);
     this.dir = Disk.attempt("find", dir, dir::toRealPath);
     this.signer = readKey(keyFile);
-    this.knowledge = new Knowledge(CharterFile.read(dir), next -> CharterFile.publish(dir, next));
+    this.knowledge = new Knowledge(CharterFile.read(dir), next -> keep(dir, next));
     this.loops = new Loops(failed::completeExceptionally);
     this.loop = loops.add("operator");
     this.calls = new Caller(loop, new TlsDialer(null), Caller.OPERATOR, signer, knowledge);
+  }
+
+  /** Another operator of the same directory may have got further. */
+  private static synchronized void keep(Path dir, Charter charter) {
+    if (CharterFile.read(dir).version() < charter.version()) {
+      CharterFile.publish(dir, charter);
+    }
   }
 
   private static Signer readKey(Path file) {

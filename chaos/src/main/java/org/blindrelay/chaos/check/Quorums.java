@@ -7,6 +7,7 @@ import org.blindrelay.chaos.check.History.Seat;
 import org.blindrelay.chaos.record.Event.Acked;
 import org.blindrelay.chaos.record.Event.Fault;
 import org.blindrelay.chaos.record.Event.Founded;
+import org.blindrelay.chaos.record.Event.Moved;
 import org.blindrelay.chaos.record.Event.Synced;
 
 /** A sync gets no ack and does not complete while two replicas have been silent since it began. */
@@ -17,10 +18,14 @@ final class Quorums {
     List<Fault> silences = history.all(Fault.class).stream().filter(Fault::silent).toList();
     List<Synced> syncs = history.all(Synced.class);
     for (Founded space : history.all(Founded.class)) {
+      List<Moved> moves =
+          history.inTimeOrder(Moved.class).stream()
+              .filter(move -> move.space().equals(space.space()))
+              .toList();
       for (Acked ack : history.acks(space.space())) {
         findings.require(
             Promise.QUORUM,
-            silentReplicas(silences, space, ack.since(), ack.at()) < 2,
+            hadQuorum(silences, space, moves, ack.since(), ack.at()),
             "at %.3f s, %s had item %s acked while two replicas were silent",
             seconds(ack.at()),
             ack.device(),
@@ -32,7 +37,7 @@ final class Quorums {
             && history.isMember(new Seat(sync.device(), space.space()), sync.at())) {
           findings.require(
               Promise.QUORUM,
-              silentReplicas(silences, space, sync.since(), sync.at()) < 2,
+              hadQuorum(silences, space, moves, sync.since(), sync.at()),
               "at %.3f s, %s was up to date while two replicas of %s were silent",
               seconds(sync.at()),
               sync.device(),
@@ -42,11 +47,27 @@ final class Quorums {
     }
   }
 
-  private static long silentReplicas(List<Fault> silences, Founded space, long from, long to) {
+  /** Whether some three replicas that the space may have had in that time could answer. */
+  private static boolean hadQuorum(
+      List<Fault> silences, Founded space, List<Moved> moves, long from, long to) {
+    List<Integer> replicas = space.replicas();
+    for (Moved move : moves) {
+      if (move.since() > to) {
+        break;
+      } else if (move.at() >= from && silentReplicas(silences, replicas, from, to) < 2) {
+        return true;
+      }
+      replicas = move.replicas();
+    }
+    return silentReplicas(silences, replicas, from, to) < 2;
+  }
+
+  private static long silentReplicas(
+      List<Fault> silences, List<Integer> replicas, long from, long to) {
     return silences.stream()
         .filter(fault -> fault.since() < from && to < fault.at())
         .flatMap(fault -> fault.nodes().stream())
-        .filter(space.replicas()::contains)
+        .filter(replicas::contains)
         .distinct()
         .count();
   }

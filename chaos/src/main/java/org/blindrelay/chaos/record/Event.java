@@ -13,6 +13,13 @@ public sealed interface Event {
   record Founded(long at, String space, String id, List<Integer> replicas) implements Event {}
 
   /**
+   * A space was found to have other replicas.
+   *
+   * @param since a time before the move began
+   */
+  record Moved(long at, long since, String space, List<Integer> replicas) implements Event {}
+
+  /**
    * The administrator granted or removed a device.
    *
    * @param at just before the call
@@ -107,7 +114,8 @@ public sealed interface Event {
   /**
    * A voting node was asked for every item of a space that was acked before {@code since}.
    *
-   * @param restarted whether that was when its process started; if not, this is a final audit
+   * @param restarted whether that was before its process started, or before the space came to it;
+   *     if not, this is a final audit
    */
   record Audited(
       long at, long since, int node, String space, List<String> missing, boolean restarted)

@@ -18,6 +18,7 @@ import java.util.stream.Stream;
 import org.blindrelay.chaos.record.Event.Described;
 import org.blindrelay.chaos.record.Event.Failed;
 import org.blindrelay.chaos.record.Event.Fault;
+import org.blindrelay.chaos.record.Event.Moved;
 import org.blindrelay.chaos.record.Event.Settled;
 import org.blindrelay.chaos.record.Event.Warned;
 import org.junit.jupiter.api.Test;
@@ -167,6 +168,14 @@ class VerdictTest {
     story.access("removal", "bob", false).hold("bob", "removal").access("again", "bob", true);
     assertThat(story.refuse("bob").broken()).isEmpty();
     assertThat(story.hold("bob", "again").refuse("bob").broken()).containsExactly(PROGRESS);
+  }
+
+  @Test
+  void countsSilenceOnTheReplicasThatASpaceHasMovedTo() {
+    story.add(at -> new Moved(at, at, Story.SPACE, List.of(3, 1, 2))).write("ann", "a");
+    assertThat(silence(List.of(0, 1), () -> story.ack("a"))).doesNotContain(QUORUM);
+    story.write("ann", "b");
+    assertThat(silence(List.of(3, 2), () -> story.ack("b"))).contains(QUORUM);
   }
 
   @Test
