@@ -17,6 +17,7 @@ import org.blindrelay.fleet.report.LatencyChart;
 import org.blindrelay.fleet.run.Share;
 import org.blindrelay.fleet.run.Worker;
 import org.blindrelay.format.BlindrelayException;
+import org.blindrelay.server.ClusterLayout;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ITypeConverter;
@@ -142,7 +143,7 @@ final class FleetCommand {
           @Nullable List<String> hosts) {
     SpreadRun.prepare(
         Kit.Order.of(subject.workload, subject.seed, subject.noFaults),
-        hosts == null ? List.of() : hosts.stream().map(ClusterCommand::host).toList(),
+        hosts == null ? List.of() : hosts.stream().map(ClusterLayout.Host::parse).toList(),
         kit.path,
         PROGRESS);
     Output.note("Copy " + kit.path + " to every machine, then run 'fleet hub' and 'fleet worker'.");
