@@ -172,7 +172,8 @@
                   <outputDirectory>${project.build.directory}/third-party</outputDirectory>
                   <includeScope>runtime</includeScope>
                   <excludeGroupIds>org.blindrelay</excludeGroupIds>
-                  <includes>**/LICENSE*,**/NOTICE*,META-INF/license*/**</includes>
+                  <!-- Protobuf has its licence only at the top of its .proto files. -->
+                  <includes>**/LICENSE*,**/NOTICE*,META-INF/license*/**,google/protobuf/empty.proto</includes>
                   <excludes>**/*.class</excludes>
                   <useSubDirectoryPerArtifact>true</useSubDirectoryPerArtifact>
                   <overWriteReleases>true</overWriteReleases>

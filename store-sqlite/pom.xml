@@ -8,6 +8,9 @@
   </parent>
   <artifactId>blindrelay-store-sqlite</artifactId>
   <description>The devices' storage engine.</description>
+  <properties>
+    <android.skip>false</android.skip>
+  </properties>
   <dependencies>
     <dependency>
       <groupId>org.blindrelay</groupId>
