@@ -94,6 +94,10 @@ final class Connector implements Link.Listener {
     onMapChange = task;
   }
 
+  void doubtMap() {
+    news.doubt();
+  }
+
   private final class NewsEvents implements MapNews.Events {
     @Override
     public void send(Frame.Builder frame) {

@@ -104,8 +104,8 @@ final class Download {
         batch.get(listing.getIndex()).answered(node, listing);
       }
     } else {
-      batch.forEach(
-          space -> space.refused(node, "node " + node + ": its answer is wrongly signed"));
+      String cause = round.wronglySigned(node, "answer");
+      batch.forEach(space -> space.refused(node, cause));
     }
   }
 

@@ -15,7 +15,6 @@ import org.blindrelay.wire.Frame;
  */
 final class MapNews {
   private static final int GATEWAYS_TO_GO_BACK = 4;
-  private static final int ROUNDS_TO_COMPARE = 8;
 
   /** What the connection must do. */
   interface Events {
@@ -29,9 +28,8 @@ final class MapNews {
   private final SyncHost host;
   private final Events events;
   private int gatewaysBehind;
-  private int failedRounds;
   private boolean asking;
-  private boolean comparing;
+  private boolean doubted;
 
   MapNews(SyncHost host, Events events) {
     this.host = host;
@@ -39,7 +37,7 @@ final class MapNews {
   }
 
   void connected() {
-    comparing = false;
+    doubted = false;
     asking = false;
   }
 
@@ -58,12 +56,12 @@ final class MapNews {
   }
 
   /**
-   * A round has failed. After a few, the map is compared with the gateway's, which costs some 100
-   * bytes if they are the same. One that a lying gateway left behind would fail every round.
+   * A signature does not fit the map, which a lying gateway may have left behind. Once on each link
+   * it is compared with the gateway's, at some 100 bytes if they are the same.
    */
   void doubt() {
-    if (++failedRounds % ROUNDS_TO_COMPARE == 0) {
-      comparing = true;
+    if (!doubted) {
+      doubted = true;
       ask(host.map().version());
     }
   }
@@ -76,7 +74,7 @@ final class MapNews {
   void updated(Frame frame) {
     ClusterMap known = host.map();
     byte[] update = frame.getMapUpdate().toByteArray();
-    boolean mayGoBack = asking && (comparing || gatewaysBehind >= GATEWAYS_TO_GO_BACK);
+    boolean mayGoBack = asking && (doubted || gatewaysBehind >= GATEWAYS_TO_GO_BACK);
     asking = false;
     if (frame.getMapVersion() > known.version() || mayGoBack) {
       ClusterMap map;
@@ -92,7 +90,6 @@ final class MapNews {
         return;
       }
       gatewaysBehind = 0;
-      comparing = false;
       host.adopt(map);
     }
     // Also if another connection of this device has brought the same map first.

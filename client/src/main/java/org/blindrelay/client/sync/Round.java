@@ -86,6 +86,12 @@ final class Round {
     connector.send(frame);
   }
 
+  /** Returns the trouble in words. The fault may be in the device's own map. */
+  String wronglySigned(int node, String what) {
+    connector.doubtMap();
+    return "node " + node + ": its " + what + " is wrongly signed";
+  }
+
   void onEnd(Runnable task) {
     onEnd = task;
   }
