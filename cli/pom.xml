@@ -95,6 +95,7 @@
             </goals>
             <configuration>
               <outputFile>${project.build.directory}/blindrelay.jar</outputFile>
+              <createDependencyReducedPom>false</createDependencyReducedPom>
               <filters>
                 <filter>
                   <artifact>*:*</artifact>

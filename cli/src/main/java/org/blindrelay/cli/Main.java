@@ -82,6 +82,7 @@ public final class Main {
         new AppCommand(home),
         new SyncCommand(home),
         new PeerCommand(home),
+        new FileCommand(home),
         new StatusCommand(home),
         new ClusterCommand(),
         new ServerCommand(),

@@ -308,6 +308,11 @@ public final class Device implements AutoCloseable {
     return result;
   }
 
+  /** Syncs by file, with a shipmate or through a {@link Courier}. */
+  public SyncFiles files() {
+    return new SyncFiles(core, housekeeper::resume);
+  }
+
   /** Lets other devices of the organization sync the spaces that they share with this one. */
   public PeerServer servePeers(InetSocketAddress address) {
     return listen(address, syncer()::acceptPeer);

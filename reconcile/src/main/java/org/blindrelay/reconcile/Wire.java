@@ -72,6 +72,13 @@ public final class Wire {
     return Frame.newBuilder().setRefusal(busy.setRetryAfterMs((int) retryAfterMillis));
   }
 
+  /** Whether sending the same work again would be refused again. */
+  public static boolean isFinal(Refusal.Reason reason) {
+    return reason == Refusal.Reason.NOT_A_MEMBER
+        || reason == Refusal.Reason.OVER_QUOTA
+        || reason == Refusal.Reason.INVALID_ITEM;
+  }
+
   /** Another party's words, made safe to show. */
   public static String detail(Refusal refusal) {
     String text = refusal.getDetail().replaceAll("[^\\x20-\\x7e]", "?");

@@ -38,6 +38,10 @@ final class DeviceSession implements Link.Listener {
   private static final int LINE_FULL_RETRY_MILLIS = 5000;
 
   final PublicKey device;
+
+  /** Whose limits it counts against. */
+  final PublicKey account;
+
   final Link link;
   private final Gateway gateway;
   private final Loop loop;
@@ -65,11 +69,12 @@ final class DeviceSession implements Link.Listener {
   private boolean sentOn;
   private boolean closed;
 
-  DeviceSession(Gateway gateway, PublicKey device, long mapVersion, Link link) {
+  DeviceSession(Gateway gateway, PublicKey device, PublicKey account, long mapVersion, Link link) {
     this.gateway = gateway;
     this.mapVersion = mapVersion;
     this.loop = gateway.loop;
     this.device = device;
+    this.account = account;
     this.link = link;
   }
 
@@ -135,7 +140,7 @@ final class DeviceSession implements Link.Listener {
 
   private void drain() {
     while (admitted && !throttled && !held.isEmpty()) {
-      Allowance allowance = gateway.allowance(device);
+      Allowance allowance = gateway.allowance(account);
       long wait = allowance.waitMillis(loop.nowMillis());
       if (wait > 0) {
         throttled = true;
@@ -206,7 +211,7 @@ final class DeviceSession implements Link.Listener {
   private void sendMap(long since) {
     Frame.Builder update = gateway.maps.update(since);
     mapVersion = update.getMapVersion();
-    gateway.allowance(device).spend(RequestCost.ofBytes(update.build()), loop.nowMillis());
+    gateway.allowance(account).spend(RequestCost.ofBytes(update.build()), loop.nowMillis());
     send(update);
   }
 
@@ -218,7 +223,7 @@ final class DeviceSession implements Link.Listener {
     if (frame.hasPush() && pushed.put(frame.getPush().getId(), node) != null) {
       return; // All three replicas push each item.
     }
-    gateway.allowance(device).spend(RequestCost.ofBytes(frame), loop.nowMillis());
+    gateway.allowance(account).spend(RequestCost.ofBytes(frame), loop.nowMillis());
     send(frame.toBuilder().clearSession().clearMapVersion().setNode(node));
     awaited.remove(node);
     updateBusy();

@@ -9,6 +9,7 @@ import org.blindrelay.format.LruMap;
 import org.blindrelay.format.PublicKey;
 import org.blindrelay.reconcile.Link;
 import org.blindrelay.reconcile.Loop;
+import org.blindrelay.reconcile.Waybills;
 import org.blindrelay.wire.Frame;
 
 /**
@@ -46,7 +47,12 @@ final class Gateway {
 
   /** Returns the listener for an authenticated device, to be called on the gateway's loop. */
   Link.Listener session(PublicKey device, long mapVersion, Link link) {
-    return new DeviceSession(this, device, mapVersion, link);
+    return new DeviceSession(this, device, device, mapVersion, link);
+  }
+
+  /** The same for a courier, which acts as the device but has limits of its own. */
+  Link.Listener courierSession(PublicKey device, long mapVersion, Link link) {
+    return new DeviceSession(this, device, Waybills.account(device), mapVersion, link);
   }
 
   /** Sends devices on, each once its running sync is over. May be called from any thread. */
@@ -75,7 +81,7 @@ final class Gateway {
   /** Returns the new session's number. */
   long register(DeviceSession session) {
     sessions.put(++lastSession, session);
-    List<DeviceSession> same = byDevice.computeIfAbsent(session.device, key -> new ArrayList<>());
+    List<DeviceSession> same = byDevice.computeIfAbsent(session.account, key -> new ArrayList<>());
     same.add(session);
     if (same.size() > MAX_CONNECTIONS_PER_DEVICE) {
       same.remove(0).link.abort();
@@ -85,9 +91,9 @@ final class Gateway {
 
   void unregister(long number, DeviceSession session) {
     sessions.remove(number);
-    List<DeviceSession> same = byDevice.get(session.device);
+    List<DeviceSession> same = byDevice.get(session.account);
     if (same != null && same.remove(session) && same.isEmpty()) {
-      byDevice.remove(session.device);
+      byDevice.remove(session.account);
     }
     noteIfEmpty();
   }

@@ -14,6 +14,7 @@ import org.blindrelay.reconcile.Link;
 import org.blindrelay.reconcile.Loop;
 import org.blindrelay.reconcile.LoopListener;
 import org.blindrelay.reconcile.Refused;
+import org.blindrelay.reconcile.Waybills;
 import org.blindrelay.reconcile.Wire;
 import org.blindrelay.wire.Frame;
 import org.blindrelay.wire.Hello;
@@ -119,6 +120,13 @@ final class Inbound implements Link.Listener {
       } else if (frame.getHello().hasNode()) {
         node = Hellos.node(frame.getHello(), map, tlsPin, verifier);
         nodeKey = map.nodes().get(node).key();
+      } else if (frame.getHello().getCourier()) {
+        PublicKey device = Waybills.sender(frame.getHello(), config.organization(), verifier);
+        Link.Listener session =
+            gateway.courierSession(device, Math.max(1, frame.getMapVersion()), link);
+        deviceSession =
+            new CourierSession(device, new LoopListener(gatewayLoop, session), verifier);
+        deviceSession.opened(link, tlsPin);
       } else {
         PublicKey device = Hellos.device(frame.getHello(), config.organization(), tlsPin, verifier);
         long version = Math.max(1, frame.getMapVersion());

@@ -24,11 +24,7 @@ public final class DeviceHome implements AutoCloseable {
    * @param create whether to start a store if there is none
    */
   public record Mode(
-      boolean create, boolean fsync, Duration lockWait, @Nullable Platform platform) {
-    public Mode(boolean create, boolean fsync, Duration lockWait) {
-      this(create, fsync, lockWait, null);
-    }
-  }
+      boolean create, boolean fsync, Duration lockWait, @Nullable Platform platform) {}
 
   /** Finds the store key, once the directory is locked. */
   private interface KeySource {

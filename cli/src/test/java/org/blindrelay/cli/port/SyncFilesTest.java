@@ -1,0 +1,286 @@
+package org.blindrelay.cli.port;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.blindrelay.cli.port.Port.sync;
+
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.function.UnaryOperator;
+import org.blindrelay.access.Role;
+import org.blindrelay.client.Courier;
+import org.blindrelay.client.Device;
+import org.blindrelay.client.DeviceOptions;
+import org.blindrelay.client.Document;
+import org.blindrelay.client.DocumentStatus;
+import org.blindrelay.client.FileResult;
+import org.blindrelay.client.Unlock;
+import org.blindrelay.client.files.FrameReader;
+import org.blindrelay.client.files.FrameWriter;
+import org.blindrelay.format.BlindrelayException;
+import org.blindrelay.format.ClusterMap;
+import org.blindrelay.format.Hash;
+import org.blindrelay.reconcile.Link;
+import org.blindrelay.reconcile.Wire;
+import org.blindrelay.transport.TlsDialer;
+import org.blindrelay.wire.Frame;
+import org.blindrelay.wire.Get;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class SyncFilesTest {
+  private static final byte[] FILM = new byte[1_500_000];
+
+  private static Port port;
+
+  @TempDir Path stick;
+  private int files;
+
+  @BeforeAll
+  static void start(@TempDir Path dir) {
+    new Random(1).nextBytes(FILM);
+    port = new Port(dir);
+  }
+
+  @AfterAll
+  static void stop() {
+    port.close();
+  }
+
+  private Path next() {
+    return stick.resolve("file-" + files++);
+  }
+
+  private Path written(Device device) {
+    Path file = next();
+    assertThat(device.files().write(file).problems()).isEmpty();
+    return file;
+  }
+
+  private FileResult deliver(Path file, Path receipts) {
+    return Courier.deliver(file, port.cluster.clusterJson(), receipts, Duration.ofMinutes(2));
+  }
+
+  private Path receiptsFor(Path file) {
+    Path receipts = next();
+    assertThat(deliver(file, receipts).problems()).isEmpty();
+    return receipts;
+  }
+
+  private Path rewritten(Path file, UnaryOperator<List<Frame>> change) {
+    List<Frame> frames = new ArrayList<>();
+    Path copy = next();
+    try (FrameReader in = new FrameReader(file);
+        FrameWriter out = new FrameWriter(copy)) {
+      for (Frame frame = in.next(); frame != null; frame = in.next()) {
+        frames.add(frame);
+      }
+      change.apply(frames).forEach(out);
+      out.finish();
+    }
+    return copy;
+  }
+
+  private static byte[] film(Document document) {
+    ByteArrayOutputStream out = new ByteArrayOutputStream();
+    document.attachment("film", out);
+    return out.toByteArray();
+  }
+
+  @Test
+  void workGoesToAShipmateAndByCourierToTheClusterWhoseReceiptsSaveItOnBoth() throws IOException {
+    Device author = port.writer("secretship");
+    Device shipmate = port.writer("secretship");
+    Device ashore = port.writer("secretship");
+    Document log = author.space("secretship").document("secretlog");
+    log.put("{\"secretfield\": \"secretvalue\"}");
+    log.attach("film", FILM);
+    Path work = written(author);
+    assertThat(Files.readString(work, ISO_8859_1)).doesNotContain("secret");
+
+    assertThat(shipmate.files().read(work).changes()).isEqualTo(2);
+    assertThat(shipmate.files().read(work).changes()).isZero();
+    assertThat(film(shipmate.space("secretship").document("secretlog"))).isEqualTo(FILM);
+    assertThat(shipmate.status().unackedChanges()).isEqualTo(2);
+
+    Path relayed = written(shipmate);
+    author.space("secretship").document("later").put("{}");
+    port.cluster.kill(0);
+    Path receipts;
+    try {
+      receipts = receiptsFor(relayed);
+    } finally {
+      port.cluster.up();
+    }
+    for (Device device : List.of(author, shipmate)) {
+      assertThat(device.files().read(receipts).changes()).isEqualTo(2);
+      assertThat(device.files().read(receipts).changes()).isZero();
+    }
+    assertThat(log.status()).isEqualTo(DocumentStatus.SAVED);
+    assertThat(author.status().unackedChanges()).isEqualTo(1);
+    sync(ashore);
+    assertThat(film(ashore.space("secretship").document("secretlog"))).isEqualTo(FILM);
+    assertThat(sync(author).changesSent()).isEqualTo(1);
+  }
+
+  @Test
+  void aSpaceFoundedAtSeaReachesOnlyItsMembersByFileAndByCourier() {
+    Device member = port.writer("home");
+    Device ashore = port.writer("home");
+    Device outsider = port.writer("home");
+    port.admin.createSpace("new").add(member.name(), Role.WRITER);
+    port.admin.space("new").add(ashore.name(), Role.READER);
+    port.admin.space("new").document("log").put("{\"n\": 1}");
+    Path work = written(port.admin);
+
+    assertThat(outsider.files().read(work).changes()).isZero();
+    assertThat(outsider.spaces()).hasSize(1);
+    assertThat(member.files().read(work).changes()).isEqualTo(1);
+    assertThat(member.space("new").document("log").json()).isEqualTo("{\"n\":1}");
+    port.admin.files().read(receiptsFor(work));
+    assertThat(port.admin.status().unackedItems()).isZero();
+    sync(ashore);
+    assertThat(ashore.space("new").document("log").json()).isEqualTo("{\"n\":1}");
+  }
+
+  @Test
+  void aShipmateWhoLacksTheHistoryIsToldToAskForTheWholeSpace() {
+    Device author = port.writer("behind");
+    Device shipmate = port.writer("behind");
+    Document log = author.space("behind").document("log");
+    log.put("{\"n\": 1}");
+    sync(author);
+    log.put("{\"n\": 2}");
+    assertThat(shipmate.files().read(written(author)).problems())
+        .singleElement()
+        .asString()
+        .contains("whole space");
+    Path whole = next();
+    author.files().write(whole, author.spaces());
+    assertThat(shipmate.files().read(whole).changes()).isEqualTo(2);
+  }
+
+  @Test
+  void damagedCutOffAndForeignFilesAreRefusedWhole() throws IOException {
+    Device author = port.writer("spoilt");
+    Device shipmate = port.writer("spoilt");
+    author.space("spoilt").document("log").put("{\"n\": 1}");
+    Path work = written(author);
+    Path receipts = receiptsFor(work);
+    for (Path file : List.of(work, receipts)) {
+      byte[] sound = Files.readAllBytes(file);
+      Device reader = file.equals(work) ? shipmate : author;
+      for (int at = 0; at < sound.length; at += 7) {
+        byte[] flipped = sound.clone();
+        flipped[at] ^= 0x10;
+        for (byte[] bad : List.of(flipped, Arrays.copyOf(sound, at))) {
+          Path spoilt = Files.write(stick.resolve("spoilt"), bad);
+          assertThatThrownBy(() -> reader.files().read(spoilt))
+              .isInstanceOf(BlindrelayException.class)
+              .hasMessageFindingMatch("damaged|no sync file");
+        }
+      }
+    }
+    assertThat(shipmate.space("spoilt").documents()).isEmpty();
+    assertThat(author.status().unackedChanges()).isEqualTo(1);
+    assertThatThrownBy(() -> author.files().write(work)).hasMessageContaining("exists already");
+    assertThatThrownBy(() -> deliver(receipts, next())).hasMessageContaining("holds receipts");
+
+    Unlock lock = Unlock.key(new byte[32]);
+    DeviceOptions options = DeviceOptions.defaults().withoutFsync();
+    try (Device stranger = Device.createOrganization(next(), lock, "Other", options)) {
+      Path foreign = written(stranger);
+      Path none = next();
+      assertThatThrownBy(() -> author.files().read(foreign)).hasMessageContaining("another org");
+      assertThatThrownBy(() -> deliver(foreign, none)).hasMessageContaining("another org");
+      assertThat(none).doesNotExist();
+    }
+  }
+
+  @Test
+  void oneReplicasReceiptsOrAlteredOnesSaveNothing() {
+    Device author = port.writer("forged");
+    author.space("forged").document("log").put("{\"n\": 1}");
+    Path receipts = receiptsFor(written(author));
+    Path oneTwice = rewritten(receipts, all -> List.of(all.get(0), all.get(1), all.get(1)));
+    assertThat(author.files().read(oneTwice).changes()).isZero();
+    Path renamed =
+        rewritten(
+            receipts,
+            all ->
+                List.of(
+                    all.get(0),
+                    all.get(1),
+                    all.get(1).toBuilder().setNode(all.get(2).getNode()).build()));
+    assertThatThrownBy(() -> author.files().read(renamed)).hasMessageContaining("wrongly signed");
+    assertThat(author.status().unackedChanges()).isEqualTo(1);
+  }
+
+  @Test
+  void aCourierCanNeitherReadNorUploadWhatWasNotSigned() throws InterruptedException {
+    Device author = port.writer("limits");
+    author.space("limits").document("log").put("{\"n\": 1}");
+    Path work = written(author);
+    Path padded =
+        rewritten(
+            work,
+            all -> {
+              Frame.Builder put = all.get(1).toBuilder();
+              put.setPut(put.getPut().toBuilder().addParts(Wire.bytes(new byte[9])));
+              return List.of(all.get(0), put.build());
+            });
+    assertThatThrownBy(() -> deliver(padded, next()))
+        .hasMessageContaining("what the device signed");
+
+    BlockingQueue<Frame> replies = new LinkedBlockingQueue<>();
+    ClusterMap.Node node = port.cluster.map().nodes().get(0);
+    Link link =
+        new TlsDialer(null)
+            .dial(
+                node.address(),
+                node.tlsPin(),
+                new Link.Listener() {
+                  @Override
+                  public void opened(Link opened, Hash pin) {}
+
+                  @Override
+                  public void received(Link from, Frame frame) {
+                    replies.add(frame);
+                  }
+
+                  @Override
+                  public void closed(Link closed, String reason) {}
+                });
+    link.send(FrameReader.firstOfSound(work));
+    Get.Builder get = Get.newBuilder().setSpace(Wire.bytes(author.space("limits").id()));
+    link.send(Frame.newBuilder().setRequest(1).setGet(get).build());
+    assertThat(replies.poll(60, SECONDS).getRefusal().getDetail()).contains("may only upload");
+    link.abort();
+  }
+
+  @Test
+  void aRemovedDevicesFileIsRefusedAndItsWorkStaysUnsaved() {
+    Device removed = port.writer("gone");
+    removed.space("gone").document("log").put("{\"n\": 1}");
+    port.admin.space("gone").remove(removed.name());
+    sync(port.admin);
+    Path receipts = next();
+    assertThat(deliver(written(removed), receipts).problems())
+        .anyMatch(problem -> problem.contains("not a member"));
+    assertThat(removed.files().read(receipts).changes()).isZero();
+    assertThat(removed.status().unackedChanges()).isEqualTo(1);
+  }
+}

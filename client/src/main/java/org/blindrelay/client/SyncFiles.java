@@ -1,0 +1,66 @@
+package org.blindrelay.client;
+
+import static java.util.stream.Collectors.toList;
+
+import java.nio.file.Path;
+import java.util.Collection;
+import java.util.List;
+import org.blindrelay.client.files.FrameReader;
+import org.blindrelay.client.files.FrameWriter;
+import org.blindrelay.client.internal.Core;
+import org.blindrelay.client.sync.FileIntake;
+import org.blindrelay.client.sync.FileOutput;
+import org.blindrelay.client.sync.FileReceipts;
+import org.blindrelay.format.BlindrelayException;
+import org.blindrelay.format.FormatException;
+import org.blindrelay.wire.Frame;
+
+/**
+ * Syncs by file, as on a USB stick. The same file serves a shipmate and a {@link Courier}. It shows
+ * its holder what the host would see, and no more. No file makes a device "up to date".
+ */
+public final class SyncFiles {
+  private final Core core;
+  private final Runnable afterArrivals;
+
+  SyncFiles(Core core, Runnable afterArrivals) {
+    this.core = core;
+    this.afterArrivals = afterArrivals;
+  }
+
+  /** Writes a new file with all work, shipmates' too, that no complete sync has covered. */
+  public FileResult write(Path file) {
+    return write(file, List.of());
+  }
+
+  /** The same, with all of these spaces too, for a shipmate who lacks their earlier history. */
+  public FileResult write(Path file, Collection<Space> whole) {
+    try (FrameWriter out = new FrameWriter(file)) {
+      FileResult result =
+          new FileOutput(core, out).write(whole.stream().map(Space::id).collect(toList()));
+      out.finish();
+      return result;
+    }
+  }
+
+  /**
+   * Takes in a shipmate's work, which saves nothing, or a courier's receipts, which save what they
+   * ack. A damaged or foreign file is refused before anything is taken. Reading one again does
+   * nothing.
+   */
+  public FileResult read(Path file) {
+    Frame first = FrameReader.firstOfSound(file);
+    try {
+      return first.hasHello()
+          ? new FileIntake(core, file).read()
+          : new FileReceipts(core).read(file);
+    } catch (FormatException e) {
+      throw new BlindrelayException(
+          (file + " is another organization's or cluster's, or was altered: " + e.getMessage())
+              + ". Nothing is lost.",
+          e);
+    } finally {
+      afterArrivals.run();
+    }
+  }
+}

@@ -1,0 +1,135 @@
+package org.blindrelay.client.files;
+
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.BitSet;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import org.blindrelay.client.FileResult;
+import org.blindrelay.format.BlindrelayException;
+import org.blindrelay.format.ClusterMap;
+import org.blindrelay.format.FormatException;
+import org.blindrelay.format.Hash;
+import org.blindrelay.format.Item;
+import org.blindrelay.format.MapCodec;
+import org.blindrelay.reconcile.Dialer;
+import org.blindrelay.reconcile.Wire;
+import org.blindrelay.wire.Frame;
+import org.blindrelay.wire.Receipt;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A courier's trips to one gateway after another, until a file is delivered. It needs no key. The
+ * receipts that it writes each follow the map under which they were signed.
+ */
+public final class Delivery {
+  private static final Duration IDLE_LIMIT = Duration.ofMinutes(1);
+  private static final int FIRST_PATIENCE_MILLIS = 6000;
+  private static final int PAUSE_MILLIS = 250;
+
+  /** A replica may need a moment to fetch a grant or a bundle from its peers. */
+  private static final int REFUSED_TRIPS_TO_GIVE_UP = 4;
+
+  private final Dialer dialer;
+  private final FrameWriter out;
+  private final @Nullable Duration timeout;
+  private final Set<Hash> acked = new HashSet<>();
+  private final Set<String> troubles = new LinkedHashSet<>();
+  private final BitSet partsStored = new BitSet();
+  private ClusterMap map;
+  private long countedFrom = System.nanoTime();
+  private long changes;
+
+  /** With no timeout, it gives up after a minute without progress. */
+  public Delivery(Dialer dialer, ClusterMap map, FrameWriter out, @Nullable Duration timeout) {
+    this.dialer = dialer;
+    this.map = map;
+    this.out = out;
+    this.timeout = timeout;
+  }
+
+  public FileResult run(Path file) {
+    if (!FrameReader.firstOfSound(file).hasHello()) {
+      throw new BlindrelayException(
+          file + " holds receipts. Take it back to the device, and run 'file read' there.");
+    }
+    adopt(map);
+    BitSet delivered = new BitSet();
+    int node = ThreadLocalRandom.current().nextInt(map.nodes().size());
+    for (int trips = 0, refused = 0; refused < REFUSED_TRIPS_TO_GIVE_UP; trips++) {
+      do {
+        node = (node + 1) % map.nodes().size();
+      } while (map.isGone(node));
+      troubles.clear();
+      try (Line line = new Line(dialer, map.nodes().get(node));
+          FrameReader reader = new FrameReader(file)) {
+        Trip trip = new Trip(this, map, line, (long) FIRST_PATIENCE_MILLIS << Math.min(trips, 3));
+        if (trip.run(reader, delivered)) {
+          break;
+        }
+        refused = trip.wasRefused() ? refused + 1 : 0;
+      } catch (FormatException e) {
+        troubles.add("node " + node + ": " + e.getMessage());
+      }
+      if (millisLeft() <= PAUSE_MILLIS) {
+        troubles.add("the delivery ran out of time");
+        break;
+      }
+      LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(PAUSE_MILLIS));
+    }
+    return new FileResult(FileResult.Kind.RECEIPTS, changes, List.copyOf(troubles));
+  }
+
+  long millisLeft() {
+    Duration limit = timeout == null ? IDLE_LIMIT : timeout;
+    return limit.toMillis() - TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - countedFrom);
+  }
+
+  void learn(Frame update) {
+    ClusterMap newer = MapCodec.apply(map, update.getMapUpdate().toByteArray());
+    map.checkVouchesFor(newer);
+    FormatException.check(newer.version() > map.version(), "its cluster map is older");
+    adopt(newer);
+  }
+
+  private void adopt(ClusterMap newer) {
+    map = newer;
+    out.accept(Frame.newBuilder().setMapUpdate(Wire.bytes(MapCodec.encode(newer))).build());
+  }
+
+  void storedParts(int number) {
+    if (!partsStored.get(number)) {
+      partsStored.set(number);
+      progressed();
+    }
+  }
+
+  void acked(@Nullable Item item) {
+    if (item != null && acked.add(item.id())) {
+      changes += item.changeCount();
+      progressed();
+    }
+  }
+
+  void keep(Map<Integer, Receipt> quorum) {
+    quorum.forEach(
+        (node, receipt) ->
+            out.accept(Frame.newBuilder().setNode(node).setReceipt(receipt).build()));
+  }
+
+  void trouble(String message) {
+    troubles.add(message);
+  }
+
+  private void progressed() {
+    if (timeout == null) {
+      countedFrom = System.nanoTime();
+    }
+  }
+}

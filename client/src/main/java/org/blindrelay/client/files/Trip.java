@@ -1,0 +1,178 @@
+package org.blindrelay.client.files;
+
+import static org.blindrelay.format.FormatException.check;
+
+import com.google.protobuf.ByteString;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import org.blindrelay.format.BlindrelayException;
+import org.blindrelay.format.ClusterMap;
+import org.blindrelay.format.FormatException;
+import org.blindrelay.format.Hash;
+import org.blindrelay.format.Item;
+import org.blindrelay.format.Notice;
+import org.blindrelay.reconcile.Quorums;
+import org.blindrelay.reconcile.ReceiptCount;
+import org.blindrelay.reconcile.Wire;
+import org.blindrelay.wire.Frame;
+import org.blindrelay.wire.Put;
+import org.blindrelay.wire.Refusal;
+import org.blindrelay.wire.Stored;
+
+/**
+ * One pass of a courier over a file, on one connection and under one map. It sends the Puts that
+ * are not yet delivered, and passes on the receipts that form quorums. No grant goes before every
+ * notice is acked. Trouble with the connection throws {@link FormatException}.
+ */
+final class Trip {
+  private static final int WINDOW_PUTS = 10;
+
+  private final Delivery delivery;
+  private final ClusterMap map;
+  private final Line line;
+  private final long patienceMillis;
+  private final Map<Long, Parcel> open = new HashMap<>();
+
+  /** The Puts since the last that had items: its parts, which count only once it is acked. */
+  private int firstOfRun = 1;
+
+  private boolean failed;
+  private boolean lasting = true;
+
+  Trip(Delivery delivery, ClusterMap map, Line line, long patienceMillis) {
+    this.delivery = delivery;
+    this.map = map;
+    this.line = line;
+    this.patienceMillis = patienceMillis;
+  }
+
+  /** Whether all that failed was refused, rather than lost or put off. */
+  boolean wasRefused() {
+    return failed && lasting;
+  }
+
+  /** Returns whether everything has now been delivered. */
+  boolean run(FrameReader reader, BitSet delivered) {
+    boolean pastNotices = false;
+    int number = 0;
+    for (Frame frame = reader.next(); frame != null; frame = reader.next(), number++) {
+      if (number == 0) {
+        line.send(frame.toBuilder().setMapVersion(map.version()));
+        continue;
+      }
+      Parcel parcel = new Parcel(frame.getPut(), firstOfRun, number, delivered);
+      firstOfRun = parcel.unacked.isEmpty() ? firstOfRun : number + 1;
+      if (!parcel.notices && !pastNotices) {
+        awaitFewerThan(1);
+        pastNotices = true;
+        if (failed) {
+          return false;
+        }
+      }
+      if (!delivered.get(number)) {
+        awaitFewerThan(WINDOW_PUTS);
+        open.put((long) number, parcel);
+        Put.Builder put = frame.getPut().toBuilder().setEpoch(parcel.quorums.epoch());
+        line.send(Frame.newBuilder().setRequest(number).setPut(put));
+      }
+    }
+    awaitFewerThan(1);
+    return !failed;
+  }
+
+  private void awaitFewerThan(int limit) {
+    long since = System.nanoTime();
+    while (open.size() >= limit) {
+      long left = patienceMillis - TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - since);
+      left = Math.min(left, delivery.millisLeft());
+      Frame frame = left > 0 ? line.next(left) : null;
+      if (frame == null) {
+        throw new FormatException("no quorum of replicas answered in time");
+      }
+      Parcel parcel = open.get(frame.getRequest());
+      if (frame.hasMapUpdate()) {
+        delivery.learn(frame);
+        throw new FormatException("the cluster's map has changed");
+      } else if (frame.getRefusal().getReason() == Refusal.Reason.UNAUTHENTICATED) {
+        throw new BlindrelayException(
+            ("the cluster does not accept that file (" + Wire.detail(frame.getRefusal()) + ").")
+                + " It is another organization's, or was altered.");
+      } else if (parcel != null) {
+        parcel.heard(frame);
+      } else {
+        check(!frame.hasRefusal() || frame.getRequest() != 0, Wire.detail(frame.getRefusal()));
+      }
+    }
+  }
+
+  /** One Put, until its items are acked or, if it has none, a quorum has stored its parts. */
+  private final class Parcel {
+    final Hash space;
+    final Quorums quorums;
+    final Map<Hash, Item> unacked = new HashMap<>();
+    final boolean notices;
+    private final ReceiptCount receipts;
+    private final int first;
+    private final int number;
+    private final BitSet delivered;
+    private final Set<Integer> storedBy = new HashSet<>();
+    private final Set<Integer> failedAt = new HashSet<>();
+
+    Parcel(Put put, int first, int number, BitSet delivered) {
+      this.space = Wire.hash(put.getSpace());
+      this.quorums = new Quorums(map, map.partitionNumber(space));
+      this.receipts = new ReceiptCount(map, space);
+      this.first = first;
+      this.number = number;
+      this.delivered = delivered;
+      for (ByteString encoded : put.getItemsList()) {
+        Item item = Item.parseStored(space, encoded.toByteArray());
+        unacked.put(item.id(), item);
+      }
+      this.notices = unacked.values().stream().anyMatch(item -> item instanceof Notice);
+    }
+
+    void heard(Frame reply) {
+      int slot = quorums.members().indexOf(reply.getNode());
+      Stored stored = reply.getStored();
+      if (reply.hasReceipt()) {
+        receipt(reply);
+      } else if (reply.hasRefusal()) {
+        Refusal.Reason reason = reply.getRefusal().getReason();
+        check(reason != Refusal.Reason.WRONG_EPOCH, Wire.detail(reply.getRefusal()));
+        fail(slot, Wire.detail(reply.getRefusal()), Wire.isFinal(reason));
+      } else if (!stored.getMissingItems().isEmpty() || !stored.getMissingParts().isEmpty()) {
+        fail(slot, "it builds on work that neither the cluster nor the file has", true);
+      } else if (unacked.isEmpty() && storedBy.add(slot) && quorums.canForm(storedBy::contains)) {
+        open.remove((long) number);
+        delivery.storedParts(number);
+      }
+    }
+
+    private void receipt(Frame reply) {
+      for (ReceiptCount.Ack ack :
+          receipts.add(reply.getNode(), reply.getReceipt(), unacked::containsKey)) {
+        ack.items().forEach(id -> delivery.acked(unacked.remove(id)));
+        delivery.keep(ack.receipts());
+        if (unacked.isEmpty()) {
+          open.remove((long) number);
+          delivered.set(first, number + 1);
+        }
+      }
+    }
+
+    private void fail(int slot, String cause, boolean forGood) {
+      failedAt.add(slot);
+      if (!quorums.canForm(other -> !failedAt.contains(other))) {
+        open.remove((long) number);
+        failed = true;
+        lasting &= forGood;
+        delivery.trouble("work in space " + space.brief() + " was refused: " + cause);
+      }
+    }
+  }
+}

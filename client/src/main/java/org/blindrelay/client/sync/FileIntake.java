@@ -1,0 +1,159 @@
+package org.blindrelay.client.sync;
+
+import static org.blindrelay.format.FormatException.check;
+
+import com.google.protobuf.ByteString;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.blindrelay.access.SpaceAccess;
+import org.blindrelay.client.FileResult;
+import org.blindrelay.client.files.FrameReader;
+import org.blindrelay.format.Bundle;
+import org.blindrelay.format.FormatException;
+import org.blindrelay.format.Hash;
+import org.blindrelay.format.Item;
+import org.blindrelay.format.Part;
+import org.blindrelay.format.PublicKey;
+import org.blindrelay.format.Statement;
+import org.blindrelay.format.Verifier;
+import org.blindrelay.reconcile.Holdings;
+import org.blindrelay.reconcile.Waybills;
+import org.blindrelay.reconcile.Wire;
+import org.blindrelay.store.SpaceStore;
+import org.blindrelay.wire.Frame;
+import org.blindrelay.wire.Put;
+
+/**
+ * Takes a shipmate's work from a file, by the rules of a sync between devices: each item is
+ * verified and enters the outbox, and of a space that this device does not know it takes only
+ * access records until they show that it belongs. Call it without the lock.
+ */
+public final class FileIntake {
+  private static final int PUTS_PER_TURN = 16;
+
+  private final SyncHost host;
+  private final Path file;
+  private final Set<Hash> granted = new HashSet<>();
+
+  /** For each space, the number of the last frame that has an access record. */
+  private final Map<Hash, Integer> recordsEnd = new HashMap<>();
+
+  private final Set<String> problems = new LinkedHashSet<>();
+  private int number;
+  private long changes;
+
+  public FileIntake(SyncHost host, Path file) {
+    this.host = host;
+    this.file = file;
+  }
+
+  /** Throws {@link FormatException}, having taken nothing, unless one enrolled device signed it. */
+  public FileResult read() {
+    survey();
+    number = 0;
+    try (FrameReader reader = new FrameReader(file)) {
+      List<Put> some = new ArrayList<>();
+      for (Frame frame = reader.next(); frame != null; frame = reader.next()) {
+        if (frame.hasPut() && some.add(frame.getPut()) && some.size() == PUTS_PER_TURN) {
+          take(some);
+        }
+      }
+      take(some);
+    }
+    return new FileResult(FileResult.Kind.WORK, changes, List.copyOf(problems));
+  }
+
+  private void survey() {
+    Verifier verifier = new Verifier();
+    try (FrameReader reader = new FrameReader(file)) {
+      PublicKey sender = null;
+      for (Frame frame = reader.next(); frame != null; frame = reader.next()) {
+        if (sender == null) {
+          sender = Waybills.sender(frame.getHello(), host.holdings().organization(), verifier);
+        } else {
+          check(Waybills.covers(frame, sender, verifier), "its writer did not sign all of it");
+          number++;
+          noteRecords(frame.getPut());
+        }
+      }
+    }
+  }
+
+  private void noteRecords(Put put) {
+    Hash space = Wire.hash(put.getSpace());
+    for (ByteString encoded : put.getItemsList()) {
+      if (Item.parseStored(space, encoded.toByteArray()) instanceof Statement record
+          && record.isAccessRecord()) {
+        recordsEnd.put(space, number);
+        if (SpaceAccess.grantees(record).contains(host.signer().publicKey())) {
+          granted.add(space);
+        }
+      }
+    }
+  }
+
+  private void take(List<Put> puts) {
+    host.transact(
+        () -> {
+          puts.forEach(this::take);
+          host.afterDownload();
+          host.holdings().store().tidy();
+          return true;
+        });
+    puts.clear();
+  }
+
+  private void take(Put put) {
+    number++;
+    Hash space = Wire.hash(put.getSpace());
+    boolean hasRecords =
+        number <= recordsEnd.getOrDefault(space, 0)
+            && (granted.contains(space) || host.following().isMember(space));
+    if (!hasRecords && !wantsDocuments(space)) {
+      return;
+    }
+    SpaceStore stored = host.holdings().store().space(space);
+    for (ByteString encoded : put.getPartsList()) {
+      Part part = Part.decode(encoded.toByteArray());
+      if (!stored.holdsPart(part.id())) {
+        stored.addPart(part);
+      }
+    }
+    for (ByteString encoded : put.getItemsList()) {
+      try {
+        take(Item.parseStored(space, encoded.toByteArray()));
+      } catch (FormatException e) {
+        problems.add("some work in " + host.describe(space) + " was left out: " + e.getMessage());
+      }
+    }
+  }
+
+  private void take(Item item) {
+    Holdings holdings = host.holdings();
+    boolean wanted =
+        item instanceof Statement record
+            ? record.isAccessRecord()
+            : item instanceof Bundle && wantsDocuments(item.space());
+    if (wanted && !holdings.store().space(item.space()).holds(item.id())) {
+      holdings.verifier().checkSignature(item);
+      check(
+          holdings.missingNeeds(item).isEmpty(),
+          "it builds on work that this device lacks; ask for a file with the whole space");
+      check(
+          item instanceof Statement || holdings.missingParts(item).isEmpty(),
+          "the file lacks its attachment");
+      host.outbox().relay(item);
+      changes += item.changeCount();
+    }
+  }
+
+  private boolean wantsDocuments(Hash space) {
+    return host.following().isMember(space) && host.following().coverage().isFollowed(space);
+  }
+}

@@ -1,0 +1,95 @@
+package org.blindrelay.client.sync;
+
+import static java.util.stream.Collectors.toList;
+
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.blindrelay.client.FileResult;
+import org.blindrelay.client.SyncListener;
+import org.blindrelay.client.files.FrameReader;
+import org.blindrelay.client.sync.Outbox.Entry;
+import org.blindrelay.format.ClusterMap;
+import org.blindrelay.format.FormatException;
+import org.blindrelay.format.Hash;
+import org.blindrelay.format.MapCodec;
+import org.blindrelay.reconcile.ReceiptCount;
+import org.blindrelay.reconcile.Wire;
+import org.blindrelay.store.Engine;
+import org.blindrelay.wire.Frame;
+
+/**
+ * Acks work from a courier's receipts, by the same count as a sync. The courier is not trusted: its
+ * map may name only nodes that the operator endorsed, and is not kept. Acked items stay in the
+ * outbox until a sync completes. Call it without the lock.
+ */
+public final class FileReceipts {
+  private final SyncHost host;
+  private final Set<String> problems = new LinkedHashSet<>();
+
+  public FileReceipts(SyncHost host) {
+    this.host = host;
+  }
+
+  /** Throws {@link FormatException}, having acked nothing, if any of it is forged or foreign. */
+  public FileResult read(Path file) {
+    Set<Hash> awaited = host.transact(() -> unsaved().keySet());
+    ClusterMap known = host.map();
+    ClusterMap map = known;
+    Map<Hash, ReceiptCount> counts = new HashMap<>();
+    List<ReceiptCount.Ack> found = new ArrayList<>();
+    try (FrameReader reader = new FrameReader(file)) {
+      for (Frame frame = reader.next(); frame != null; frame = reader.next()) {
+        int node = frame.getNode();
+        if (frame.hasMapUpdate()) {
+          map = MapCodec.decode(frame.getMapUpdate().toByteArray());
+          known.checkVouchesFor(map);
+          counts.clear();
+        } else if (node >= 0 && node < known.nodes().size() && known.isGone(node)) {
+          problems.add("some receipts are from a node that has left the cluster; sync instead");
+        } else {
+          Hash space = Wire.hash(frame.getReceipt().getSpace());
+          ClusterMap signedUnder = map;
+          ReceiptCount count =
+              counts.computeIfAbsent(space, id -> new ReceiptCount(signedUnder, id));
+          for (ReceiptCount.Ack ack : count.add(node, frame.getReceipt(), awaited::contains)) {
+            ack.items().forEach(awaited::remove);
+            found.add(ack);
+          }
+        }
+      }
+    }
+    long changes = host.transact(() -> ack(found));
+    return new FileResult(FileResult.Kind.RECEIPTS, changes, List.copyOf(problems));
+  }
+
+  private long ack(List<ReceiptCount.Ack> found) {
+    Engine engine = host.holdings().store().engine();
+    SyncListener nobody = new SyncListener() {};
+    Tally tally = new Tally(engine, nobody);
+    Acks acks = new Acks(host, tally, nobody);
+    Map<Hash, Entry> unsaved = unsaved();
+    for (ReceiptCount.Ack ack : found) {
+      List<Entry> entries =
+          ack.items().stream().filter(unsaved::containsKey).map(unsaved::get).collect(toList());
+      // These may be the very receipts that the host has since broken.
+      if (entries.removeIf(entry -> !Receipts.of(engine, entry.id()).isEmpty())) {
+        problems.add("the host has lost some work that it had acked; only a sync saves that again");
+      }
+      acks.acked(entries, ack.receipts());
+    }
+    return tally.changesSent;
+  }
+
+  private Map<Hash, Entry> unsaved() {
+    Map<Hash, Entry> unsaved = new HashMap<>();
+    host.outbox().entries().stream()
+        .filter(entry -> !entry.saved())
+        .forEach(entry -> unsaved.put(entry.id(), entry));
+    return unsaved;
+  }
+}

@@ -1,0 +1,70 @@
+package org.blindrelay.reconcile;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import org.blindrelay.format.ClusterMap;
+import org.blindrelay.format.FormatException;
+import org.blindrelay.format.Hash;
+import org.blindrelay.reconcile.Vouching.Vote;
+import org.blindrelay.wire.Receipt;
+
+/** Checks one space's receipts under one map, and finds the quorums among them that ack items. */
+public final class ReceiptCount {
+  /** Items, and the receipts by node that ack them. */
+  public record Ack(List<Hash> items, Map<Integer, Receipt> receipts) {}
+
+  private record Signed(int node, Vote vote, Receipt receipt) {}
+
+  private final ClusterMap map;
+  private final Hash space;
+  private final Quorums quorums;
+  private final Map<Hash, List<Signed>> signers = new HashMap<>();
+
+  public ReceiptCount(ClusterMap map, Hash space) {
+    this.map = map;
+    this.space = space;
+    this.quorums = new Quorums(map, map.partitionNumber(space));
+  }
+
+  /**
+   * Returns the acks that this receipt completes, of items that are awaited. Throws {@link
+   * FormatException} unless that node signed it as a replica of the space in this epoch.
+   */
+  public List<Ack> add(int node, Receipt receipt, Predicate<Hash> awaited) {
+    int slot = quorums.members().indexOf(node);
+    Hash digest = Vouching.receiptDigest(map.cluster(), receipt);
+    FormatException.check(
+        slot >= 0
+            && receipt.getSpace().equals(Wire.bytes(space))
+            && receipt.getEpoch() == quorums.epoch()
+            && receipt.getPlacementList().equals(quorums.signedPlacement())
+            && quorums.node(slot).key().signed(digest, receipt.getSignature().toByteArray()),
+        "its receipt is wrongly signed");
+    Signed signed = new Signed(node, new Vote(slot, receipt.getIncarnationsList()), receipt);
+    Map<List<Signed>, List<Hash>> matches = new LinkedHashMap<>();
+    for (Hash id : Wire.hashes(receipt.getIds())) {
+      if (awaited.test(id)) {
+        List<Signed> sofar = signers.computeIfAbsent(id, unused -> new ArrayList<>());
+        sofar.add(signed);
+        List<Signed> quorum = quorums.find(sofar, Signed::vote);
+        if (!quorum.isEmpty()) {
+          matches.computeIfAbsent(quorum, unused -> new ArrayList<>()).add(id);
+          signers.remove(id);
+        }
+      }
+    }
+    List<Ack> acks = new ArrayList<>();
+    matches.forEach(
+        (quorum, items) -> {
+          Map<Integer, Receipt> byNode = new TreeMap<>();
+          quorum.forEach(one -> byNode.put(one.node, one.receipt));
+          acks.add(new Ack(items, byNode));
+        });
+    return acks;
+  }
+}
