@@ -1,0 +1,59 @@
+package org.blindrelay.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.gson.JsonObject;
+import java.io.IOException;
+import java.nio.file.Path;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The operator's commands on real processes, with Ratis, as one story so as to share a cluster. */
+class MembershipTest {
+  @TempDir Path dir;
+
+  @AfterEach
+  void stopTheCluster() {
+    Harbour.stop(dir);
+  }
+
+  @Test
+  void aClusterLosesAVoterForGoodAndCarriesOnUnderNewKeys() throws IOException {
+    Shell shell = new Shell(dir);
+    shell.ok(Harbour.example().replace("--nodes 3", "--nodes 4") + "\nblindrelay --home t1 sync");
+    shell.ok("printf '%064d' 7 > wrong.key");
+    shell.fails(
+        Exit.FAILED,
+        "blindrelay cluster drain --dir c --node 3 --operator-key wrong.key",
+        "not this cluster's operator key");
+
+    shell.ok(
+        """
+        kill -9 $(cat c/node-0/pid)
+        blindrelay cluster stop --dir c --node 1
+        blindrelay cluster start --dir c --node 1
+        """);
+    JsonObject stuck = shell.json("blindrelay cluster status --dir c --json");
+    assertThat(stuck.get("map_version").getAsInt()).isOne();
+    assertThat(stuck.get("waiting").getAsInt()).isPositive();
+    assertThat(stuck.getAsJsonArray("troubles").toString()).contains("lost --node 0");
+
+    shell.ok(
+        """
+        blindrelay cluster lost --dir c --node 0
+        blindrelay cluster remove --dir c --node 0
+        cp c/node-2/identity.json old.json
+        blindrelay cluster rotate --dir c --node 2
+        if cmp -s c/node-2/identity.json old.json; then exit 1; fi
+        """);
+    JsonObject healed = shell.json("blindrelay cluster status --dir c --json");
+    assertThat(healed.get("serving").getAsInt()).isEqualTo(3);
+    assertThat(healed.get("voters").toString()).isEqualTo("[1,2,3]");
+    assertThat(healed.getAsJsonArray("troubles")).isEmpty();
+    shell.fails(Exit.FAILED, "blindrelay cluster start --dir c --node 0", "has left the cluster");
+
+    assertThat(shell.ok("blindrelay --home admin sync >&2; blindrelay --home admin doc get aurora survey-2027"))
+        .contains("pitted");
+  }
+}

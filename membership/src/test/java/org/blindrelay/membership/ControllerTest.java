@@ -1,0 +1,188 @@
+package org.blindrelay.membership;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.blindrelay.format.ClusterMap;
+import org.blindrelay.format.ClusterMap.State;
+import org.blindrelay.replica.PartitionReport;
+import org.blindrelay.replica.PartitionReport.Phase;
+import org.blindrelay.wire.control.Order;
+import org.junit.jupiter.api.Test;
+
+/** The controller, orders and explanations, on nodes that do at once what the map says. */
+class ControllerTest {
+  private static final long LONG_MILLIS = 1000 * Charter.DEFAULT_REPLACE_AFTER_SECONDS;
+
+  private final Controller controller = new Controller();
+  private final Census census = new Census();
+  private final Set<Integer> silent = new HashSet<>();
+  private final Set<Integer> copying = new HashSet<>();
+  private Charter charter = Maps.ring(6, 120);
+  private long now;
+
+  @Test
+  void aNewNodeGetsItsShareInBoundedBatches() {
+    copying.add(6);
+    order(add(6));
+    settle();
+    assertThat(moving()).isEqualTo(Controller.MAX_MOVES_TO_NODE);
+
+    copying.clear();
+    settle();
+    assertThat(moving()).isZero();
+    assertThat(charter.loads()).containsOnly(51, 52);
+  }
+
+  @Test
+  void aMoveIsCalledOffWhenItsNewcomerFallsSilent() {
+    copying.add(6);
+    order(add(6));
+    settle();
+    silent.add(6);
+    pass(Controller.ABORT_AFTER_MILLIS);
+    assertThat(charter.loads()[6]).isZero();
+  }
+
+  @Test
+  void aReportFromAnEarlierAttemptFinishesNoMove() {
+    copying.add(6);
+    order(add(6));
+    settle();
+    census.heard(
+        6,
+        IntStream.range(0, 120)
+            .mapToObj(p -> new PartitionReport(p, charter.version() - 1, Phase.VOTING, List.of()))
+            .toList());
+    assertThat(controller.next(charter, census, now)).isNull();
+  }
+
+  @Test
+  void aSilentNodeLosesItsPartitionsAndItsVoteOnlyAfterTheSetTimeAndMayReturn() {
+    silent.add(2);
+    pass(LONG_MILLIS - 1);
+    assertThat(charter.loads()[2]).isEqualTo(60);
+
+    pass(1);
+    assertThat(charter.loads()).containsExactly(72, 72, 0, 72, 72, 72);
+    assertThat(charter.voters()).containsExactly(0, 1, 3, 4, 5);
+    assertThat(Trouble.find(charter, census)).isEmpty();
+
+    silent.clear();
+    settle();
+    assertThat(charter.loads()).containsOnly(60);
+  }
+
+  @Test
+  void aNodeDrainedByOrderStaysEmptyWhenItAnswers() {
+    silent.add(2);
+    pass(LONG_MILLIS);
+    order(Order.newBuilder().addDrain(2));
+    silent.clear();
+    settle();
+    assertThat(charter.loads()[2]).isZero();
+  }
+
+  @Test
+  void anOutageMovesNothing() {
+    charter = Maps.ring(12, 120);
+    silent.addAll(List.of(5, 8, 11));
+    pass(2 * LONG_MILLIS);
+    assertThat(charter.version()).isOne();
+    assertThat(Trouble.find(charter, census))
+        .allMatch(t -> t.remedy().contains("not happen by itself"));
+  }
+
+  @Test
+  void aPartitionWithOneCaughtUpReplicaWaitsAndNamesTheCommand() {
+    silent.add(2);
+    copying.add(3);
+    pass(LONG_MILLIS);
+
+    Trouble first = Trouble.find(charter, census).get(0);
+    assertThat(first.waiting()).isTrue();
+    assertThat(first.reason()).contains("no answer from node 2", "node 3 cannot catch up");
+    assertThat(first.command()).isEqualTo("lost --node 2");
+    assertThat(first.partitions())
+        .hasSize(40)
+        .allMatch(p -> charter.map().partitions().get(p).epoch() == 1);
+    assertThat(charter.map().nodes().get(2).state()).isNotEqualTo(State.LOST);
+  }
+
+  @Test
+  void anOrderThatIsRepeatedChangesNothing() {
+    Order.Builder order = add(6).addDrain(0).setReplaceAfterSeconds(60);
+    order(order);
+    assertThat(Orders.apply(charter, order.build(), census)).isSameAs(charter);
+  }
+
+  @Test
+  void ordersThatWouldHarmTheClusterAreRefused() {
+    settle();
+    refuses(Order.newBuilder().addAllDrain(List.of(0, 1, 2, 3)), "three zones");
+    refuses(Order.newBuilder().addRetire(5), "still holds partitions");
+    refuses(Order.newBuilder().addLose(5), "still answers");
+    refuses(Order.newBuilder().addDrain(-1), "there is no node -1");
+    refuses(Order.newBuilder().setReplaceAfterSeconds(-1), "a year at most");
+    refuses(put(6, Maps.node(6, "").endorsed(Maps.signer(0), 6, 1)), "not endorsed");
+    refuses(put(5, Maps.node(7, "").endorsed(Maps.OPERATOR, 5, 1)), "changed meanwhile");
+    ClusterMap.Node fresh = Maps.node(6, "");
+    ClusterMap.Node twin = new ClusterMap.Node("host-0:7400", "", fresh.key(), fresh.tlsPin());
+    refuses(put(6, twin.endorsed(Maps.OPERATOR, 6, 1)), "two nodes would have the address");
+  }
+
+  private void refuses(Order.Builder order, String why) {
+    assertThatThrownBy(() -> order(order)).hasMessageContaining(why);
+  }
+
+  private static Order.Builder add(int node) {
+    return put(node, Maps.node(node, "").endorsed(Maps.OPERATOR, node, 1));
+  }
+
+  private static Order.Builder put(int node, ClusterMap.Node entry) {
+    return Order.newBuilder().addPut(Orders.entry(node, entry));
+  }
+
+  private void order(Order.Builder order) {
+    charter = Orders.apply(charter, order.build(), census);
+  }
+
+  private long moving() {
+    return charter.map().partitions().stream().filter(p -> p.move() != null).count();
+  }
+
+  private void pass(long millis) {
+    settle();
+    now += millis;
+    settle();
+  }
+
+  private void settle() {
+    for (Charter next = charter; next != null; next = controller.next(charter, census, now)) {
+      charter = next;
+      assertThat(charter.version()).isLessThan(200);
+      IntStream.range(0, charter.map().nodes().size()).forEach(this::survey);
+    }
+  }
+
+  private void survey(int node) {
+    List<PartitionReport> reports = new ArrayList<>();
+    Phase phase = copying.contains(node) ? Phase.COPYING : Phase.VOTING;
+    for (int p = 0; p < charter.map().partitions().size(); p++) {
+      ClusterMap.Partition partition = charter.map().partitions().get(p);
+      if (partition.members().contains(node)) {
+        reports.add(new PartitionReport(p, partition.epoch(), phase, List.of()));
+      }
+    }
+    if (silent.contains(node)) {
+      census.missed(node, now);
+    } else {
+      census.heard(node, reports);
+    }
+  }
+}
