@@ -53,7 +53,9 @@ class MembershipTest {
     assertThat(healed.getAsJsonArray("troubles")).isEmpty();
     shell.fails(Exit.FAILED, "blindrelay cluster start --dir c --node 0", "has left the cluster");
 
-    assertThat(shell.ok("blindrelay --home admin sync >&2; blindrelay --home admin doc get aurora survey-2027"))
+    assertThat(
+            shell.ok(
+                "blindrelay --home admin sync >&2; blindrelay --home admin doc get aurora survey-2027"))
         .contains("pitted");
   }
 }
