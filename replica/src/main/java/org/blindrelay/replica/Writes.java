@@ -131,7 +131,7 @@ final class Writes {
   /** Adds a stored item to the receipt, unless one of its parts has been lost since. */
   private boolean noteHeld(Hash id) {
     long position = space.position(id);
-    if (space.entry(position).partCount() > 0) {
+    if (space.entry(position).partCount() > 0 && !holdings.isWholeBundle(space.id(), position)) {
       Item item = holdings.item(space.id(), position);
       if (item == null || (!item.isCache() && lacksParts(item))) {
         return false;
