@@ -2,6 +2,7 @@ package org.blindrelay.cli;
 
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.IFactory;
@@ -34,7 +35,10 @@ public final class Main {
   private Main() {}
 
   public static void main(String[] args) {
-    System.exit(run(args));
+    CompletableFuture<Void> tls = FastTls.loadFor(commandWord(args));
+    int status = run(args);
+    tls.join();
+    System.exit(status);
   }
 
   /** Runs one command, and returns its exit status. */
@@ -47,8 +51,8 @@ public final class Main {
     Home home = new Home();
     CommandLine root = new CommandLine(new Main(), new Factory(home));
     root.addMixin("home", home);
-    List<Object> all = commands(home);
     String word = commandWord(args);
+    List<Object> all = args.length == 1 && word.equals("--version") ? List.of() : commands(home);
     List<Object> named =
         all.stream()
             .filter(command -> command.getClass().getAnnotation(Command.class).name().equals(word))

@@ -51,6 +51,7 @@ final class StartupTraining {
       Output.print(Report.toJson(admin.status()) + admin.space("s").document("d").json());
       tablet.syncWithPeer(
           "127.0.0.1:" + server.port(), SyncOptions.defaults().withTimeout(Duration.ofSeconds(10)));
+      FastTls.load();
       admin.connect(startNodes(dir.resolve("c"), admin.organizationJson()));
       admin.sync(SyncOptions.defaults().withTimeout(Duration.ofSeconds(10)));
     }

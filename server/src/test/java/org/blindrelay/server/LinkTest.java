@@ -13,6 +13,8 @@ import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.security.Provider;
+import java.security.Security;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
@@ -29,6 +31,7 @@ import org.blindrelay.transport.Tls;
 import org.blindrelay.transport.TlsDialer;
 import org.blindrelay.transport.TlsIdentity;
 import org.blindrelay.wire.Frame;
+import org.conscrypt.Conscrypt;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -40,10 +43,24 @@ class LinkTest {
   enum Pair {
     DEVICE_TO_NODE,
     NODE_TO_NODE,
-    DEVICE_TO_DEVICE
+    DEVICE_TO_DEVICE,
+    CONSCRYPT_TO_NODE,
+    CONSCRYPT_TO_CONSCRYPT;
+
+    boolean toDevice() {
+      return this == DEVICE_TO_DEVICE || this == CONSCRYPT_TO_CONSCRYPT;
+    }
+
+    /** Devices use Conscrypt if it is installed. */
+    void chooseTls() {
+      if (this == CONSCRYPT_TO_NODE || this == CONSCRYPT_TO_CONSCRYPT) {
+        Security.addProvider(CONSCRYPT);
+      }
+    }
   }
 
   private static final TlsIdentity NODE = TlsIdentity.generate();
+  private static final Provider CONSCRYPT = Conscrypt.newProvider();
   private static final Network NETWORK = new Network();
   private static final InetSocketAddress ANY_PORT =
       new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
@@ -61,6 +78,7 @@ class LinkTest {
 
   @AfterEach
   void close() throws Exception {
+    Security.removeProvider(CONSCRYPT.getName());
     for (AutoCloseable resource : resources) {
       resource.close();
     }
@@ -73,7 +91,8 @@ class LinkTest {
   }
 
   private void listen(Pair pair) {
-    if (pair == Pair.DEVICE_TO_DEVICE) {
+    pair.chooseTls();
+    if (pair.toDevice()) {
       PeerListener listener = PeerListener.start(ANY_PORT, this::accept);
       resources.add(listener);
       port = listener.port();
@@ -85,12 +104,13 @@ class LinkTest {
   }
 
   private static Dialer dialer(Pair pair) {
+    pair.chooseTls();
     return pair == Pair.NODE_TO_NODE ? NETWORK : new TlsDialer(null);
   }
 
   /** Dials, and sends a small first frame. */
   private Link dial(Pair pair) {
-    Hash pin = pair == Pair.DEVICE_TO_DEVICE ? null : NODE.pin();
+    Hash pin = pair.toDevice() ? null : NODE.pin();
     Link link = dialer(pair).dial("127.0.0.1:" + port, pin, dialling);
     resources.add(link::abort);
     link.send(frame(0, 10));

@@ -25,7 +25,7 @@ public abstract class FramedLink implements Link {
   private final AtomicLong received = new AtomicLong();
   private final @Nullable Acceptor acceptor;
   private final RecordReader reader;
-  private final Deadlines deadlines;
+  final Deadlines deadlines;
 
   /** Held during calls to the listener. */
   private final Object calls = new Object();

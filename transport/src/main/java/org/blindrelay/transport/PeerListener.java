@@ -25,7 +25,7 @@ public final class PeerListener implements AutoCloseable {
   /** Listens at the address, on any free port if its port is 0. Each link gets its own listener. */
   public static PeerListener start(InetSocketAddress address, Supplier<Link.Listener> listeners) {
     TlsIdentity identity = TlsIdentity.generate();
-    SSLContext tls = Tls.listening(null, identity);
+    SSLContext tls = Tls.listening(Tls.installed(), identity);
     try {
       if (address.isUnresolved()) {
         throw new UnknownHostException("no such host");

@@ -77,7 +77,7 @@ final class SocketLink extends FramedLink {
     if (sockets == null) {
       plain.connect(to);
     }
-    serve(plain, Tls.dialling(null, trust), true, trust::pin);
+    serve(plain, Tls.dialling(Tls.installed(), trust), true, trust::pin);
   }
 
   private void serve(Socket plain, SSLContext tls, boolean dialled, Supplier<Hash> tlsPin)
@@ -88,9 +88,19 @@ final class SocketLink extends FramedLink {
         (SSLSocket) tls.getSocketFactory().createSocket(counted, "blindrelay", 0, true);
     secure.setUseClientMode(dialled);
     secure.setEnabledProtocols(Tls.protocols());
-    secure.startHandshake();
+    try {
+      secure.startHandshake();
+      readAll(secure, tlsPin.get());
+      fail(null);
+    } catch (IOException e) {
+      fail(e);
+    }
+    secure.close(); // The socket beneath is closed, so this only frees TLS's memory.
+  }
+
+  private void readAll(SSLSocket secure, Hash tlsPin) throws IOException {
     OutputStream opened = secure.getOutputStream();
-    open(tlsPin.get());
+    open(tlsPin);
     synchronized (state) {
       out = opened;
       if (writeWaits) {
@@ -102,7 +112,6 @@ final class SocketLink extends FramedLink {
     for (int count; (count = in.read(buffer)) >= 0; ) {
       take(ByteBuffer.wrap(buffer, 0, count));
     }
-    fail(null);
   }
 
   @Override

@@ -2,6 +2,7 @@ package org.blindrelay.transport;
 
 import java.security.GeneralSecurityException;
 import java.security.Provider;
+import java.security.Security;
 import javax.net.ssl.KeyManager;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManager;
@@ -13,6 +14,11 @@ public final class Tls {
   private static final String VERSION = "TLSv1.3";
 
   private Tls() {}
+
+  /** Conscrypt, if the application has installed it at any priority. It is faster than the JDK. */
+  static @Nullable Provider installed() {
+    return Security.getProvider("Conscrypt");
+  }
 
   /** The only protocol to enable. */
   public static String[] protocols() {
