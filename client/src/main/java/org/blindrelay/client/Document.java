@@ -89,7 +89,7 @@ public interface Document {
   /**
    * As {@link #edit}, but of the version that a user saw: its {@link #heads} then, or the id that
    * the user's previous edit returned. Positions count in that version, and the change merges with
-   * whatever has arrived since. If something has, this reads the whole history.
+   * whatever has arrived since. A version from long ago costs a read of the whole history.
    */
   Hash editAt(List<Hash> seen, Consumer<Transaction> edit);
 

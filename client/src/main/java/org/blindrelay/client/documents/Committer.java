@@ -3,7 +3,6 @@ package org.blindrelay.client.documents;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
 import java.util.function.Consumer;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.Change;
@@ -56,9 +55,9 @@ final class Committer {
   private Hash commit(Request request, ChangeContext context, LoadedDocument document) {
     SeenVersion.Base base = request.base();
     SeenVersion seen =
-        base == null || Set.copyOf(base.changes()).equals(Set.copyOf(document.merged().heads()))
+        base == null || SeenVersion.isAt(document.merged(), base.changes())
             ? null
-            : new SeenVersion(document.source, base.changes());
+            : SeenVersion.of(document.source, base.changes());
     Draft draft = (seen == null ? document.merged() : seen.merged).edit(request.edit());
     if (seen != null && base != null && base.repeated()) {
       Optional<Hash> made = seen.made(draft, context.author());

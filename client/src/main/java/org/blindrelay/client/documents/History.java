@@ -100,20 +100,29 @@ final class History {
     return ordered;
   }
 
-  /** Merges these changes and all before them. */
-  Document at(Collection<Hash> heads, Predicate<String> isName) {
+  /** These changes and all before them, as far as the first on each path that is not here. */
+  Set<Hash> pastOf(Collection<Hash> heads) {
     Set<Hash> past = new HashSet<>(heads);
     Deque<Hash> unvisited = new ArrayDeque<>(past);
     while (!unvisited.isEmpty()) {
-      Hash id = unvisited.pop();
-      Change change = changes.get(id);
-      if (change == null) {
+      Change change = changes.get(unvisited.pop());
+      if (change != null) {
+        change.dependencies().stream().filter(past::add).forEach(unvisited::push);
+      }
+    }
+    return past;
+  }
+
+  /** Merges these changes and all before them. */
+  Document at(Collection<Hash> heads, Predicate<String> isName) {
+    Set<Hash> past = pastOf(heads);
+    for (Hash id : past) {
+      if (!changes.containsKey(id)) {
         throw new BlindrelayException(
             "this device has no change "
                 + id.brief()
                 + " to the document; see its history, or sync");
       }
-      change.dependencies().stream().filter(past::add).forEach(unvisited::push);
     }
     Document document = new Document(isName);
     inOrder().stream().filter(change -> past.contains(change.id())).forEach(document::apply);

@@ -61,11 +61,16 @@ final class LoadedDocument {
     snapshotBytes = Math.max(snapshotBytes, saved.bytes());
     workAtSnapshot = replay.work();
     Decoder note = saved.note();
-    position = note.varint();
+    position = positionOf(note);
     lastUnsealed = note.u8() == 0 ? null : note.hash();
     while (note.remaining() > 0) {
       unread.put(note.hash(), note.hash());
     }
+  }
+
+  /** Reads the start of a snapshot's note: how much of the log it covers. */
+  static long positionOf(Decoder note) {
+    return note.varint();
   }
 
   Replay replay() {

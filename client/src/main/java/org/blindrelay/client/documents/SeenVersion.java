@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.PublicKey;
 import org.blindrelay.merge.Change;
@@ -23,13 +24,51 @@ final class SeenVersion {
    */
   record Base(List<Hash> changes, boolean repeated) {}
 
-  private final History history = new History();
-  private final Map<Hash, Hash> bundleOf = new HashMap<>();
   final Document merged;
 
-  SeenVersion(DocumentSource source, List<Hash> changes) {
+  /** The changes that were read: all of them, or all since the snapshot. */
+  private final History history = new History();
+
+  private final Map<Hash, Hash> bundleOf = new HashMap<>();
+
+  /**
+   * Starts from the local snapshot if the version follows it, as a recent one nearly always does.
+   */
+  static SeenVersion of(DocumentSource source, List<Hash> changes) {
+    SnapshotShelf.Saved saved = new SnapshotShelf(source, SnapshotShelf.Use.LOADING).load();
+    if (saved != null) {
+      SeenVersion recent = new SeenVersion(source, changes, saved);
+      // Heads name a version exactly, so equal ones show that nothing is missing or extra.
+      if (!saved.replay().isSpoiled() && isAt(recent.merged, changes)) {
+        return recent;
+      }
+    }
+    return new SeenVersion(source, changes);
+  }
+
+  static boolean isAt(Document document, List<Hash> heads) {
+    return Set.copyOf(document.heads()).equals(Set.copyOf(heads));
+  }
+
+  private SeenVersion(DocumentSource source, List<Hash> changes) {
+    read(source, 0);
+    merged = history.at(changes, source::isName);
+  }
+
+  private SeenVersion(DocumentSource source, List<Hash> changes, SnapshotShelf.Saved saved) {
+    Replay replay = saved.replay();
+    merged = replay.merged();
+    for (Hash head : merged.heads()) {
+      replay.bundlesOf(List.of(head)).forEach(bundle -> bundleOf.put(head, bundle));
+    }
+    read(source, LoadedDocument.positionOf(saved.note()));
+    Set<Hash> past = history.pastOf(changes);
+    history.all().stream().filter(change -> past.contains(change.id())).forEach(replay::apply);
+  }
+
+  private void read(DocumentSource source, long after) {
     source.visit(
-        0,
+        after,
         (bundle, slice) -> {
           if (slice != null) {
             history.add(source.keys, slice.changes(), source.isHeld(slice));
@@ -38,7 +77,6 @@ final class SeenVersion {
           return true;
         });
     history.add(source.keys, source.unsealed(), false);
-    merged = history.at(changes, source::isName);
   }
 
   /** The change that this author made of an equal draft, if there is one. */

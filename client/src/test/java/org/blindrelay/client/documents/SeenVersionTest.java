@@ -70,6 +70,26 @@ class SeenVersionTest {
   }
 
   @Test
+  void aRecentVersionOfALongHistoryIsRebuiltFromTheSnapshot() {
+    theirs.count(5500);
+    ours.pullFrom(theirs);
+    List<Hash> recent = ours.report().heads();
+    Hash holder = theirs.bundles().get(1).id();
+    theirs.report().edit(edit -> edit.splice("/notes", 0, 0, "The "));
+    ours.pullFrom(theirs);
+
+    long before = ours.decrypted();
+    Hash made = ours.report().editAt(recent, edit -> edit.splice("/notes", 5, 0, "is "));
+    assertThat(ours.report().repeatEditAt(recent, edit -> edit.splice("/notes", 5, 0, "is ")))
+        .isEqualTo(made);
+    assertThat(ours.decrypted() - before).isLessThan(10);
+    List<Bundle> bundles = ours.bundles();
+    assertThat(bundles.get(bundles.size() - 1).needs()).contains(holder);
+    theirs.pullFrom(ours);
+    assertThat(theirs.report().json()).contains("The hull is sound");
+  }
+
+  @Test
   void anUnknownVersionIsRefused() {
     assertThatThrownBy(() -> ours.report().editAt(List.of(Hash.ZERO), edit -> edit.remove("/n")))
         .hasMessageContaining("has no change");
@@ -80,10 +100,12 @@ class SeenVersionTest {
   void editsOfRandomVersionsConvergeThroughSnapshots() {
     Random random = new Random(1);
     theirs.count(1200);
+    ours.pullFrom(theirs);
     for (int step = 0; step < 60; step++) {
       Tablet writer = random.nextBoolean() ? ours : theirs;
       var history = writer.report().history();
-      Hash version = history.get(random.nextInt(history.size())).id();
+      Hash version =
+          history.get(history.size() - 1 - random.nextInt(step % 2 == 0 ? 5 : 1000)).id();
       int at = random.nextInt(10);
       writer.report().editAt(List.of(version), edit -> edit.splice("/notes", at, 0, "#"));
       if (step % 7 == 0) {
