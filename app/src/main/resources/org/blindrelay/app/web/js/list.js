@@ -99,8 +99,11 @@ export function reportList({ onOpen, onNew }) {
     const moved = newSpace !== space;
     [space, current] = [newSpace, name];
     adder.hidden = !canWrite;
-    if (moved) rows = [];
-    if (moved) restart();
+    if (moved) {
+      rows = [];
+      footer.textContent = 'Loading reports…';
+      restart();
+    }
     draw();
   }
 

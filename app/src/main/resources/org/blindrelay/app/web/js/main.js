@@ -83,6 +83,8 @@ function showStatus(latest) {
   if (!names.includes(space)) enter(names[0] ?? null);
   if (space === null) fill(pane, placeholder('This device is in no space yet. Ask an administrator to add it to one.'));
   spaces.value = space;
+  // A status that changes and changes back makes no event, but the page may have read it between.
+  if (status.sync.phase === 'up_to_date' && view?.editor.status === 'on_device') view.editor.refresh();
   update();
 }
 
