@@ -39,6 +39,9 @@ public final class Backups {
     if (!Files.exists(node.data().resolve("CURRENT"))) {
       throw new BlindrelayException(node.data() + " holds no store; start the node first");
     }
+    if (dir.toAbsolutePath().normalize().startsWith(node.path().toAbsolutePath().normalize())) {
+      throw new BlindrelayException(dir + " is inside the node's directory; choose another disk");
+    }
     Disk.attempt("create", dir, () -> Files.createDirectories(dir));
     Supplier<Backup> copy =
         () -> {

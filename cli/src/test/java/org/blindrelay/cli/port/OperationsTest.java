@@ -205,6 +205,8 @@ class OperationsTest {
     assertThatThrownBy(() -> backups.restore(node(0), null)).hasMessageContaining("is running");
     assertThatThrownBy(() -> backups.create(node(1), 7, 1 << 30))
         .hasMessageContaining("a directory of its own");
+    assertThatThrownBy(() -> new Backups(node(0).data()).create(node(0), 7, 1 << 30))
+        .hasMessageContaining("is inside the node's directory");
     port.cluster.stop(0);
     assertThatThrownBy(() -> backups.restore(node(0), null)).hasMessageContaining("not empty");
     assertThat(backups.create(node(0), 7, 1 << 30).id()).as("of a stopped node").isEqualTo(2);
