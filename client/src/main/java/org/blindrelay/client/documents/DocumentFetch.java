@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import org.blindrelay.client.FetchResult;
+import org.blindrelay.client.SnapshotInfo;
 import org.blindrelay.client.sync.Lookups;
 import org.blindrelay.client.sync.SyncHost;
 import org.blindrelay.format.BlindrelayException;
@@ -22,6 +23,7 @@ import org.blindrelay.format.Topic;
 import org.blindrelay.merge.Change;
 import org.blindrelay.merge.Document;
 import org.blindrelay.merge.SnapshotException;
+import org.blindrelay.reconcile.SnapshotIndex;
 import org.blindrelay.reconcile.Wire;
 import org.blindrelay.secrets.ContentKey;
 import org.blindrelay.wire.Locate;
@@ -80,7 +82,8 @@ final class DocumentFetch {
       Address address = SnapshotHeader.documentOf(snapshot);
       if (address != null) {
         DocumentSource source = source(address.topic());
-        Preview preview = tryFrom(snapshot, source);
+        Preview preview =
+            holdsFrontier(source, SnapshotHeader.of(snapshot)) ? null : tryFrom(snapshot, source);
         if (preview != null && preview.snapshot() != null) {
           keep(source, preview);
         }
@@ -130,10 +133,11 @@ final class DocumentFetch {
     if (!host.transact(() -> source.isCurrent(snapshot.author(), header))) {
       return null;
     }
-    Map<Hash, Integer> rest = uncovered(header.document(), header.frontier(), header.bundleCount());
-    if (host.transact(() -> header.frontier().stream().allMatch(source.store()::holds))) {
-      return onOwnState(source, rest);
+    if (holdsFrontier(source, header)) {
+      long covered = host.transact(() -> coveredHere(snapshot, source));
+      return onOwnState(source, uncovered(header.document(), header.frontier(), covered));
     }
+    Map<Hash, Integer> rest = uncovered(header.document(), header.frontier(), header.bundleCount());
     List<Hash> awaited = new ArrayList<>(header.frontier());
     awaited.addAll(rest.keySet());
     Map<Hash, Part> parts = new LinkedHashMap<>();
@@ -152,6 +156,28 @@ final class DocumentFetch {
     preview.tail().forEach(merged::apply);
     check(!merged.hasWaiting(), "later changes do not fit on it");
     return preview;
+  }
+
+  private boolean holdsFrontier(DocumentSource source, SnapshotHeader header) {
+    return host.transact(() -> header.frontier().stream().allMatch(source.store()::holds));
+  }
+
+  /**
+   * How many bundles a frontier that is here covers. What is shown then names no author, so it must
+   * not rest on an unaudited count: too high a one makes the replicas leave bundles out.
+   */
+  private static long coveredHere(Statement snapshot, DocumentSource source) {
+    SnapshotHeader header = SnapshotHeader.of(snapshot);
+    for (SnapshotInfo known : new PublishedSnapshots(source).list()) {
+      if (known.id().equals(snapshot.id()) && known.verdict() == SnapshotInfo.Verdict.TRUE) {
+        return header.bundleCount();
+      }
+    }
+    Topic topic = header.document();
+    List<Long> rest = SnapshotIndex.uncovered(source.store(), topic, header.frontier(), 0);
+    return rest == null
+        ? 0
+        : source.store().positions(topic, 0, Integer.MAX_VALUE).size() - rest.size();
   }
 
   private Preview onOwnState(DocumentSource source, Map<Hash, Integer> bundles) {

@@ -91,19 +91,24 @@ public final class SpaceReader {
     shared.keyring().heldBundles(space).forEach(bundle -> held.set(position(bundle)));
     BitSet unsaved = shared.outbox().unsavedPositions(space);
     unsaved.andNot(held);
-    BitSet damaged = new BitSet();
-    for (Store.Damage damage : shared.holdings().store().damage(Integer.MAX_VALUE)) {
-      if (!damage.isPart() && damage.space().equals(space) && !store().isCache(damage.id())) {
-        damaged.set(position(damage.id()));
-      }
-    }
     List<Hash> lacked = new ArrayList<>();
     shared.holdings().access(space).epochs().forEach(epoch -> lacked.add(epoch.id()));
     lacked.removeIf(epoch -> shared.keyring().key(space, epoch) != null);
     List<Change> unsealed = shared.backlog().changes(space);
     Hash last = unsealed.isEmpty() ? null : unsealed.get(unsealed.size() - 1).id();
     int end = Math.toIntExact(store().end().position());
-    return new LogView(end, unsaved, held, damaged, lacked, last, previews());
+    return new LogView(end, unsaved, held, damaged(), lacked, last, previews());
+  }
+
+  /** The one part of a view that reading documents can change. */
+  public BitSet damaged() {
+    BitSet damaged = new BitSet();
+    for (Store.Damage damage : shared.holdings().store().damage(Integer.MAX_VALUE)) {
+      if (!damage.isPart() && damage.space().equals(space) && !store().isCache(damage.id())) {
+        damaged.set(position(damage.id()));
+      }
+    }
+    return damaged;
   }
 
   private Map<Topic, Hash> previews() {

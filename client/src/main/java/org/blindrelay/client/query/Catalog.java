@@ -81,7 +81,9 @@ final class Catalog {
     }
     if (!progress.isDone()) {
       work(reader);
-      observe(reader); // Reading may have found damage.
+      if (!reader.damaged().equals(progress.view.damaged())) {
+        observe(reader);
+      }
     }
     if (!progress.isDone() && !engine.hasRoom()) {
       throw new BlindrelayException(

@@ -52,6 +52,9 @@ final class Notifier {
       new ScheduledThreadPoolExecutor(
           1, Notifier::newThread, new ThreadPoolExecutor.DiscardPolicy());
 
+  /** Whether the application has declared an index since the device was opened. */
+  private volatile boolean hasIndexed;
+
   /** Set while the worker asks. Its own writes are no news, and after a failure would spin it. */
   private volatile @Nullable Thread asking;
 
@@ -65,7 +68,7 @@ final class Notifier {
     syncs.observeEnds(
         moved -> {
           tellSoon();
-          if (moved || indexingDue.get()) {
+          if ((moved && hasIndexed) || indexingDue.get()) {
             indexSoon();
           }
         });
@@ -79,6 +82,7 @@ final class Notifier {
 
   @SuppressWarnings("FutureReturnValueIgnored") // The task reports nothing.
   void indexSoon() {
+    hasIndexed = true;
     indexingDue.set(true);
     worker.schedule(this::index, INDEX_DELAY_MILLIS, TimeUnit.MILLISECONDS);
   }

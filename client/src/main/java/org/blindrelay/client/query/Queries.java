@@ -35,7 +35,7 @@ public final class Queries implements AutoCloseable {
     catalogs.changeSchema(space, schema -> schema.with(index));
   }
 
-  /** Brings every declared index up to date in the background. */
+  /** Brings every declared index up to date in the background, now and after each sync. */
   public void indexSoon() {
     notifier.indexSoon();
   }

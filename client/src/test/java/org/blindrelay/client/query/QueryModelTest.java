@@ -73,6 +73,23 @@ class QueryModelTest {
     check(names, 6, 300);
   }
 
+  @Test
+  void editsThatWaitedForAKeyAreIndexedWhenItComes() {
+    random = new Random(2);
+    office = new Office(2);
+    office.member("mate", Role.WRITER);
+    Core deputy = office.member("deputy", Role.ADMIN);
+    inspector = new Inspector(office, "inspector");
+    deputy.remove(office.space, "mate");
+    edit(deputy);
+    office.carry(deputy, inspector.core);
+    assertThat(inspector.queries.query(office.space, Query.all()))
+        .matches(result -> result.total() == 0 && result.warnings().toString().contains("key"));
+    office.settle(office.admin, deputy, inspector.core);
+    assertThat(inspector.queries.names(office.space)).isNotEmpty();
+    check(NAMES, 2, 10);
+  }
+
   private void start(int seed) {
     random = new Random(seed);
     office = new Office(seed);
