@@ -58,34 +58,42 @@ public sealed interface Filter {
     return and();
   }
 
+  /** Documents with this value in a field index. 1 equals 1.0, but not "1". */
   static Filter equal(String index, JsonElement value) {
     return new Compare(index, Relation.EQUAL, value);
   }
 
+  /** Documents with exactly this string. */
   static Filter equal(String index, String value) {
     return equal(index, new JsonPrimitive(value));
   }
 
+  /** Documents with this number. */
   static Filter equal(String index, long value) {
     return equal(index, new JsonPrimitive(value));
   }
 
+  /** Documents with this boolean. */
   static Filter equal(String index, boolean value) {
     return equal(index, new JsonPrimitive(value));
   }
 
+  /** Documents with a smaller value of the same type. */
   static Filter less(String index, JsonElement value) {
     return new Compare(index, Relation.LESS, value);
   }
 
+  /** Documents with this value, or a smaller one of its type. */
   static Filter atMost(String index, JsonElement value) {
     return new Compare(index, Relation.AT_MOST, value);
   }
 
+  /** Documents with a greater value of the same type. */
   static Filter greater(String index, JsonElement value) {
     return new Compare(index, Relation.GREATER, value);
   }
 
+  /** Documents with this value, or a greater one of its type. */
   static Filter atLeast(String index, JsonElement value) {
     return new Compare(index, Relation.AT_LEAST, value);
   }
@@ -108,10 +116,12 @@ public sealed interface Filter {
     return new Matches(textIndex, text);
   }
 
+  /** Documents with this {@link Document#status}. */
   static Filter status(DocumentStatus status) {
     return equal(Index.STATUS, Fields.valueOf(status));
   }
 
+  /** Documents whose {@link Document#conflicts} are not empty. */
   static Filter hasConflicts() {
     return equal(Index.CONFLICTS, true);
   }

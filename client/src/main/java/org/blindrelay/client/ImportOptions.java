@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param checkOnly whether to write nothing, and only say what would happen
  */
 public record ImportOptions(@Nullable String namePointer, boolean replace, boolean checkOnly) {
+  /** Reads the form that an export has, and refuses lines that would overwrite a document. */
   public static ImportOptions defaults() {
     return new ImportOptions(null, false, false);
   }
@@ -26,6 +27,7 @@ public record ImportOptions(@Nullable String namePointer, boolean replace, boole
     return new ImportOptions(namePointer, allowed, checkOnly);
   }
 
+  /** Reads and checks everything, but writes nothing. */
   public ImportOptions withCheckOnly(boolean only) {
     return new ImportOptions(namePointer, replace, only);
   }

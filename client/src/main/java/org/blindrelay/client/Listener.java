@@ -10,6 +10,7 @@ import java.util.logging.Logger;
  */
 @FunctionalInterface
 public interface Listener<T> {
+  /** Takes the news. Other listeners wait until it returns. */
   void changed(T news);
 
   /**

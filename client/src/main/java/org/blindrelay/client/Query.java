@@ -58,6 +58,7 @@ public record Query(Filter filter, List<Order> order, int limit, @Nullable Strin
     return then(new Order(index, false));
   }
 
+  /** The same, greatest first. */
   public Query orderByDescending(String index) {
     return then(new Order(index, true));
   }

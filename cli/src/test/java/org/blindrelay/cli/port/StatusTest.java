@@ -5,6 +5,7 @@ import static org.blindrelay.client.DocumentStatus.HELD;
 import static org.blindrelay.client.DocumentStatus.ON_DEVICE;
 import static org.blindrelay.client.DocumentStatus.SAVED;
 
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -67,7 +68,8 @@ class StatusTest {
     assertThat(List.of(status(author, "relay"), status(carrier, "relay"))).containsOnly(SAVED);
 
     write(author, "relay", "again");
-    try (PeerServer server = author.servePeers(new InetSocketAddress("127.0.0.1", 0))) {
+    try (PeerServer server =
+        author.servePeers(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0))) {
       carrier.syncWithPeer("127.0.0.1:" + server.port(), Port.SYNC);
     }
     assertThat(status(carrier, "relay")).isEqualTo(ON_DEVICE);

@@ -32,6 +32,7 @@ final class Committer {
 
   private final DocumentSource.Shared shared;
   private final DocumentCache cache;
+  private boolean roomChecked;
 
   Committer(DocumentSource.Shared shared, DocumentCache cache) {
     this.shared = shared;
@@ -40,11 +41,22 @@ final class Committer {
 
   /** Throws unless this device may write to the space, and has room to. */
   ChangeContext checkWritable(Hash space) {
-    if (!shared.holdings().store().engine().hasRoom()) {
+    if (!roomChecked && !shared.holdings().store().engine().hasRoom()) {
       throw new BlindrelayException(
           "the disk is full, and the edit was not saved; free some space and make it again");
     }
     return shared.keyring().writeContext(space);
+  }
+
+  /** Runs several commits, none of which is refused for a disk that the others nearly filled. */
+  void together(Hash space, Runnable commits) {
+    checkWritable(space);
+    roomChecked = true;
+    try {
+      commits.run();
+    } finally {
+      roomChecked = false;
+    }
   }
 
   Hash commit(Request request) {

@@ -202,6 +202,7 @@ public final class SpaceReader {
 
   DocumentStatus status(Topic document, LogView view) {
     if (!shared.backlog().changes(new Address(space, document)).isEmpty()
+        || view.previews().containsKey(document)
         || isAmong(document, view.unsaved())) {
       return DocumentStatus.ON_DEVICE;
     }

@@ -93,7 +93,10 @@ public final class WholeDocument {
     if (!document.heads().equals(version.heads)) {
       throw new Untouched("document '" + document.name() + "' was edited meanwhile; try again");
     }
-    core.documents().committer.checkWritable(space);
+    core.documents().committer.together(space, () -> commit(edits));
+  }
+
+  private void commit(List<Consumer<Transaction>> edits) {
     try {
       document.commit(edits.get(0), List.of(), false);
     } catch (StoreException e) {

@@ -7,6 +7,7 @@ import com.google.gson.JsonPrimitive;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.Encoder;
 import org.blindrelay.format.FormatException;
 import org.blindrelay.format.PublicKey;
@@ -47,7 +48,11 @@ final class Pieces {
     Pieces pieces = new Pieces();
     pieces.edits.add(edit -> edit.put(new JsonObject()));
     pieces.fill("", value);
-    pieces.pack();
+    try {
+      pieces.pack();
+    } catch (BlindrelayException tooLarge) {
+      throw new FormatException("one of its keys is too long to store; shorten it", tooLarge);
+    }
     return pieces.edits;
   }
 
@@ -115,7 +120,7 @@ final class Pieces {
           .seal(NOBODY, (dependencies, plaintext) -> new Encoder().varint(edits.size()).hash())
           .forEach(trial::apply);
     } else {
-      FormatException.check(group.size() > 1, "one of its keys is too long to store; shorten it");
+      FormatException.check(group.size() > 1, "a single step is too large");
       tryOut(group.subList(0, group.size() / 2));
       tryOut(group.subList(group.size() / 2, group.size()));
     }

@@ -25,7 +25,9 @@ import org.blindrelay.client.ImportOptions;
 import org.blindrelay.client.ImportResult;
 import org.blindrelay.client.Space;
 import org.blindrelay.client.Unlock;
+import org.blindrelay.client.internal.Core;
 import org.blindrelay.format.Hash;
+import org.blindrelay.store.MemoryEngine;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -179,6 +181,22 @@ class JsonLinesTest {
     assertThatThrownBy(() -> to.importJsonLines(cut, PLAIN))
         .hasMessageContainingAll("pulled out", "line 257");
     assertThat(load(text, PLAIN)).isEqualTo(new ImportResult(344, 256, 0, List.of()));
+  }
+
+  @Test
+  void aDiskThatFillsDuringADocumentLeavesItWholeAndTheNextUntouched() {
+    for (String name : List.of("a", "b")) {
+      from.document(name).put("{}");
+      from.document(name).attach("photo", noise(10));
+    }
+    MemoryEngine disk = new MemoryEngine();
+    Core core = Core.createOrganization(disk, new Random(1), 1000, "Tidewater");
+    Hash space = core.createSpace("to");
+    core.observeWrites(() -> disk.setFull(core.documents().unsealedChanges(space) > 0));
+    InputStream in = new ByteArrayInputStream(export(from).getBytes(UTF_8));
+    assertThatThrownBy(new Importer(core, space, in, EXPORTED)::run).hasMessageContaining("full");
+    assertThat(core.documents().document(core, space, "a").attachments()).containsExactly("photo");
+    assertThat(core.documents().document(core, space, "b").exists()).isFalse();
   }
 
   @Test
