@@ -59,6 +59,17 @@ from one run with `-Dfuzz.scale=50`, which also ran 300 mixes of misdeeds; CI ru
 Not fuzzed: a device's private rows, which are authenticated before they are parsed; a server's own
 rows and node directory; and the records and team channel of `fleet` and `chaos`.
 
+## A hostile writer against a fetch
+
+`HostileFetchTest` tells nine lies through real servers, and a newcomer and a member with part of the
+history each fetch the document. They must see the history's value, or be told whose snapshot they see.
+
+One lie worked. A header named an access record as its frontier, and claimed to cover 1,000 bundles. Every
+member holds that record, so the device took the path for "I have what it covers", and asked for the rest
+with the header's count. Replicas trust the count to stop reading early, and so left out every bundle
+before the record. The newcomer was told that there was no such document, and no snapshot or author was
+named. The device now counts the covered bundles itself on that path, unless it has audited the snapshot.
+
 ## Left open
 
 These come from reading the code, and have no test.

@@ -1,0 +1,58 @@
+# Undo
+
+## The problem
+
+Undo must work after shipmates have edited around the edit, after a restart, and for every kind of
+operation. The merge keeps no overwritten values and no deleted text, so its state cannot say what an edit
+replaced.
+
+## Options
+
+Only the last was built.
+
+| Option | Why not |
+| --- | --- |
+| Save the value as of `readAt` before the edit | It wipes out everyone's later work. |
+| Record an inverse with each edit | Each keystroke pays for it, and positions and ids must be carried over later edits, with a rule for each kind of operation. |
+| A new operation that cancels a change | It changes the format, and a device that has only a snapshot lacks the values to restore. |
+| **Merge the history again with the change held, and write the difference** | |
+
+Holding already existed for removed members: a held change has no effect, but its characters and items stay
+as places, so that what others built on them still shows. That is the meaning that undo needs, and the merge's
+property tests cover it. The two versions number their elements alike, so their difference is exact, and it
+is written with ordinary operations.
+
+## Undoing several in a row
+
+An undo puts back copies, with new ids. Two simpler plans failed on paper:
+
+- Hold only the target. The previous undo wrote the target's value again, so holding it changes nothing.
+- Hold every undone edit and every undo. Erase "abc", undo, erase the copy's "b", undo: the last edit
+  touched only a held copy, so it seems to have done nothing.
+
+So only the edits *after* the target that cancel each other are held in both versions. Their difference is
+then carried to the present document, by id where one survives and by value among the copies. If a shipmate
+has changed a copy, no match is found and it is left alone.
+
+The stacks are not stored. They follow from the device's changes in order, and one private row for each undo
+or redo. An ordinary edit pays nothing.
+
+## Cost
+
+It reads the whole history, and merges it two or three times. One-off runs on a text typed one change at a
+time, the median of seven undos in a row, twice, on a 32-core VM at load 40 to 85:
+
+| Changes | Undo, ms |
+| --: | --: |
+| 1,000 | 24, 34 |
+| 10,000 | 136, 157 |
+| 100,000 | 589, 472 |
+
+That is fine for a report and slow for a long log. Starting from a snapshot older than the target would
+bound it, but a device keeps only its newest.
+
+## Checks
+
+`UndoTest` mixes edits of all kinds with undos and redos, while a shipmate types into the same text and
+list. Each undo must return to the earlier value, and lose none of the shipmate's marks. 2,000 seeds passed.
+With the cancelled edits left in effect, 17 of its 32 cases fail.
