@@ -347,6 +347,17 @@ class WebAppTest {
   }
 
   @Test
+  void theSyncStatusSaysWhyWorkIsNotSaved() {
+    browser.press("Working offline");
+    browser.press("Go online");
+    browser.awaitText(".sync-details", "Not synced · 1 to send");
+    browser.awaitText(".sync-details .note", "cluster");
+    browser.screenshot("sync");
+    browser.press("Work offline");
+    browser.awaitText(".sync-details", "Working offline");
+  }
+
+  @Test
   void everyControlHasALabelAndIsLargeEnoughToTouch() {
     Object faults =
         browser.driver.executeScript(

@@ -13,15 +13,15 @@ public final class LocalApi implements AutoCloseable {
 
   public LocalApi(Device device, boolean online) {
     events = new EventStreams(device);
-    PushConfirmer confirmer = new PushConfirmer(this::sync);
+    SyncWatcher watcher = new SyncWatcher(this::sync);
     sync =
         device.syncInBackground(
             BackgroundOptions.defaults()
                 .withOnline(online)
-                .withListener(confirmer)
+                .withListener(watcher)
                 .withStateListener(state -> events.statusChanged()));
     Targets targets = new Targets(device);
-    SyncRoutes syncRoutes = new SyncRoutes(device, sync);
+    SyncRoutes syncRoutes = new SyncRoutes(device, sync, watcher);
     syncRoutes.addTo(routes);
     new DocumentRoutes(targets).addTo(routes);
     new AttachmentRoutes(targets).addTo(routes);

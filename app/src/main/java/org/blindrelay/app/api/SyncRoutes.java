@@ -29,6 +29,7 @@ final class SyncRoutes {
       long unackedChanges,
       long heldChanges,
       List<String> notices,
+      List<String> warnings,
       SyncState sync) {}
 
   private record Outcome(
@@ -41,8 +42,10 @@ final class SyncRoutes {
 
   private final Device device;
   private final BackgroundSync sync;
+  private final SyncWatcher watcher;
 
-  SyncRoutes(Device device, BackgroundSync sync) {
+  SyncRoutes(Device device, BackgroundSync sync, SyncWatcher watcher) {
+    this.watcher = watcher;
     this.device = device;
     this.sync = sync;
   }
@@ -61,6 +64,7 @@ final class SyncRoutes {
         status.unackedChanges(),
         status.heldChanges(),
         status.notices(),
+        watcher.warnings(),
         sync.state());
   }
 

@@ -22,7 +22,7 @@ export async function download(target) {
 export async function listen(onEvent, signal) {
   const response = await send('GET', '/v1/events', undefined, signal);
   const reader = response.body.pipeThrough(new TextDecoderStream()).getReader();
-  for (let unread = ''; ; ) {
+  for (let unread = ''; ;) {
     const { done, value } = await whole(reader.read());
     if (done) throw lostTouch();
     const blocks = (unread + value).split('\n\n');

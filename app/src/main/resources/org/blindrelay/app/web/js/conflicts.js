@@ -18,7 +18,14 @@ export function conflictsSection(editor) {
       {},
       h('h2', {}, icon('alert'), `${labelOf(pointer)}: entries differ`),
       h('p', {}, 'Tap the one to keep. The others stay in the history.'),
-      h('div.options', {}, values.map((entry) => option(pointer, entry))),
+      h(
+        'div.options',
+        {},
+        values.map((entry) => option(pointer, entry)),
+      ),
     );
-  return { element, update: () => redraw(element, editor.conflicts, () => editor.conflicts.map(card)) };
+  return {
+    element,
+    update: () => redraw(element, editor.conflicts, () => editor.conflicts.map(card)),
+  };
 }

@@ -7,7 +7,8 @@ export function h(selector, attributes = {}, ...children) {
   element.classList.add(...classes);
   for (const [name, value] of Object.entries(attributes)) {
     if (name.startsWith('on')) element.addEventListener(name.slice(2), value);
-    else if (value !== false && value != null) element.setAttribute(name, value === true ? '' : value);
+    else if (value !== false && value != null)
+      element.setAttribute(name, value === true ? '' : value);
   }
   fill(element, ...children);
   return element;
@@ -53,18 +54,32 @@ export function keyed(parent, create) {
 }
 
 export function button(classes, label, onclick, symbol) {
-  return h(`button.${classes}`, { type: 'button', onclick }, symbol && icon(symbol), h('span', {}, label));
+  return h(
+    `button.${classes}`,
+    { type: 'button', onclick },
+    symbol && icon(symbol),
+    h('span', {}, label),
+  );
 }
 
 export function iconButton(label, symbol, onclick) {
-  return h('button.icon-only', { type: 'button', 'aria-label': label, title: label, onclick }, icon(symbol));
+  return h(
+    'button.icon-only',
+    { type: 'button', 'aria-label': label, title: label, onclick },
+    icon(symbol),
+  );
 }
 
 /** Shows a modal sheet, which removes itself when closed. */
 export function sheet(title, ...content) {
   const dialog = h('dialog.sheet', { 'aria-label': title, onclose: () => dialog.remove() });
   dialog.append(
-    h('header', {}, h('h2', {}, title), iconButton('Close', 'close', () => dialog.close())),
+    h(
+      'header',
+      {},
+      h('h2', {}, title),
+      iconButton('Close', 'close', () => dialog.close()),
+    ),
     h('div.sheet-body', {}, ...content),
   );
   document.body.append(dialog);

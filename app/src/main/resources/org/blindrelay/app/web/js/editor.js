@@ -93,7 +93,11 @@ export class Editor extends EventTarget {
   }
 
   detach(name) {
-    this.#command(this.steps.alone(), () => call('DELETE', this.path('attachments', name)), 'not_found');
+    this.#command(
+      this.steps.alone(),
+      () => call('DELETE', this.path('attachments', name)),
+      'not_found',
+    );
   }
 
   delete() {
@@ -107,7 +111,8 @@ export class Editor extends EventTarget {
   /** Takes back the latest step of the "undo" or the "redo" stack. A redo is the undo of an undo. */
   reverse(stack) {
     const step = this.steps.take(stack);
-    const request = () => step.changes.length > 0 && call('POST', this.path('undo'), { changes: step.changes });
+    const request = () =>
+      step.changes.length > 0 && call('POST', this.path('undo'), { changes: step.changes });
     if (step) this.#command(step, request, 'refused');
   }
 

@@ -33,7 +33,11 @@ export function textField(editor, place, label, { lines, hint, classes = '' } = 
 }
 
 export function dateField(editor, pointer, label) {
-  const input = h('input', { type: 'date', name: pointer, onchange: () => editor.set(pointer, input.value) });
+  const input = h('input', {
+    type: 'date',
+    name: pointer,
+    onchange: () => editor.set(pointer, input.value),
+  });
   const update = () => {
     const date = asText(editor.get(pointer));
     if (input.value !== date) input.value = date;
@@ -46,7 +50,9 @@ export function choiceField(editor, place, label, choices) {
   const inputs = Object.keys(choices).map((value) =>
     h('input', { type: 'radio', name, value, onchange: () => editor.set(place(), value) }),
   );
-  const options = inputs.map((input) => h(`label.${input.value}`, {}, input, h('span', {}, choices[input.value])));
+  const options = inputs.map((input) =>
+    h(`label.${input.value}`, {}, input, h('span', {}, choices[input.value])),
+  );
   const other = h('small');
   const element = h(
     'div.choice',
@@ -58,13 +64,19 @@ export function choiceField(editor, place, label, choices) {
     const value = editor.get(place());
     inputs.forEach((input) => (input.checked = input.value === value));
     other.textContent = inputs.some((input) => input.checked) ? '' : asText(value);
-    element.classList.toggle('disputed', editor.conflicts.some((c) => c.pointer === place()));
+    element.classList.toggle(
+      'disputed',
+      editor.conflicts.some((c) => c.pointer === place()),
+    );
   };
   return { element, update };
 }
 
 export function checkField(editor, place, label) {
-  const input = h('input', { type: 'checkbox', onchange: () => editor.set(place(), input.checked) });
+  const input = h('input', {
+    type: 'checkbox',
+    onchange: () => editor.set(place(), input.checked),
+  });
   const update = () => (input.checked = editor.get(place()) === true);
   return { element: h('label.check', {}, input, h('span', {}, label)), update };
 }

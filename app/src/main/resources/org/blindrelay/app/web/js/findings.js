@@ -8,10 +8,16 @@ import { isObject } from './patch.js';
 export function findingsSection(editor) {
   const list = h('div.findings');
   const show = keyed(list, (key) => (key.startsWith('plain') ? plainFinding : finding)(editor));
-  const update = () => show(keysOf(findingsOf(editor.value))).forEach((view, index) => view.update(index));
+  const update = () =>
+    show(keysOf(findingsOf(editor.value))).forEach((view, index) => view.update(index));
   const add = () => {
     if (!Array.isArray(editor.value.findings)) editor.set('/findings', []);
-    const value = { id: crypto.randomUUID().slice(0, 13), text: '', location: '', severity: 'minor' };
+    const value = {
+      id: crypto.randomUUID().slice(0, 13),
+      text: '',
+      location: '',
+      severity: 'minor',
+    };
     editor.edit({ op: 'add', path: '/findings/-', value });
     update();
     list.lastChild.querySelector('textarea').focus();
@@ -41,19 +47,29 @@ function finding(editor) {
 
 /** A finding that another program wrote as one value. */
 function plainFinding(editor) {
-  return card(editor, (place) => [textField(editor, place, 'What was found', { lines: 2, classes: '.wide' })]);
+  return card(editor, (place) => [
+    textField(editor, place, 'What was found', { lines: 2, classes: '.wide' }),
+  ]);
 }
 
 function card(editor, fieldsAt) {
   let pointer;
   const fields = fieldsAt(() => pointer);
   const heading = h('h3');
-  const remove = iconButton('Remove finding', 'trash', () => editor.edit({ op: 'remove', path: pointer }));
-  const element = h('article.finding', {}, h('header', {}, heading, remove), fields.map((field) => field.element));
+  const remove = iconButton('Remove finding', 'trash', () =>
+    editor.edit({ op: 'remove', path: pointer }),
+  );
+  const element = h(
+    'article.finding',
+    {},
+    h('header', {}, heading, remove),
+    fields.map((field) => field.element),
+  );
   const update = (index) => {
     pointer = `/findings/${index}`;
     heading.textContent = `Finding ${index + 1}`;
-    element.dataset.severity = editor.get(`${pointer}/closed`) === true ? '' : asText(editor.get(`${pointer}/severity`));
+    element.dataset.severity =
+      editor.get(`${pointer}/closed`) === true ? '' : asText(editor.get(`${pointer}/severity`));
     fields.forEach((field) => field.update());
   };
   return { element, update };

@@ -17,7 +17,13 @@ export function reportForm(editor, { above = [], below = [] } = {}) {
     text('title', 'Title', { hint: 'Untitled report', classes: '.title' }),
     ...above,
     group('section.card.details', [...details, dateField(editor, '/date', 'Date')]),
-    group('section.card', [text('notes', 'Notes', { lines: 4, hint: 'Shipmates can type here at the same time.', classes: '.notes' })]),
+    group('section.card', [
+      text('notes', 'Notes', {
+        lines: 4,
+        hint: 'Shipmates can type here at the same time.',
+        classes: '.notes',
+      }),
+    ]),
     group('div.checklists', checklists),
     findingsSection(editor),
     ...below,
@@ -27,7 +33,12 @@ export function reportForm(editor, { above = [], below = [] } = {}) {
 
 function group(selector, parts, title) {
   return {
-    element: h(selector, {}, title && h('h2', {}, title), parts.map((part) => part.element)),
+    element: h(
+      selector,
+      {},
+      title && h('h2', {}, title),
+      parts.map((part) => part.element),
+    ),
     update: () => parts.forEach((part) => part.update()),
     dispose: () => parts.forEach((part) => part.dispose?.()),
   };
@@ -47,9 +58,14 @@ function otherFields(editor) {
 
 function unshown(key, value) {
   if (Object.hasOwn(CHECKLISTS, key) && isObject(value)) {
-    const rest = Object.entries(value).filter(([item]) => !Object.hasOwn(CHECKLISTS[key].items, item));
+    const rest = Object.entries(value).filter(
+      ([item]) => !Object.hasOwn(CHECKLISTS[key].items, item),
+    );
     return rest.length > 0 ? [[key, Object.fromEntries(rest)]] : [];
   }
-  const isShown = key === 'findings' ? Array.isArray(value) : KNOWN_KEYS.includes(key) && !Object.hasOwn(CHECKLISTS, key);
+  const isShown =
+    key === 'findings'
+      ? Array.isArray(value)
+      : KNOWN_KEYS.includes(key) && !Object.hasOwn(CHECKLISTS, key);
   return isShown ? [] : [[key, value]];
 }

@@ -17,19 +17,33 @@ export function showHistory(editor, canWrite) {
   let total = 0;
 
   async function loadMore() {
-    const page = await call('GET', `${editor.path('history')}?skip=${revisions.length}&limit=${PAGE}`);
+    const page = await call(
+      'GET',
+      `${editor.path('history')}?skip=${revisions.length}&limit=${PAGE}`,
+    );
     revisions.push(...page.revisions);
     total = page.total;
     showList();
   }
 
   function showList() {
-    const more = revisions.length < total && button('plain', 'Show earlier changes', () => loadMore().catch(fail));
-    fill(body, h('p.muted', {}, `${count(total, 'change')}, latest first.`), h('ol.history', {}, runs(revisions).map(row)), more);
+    const more =
+      revisions.length < total &&
+      button('plain', 'Show earlier changes', () => loadMore().catch(fail));
+    fill(
+      body,
+      h('p.muted', {}, `${count(total, 'change')}, latest first.`),
+      h('ol.history', {}, runs(revisions).map(row)),
+      more,
+    );
   }
 
   function row({ latest, length }) {
-    const detail = [latest.author, length > 1 && count(length, 'edit'), latest.held && 'held, without effect'];
+    const detail = [
+      latest.author,
+      length > 1 && count(length, 'edit'),
+      latest.held && 'held, without effect',
+    ];
     return h(
       'li',
       {},
@@ -51,8 +65,16 @@ export function showHistory(editor, canWrite) {
       editor.edit({ op: 'replace', path: '', value: past.value });
       dialog.close();
     };
-    const actions = [button('plain', 'All changes', showList, 'back'), canWrite && button('primary', 'Go back to this version', restore)];
-    fill(body, h('div.actions', {}, actions), h('p.muted', {}, `As ${author} saw it after this change. Photos are not shown.`), form.element);
+    const actions = [
+      button('plain', 'All changes', showList, 'back'),
+      canWrite && button('primary', 'Go back to this version', restore),
+    ];
+    fill(
+      body,
+      h('div.actions', {}, actions),
+      h('p.muted', {}, `As ${author} saw it after this change. Photos are not shown.`),
+      form.element,
+    );
     form.update();
   }
 

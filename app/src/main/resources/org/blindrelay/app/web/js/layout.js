@@ -37,7 +37,17 @@ export const KNOWN_KEYS = Object.keys({ ...DETAILS, ...CHECKLISTS, ...OTHERS });
 export function blankReport(inspector) {
   const now = new Date();
   const date = new Date(now - now.getTimezoneOffset() * 60_000).toISOString().slice(0, 10);
-  return { title: '', vessel: '', port: '', date, inspector, hull: {}, safety: {}, findings: [], notes: '' };
+  return {
+    title: '',
+    vessel: '',
+    port: '',
+    date,
+    inspector,
+    hull: {},
+    safety: {},
+    findings: [],
+    notes: '',
+  };
 }
 
 /** Any value as a line of text. Other programs may have written anything anywhere. */
@@ -65,7 +75,10 @@ export function labelOf(pointer) {
     return part ? `${finding}: ${wordFor(FINDING_PARTS, part) ?? part}` : finding;
   }
   const list = wordFor(CHECKLISTS, section);
-  const label = item === undefined ? (list?.title ?? wordFor({ ...DETAILS, ...OTHERS }, section)) : list && wordFor(list.items, item);
+  const label =
+    item === undefined
+      ? (list?.title ?? wordFor({ ...DETAILS, ...OTHERS }, section))
+      : list && wordFor(list.items, item);
   return label ?? pointer;
 }
 

@@ -10,7 +10,11 @@ const PAGE = 50;
 const MAX_ROWS = 1000;
 const PAUSE_MS = 100;
 const INDEXES = { 'app-words': { text: [''] }, 'app-date': { field: '/date' } };
-const FILTERS = { All: {}, 'Not saved': { not: { status: 'saved' } }, 'To decide': { has_conflicts: true } };
+const FILTERS = {
+  All: {},
+  'Not saved': { not: { status: 'saved' } },
+  'To decide': { has_conflicts: true },
+};
 
 export function reportList({ onOpen, onNew }) {
   const declared = new Set();
@@ -21,16 +25,29 @@ export function reportList({ onOpen, onNew }) {
     limit = PAGE;
     refresh();
   };
-  const search = h('input', { ...PRIVATE, type: 'search', placeholder: 'Search reports', 'aria-label': 'Search reports', oninput: restart });
+  const search = h('input', {
+    ...PRIVATE,
+    type: 'search',
+    placeholder: 'Search reports',
+    'aria-label': 'Search reports',
+    oninput: restart,
+  });
   const chips = Object.keys(FILTERS).map((name) => {
     const onchange = () => {
       filter = name;
       restart();
     };
-    return h('label', {}, h('input', { type: 'radio', name: 'filter', checked: name === filter, onchange }), h('span', {}, name));
+    return h(
+      'label',
+      {},
+      h('input', { type: 'radio', name: 'filter', checked: name === filter, onchange }),
+      h('span', {}, name),
+    );
   });
   const list = h('div.rows');
-  const show = keyed(list, (name) => ({ element: h('button.row', { type: 'button', onclick: () => onOpen(name) }) }));
+  const show = keyed(list, (name) => ({
+    element: h('button.row', { type: 'button', onclick: () => onOpen(name) }),
+  }));
   const footer = h('p.muted', { role: 'status' });
   const more = button('plain', 'Show more', () => {
     limit += PAGE;

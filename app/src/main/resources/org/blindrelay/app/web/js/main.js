@@ -23,7 +23,11 @@ const sync = syncStatus();
 const unsent = unsentWarnings(() => editors);
 const list = reportList({ onOpen: open, onNew: create });
 const device = h('span.device');
-const spaces = h('select', { 'aria-label': 'Space', hidden: true, onchange: () => enter(spaces.value) });
+const spaces = h('select', {
+  'aria-label': 'Space',
+  hidden: true,
+  onchange: () => enter(spaces.value),
+});
 const pane = h('main');
 
 function canWrite() {
@@ -81,16 +85,22 @@ function showStatus(latest) {
   spaces.hidden = names.length === 0;
   document.body.classList.toggle('shut', names.length === 0);
   if (!names.includes(space)) enter(names[0] ?? null);
-  if (space === null) fill(pane, placeholder('This device is in no space yet. Ask an administrator to add it to one.'));
+  if (space === null)
+    fill(
+      pane,
+      placeholder('This device is in no space yet. Ask an administrator to add it to one.'),
+    );
   spaces.value = space;
   // A status that changes and changes back makes no event, but the page may have read it between.
-  if (status.sync.phase === 'up_to_date' && view?.editor.status === 'on_device') view.editor.refresh();
+  if (status.sync.phase === 'up_to_date' && view?.editor.status === 'on_device')
+    view.editor.refresh();
   update();
 }
 
 function refresh(documents) {
   list.refresh();
-  if (view && (!documents || documents.some(({ name }) => name === view.editor.name))) view.editor.refresh();
+  if (view && (!documents || documents.some(({ name }) => name === view.editor.name)))
+    view.editor.refresh();
 }
 
 function showFailure(error) {
@@ -98,7 +108,10 @@ function showFailure(error) {
   sync.element.hidden = error.code === 'unauthorized';
   if (error.code === 'unauthorized' && !view) {
     document.body.classList.add('shut');
-    fill(pane, placeholder('To unlock this page, open the link or the file that “blindrelay app” printed.'));
+    fill(
+      pane,
+      placeholder('To unlock this page, open the link or the file that “blindrelay app” printed.'),
+    );
   }
 }
 
@@ -114,14 +127,21 @@ async function follow() {
       else if (event === 'changes' && data.space === space) refresh(data.documents);
       sync.element.hidden = first = false;
     };
-    if (!document.hidden) await listen(onEvent, hidden.signal).catch((error) => hidden.signal.aborted || showFailure(error));
+    if (!document.hidden)
+      await listen(onEvent, hidden.signal).catch(
+        (error) => hidden.signal.aborted || showFailure(error),
+      );
     await new Promise((resume) => setTimeout(resume, RECONNECT_MS));
   }
 }
 
 sync.element.hidden = true;
 const brand = h('span.brand', {}, h('img', { src: '/icon.svg', alt: '' }), device);
-document.body.append(h('header.top', {}, brand, spaces, sync.element), unsent.element, h('div.panes', {}, list.element, pane));
+document.body.append(
+  h('header.top', {}, brand, spaces, sync.element),
+  unsent.element,
+  h('div.panes', {}, list.element, pane),
+);
 addEventListener('hashchange', acceptLink);
 acceptLink();
 follow();

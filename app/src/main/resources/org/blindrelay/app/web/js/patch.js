@@ -1,7 +1,9 @@
 // JSON Pointers, and the few patch operations that the form makes, applied to the page's copy.
 
 export function isObject(value) {
-  return value !== null && typeof value === 'object' && !Array.isArray(value) && !JSON.isRawJSON?.(value);
+  return (
+    value !== null && typeof value === 'object' && !Array.isArray(value) && !JSON.isRawJSON?.(value)
+  );
 }
 
 export function parentOf(pointer) {
@@ -10,7 +12,9 @@ export function parentOf(pointer) {
 
 export function valueAt(value, pointer) {
   const child = (parent, key) =>
-    (isObject(parent) || Array.isArray(parent)) && Object.hasOwn(parent, key) ? parent[key] : undefined;
+    (isObject(parent) || Array.isArray(parent)) && Object.hasOwn(parent, key)
+      ? parent[key]
+      : undefined;
   return keys(pointer).reduce(child, value);
 }
 
@@ -30,7 +34,12 @@ export function apply(document, operation) {
   } else if (operation.op === 'remove') {
     delete parent[key];
   } else {
-    Object.defineProperty(parent, key, { value, enumerable: true, writable: true, configurable: true });
+    Object.defineProperty(parent, key, {
+      value,
+      enumerable: true,
+      writable: true,
+      configurable: true,
+    });
   }
   return document;
 }

@@ -18,7 +18,13 @@ export function photosSection(editor) {
     if (!large) files.forEach((file) => editor.attach(uniqueName(file), file));
     picker.value = '';
   };
-  const picker = h('input', { type: 'file', accept: 'image/*', multiple: true, hidden: true, onchange });
+  const picker = h('input', {
+    type: 'file',
+    accept: 'image/*',
+    multiple: true,
+    hidden: true,
+    onchange,
+  });
   const adder = button('add', 'Add photo', () => picker.click(), 'camera');
   return {
     element: h('section.card', {}, h('h2', {}, 'Photos'), grid, problem, adder, picker),
@@ -29,7 +35,10 @@ export function photosSection(editor) {
 
 /** Cameras reuse names, and a second attachment of one name would hide the first. */
 function uniqueName(file) {
-  const name = file.name.replace(/\p{Cc}/gu, ' ').slice(-100).toWellFormed();
+  const name = file.name
+    .replace(/\p{Cc}/gu, ' ')
+    .slice(-100)
+    .toWellFormed();
   return `${Date.now()}-${crypto.randomUUID().slice(0, 4)} ${name}`;
 }
 
@@ -41,7 +50,13 @@ function tile(editor, name) {
   const caption = captionOf(name);
   const target = editor.path('attachments', name);
   const image = h('img', { alt: '', hidden: true, onload: () => (image.hidden = false) });
-  const element = h('button.photo', { type: 'button', onclick: open }, icon('camera'), image, h('span', {}, caption));
+  const element = h(
+    'button.photo',
+    { type: 'button', onclick: open },
+    icon('camera'),
+    image,
+    h('span', {}, caption),
+  );
   const watcher = new IntersectionObserver(async (entries) => {
     if (image.src || !PICTURE.test(name) || !entries.at(-1).isIntersecting) return;
     // On failure the tile stays plain. It tries again when it next comes into view.
@@ -65,7 +80,12 @@ function tile(editor, name) {
       caption,
       !image.hidden && h('img.full', { src: image.src, alt: caption }),
       problem,
-      h('div.actions', {}, button('plain', 'Save a copy', save), button('danger', 'Remove from report', remove, 'trash')),
+      h(
+        'div.actions',
+        {},
+        button('plain', 'Save a copy', save),
+        button('danger', 'Remove from report', remove, 'trash'),
+      ),
     );
   }
 

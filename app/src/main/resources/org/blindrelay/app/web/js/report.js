@@ -7,13 +7,22 @@ import { showHistory } from './history.js';
 import { photosSection } from './photos.js';
 import { badge } from './status.js';
 
-const HELD = 'Some edits here have no effect, because their author was removed from this space. An administrator can admit them.';
+const HELD =
+  'Some edits here have no effect, because their author was removed from this space. An administrator can admit them.';
 
 export function reportView(editor, { onBack, canWrite }) {
-  const form = reportForm(editor, { above: [conflictsSection(editor)], below: [photosSection(editor)] });
+  const form = reportForm(editor, {
+    above: [conflictsSection(editor)],
+    below: [photosSection(editor)],
+  });
   const state = h('span.state', { role: 'status' });
   const notes = h('div.report-notes');
-  const remove = button('danger', 'Delete report', () => confirm('Delete this report for everyone?') && editor.delete(), 'trash');
+  const remove = button(
+    'danger',
+    'Delete report',
+    () => confirm('Delete this report for everyone?') && editor.delete(),
+    'trash',
+  );
   const back = button('back', 'Reports', onBack, 'back');
   const past = iconButton('History', 'clock', () => showHistory(editor, canWrite()));
   const undo = iconButton('Undo', 'undo', () => editor.reverse('undo'));
@@ -44,7 +53,11 @@ export function reportView(editor, { onBack, canWrite }) {
     const deleted = absence?.code === 'deleted';
     const lines = absence
       ? [deleted ? 'This report is deleted.' : absence.message]
-      : [status === 'held' && HELD, !canWrite() && 'This device can read this report, but not edit it.', ...editor.warnings];
+      : [
+          status === 'held' && HELD,
+          !canWrite() && 'This device can read this report, but not edit it.',
+          ...editor.warnings,
+        ];
     redraw(notes, [lines, canWrite()], () => [
       ...lines.filter(Boolean).map((line) => h('p.note', {}, sentence(line))),
       deleted && canWrite() && button('primary', 'Restore report', () => editor.restore()),

@@ -24,7 +24,7 @@ export function syncStatus() {
     const { tone, title, detail } = summarize(status);
     pill.dataset.tone = tone;
     redraw(pill, title, () => [h('i'), h('span', {}, title)]);
-    const notes = status ? [...status.sync.problems, ...status.notices] : [];
+    const notes = status ? [...status.sync.problems, ...status.notices, ...status.warnings] : [];
     const last = status?.sync.up_to_date_as_of;
     const paused = status?.sync.phase === 'offline';
     redraw(details, [title, detail, notes, last], () => [
@@ -43,22 +43,33 @@ function controls(paused) {
   const setOnline = (online) => () => call('PUT', '/v1/online', { online }).catch(() => {});
   return paused
     ? [button('primary', 'Go online', setOnline(true))]
-    : [button('primary', 'Sync now', setOnline(true)), button('plain', 'Work offline', setOnline(false))];
+    : [
+        button('primary', 'Sync now', setOnline(true)),
+        button('plain', 'Work offline', setOnline(false)),
+      ];
 }
 
 function summarize(status) {
   if (!status) {
-    return { tone: 'bad', title: 'App not running', detail: 'Start “blindrelay app” again. This page then carries on by itself.' };
+    return {
+      tone: 'bad',
+      title: 'App not running',
+      detail: 'Start “blindrelay app” again. This page then carries on by itself.',
+    };
   }
   const waiting = status.unacked_changes;
   const toSend = waiting > 0 ? ` · ${waiting.toLocaleString()} to send` : '';
   const detail =
     waiting > 0
       ? `On this device only: ${count(waiting, 'change')}. They are sent as soon as the servers can be reached.`
-      : 'Everything on this device is saved on two servers.';
-  if (status.sync.phase === 'offline') return { tone: 'idle', title: `Working offline${toSend}`, detail };
-  if (status.sync.phase === 'waiting') return { tone: 'idle', title: `Not synced${toSend}`, detail };
-  if (status.sync.phase !== 'up_to_date' || waiting > 0) return { tone: 'busy', title: 'Syncing…', detail };
-  if (status.notices.length > 0) return { tone: 'idle', title: 'Up to date · see notice', detail };
+      : 'Nothing is waiting to be sent.';
+  if (status.sync.phase === 'offline')
+    return { tone: 'idle', title: `Working offline${toSend}`, detail };
+  if (status.sync.phase === 'waiting')
+    return { tone: 'idle', title: `Not synced${toSend}`, detail };
+  if (status.sync.phase !== 'up_to_date' || waiting > 0)
+    return { tone: 'busy', title: 'Syncing…', detail };
+  if (status.notices.length + status.warnings.length > 0)
+    return { tone: 'idle', title: 'Up to date · see notice', detail };
   return { tone: 'good', title: 'Up to date', detail };
 }

@@ -12,7 +12,10 @@ export class Steps {
 
   /** The step that an edit belongs to. `field` is its place if it is typing, and otherwise null. */
   current(field) {
-    const typingOn = field !== null && field === this.#typingIn && performance.now() - this.#lastEdit < TYPING_PAUSE_MS;
+    const typingOn =
+      field !== null &&
+      field === this.#typingIn &&
+      performance.now() - this.#lastEdit < TYPING_PAUSE_MS;
     if (!this.#sameAction && !typingOn) this.undo.push({ changes: [] });
     this.#sameAction = true;
     queueMicrotask(() => (this.#sameAction = false));

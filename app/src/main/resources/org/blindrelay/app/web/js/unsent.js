@@ -21,7 +21,9 @@ export function unsentWarnings(editors) {
 function warning(editor) {
   const { outbox } = editor;
   const discard = () => confirm('Discard the edits that were not stored?') && editor.discard();
-  const advice = outbox.isRefused ? '' : ' Keep this page open: they are stored as soon as it is back.';
+  const advice = outbox.isRefused
+    ? ''
+    : ' Keep this page open: they are stored as soon as it is back.';
   return h(
     'div.unsent-warning',
     {},
@@ -29,7 +31,11 @@ function warning(editor) {
     h(
       'p',
       {},
-      h('strong', {}, `Your latest edits to “${titleOf(editor.name, editor.value)}” are not stored. `),
+      h(
+        'strong',
+        {},
+        `Your latest edits to “${titleOf(editor.name, editor.value)}” are not stored. `,
+      ),
       sentence(outbox.problem.message) + advice,
     ),
     h(

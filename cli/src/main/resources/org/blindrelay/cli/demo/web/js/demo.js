@@ -22,19 +22,34 @@ function complain(error) {
 function tablet({ name, link }) {
   const onchange = () => {
     flips++;
-    call('PUT', path('tablets', name, 'online'), { online: !offline.checked }).then(() => flips++, complain);
+    call('PUT', path('tablets', name, 'online'), { online: !offline.checked }).then(
+      () => flips++,
+      complain,
+    );
   };
-  const offline = h('input', { type: 'checkbox', role: 'switch', 'aria-label': `${name} offline`, onchange });
+  const offline = h('input', {
+    type: 'checkbox',
+    role: 'switch',
+    'aria-label': `${name} offline`,
+    onchange,
+  });
   switches.set(name, offline);
-  const header = h('header', {}, h('h2', {}, name), h('label.switch', {}, h('span', {}, 'Offline'), offline));
+  const header = h(
+    'header',
+    {},
+    h('h2', {}, name),
+    h('label.switch', {}, h('span', {}, 'Offline'), offline),
+  );
   return h('section.tablet', {}, header, h('iframe', { src: link, title: name }));
 }
 
 async function poll() {
   const before = flips;
   const tablets = await call('GET', '/v1/tablets');
-  if (switches.size === 0) document.querySelector('main').append(...tablets.map(tablet), host.element);
-  if (flips === before) tablets.forEach(({ name, online }) => (switches.get(name).checked = !online));
+  if (switches.size === 0)
+    document.querySelector('main').append(...tablets.map(tablet), host.element);
+  if (flips === before)
+    tablets.forEach(({ name, online }) => (switches.get(name).checked = !online));
   host.update(await call('GET', '/v1/host'));
   problem.hidden = true;
 }

@@ -19,9 +19,14 @@ export function hostView(complain) {
     const report = (found) =>
       fill(
         result,
-        h('strong', {}, `“${text}” is in ${found.matches} of the three servers’ ${count(found.files, 'file')}. `),
+        h(
+          'strong',
+          {},
+          `“${text}” is in ${found.matches} of the three servers’ ${count(found.files, 'file')}. `,
+        ),
         `The latest change’s bytes are in ${found.ciphertext_matches}.`,
-        found.matches > 0 && ' Short words turn up by chance, and in the servers’ own settings and logs.',
+        found.matches > 0 &&
+          ' Short words turn up by chance, and in the servers’ own settings and logs.',
       );
     call('POST', '/v1/host/search', { text }).then(report, complain);
   }
@@ -37,5 +42,8 @@ export function hostView(complain) {
 
   const finder = h('div.find', {}, word, button('primary', 'Search disks', search));
   const header = h('header', {}, h('h2', {}, icon('lock'), 'What the host sees'));
-  return { element: h('section.host', {}, header, h('div.disk', {}, finder, result, summary, list)), update };
+  return {
+    element: h('section.host', {}, header, h('div.disk', {}, finder, result, summary, list)),
+    update,
+  };
 }

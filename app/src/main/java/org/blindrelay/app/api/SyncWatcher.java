@@ -1,5 +1,8 @@
 package org.blindrelay.app.api;
 
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
@@ -11,16 +14,20 @@ import org.blindrelay.client.SyncState;
 import org.blindrelay.format.Item;
 
 /**
- * Syncs soon after a shipmate's edit is pushed, once a second at most. A push comes from one server
- * and proves nothing, so until the next sync its report would read "on this device only".
+ * Hears the background sync, and keeps its latest warnings for the user to see.
+ *
+ * <p>It also asks for a sync soon after a shipmate's edit is pushed, once a second at most. A push
+ * comes from one server and proves nothing, so until then its report reads "on this device only".
  */
-final class PushConfirmer implements SyncListener {
+final class SyncWatcher implements SyncListener {
+  private static final int MAX_WARNINGS = 10;
   private static final Executor SOON = CompletableFuture.delayedExecutor(1, TimeUnit.SECONDS);
 
   private final Supplier<BackgroundSync> sync;
   private final AtomicBoolean due = new AtomicBoolean();
+  private final Deque<String> warnings = new ArrayDeque<>();
 
-  PushConfirmer(Supplier<BackgroundSync> sync) {
+  SyncWatcher(Supplier<BackgroundSync> sync) {
     this.sync = sync;
   }
 
@@ -29,6 +36,19 @@ final class PushConfirmer implements SyncListener {
     if (due.compareAndSet(false, true)) {
       SOON.execute(this::confirm);
     }
+  }
+
+  @Override
+  public synchronized void warning(String message) {
+    warnings.remove(message);
+    warnings.addLast(message);
+    if (warnings.size() > MAX_WARNINGS) {
+      warnings.removeFirst();
+    }
+  }
+
+  synchronized List<String> warnings() {
+    return List.copyOf(warnings);
   }
 
   private void confirm() {
