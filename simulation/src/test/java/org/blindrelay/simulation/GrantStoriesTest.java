@@ -10,10 +10,13 @@ import static org.blindrelay.simulation.Scenario.Host.HONEST;
 import com.google.protobuf.ByteString;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.Notice;
 import org.blindrelay.reconcile.Wire;
+import org.blindrelay.simulation.machine.Disk;
 import org.blindrelay.wire.Frame;
 import org.blindrelay.wire.Put;
 import org.blindrelay.wire.Refusal;
@@ -72,6 +75,24 @@ class GrantStoriesTest {
 
     quay.loses = (from, frame) -> isPut(frame, space);
     assertThat(quay.upToDate(quay.anna).warnings()).isEmpty();
+  }
+
+  @Test
+  void aRemovedDeviceWithDamagedWorkIsToldSoAndDoesNotTimeOut() {
+    Quay quay = new Quay(HONEST);
+    Hash space = quay.found(quay.anna);
+    quay.upToDate(quay.admin);
+    quay.upToDate(quay.anna);
+    core(quay.admin).remove(space, quay.anna.name);
+    quay.upToDate(quay.admin);
+    Disk disk = quay.anna.image().disk();
+    Set<ByteString> before = new HashSet<>(disk.bodies());
+    quay.edit(quay.anna, space, 1);
+    List.copyOf(disk.bodies()).stream()
+        .filter(body -> !before.contains(body))
+        .forEach(body -> disk.rot(body, Disk.Rot.FAILS_CHECKSUM));
+
+    assertThat(quay.sync(quay.anna).problems()).singleElement().asString().contains("damaged");
   }
 
   @Test

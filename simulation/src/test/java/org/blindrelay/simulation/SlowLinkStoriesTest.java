@@ -52,10 +52,20 @@ class SlowLinkStoriesTest {
   void aNewDeviceTakesSixRoundTrips() {
     Hash space = quay.found(quay.anna);
     quay.edit(quay.admin, space, 100);
-    attach(quay.admin, space, 300_000);
+    attach(quay.admin, space, 900_000);
     quay.upToDate(quay.admin);
 
     assertThat(roundTripsOfASync(quay.anna)).isEqualTo(6);
+  }
+
+  @Test
+  void aSmallFetchNeedsNoFurtherRead() {
+    Hash space = quay.found(quay.anna);
+    syncAll();
+    attach(quay.admin, space, 200_000);
+    quay.upToDate(quay.admin);
+
+    assertThat(roundTripsOfASync(quay.anna)).isEqualTo(4);
   }
 
   @Test

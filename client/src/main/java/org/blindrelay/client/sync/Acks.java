@@ -134,6 +134,14 @@ final class Acks {
     }
   }
 
+  /** The cluster lacks an item that is damaged here. For a removed device that is final. */
+  void unreadable(Entry entry) {
+    if (entry.kind() != Outbox.Kind.CACHE && isRemovedFrom(entry.space())) {
+      String cause = "this device is not a member any more, and its copy of an item is damaged";
+      rejected(entry.space(), cause);
+    }
+  }
+
   /** Reads an item in order to send it, and keeps it for the listener while there is room. */
   @Nullable Item itemToSend(Entry entry) {
     Item item = item(entry);
@@ -215,10 +223,11 @@ final class Acks {
 
   private boolean isRepairable(Entry entry) {
     return (entry.kind() == Outbox.Kind.BUNDLE || entry.kind() == Outbox.Kind.ACCESS)
-        && host.holdings()
-            .access(entry.space())
-            .removalEvidence(host.signer().publicKey())
-            .isEmpty();
+        && !isRemovedFrom(entry.space());
+  }
+
+  private boolean isRemovedFrom(Hash space) {
+    return !host.holdings().access(space).removalEvidence(host.signer().publicKey()).isEmpty();
   }
 
   private Engine engine() {

@@ -187,7 +187,6 @@ public final class ClusterSync {
 
     @Override
     public void late() {
-      rounds.pacing.leaseRanOut();
       troubles.add("the link is too slow: answers come after their leases have run out");
       startPass();
     }

@@ -30,8 +30,8 @@ final class Download {
   private static final int MAX_SPACES_FETCHING = 24;
 
   interface Events {
-    /** Something must be fetched, so this round cannot be the last. */
-    void fetching();
+    /** A request goes out, whose reply may be this large. */
+    void fetching(long bytes);
 
     void done();
   }
@@ -44,7 +44,6 @@ final class Download {
   private final Deque<SpaceDownload> ready = new ArrayDeque<>();
   private int running;
   private int unfinished;
-  private boolean fetched;
 
   /** {@code held} names, by space, new items that the replicas need not send back. */
   Download(
@@ -142,11 +141,8 @@ final class Download {
     }
   }
 
-  void fetching() {
-    if (!fetched) {
-      fetched = true;
-      events.fetching();
-    }
+  void fetching(long bytes) {
+    events.fetching(bytes);
   }
 
   void finished() {

@@ -21,8 +21,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A round with nothing to upload takes read leases. The sync completes only if that round's
  * signed answers named nothing that is not now on disk, and the leases still stand after the fsync.
- * A round gives its leases up as soon as it has to fetch, so no bulk transfer holds one, and no
- * round both holds leases and waits for receipts.
+ * A round gives its leases up as soon as it has more than a little to fetch, so no bulk transfer
+ * holds one, and no round both holds leases and waits for receipts.
  */
 final class Pass implements Download.Events {
   /** Hears how the round ended. */
@@ -33,7 +33,7 @@ final class Pass implements Download.Events {
     /** {@code linger} says whether a third replica's answer is worth a short wait. */
     void completed(Round round, boolean linger);
 
-    /** The answers were all it took, but the leases may have run out. */
+    /** All that the answers named is here, but the leases may have run out. */
     void late();
 
     /** Another round is needed. */
@@ -57,6 +57,7 @@ final class Pass implements Download.Events {
   private final ReadAhead readAhead;
   private final int leaseMillis;
   private long sentAt;
+  private long fetchedBytes;
   private boolean leased;
   private int jobsLeft = 3;
 
@@ -106,8 +107,11 @@ final class Pass implements Download.Events {
   }
 
   @Override
-  public void fetching() {
-    release();
+  public void fetching(long bytes) {
+    fetchedBytes += bytes;
+    if (fetchedBytes > rounds.pacing.leasedFetchBytes()) {
+      release();
+    }
   }
 
   private void release() {
@@ -185,6 +189,7 @@ final class Pass implements Download.Events {
       events.completed(
           round, download.spaces().stream().anyMatch(SpaceDownload::awaitsStaleReplica));
     } else {
+      rounds.pacing.leaseRanOut(fetchedBytes);
       events.late();
     }
   }

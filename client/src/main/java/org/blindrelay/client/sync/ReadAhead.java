@@ -44,8 +44,8 @@ final class ReadAhead implements Download.Events {
   }
 
   @Override
-  public void fetching() {
-    fetching = !stopped;
+  public void fetching(long bytes) {
+    fetching |= !stopped;
   }
 
   @Override

@@ -12,12 +12,14 @@ import java.util.Set;
 import java.util.function.Consumer;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.Notice;
+import org.blindrelay.format.Part;
 import org.blindrelay.format.Topic;
 import org.blindrelay.reconcile.Pull;
 import org.blindrelay.reconcile.Pull.Outcome;
 import org.blindrelay.reconcile.Quorums;
 import org.blindrelay.reconcile.Source;
 import org.blindrelay.reconcile.Vouching.Vote;
+import org.blindrelay.reconcile.Wire;
 import org.blindrelay.store.SpaceStore;
 import org.blindrelay.wire.Ask;
 import org.blindrelay.wire.Frame;
@@ -242,14 +244,14 @@ final class SpaceDownload {
   void pullNext() {
     Heard next = toPull.poll();
     if (next != null) {
-      newPull(next.slot).start(ask.getPlaces(next.slot), next.listing);
+      newPull(next.slot, next.listing).start(ask.getPlaces(next.slot), next.listing);
       return;
     }
     if (hasQuorum && outcomes.contains(Outcome.INCOMPLETE) && !triedThird) {
       triedThird = true;
       List<Integer> others = new ArrayList<>(replicas);
       chosen.forEach(one -> others.remove(replicas.get(one.slot)));
-      newPull(slotOf(others.get(0))).start();
+      newPull(slotOf(others.get(0)), Listing.getDefaultInstance()).start();
       return;
     }
     finished = true;
@@ -260,15 +262,26 @@ final class SpaceDownload {
     download.finished();
   }
 
-  private Pull newPull(int slot) {
+  private Pull newPull(int slot, Listing signed) {
     Source source =
         (Frame.Builder request, Consumer<Frame> replies) -> {
-          download.fetching();
+          download.fetching(replyBytes(request, signed));
           round.calls.ask(request.setNode(replicas.get(slot)), replies);
         };
     pullSlot = slot;
     pull = new Pull(intake, targets.get(slot), source, this::pulled);
     return pull;
+  }
+
+  /** The most that a request brings, or no limit unless it is for what the answer named. */
+  private static long replyBytes(Frame.Builder request, Listing signed) {
+    Set<Hash> items = new HashSet<>(Wire.hashes(request.getGet().getItems()));
+    long bytes = (long) Wire.hashes(request.getGet().getParts()).size() * Part.MAX_BYTES;
+    List<Hash> listed = items.isEmpty() ? List.of() : Wire.hashes(signed.getIds());
+    for (int i = 0; i < listed.size(); i++) {
+      bytes += items.remove(listed.get(i)) ? Integer.toUnsignedLong(signed.getWeights(i)) : 0;
+    }
+    return request.hasGet() && items.isEmpty() ? bytes : Integer.MAX_VALUE;
   }
 
   private void pulled(Pull ended) {

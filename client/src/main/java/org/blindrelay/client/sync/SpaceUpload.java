@@ -131,6 +131,7 @@ final class SpaceUpload {
         plan.add(item, parts);
       } else if (lacking) {
         refusals.add("this device's copy of item " + entry.id() + " is damaged");
+        upload.acks.unreadable(entry);
       }
     }
     lacked.clear();
