@@ -112,7 +112,7 @@ final class Connector implements Link.Listener {
     @Override
     public void mapChanged() {
       candidates = Gateways.inOrder(host);
-      dialled = 0;
+      dialled = candidates.indexOf(gateway) + 1;
       referrals.forget();
       if (candidates.contains(gateway)) {
         onMapChange.run();

@@ -62,6 +62,7 @@ final class SpaceUpload {
   private @Nullable Recheck recheck;
   private boolean offering;
   private boolean sentBodies;
+  private boolean leftOut;
 
   private boolean withheld;
   private boolean finished;
@@ -132,6 +133,8 @@ final class SpaceUpload {
       } else if (lacking) {
         refusals.add("this device's copy of item " + entry.id() + " is damaged");
         upload.acks.unreadable(entry);
+        unacked.remove(entry.id());
+        leftOut = true;
       }
     }
     lacked.clear();
@@ -288,7 +291,7 @@ final class SpaceUpload {
 
   private void awaitReceiptsIfAllSent() {
     if (!offering && open.isEmpty() && plan.isEmpty()) {
-      round.after(upload.receiptWaitMillis, this::giveUp);
+      round.after(unacked.isEmpty() ? 0 : upload.receiptWaitMillis, this::giveUp);
     }
   }
 
@@ -324,7 +327,9 @@ final class SpaceUpload {
           quorum.forEach(one -> byNode.put(one.node, one.receipt));
           upload.acks.acked(entries, byNode);
         });
-    if (unacked.isEmpty()) {
+    if (unacked.isEmpty() && leftOut) {
+      giveUp();
+    } else if (unacked.isEmpty()) {
       finish(true);
     }
   }

@@ -73,6 +73,11 @@ final class Upload {
     return allAcked;
   }
 
+  /** That wait has a limit of its own, which on a slow link is longer than a stall's. */
+  boolean awaitsOnlyReceipts() {
+    return !finished && bytesInFlight == 0;
+  }
+
   long bytesInFlight() {
     return bytesInFlight;
   }
