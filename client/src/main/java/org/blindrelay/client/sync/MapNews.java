@@ -15,6 +15,7 @@ import org.blindrelay.wire.Frame;
  */
 final class MapNews {
   private static final int GATEWAYS_TO_GO_BACK = 4;
+  private static final int DOUBTS_PER_COMPARISON = 16;
 
   /** What the connection must do. */
   interface Events {
@@ -29,7 +30,7 @@ final class MapNews {
   private final Events events;
   private int gatewaysBehind;
   private boolean asking;
-  private boolean doubted;
+  private long doubts;
 
   MapNews(SyncHost host, Events events) {
     this.host = host;
@@ -37,7 +38,7 @@ final class MapNews {
   }
 
   void connected() {
-    doubted = false;
+    doubts = 0;
     asking = false;
   }
 
@@ -56,12 +57,11 @@ final class MapNews {
   }
 
   /**
-   * A signature does not fit the map, which a lying gateway may have left behind. Once on each link
-   * it is compared with the gateway's, at some 100 bytes if they are the same.
+   * A signature does not fit the map, which a lying gateway may have left behind. Now and then it
+   * is compared with the gateway's, at some 100 bytes if they are the same: that reply may lie too.
    */
   void doubt() {
-    if (!doubted) {
-      doubted = true;
+    if (doubts++ % DOUBTS_PER_COMPARISON == 0) {
       ask(host.map().version());
     }
   }
@@ -74,7 +74,7 @@ final class MapNews {
   void updated(Frame frame) {
     ClusterMap known = host.map();
     byte[] update = frame.getMapUpdate().toByteArray();
-    boolean mayGoBack = asking && (doubted || gatewaysBehind >= GATEWAYS_TO_GO_BACK);
+    boolean mayGoBack = asking && (doubts > 0 || gatewaysBehind >= GATEWAYS_TO_GO_BACK);
     asking = false;
     if (frame.getMapVersion() > known.version() || mayGoBack) {
       ClusterMap map;

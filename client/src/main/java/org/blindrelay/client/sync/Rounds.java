@@ -120,7 +120,9 @@ final class Rounds implements Connector.Events {
         millis,
         () -> {
           // Pulses alone stay under a byte a millisecond.
-          if (usefulFrames != frames || upload.awaitsOnlyReceipts() || connector.bytesReceived() - bytes > millis) {
+          if (usefulFrames != frames
+              || upload.awaitsOnlyReceipts()
+              || connector.bytesReceived() - bytes > millis) {
             watchForStall(round, upload);
           } else {
             pacing.stalled();

@@ -301,8 +301,11 @@ final class SpaceUpload {
     if (!receipt.getSpace().equals(Wire.bytes(space))
         || receipt.getEpoch() != quorums.epoch()
         || !receipt.getPlacementList().equals(quorums.signedPlacement())
-        || !map.nodes().get(node).key().signed(digest, receipt.getSignature().toByteArray())) {
-      refusals.add("node " + node + ": its receipt is wrongly signed");
+        || !quorums
+            .node(replicas.indexOf(node))
+            .key()
+            .signed(digest, receipt.getSignature().toByteArray())) {
+      refusals.add(round.wronglySigned(node, "receipt"));
       failed(node);
       return;
     }
