@@ -22,4 +22,16 @@ class ApiExampleTest {
             "tablet-1 wrote \"cracked\"",
             "{\"frame12\":\"pitted and cracked\",\"hours\":5}");
   }
+
+  /** release/check also builds it with Maven, against the published library. */
+  @Test
+  void theExampleProjectRunsOnThePublicApi(@TempDir Path dir) throws IOException {
+    Path source = Checkout.ROOT.resolve("example/src/main/java/org/example/Inspection.java");
+    assertThat(Files.readString(source)).doesNotContainPattern("client\\.[a-z]|core\\(");
+    Path jar = Checkout.ROOT.resolve("cli/target/blindrelay.jar");
+
+    String java = "\"$JAVA_HOME/bin/java\" -Djava.io.tmpdir=. -cp '" + jar + "' '" + source + "'";
+    assertThat(new Shell(dir).ok(java))
+        .contains("survey: {\"frame12\":\"pitted and cracked\"", "4 changes are not saved yet");
+  }
 }

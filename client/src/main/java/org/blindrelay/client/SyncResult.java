@@ -61,7 +61,7 @@ public record SyncResult(
     return asOf != null;
   }
 
-  SyncResult with(List<String> moreWarnings, List<String> notCovered) {
+  SyncResult with(List<String> moreWarnings, long moreBytesReceived, List<String> notCovered) {
     List<String> more = new ArrayList<>(warnings);
     more.addAll(moreWarnings);
     return new SyncResult(
@@ -70,7 +70,7 @@ public record SyncResult(
         changesSent,
         changesReceived,
         bytesSent,
-        bytesReceived,
+        bytesReceived + moreBytesReceived,
         problems,
         more,
         losses,

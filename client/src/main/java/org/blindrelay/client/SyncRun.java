@@ -23,12 +23,14 @@ record SyncRun(Core core, Housekeeper housekeeper, Supplier<Syncer> syncers) {
     for (String name : core.with(parts -> parts.erasure().obeyRemovals())) {
       warnings.add("This device was removed from " + name + ", and erased it as was asked.");
     }
+    Attachments attachments = new Attachments(core, syncers, options.timeout());
     if (result.upToDate() && !options.accessOnly()) {
       core.run(() -> coverage.completed(version));
-      warnings.addAll(new Attachments(core, syncers, options.timeout()).fetchAll(hasTime));
+      warnings.addAll(attachments.fetchAll(hasTime));
     }
     warnings.forEach(options.listener()::warning);
-    return result.with(warnings, core.transact(() -> leftOut(coverage, options)));
+    return result.with(
+        warnings, attachments.bytesReceived(), core.transact(() -> leftOut(coverage, options)));
   }
 
   private List<String> leftOut(Coverage coverage, SyncOptions options) {

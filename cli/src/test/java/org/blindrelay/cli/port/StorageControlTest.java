@@ -173,7 +173,9 @@ class StorageControlTest {
     assertThat(log.isDownloaded("film")).isFalse();
 
     Device ashore = port.restart(tablet);
-    assertThat(sync(ashore).leftOut()).isEmpty();
+    SyncResult unmetered = sync(ashore);
+    assertThat(unmetered.leftOut()).isEmpty();
+    assertThat(unmetered.bytesReceived()).isBetween(3_000_000L, 3_150_000L);
     assertThat(read(ashore.space("satellite").document("log"), "film")).isEqualTo(FILM);
   }
 

@@ -24,6 +24,7 @@ public final class Attachments {
   private final Coverage coverage;
   private final Supplier<Syncer> syncers;
   private final @Nullable Duration timeout;
+  private long bytesReceived;
 
   public Attachments(SyncHost host, Supplier<Syncer> syncers, @Nullable Duration timeout) {
     this.host = host;
@@ -32,9 +33,17 @@ public final class Attachments {
     this.timeout = timeout;
   }
 
+  public long bytesReceived() {
+    return bytesReceived;
+  }
+
+  private void count(long bytes) {
+    bytesReceived += bytes;
+  }
+
   /** Downloads one attachment, on any link. */
   public void fetch(Hash space, List<Hash> roots) {
-    try (PartFetch fetch = new PartFetch(host, syncers.get(), space, timeout)) {
+    try (PartFetch fetch = new PartFetch(host, syncers.get(), space, timeout, this::count)) {
       fetch.fetch(roots, () -> true);
     } catch (FormatException e) {
       throw new BlindrelayException(
@@ -70,7 +79,7 @@ public final class Attachments {
     Hash space = bundles.get(0).space();
     List<Hash> roots = new ArrayList<>();
     bundles.forEach(bare -> roots.addAll(host.transact(() -> roots(bare))));
-    try (PartFetch fetch = new PartFetch(host, syncers.get(), space, timeout)) {
+    try (PartFetch fetch = new PartFetch(host, syncers.get(), space, timeout, this::count)) {
       fetch.fetch(roots, wanted);
       host.transact(() -> settle(bundles));
     } catch (FormatException e) {

@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongConsumer;
 import org.blindrelay.client.sync.Lookups;
 import org.blindrelay.client.sync.SyncHost;
 import org.blindrelay.client.sync.Syncer;
@@ -25,11 +26,18 @@ final class PartFetch implements AutoCloseable {
   private final Syncer syncer;
   private final Hash space;
   private final @Nullable Duration timeout;
+  private final LongConsumer bytesReceived;
   private @Nullable Lookups cluster;
   private boolean progressed;
 
   /** With no timeout, it goes on until a minute passes without a part. */
-  PartFetch(SyncHost host, Syncer syncer, Hash space, @Nullable Duration timeout) {
+  PartFetch(
+      SyncHost host,
+      Syncer syncer,
+      Hash space,
+      @Nullable Duration timeout,
+      LongConsumer bytesReceived) {
+    this.bytesReceived = bytesReceived;
     this.host = host;
     this.syncer = syncer;
     this.space = space;
@@ -84,6 +92,7 @@ final class PartFetch implements AutoCloseable {
   public void close() {
     if (cluster != null) {
       cluster.close();
+      bytesReceived.accept(cluster.bytesReceived());
       cluster = null;
     }
   }

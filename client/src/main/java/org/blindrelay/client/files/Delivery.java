@@ -44,6 +44,7 @@ public final class Delivery {
   private final BitSet partsStored = new BitSet();
   private ClusterMap map;
   private long countedFrom = System.nanoTime();
+  private long writtenVersion;
   private long changes;
 
   /** With no timeout, it gives up after a minute without progress. */
@@ -59,7 +60,6 @@ public final class Delivery {
       throw new BlindrelayException(
           file + " holds receipts. Take it back to the device, and run 'file read' there.");
     }
-    adopt(map);
     BitSet delivered = new BitSet();
     int node = ThreadLocalRandom.current().nextInt(map.nodes().size());
     for (int trips = 0, refused = 0; refused < REFUSED_TRIPS_TO_GIVE_UP; trips++) {
@@ -78,11 +78,13 @@ public final class Delivery {
         troubles.add("node " + node + ": " + e.getMessage());
       }
       if (millisLeft() <= PAUSE_MILLIS) {
-        troubles.add("the delivery ran out of time");
+        troubles.add(
+            "the delivery ran out of time; try again, with the host's current cluster.json");
         break;
       }
       LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(PAUSE_MILLIS));
     }
+    writeMap();
     return new FileResult(FileResult.Kind.RECEIPTS, changes, List.copyOf(troubles));
   }
 
@@ -95,12 +97,15 @@ public final class Delivery {
     ClusterMap newer = MapCodec.apply(map, update.getMapUpdate().toByteArray());
     map.checkVouchesFor(newer);
     FormatException.check(newer.version() > map.version(), "its cluster map is older");
-    adopt(newer);
+    map = newer;
   }
 
-  private void adopt(ClusterMap newer) {
-    map = newer;
-    out.accept(Frame.newBuilder().setMapUpdate(Wire.bytes(MapCodec.encode(newer))).build());
+  /** Only a map that receipts were signed under, since a device may refuse an outdated one. */
+  private void writeMap() {
+    if (writtenVersion != map.version()) {
+      writtenVersion = map.version();
+      out.accept(Frame.newBuilder().setMapUpdate(Wire.bytes(MapCodec.encode(map))).build());
+    }
   }
 
   void storedParts(int number) {
@@ -118,6 +123,7 @@ public final class Delivery {
   }
 
   void keep(Map<Integer, Receipt> quorum) {
+    writeMap();
     quorum.forEach(
         (node, receipt) ->
             out.accept(Frame.newBuilder().setNode(node).setReceipt(receipt).build()));
