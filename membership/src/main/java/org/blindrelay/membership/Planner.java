@@ -13,7 +13,6 @@ import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Says where each partition should be, given where it is. The result is a function of the input,
@@ -33,13 +32,18 @@ public final class Planner {
    */
   public record Site(String zone, boolean open) {}
 
-  /** So many partitions of a triple are to swap one node for another. */
-  private record Run(List<Integer> triple, int from, int to, int count, int newTriples) {
-    boolean beats(@Nullable Run other) {
-      return other == null
-          || (newTriples != other.newTriples ? newTriples < other.newTriples : count > other.count);
-    }
-  }
+  /**
+   * So many partitions of a triple are to swap one node for another.
+   *
+   * @param givers how many of the triple have some to spare. If all do, later runs can take the
+   *     same partitions from the other two, and so merge the triples that this one makes.
+   */
+  private record Run(List<Integer> triple, int from, int to, int count, int newTriples, int givers) {}
+
+  private static final Comparator<Run> BEST_FIRST =
+      Comparator.comparingInt(Run::newTriples)
+          .thenComparingInt(run -> -run.givers)
+          .thenComparingInt(run -> -run.count);
 
   private final List<Site> sites;
   private final int[] zone;
@@ -154,8 +158,8 @@ public final class Planner {
         }
         if (count > 0 && fits(zone, triple, from, to)) {
           int added = groups.containsKey(swap(triple, from, to)) ? 0 : 1;
-          Run run = new Run(triple, from, to, count, count == size ? added - 1 : added);
-          best = run.beats(best) ? run : best;
+          Run run = new Run(triple, from, to, count, count == size ? added - 1 : added, givers(triple));
+          best = best == null || BEST_FIRST.compare(run, best) < 0 ? run : best;
         }
       }
     }
@@ -163,6 +167,10 @@ public final class Planner {
       move(best);
     }
     return best != null;
+  }
+
+  private int givers(List<Integer> triple) {
+    return (int) triple.stream().filter(node -> load[node] > quota[node]).count();
   }
 
   private void move(Run run) {
