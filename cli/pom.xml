@@ -118,6 +118,18 @@
                     <exclude>librocksdbjni-win64*</exclude>
                   </excludes>
                 </filter>
+                <!-- Ratis speaks over our own links, so its gRPC and most of its Netty stay out. -->
+                <filter>
+                  <artifact>org.apache.ratis:ratis-thirdparty-misc</artifact>
+                  <excludes>
+                    <exclude>org/apache/ratis/thirdparty/io/grpc/**</exclude>
+                    <exclude>org/apache/ratis/thirdparty/io/netty/channel/**</exclude>
+                    <exclude>org/apache/ratis/thirdparty/io/netty/handler/**</exclude>
+                    <exclude>org/apache/ratis/thirdparty/io/netty/resolver/**</exclude>
+                    <exclude>META-INF/native*/**</exclude>
+                    <exclude>META-INF/services/**</exclude>
+                  </excludes>
+                </filter>
               </filters>
               <transformers>
                 <transformer implementation="org.apache.maven.plugins.shade.resource.ServicesResourceTransformer"/>

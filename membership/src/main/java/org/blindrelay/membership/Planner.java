@@ -38,7 +38,8 @@ public final class Planner {
    * @param givers how many of the triple have some to spare. If all do, later runs can take the
    *     same partitions from the other two, and so merge the triples that this one makes.
    */
-  private record Run(List<Integer> triple, int from, int to, int count, int newTriples, int givers) {}
+  private record Run(
+      List<Integer> triple, int from, int to, int count, int newTriples, int givers) {}
 
   private static final Comparator<Run> BEST_FIRST =
       Comparator.comparingInt(Run::newTriples)
@@ -158,7 +159,8 @@ public final class Planner {
         }
         if (count > 0 && fits(zone, triple, from, to)) {
           int added = groups.containsKey(swap(triple, from, to)) ? 0 : 1;
-          Run run = new Run(triple, from, to, count, count == size ? added - 1 : added, givers(triple));
+          Run run =
+              new Run(triple, from, to, count, count == size ? added - 1 : added, givers(triple));
           best = best == null || BEST_FIRST.compare(run, best) < 0 ? run : best;
         }
       }

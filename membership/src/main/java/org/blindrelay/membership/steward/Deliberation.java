@@ -36,14 +36,19 @@ final class Deliberation {
   /** How long an order keeps a voter at work. The operator repeats it until it is decided. */
   private static final long ORDER_MILLIS = 10_000;
 
+  /** How long a dead node may still seem to answer: one survey of a large cluster, and its wait. */
+  private static final long STALE_MILLIS = 10_000;
+
+  private record Excuse(long since, long until) {}
+
   private final Loop loop;
   private final Knowledge knowledge;
   private final Voter voter;
   private final Watch watch;
   private final Controller controller = new Controller();
 
-  /** Until when each node counts as declared lost, by an order that cannot be decided otherwise. */
-  private final Map<Integer, Long> excusedUntil = new HashMap<>();
+  /** The nodes that count as lost already, since that may not be decided without doing so. */
+  private final Map<Integer, Excuse> excuses = new HashMap<>();
 
   private Loop.@Nullable Timer timer;
   private long surveyedAt;
@@ -90,10 +95,20 @@ final class Deliberation {
       watch.survey();
     }
     orderedUntil = loop.nowMillis() + ORDER_MILLIS;
-    order.getLoseList().forEach(node -> excusedUntil.put(node, orderedUntil));
+    boolean justDied = false;
+    for (int node : order.getLoseList()) {
+      Excuse earlier = excuses.get(node);
+      long since = earlier == null ? loop.nowMillis() : earlier.since;
+      excuses.put(node, new Excuse(since, orderedUntil));
+      justDied |= watch.census().answers(node) && loop.nowMillis() - since < STALE_MILLIS;
+    }
     if (sitting == null || lead == null) {
       voter.tick(true, excused());
       reply.accept(Calls.failure(voter.isSure() ? "it does not lead" : "it has not yet returned"));
+      return;
+    }
+    if (justDied) {
+      reply.accept(Calls.failure("it is checking that the lost node is silent"));
       return;
     }
     try {
@@ -115,6 +130,7 @@ final class Deliberation {
       return;
     }
     long now = loop.nowMillis();
+    excuses.values().removeIf(excuse -> excuse.until <= now);
     boolean changed = charter.version() != consideredVersion;
     if (changed) {
       consideredVersion = charter.version();
@@ -168,9 +184,8 @@ final class Deliberation {
 
   private Set<Integer> excused() {
     Charter charter = knowledge.charter();
-    long now = loop.nowMillis();
     return charter.voters().stream()
-        .filter(node -> charter.map().isGone(node) || excusedUntil.getOrDefault(node, now) > now)
+        .filter(node -> charter.map().isGone(node) || excuses.containsKey(node))
         .collect(Collectors.toSet());
   }
 }

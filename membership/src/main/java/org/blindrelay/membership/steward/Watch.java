@@ -1,9 +1,11 @@
 package org.blindrelay.membership.steward;
 
+import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.Set;
 import org.blindrelay.format.ClusterMap;
 import org.blindrelay.membership.Census;
@@ -18,6 +20,10 @@ import org.blindrelay.wire.control.Note;
 /** Surveys the nodes for a voter or an operator. Each question also spreads the newer charter. */
 public final class Watch {
   private static final long ANSWER_MILLIS = 3000;
+
+  /** A thousand handshakes at once would not end in time, and sound nodes would seem silent. */
+  private static final int MAX_OPEN_QUESTIONS = 64;
+
   private static final List<Phase> PHASES = List.of(Phase.values());
 
   private final Loop loop;
@@ -27,6 +33,7 @@ public final class Watch {
   private final Census census = new Census();
   private final Map<Integer, Note> replies = new HashMap<>();
   private final Set<Integer> asking = new HashSet<>();
+  private final Queue<Integer> queued = new ArrayDeque<>();
 
   public Watch(Loop loop, Calls calls, Knowledge knowledge, Runnable onReply) {
     this.loop = loop;
@@ -68,15 +75,17 @@ public final class Watch {
     for (int node = 0; node < map.nodes().size(); node++) {
       if (map.isGone(node)) {
         census.missed(node, loop.nowMillis());
-      } else {
-        ask(node);
+      } else if (asking.add(node)) {
+        queued.add(node);
       }
     }
+    askNext();
   }
 
-  public void ask(int node) {
-    long now = loop.nowMillis();
-    if (asking.add(node)) {
+  private void askNext() {
+    while (!queued.isEmpty() && asking.size() - queued.size() < MAX_OPEN_QUESTIONS) {
+      int node = queued.remove();
+      long now = loop.nowMillis();
       Note.Builder question = Note.newBuilder().setSurvey(true);
       calls.call(node, question, ANSWER_MILLIS, reply -> heard(node, now, reply));
     }
@@ -90,6 +99,7 @@ public final class Watch {
     } else {
       census.missed(node, askedMillis);
     }
+    askNext();
     onReply.run();
   }
 
