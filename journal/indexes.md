@@ -39,7 +39,7 @@ search-as-you-type starts with one letter; both missed the goal by far. FTS5's p
 the second, and were not tried. It would also have replaced the SQLite driver with a fork, needed its own
 encoding for exact numbers, and been a second file to keep in step with crashes, backups and erasure.
 
-What ours costs is about 400 lines of tree, and the room. Most of that is each document's entry, which
+What ours costs is about 500 lines of tree and postings, and the room. Most of that is each document's entry, which
 holds its terms and a copy of its value. The copy saves opening 50 bundles for a page. The terms could be
 worked out again from it, but a newer Unicode might split the text differently and leave postings behind.
 
