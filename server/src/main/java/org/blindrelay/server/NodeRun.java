@@ -30,8 +30,8 @@ final class NodeRun {
     loops = new Loops(onFailure);
     gateway = loops.share(network);
     List<Loop> shards =
-        IntStream.range(0, Boolean.getBoolean("one") ? 1 : Math.min(MAX_SHARDS, Runtime.getRuntime().availableProcessors()))
-            .mapToObj(i -> Boolean.getBoolean("one") ? gateway : loops.add("shard-" + i))
+        IntStream.range(0, Math.min(MAX_SHARDS, Runtime.getRuntime().availableProcessors()))
+            .mapToObj(i -> loops.add("shard-" + i))
             .toList();
     Dialer tracked = (address, pin, listener) -> dialer.dial(address, pin, links.track(listener));
     try {
