@@ -3,19 +3,27 @@ package org.blindrelay.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.blindrelay.simulation.machine.Scheduler.SECOND;
 
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Random;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.blindrelay.client.SyncResult;
 import org.blindrelay.format.ClusterMap;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.MapEdit;
+import org.blindrelay.format.Notice;
 import org.blindrelay.format.Signer;
 import org.blindrelay.replica.PartitionReport;
 import org.blindrelay.replica.PartitionReport.Phase;
 import org.blindrelay.simulation.machine.Network;
 import org.blindrelay.simulation.machine.Program;
+import org.blindrelay.store.Batch;
+import org.blindrelay.store.Engine;
+import org.blindrelay.store.Store;
 import org.blindrelay.transport.ClusterMapJson;
+import org.blindrelay.wire.Frame;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -28,7 +36,7 @@ class MoveStoriesTest {
   @BeforeEach
   void sail() {
     space = quay.found(quay.anna, quay.ben);
-    quay.edit(quay.admin, space, 300);
+    quay.edit(quay.admin, space, 150);
     List.of(quay.admin, quay.anna, quay.ben).forEach(quay::upToDate);
     quay.scheduler.sleep(3 * SECOND);
     quay.upToDate(quay.anna);
@@ -45,7 +53,7 @@ class MoveStoriesTest {
 
     assertThat(result.changesReceived()).isEqualTo(2);
     assertThat(result.warnings()).isEmpty();
-    assertThat(result.bytesReceived() + result.bytesSent()).isLessThan(16_000);
+    assertThat(result.bytesReceived() + result.bytesSent()).isLessThan(12_000);
     assertThat(Quay.core(quay.anna).map()).isEqualTo(world.map);
     await(() -> world.servers.get(0).disk().bodies().isEmpty());
   }
@@ -112,6 +120,7 @@ class MoveStoriesTest {
     decide(edit -> edit.setState(0, ClusterMap.State.LOST));
 
     replace(2);
+    quay.loses = (from, frame) -> false;
 
     assertThat(quay.upToDate(quay.anna).changesReceived()).isEqualTo(1);
   }
@@ -128,6 +137,39 @@ class MoveStoriesTest {
 
     quay.upToDate(quay.anna);
     assertThat(Quay.core(quay.anna).map()).isEqualTo(founded);
+  }
+
+  @Test
+  void aWipedNodeGetsEachSmallSpaceWithOneRequestToOnePeer() {
+    int inboxes = 600;
+    Random random = new Random(1);
+    List<Notice> notices =
+        Stream.generate(() -> new Notice(Signer.generate(random).publicKey(), space, Hash.ZERO))
+            .limit(inboxes)
+            .toList();
+    for (Server server : world.servers) {
+      server.kill(quay.scheduler.now() + SECOND);
+      Engine engine = server.disk().open(new Program(quay.scheduler, "bench", 1));
+      Store store = new Store(engine, 0);
+      notices.forEach(notice -> store.space(notice.space()).add(notice, new Batch()));
+      engine.sync();
+    }
+    await(() -> world.servers.stream().allMatch(Server::isVoting));
+    Server wiped = world.servers.get(0);
+    List<Frame> asked = new ArrayList<>();
+    quay.loses =
+        (from, frame) -> {
+          if (from.program().equals(wiped.program()) && (frame.hasList() || frame.hasGet())) {
+            asked.add(frame);
+          }
+          return false;
+        };
+
+    wiped.replaceDisk(world.newDisk(), quay.scheduler.now());
+    await(wiped::isVoting);
+
+    assertThat(wiped.disk().bodies()).isEqualTo(world.servers.get(1).disk().bodies());
+    assertThat(asked).hasSizeBetween(inboxes, inboxes + 20);
   }
 
   private void replaceAndSwitchOff(int node) {

@@ -10,6 +10,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class SimulationTest {
   private static final int SEEDS = 600;
+  private static final int SEEDS_WITH_MOVES = 60;
 
   @Test
   void promisesHoldAndEveryKindOfFaultOccurs() {
@@ -63,6 +64,32 @@ class SimulationTest {
             "lie: receipts for a dropped upload");
   }
 
+  @Test
+  void promisesHoldWhilePartitionsMove() {
+    Sweep sweep = new Sweep(5, failed -> {});
+    int threads = Math.min(4, Runtime.getRuntime().availableProcessors());
+    sweep.run(Scenario.FIRST_SEED_WITH_MOVES, SEEDS_WITH_MOVES, threads);
+
+    assertThat(sweep.failures())
+        .as("replay one with: simulation/run trace SEED")
+        .map(failed -> "seed " + failed.seed() + ": " + failed.violation())
+        .isEmpty();
+    assertThat(sweep.counts().get("move finished")).isGreaterThan(2L * SEEDS_WITH_MOVES);
+    assertThat(sweep.counts())
+        .containsKeys(
+            "move called off",
+            "node added",
+            "node retired",
+            "node declared lost",
+            "node's keys rotated",
+            "server dies for good",
+            "server disk wiped",
+            "server disk rolled back",
+            "map authority down",
+            "calm with the authority down",
+            "tablet has an old map");
+  }
+
   /** In these, an old process and a lagging replica once set off a false warning of loss. */
   @ParameterizedTest
   @ValueSource(longs = {21730, 54418, 65693, 67386, 89673})
@@ -71,7 +98,8 @@ class SimulationTest {
   }
 
   @ParameterizedTest
-  @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15, 16, 17, 18, 19, 20})
+  @ValueSource(
+      longs = {1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15, 16, 17, 18, 100000000, 100000001})
   void aSeedReplaysExactly(long seed) {
     List<String> first = new ArrayList<>();
     List<String> second = new ArrayList<>();

@@ -1,0 +1,55 @@
+package org.blindrelay.chaos.cases;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.blindrelay.chaos.cases.Vessel.sync;
+
+import java.nio.file.Path;
+import java.util.List;
+import org.blindrelay.client.Device;
+import org.blindrelay.client.SyncResult;
+import org.blindrelay.server.Administration;
+import org.blindrelay.server.Operator;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A node is replaced while a tablet is at sea. */
+class ReplacedNodeTest {
+  private static final int HISTORY_BUNDLES = 200;
+
+  @Test
+  void theNextSyncLearnsTheMapAndMovesOnlyWhatIsNew(@TempDir Path dir) {
+    try (Harbour harbour = new Harbour(dir);
+        Vessel vessel = harbour.newVessel();
+        Operator operator = new Operator(dir.resolve("cluster"))) {
+      Device ashore = vessel.board("ashore");
+      for (int bundle = 0; bundle < HISTORY_BUNDLES; bundle++) {
+        vessel.report(ashore).edit(tx -> tx.set("/note", "x".repeat(500)));
+        ashore.core().seal();
+      }
+      sync(ashore);
+      Device atSea = vessel.hire("at-sea");
+      assertThat(sync(atSea).bytesReceived()).isGreaterThan(100_000);
+
+      Administration administration = new Administration(operator, line -> {}, Harbour.PATIENCE);
+      administration.add(vessel.cluster.spareHosts(1), List.of(0));
+      vessel.cluster.refresh();
+      vessel.cluster.start(3);
+      administration.awaitEmpty(List.of(0));
+      vessel.cluster.kill(0);
+      vessel.cluster.kill(1); // From here on, every quorum has the new node in it.
+      vessel.countOne(ashore);
+      sync(ashore);
+      vessel.countOne(atSea);
+
+      SyncResult result = sync(atSea);
+
+      assertThat(vessel.count(atSea)).isEqualTo(2);
+      assertThat(result.warnings()).isEmpty();
+      assertThat(result.changesReceived()).isEqualTo(1);
+      assertThat(result.bytesSent() + result.bytesReceived()).isLessThan(20_000);
+      atSea.close();
+      assertThat(vessel.open("at-sea").core().map().partitions())
+          .allMatch(partition -> partition.replicas().contains(3));
+    }
+  }
+}
