@@ -14,6 +14,9 @@ import org.blindrelay.format.ClusterMap.State;
  * safe for, and each throws {@link FormatException} where it does not apply.
  */
 public final class MapEdit {
+  /** A whole map travels in one frame, and needs room for moves. */
+  private static final int MAX_BYTES_TO_GROW = 768 * 1024;
+
   private final ClusterMap base;
   private final long version;
   private final List<Node> nodes;
@@ -91,6 +94,9 @@ public final class MapEdit {
     ClusterMap next =
         new ClusterMap(base.cluster(), version, List.copyOf(nodes), List.copyOf(partitions), seeds);
     base.checkVouchesFor(next);
+    check(
+        nodes.size() == base.nodes().size() || MapCodec.encode(next).length <= MAX_BYTES_TO_GROW,
+        "the cluster map has reached 768 KiB, and can take no more nodes");
     return next;
   }
 

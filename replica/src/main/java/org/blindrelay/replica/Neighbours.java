@@ -16,6 +16,8 @@ import org.blindrelay.wire.Frame;
  */
 final class Neighbours {
   private static final int CHECK_MILLIS = 1000;
+  private static final int CHECKS_BEFORE_ASKING = 2;
+  private static final int MAX_CHECKS_BETWEEN_ASKS = 16;
 
   final Peers peers;
   final MapFollower news;
@@ -27,6 +29,8 @@ final class Neighbours {
   private final BiConsumer<Integer, Frame> forDevice;
   private boolean started;
   private boolean checking;
+  private long checks;
+  private long askAtCheck;
 
   Neighbours(
       Node.Config config,
@@ -84,6 +88,8 @@ final class Neighbours {
 
   private void seat(ClusterMap map) {
     shards.adopt(map);
+    checks = 0;
+    askAtCheck = CHECKS_BEFORE_ASKING;
     checkLater();
   }
 
@@ -99,9 +105,12 @@ final class Neighbours {
     checking = false;
     List<PartitionReport> reports = shards.standing.reports();
     departures.ask(reports);
-    // Those whom it waits for may be named only by an old map.
-    if (reports.stream().anyMatch(one -> one.phase() == ANNOUNCING || one.phase() == LEAVING)) {
-      news.askAround();
+    if (++checks == askAtCheck) {
+      askAtCheck += Math.min(checks, MAX_CHECKS_BETWEEN_ASKS);
+      // Those whom it waits for may be named only by an old map.
+      if (reports.stream().anyMatch(one -> one.phase() == ANNOUNCING || one.phase() == LEAVING)) {
+        news.askAround();
+      }
     }
     if (!shards.isSettled()) {
       checkLater();
