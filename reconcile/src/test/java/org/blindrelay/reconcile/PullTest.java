@@ -16,6 +16,7 @@ import org.blindrelay.format.Item;
 import org.blindrelay.format.Notice;
 import org.blindrelay.format.PublicKey;
 import org.blindrelay.store.Batch;
+import org.blindrelay.store.Cursor;
 import org.blindrelay.store.MemoryEngine;
 import org.blindrelay.store.Store;
 import org.blindrelay.wire.Frame;
@@ -122,6 +123,19 @@ class PullTest {
     assertThat(bytes).isLessThan(600);
     pull();
     assertThat(requests).isEqualTo(1);
+  }
+
+  @Test
+  void aLongLogThatIsAllHereAlreadyIsPassedOverByItsRoot() {
+    add(source, 0, 10_000);
+    add(reader, 5000, 10_000);
+    add(reader, 0, 5000);
+    reader.store().space(SPACE).saveCursor(OWNER, Cursor.START);
+
+    assertThat(pull()).isEqualTo(Pull.Outcome.COMPLETE);
+    assertThat(requests).isEqualTo(1);
+    assertThat(reader.store().space(SPACE).cursor(OWNER))
+        .isEqualTo(source.store().space(SPACE).end());
   }
 
   @Test

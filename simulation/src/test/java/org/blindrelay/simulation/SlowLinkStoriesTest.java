@@ -131,6 +131,22 @@ class SlowLinkStoriesTest {
         .anyMatch(frame -> frame.getPut().getPartsCount() > 0);
   }
 
+  @Test
+  void aSubscriberGetsOnePushForAnEditThatThreeReplicasStore() {
+    Hash space = quay.found(quay.anna, quay.ben);
+    syncAll();
+    Uplink.subscribe(quay.ben.run());
+    quay.upToDate(quay.ben);
+    List<Frame> pushes = new ArrayList<>();
+    quay.loses =
+        (from, frame) -> sends(quay.ben, from.other()) && frame.hasPush() && !pushes.add(frame);
+
+    quay.edit(quay.anna, space, 1);
+    quay.upToDate(quay.anna);
+
+    assertThat(pushes).hasSize(1);
+  }
+
   private void syncAll() {
     quay.world.tablets.forEach(quay::upToDate);
   }

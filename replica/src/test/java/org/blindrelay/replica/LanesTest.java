@@ -1,0 +1,84 @@
+package org.blindrelay.replica;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import org.blindrelay.reconcile.Loop;
+import org.blindrelay.store.Batch;
+import org.blindrelay.store.Engine;
+import org.blindrelay.store.MemoryEngine;
+import org.blindrelay.wire.Frame;
+import org.blindrelay.wire.Put;
+import org.junit.jupiter.api.Test;
+
+class LanesTest {
+  private static final Frame BULK = Frame.newBuilder().setPut(Put.getDefaultInstance()).build();
+  private static final Frame LIVE =
+      Frame.newBuilder().setPut(Put.newBuilder().setAlone(true)).build();
+
+  private final Deque<Runnable> tasks = new ArrayDeque<>();
+  private final List<String> replies = new ArrayList<>();
+  private final Loop loop = new StoppedClock();
+  private final GroupCommit disk = new GroupCommit(new MemoryEngine(), loop);
+  private final Lanes lanes = new Lanes(loop, disk);
+
+  private final class StoppedClock implements Loop {
+    @Override
+    public void execute(Runnable task) {
+      tasks.add(task);
+    }
+
+    @Override
+    public Timer after(long delayMillis, Runnable task) {
+      tasks.add(task);
+      return () -> tasks.remove(task);
+    }
+
+    @Override
+    public long nowMillis() {
+      return 0;
+    }
+  }
+
+  @Test
+  void aLiveEditIsDurableBeforeTheBulkThatWasQueuedAheadOfItIsHandled() {
+    offer(BULK, "first");
+    offer(BULK, "second");
+    offer(LIVE, "live");
+
+    tasks.remove().run();
+    assertThat(replies).containsExactly("live");
+    runAll();
+    assertThat(replies).containsExactly("live", "first", "second");
+  }
+
+  @Test
+  void aFloodOfSmallRequestsDoesNotStarveTheBulk() {
+    offer(BULK, "bulk");
+    for (int i = 0; i < 1000; i++) {
+      offer(LIVE, "live");
+    }
+
+    runAll();
+    assertThat(replies).hasSize(1001);
+    assertThat(replies.indexOf("bulk")).isLessThan(100);
+  }
+
+  private void offer(Frame frame, String reply) {
+    Runnable write =
+        () -> {
+          disk.write(new Batch().put(Engine.Table.INDEX, new byte[1], new byte[1]));
+          disk.whenDurable(() -> replies.add(reply));
+        };
+    assertThat(lanes.offer(frame, write)).isTrue();
+  }
+
+  private void runAll() {
+    while (!tasks.isEmpty()) {
+      tasks.remove().run();
+    }
+  }
+}
