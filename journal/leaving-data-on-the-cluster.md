@@ -16,8 +16,8 @@ Two hazards turned up while reading the code that assumes a whole space:
 - A removal keeps only the bundles that the remover holds. On a freed space it would have held every
   edit that the removed device ever made. It is now refused until the space is back.
 - A running pull decides what to skip, and saves its cursor later. Freeing in between would leave the
-  cursor past deleted items, and "up to date" without them. Every sync's loop now checks a version at the
-  start of each turn under the lock, and starts again or fails.
+  cursor past deleted items, with only the comparison of the logs' lengths to notice. Every sync's loop now
+  checks a version at the start of each turn under the lock, and starts again or fails.
 
 SQLite does not shrink by itself. `VACUUM` copies all that remains, so new stores use incremental
 vacuum, and old ones are converted at their first freeing. Freeing a space with 100 MB of attachments

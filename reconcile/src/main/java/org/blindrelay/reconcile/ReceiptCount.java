@@ -3,6 +3,7 @@ package org.blindrelay.reconcile;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -10,6 +11,7 @@ import java.util.function.Predicate;
 import org.blindrelay.format.ClusterMap;
 import org.blindrelay.format.FormatException;
 import org.blindrelay.format.Hash;
+import org.blindrelay.format.PublicKey;
 import org.blindrelay.reconcile.Vouching.Vote;
 import org.blindrelay.wire.Receipt;
 
@@ -20,15 +22,19 @@ public final class ReceiptCount {
 
   private record Signed(int node, Vote vote, Receipt receipt) {}
 
-  private final ClusterMap map;
+  private final PublicKey cluster;
   private final Hash space;
   private final Quorums quorums;
   private final Map<Hash, List<Signed>> signers = new HashMap<>();
 
   public ReceiptCount(ClusterMap map, Hash space) {
-    this.map = map;
+    this(map.cluster(), new Quorums(map, map.partitionNumber(space)), space);
+  }
+
+  public ReceiptCount(PublicKey cluster, Quorums quorums, Hash space) {
+    this.cluster = cluster;
     this.space = space;
-    this.quorums = new Quorums(map, map.partitionNumber(space));
+    this.quorums = quorums;
   }
 
   /**
@@ -37,7 +43,7 @@ public final class ReceiptCount {
    */
   public List<Ack> add(int node, Receipt receipt, Predicate<Hash> awaited) {
     int slot = quorums.members().indexOf(node);
-    Hash digest = Vouching.receiptDigest(map.cluster(), receipt);
+    Hash digest = Vouching.receiptDigest(cluster, receipt);
     FormatException.check(
         slot >= 0
             && receipt.getSpace().equals(Wire.bytes(space))
@@ -47,7 +53,7 @@ public final class ReceiptCount {
         "its receipt is wrongly signed");
     Signed signed = new Signed(node, new Vote(slot, receipt.getIncarnationsList()), receipt);
     Map<List<Signed>, List<Hash>> matches = new LinkedHashMap<>();
-    for (Hash id : Wire.hashes(receipt.getIds())) {
+    for (Hash id : new LinkedHashSet<>(Wire.hashes(receipt.getIds()))) {
       if (awaited.test(id)) {
         List<Signed> sofar = signers.computeIfAbsent(id, unused -> new ArrayList<>());
         sofar.add(signed);

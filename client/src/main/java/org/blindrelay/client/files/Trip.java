@@ -138,9 +138,12 @@ final class Trip {
 
     void heard(Frame reply) {
       int slot = quorums.members().indexOf(reply.getNode());
-      Stored stored = reply.getStored();
+      Stored stored = reply.hasReceipt() ? reply.getReceipt().getStored() : reply.getStored();
       if (reply.hasReceipt()) {
         receipt(reply);
+      }
+      if (!open.containsKey((long) number)) {
+        return;
       } else if (reply.hasRefusal()) {
         Refusal.Reason reason = reply.getRefusal().getReason();
         check(reason != Refusal.Reason.WRONG_EPOCH, Wire.detail(reply.getRefusal()));
@@ -155,7 +158,10 @@ final class Trip {
 
     private void receipt(Frame reply) {
       for (ReceiptCount.Ack ack :
-          receipts.add(reply.getNode(), reply.getReceipt(), unacked::containsKey)) {
+          receipts.add(
+              reply.getNode(),
+              reply.getReceipt().toBuilder().clearStored().build(),
+              unacked::containsKey)) {
         ack.items().forEach(id -> delivery.acked(unacked.remove(id)));
         delivery.keep(ack.receipts());
         if (unacked.isEmpty()) {

@@ -11,17 +11,15 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.blindrelay.client.sync.Outbox.Entry;
 import org.blindrelay.format.Bundle;
-import org.blindrelay.format.ClusterMap;
 import org.blindrelay.format.FormatException;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.Item;
 import org.blindrelay.reconcile.Holdings;
 import org.blindrelay.reconcile.Quorums;
-import org.blindrelay.reconcile.Vouching;
+import org.blindrelay.reconcile.ReceiptCount;
 import org.blindrelay.reconcile.Vouching.Vote;
 import org.blindrelay.reconcile.Wire;
 import org.blindrelay.store.SpaceStore;
@@ -40,8 +38,6 @@ import org.jspecify.annotations.Nullable;
 final class SpaceUpload {
   private static final int MAX_IDS_PER_OFFER = 2048;
 
-  private record Signed(int node, Vote vote, Receipt receipt) {}
-
   private final Upload upload;
   private final Round round;
   private final Holdings holdings;
@@ -50,7 +46,7 @@ final class SpaceUpload {
   private final Quorums quorums;
   private final List<Integer> replicas;
   private final Map<Hash, Entry> unacked = new LinkedHashMap<>();
-  private final Map<Hash, List<Signed>> receipts = new HashMap<>();
+  private final ReceiptCount receipts;
   private final Deque<Put.Builder> offers = new ArrayDeque<>();
   private final Set<Hash> lacked = new LinkedHashSet<>();
   private final List<Sent> open = new ArrayList<>();
@@ -74,6 +70,7 @@ final class SpaceUpload {
     this.space = entries.get(0).space();
     this.inbox = inbox;
     this.quorums = round.quorums(space);
+    this.receipts = new ReceiptCount(round.host.map().cluster(), quorums, space);
     this.replicas = quorums.members();
     this.plan = new PutPlan(holdings, space);
     SpaceStore stored = holdings.store().space(space);
@@ -296,40 +293,19 @@ final class SpaceUpload {
   }
 
   private void receipt(int node, Receipt receipt) {
-    ClusterMap map = round.host.map();
-    Hash digest = Vouching.receiptDigest(map.cluster(), receipt);
-    if (!receipt.getSpace().equals(Wire.bytes(space))
-        || receipt.getEpoch() != quorums.epoch()
-        || !receipt.getPlacementList().equals(quorums.signedPlacement())
-        || !quorums
-            .node(replicas.indexOf(node))
-            .key()
-            .signed(digest, receipt.getSignature().toByteArray())) {
+    List<ReceiptCount.Ack> acks;
+    try {
+      acks = receipts.add(node, receipt, unacked::containsKey);
+    } catch (FormatException e) {
       refusals.add(round.wronglySigned(node, "receipt"));
       failed(node);
       return;
     }
-    Signed signed =
-        new Signed(node, new Vote(replicas.indexOf(node), receipt.getIncarnationsList()), receipt);
-    Map<List<Signed>, List<Entry>> matches = new LinkedHashMap<>();
-    for (Hash id : Wire.hashes(receipt.getIds())) {
-      Entry entry = unacked.get(id);
-      if (entry != null) {
-        List<Signed> signers = receipts.computeIfAbsent(id, unused -> new ArrayList<>());
-        signers.add(signed);
-        List<Signed> quorum = quorums.find(signers, one -> one.vote);
-        if (!quorum.isEmpty()) {
-          matches.computeIfAbsent(quorum, unused -> new ArrayList<>()).add(entry);
-          unacked.remove(id);
-        }
-      }
+    for (ReceiptCount.Ack ack : acks) {
+      List<Entry> entries = new ArrayList<>();
+      ack.items().forEach(id -> entries.add(unacked.remove(id)));
+      upload.acks.acked(entries, ack.receipts());
     }
-    matches.forEach(
-        (quorum, entries) -> {
-          Map<Integer, Receipt> byNode = new TreeMap<>();
-          quorum.forEach(one -> byNode.put(one.node, one.receipt));
-          upload.acks.acked(entries, byNode);
-        });
     if (unacked.isEmpty() && leftOut) {
       giveUp();
     } else if (unacked.isEmpty()) {
@@ -339,9 +315,7 @@ final class SpaceUpload {
 
   private void refused(int node, Refusal refusal) {
     refusals.add(round.refused(node, refusal));
-    if (refusal.getReason() == Refusal.Reason.NOT_A_MEMBER
-        || refusal.getReason() == Refusal.Reason.OVER_QUOTA
-        || refusal.getReason() == Refusal.Reason.INVALID_ITEM) {
+    if (Wire.isFinal(refusal.getReason())) {
       rejectingNodes.add(node);
     }
     failed(node);
