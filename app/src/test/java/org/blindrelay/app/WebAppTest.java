@@ -99,6 +99,12 @@ class WebAppTest {
     ship.ours(name).attachment(ship.ours(name).attachments().get(0), stored);
     assertThat(photo).hasBinaryContent(stored.toByteArray());
 
+    browser.press("tank.png");
+    browser.press("Remove from report");
+    eventually(() -> assertThat(ship.ours(name).attachments()).isEmpty());
+    browser.press("Undo");
+    browser.find(".photo img");
+
     browser.resize(768, 1024);
     browser.driver.navigate().refresh();
     browser.awaitText(".list", "2 reports");

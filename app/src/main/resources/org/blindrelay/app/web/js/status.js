@@ -24,7 +24,7 @@ export function syncStatus() {
     const { tone, title, detail } = summarize(status);
     pill.dataset.tone = tone;
     redraw(pill, title, () => [h('i'), h('span', {}, title)]);
-    const notes = status ? [...status.sync.problems, ...status.notices, ...status.warnings] : [];
+    const notes = status ? [...status.sync.problems, ...noticesOf(status)] : [];
     const last = status?.sync.up_to_date_as_of;
     const paused = status?.sync.phase === 'offline';
     redraw(details, [title, detail, notes, last], () => [
@@ -36,6 +36,11 @@ export function syncStatus() {
     ]);
   };
   return { element: pill, update };
+}
+
+function noticesOf(status) {
+  const leftOut = status.sync.left_out.map((what) => `Not synced: ${what}`);
+  return [...status.notices, ...status.warnings, ...leftOut];
 }
 
 function controls(paused) {
@@ -61,7 +66,7 @@ function summarize(status) {
   const toSend = waiting > 0 ? ` · ${waiting.toLocaleString()} to send` : '';
   const detail =
     waiting > 0
-      ? `On this device only: ${count(waiting, 'change')}. They are sent as soon as the servers can be reached.`
+      ? `On this device only: ${count(waiting, 'change')}. The next sync saves everything.`
       : 'Nothing is waiting to be sent.';
   if (status.sync.phase === 'offline')
     return { tone: 'idle', title: `Working offline${toSend}`, detail };
@@ -69,7 +74,7 @@ function summarize(status) {
     return { tone: 'idle', title: `Not synced${toSend}`, detail };
   if (status.sync.phase !== 'up_to_date' || waiting > 0)
     return { tone: 'busy', title: 'Syncing…', detail };
-  if (status.notices.length + status.warnings.length > 0)
+  if (noticesOf(status).length > 0)
     return { tone: 'idle', title: 'Up to date · see notice', detail };
   return { tone: 'good', title: 'Up to date', detail };
 }
