@@ -32,9 +32,19 @@ public final class Chaos {
   private static final int MAX_SPARE_PORTS = 100;
 
   private final Path dir;
+  private final boolean extras;
   private final Consumer<String> progress;
 
   public Chaos(Path dir, Consumer<String> progress) {
+    this(dir, false, progress);
+  }
+
+  /**
+   * @param extras whether a new test also gets devices that sync in the background, by courier or
+   *     on a metered link, or that free their storage
+   */
+  public Chaos(Path dir, boolean extras, Consumer<String> progress) {
+    this.extras = extras;
     this.dir = dir;
     this.progress = progress;
   }
@@ -133,7 +143,7 @@ public final class Chaos {
       }
     }
     try {
-      Homes.create(devicesDir(), host);
+      Homes.create(devicesDir(), extras, host);
     } catch (BlindrelayException refused) {
       // The directory was empty, and must be so for the next try.
       Disk.deleteTree(devicesDir());

@@ -31,4 +31,13 @@ class ChaosTest {
     assertThat(verdict.checked())
         .containsKeys(Promise.P1, Promise.P2, Promise.P3, Promise.P4, Promise.CATCH_UP);
   }
+
+  @Test
+  void promisesHoldForTheExtraDevicesToo(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path dir)
+      throws IOException {
+    Verdict verdict = new Chaos(dir, true, System.out::println).run(3, 1, 1);
+
+    assertThat(verdict.examples()).as("the record is in %s", dir).isEmpty();
+    assertThat(verdict.checked()).containsKeys(Promise.P1, Promise.P4);
+  }
 }

@@ -23,6 +23,8 @@ import picocli.CommandLine.Option;
     footer = {"", "For servers on other machines, use init, load and check in turn."})
 final class ChaosCommand implements Callable<Integer> {
   private static final String DIR = "The directory that init made.";
+  private static final String EXTRAS =
+      "Add devices that sync in the background, by courier or metered, or free their storage.";
 
   @Option(names = "--faults", paramLabel = "N", description = "How many faults (default 24).")
   int faults = 24;
@@ -41,6 +43,9 @@ final class ChaosCommand implements Callable<Integer> {
       description =
           "A new directory in which to keep everything. By default only a failure is kept.")
   @Nullable Path dir;
+
+  @Option(names = "--extras", description = EXTRAS)
+  boolean extras;
 
   @Mixin Seed seed = new Seed();
   @Mixin Report report = new Report();
@@ -62,7 +67,8 @@ final class ChaosCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     requirePositive("--faults", faults);
     Path place = dir == null ? Files.createTempDirectory("blindrelay-chaos") : dir;
-    Verdict verdict = chaos(place).run(nodes, faults, seed.announce(), moves);
+    Verdict verdict =
+        new Chaos(place, extras, Output::note).run(nodes, faults, seed.announce(), moves);
     if (dir == null && verdict.violations() == 0) {
       Disk.deleteTree(place);
     } else {
@@ -85,9 +91,10 @@ final class ChaosCommand implements Callable<Integer> {
               split = ",",
               paramLabel = "HOST:PORT[/ZONE]",
               description = "Where each server will listen; at least three.")
-          List<String> hosts)
+          List<String> hosts,
+      @Option(names = "--extras", description = EXTRAS) boolean withExtras)
       throws IOException {
-    Chaos chaos = chaos(place);
+    Chaos chaos = new Chaos(place, withExtras, Output::note);
     chaos.layOut(hosts);
     Output.note(
         "Copy each " + chaos.clusterDir().resolve("node-I") + " to its host, and serve it there.");

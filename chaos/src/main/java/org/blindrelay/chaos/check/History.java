@@ -11,6 +11,7 @@ import org.blindrelay.chaos.record.Event.Access;
 import org.blindrelay.chaos.record.Event.Acked;
 import org.blindrelay.chaos.record.Event.Described;
 import org.blindrelay.chaos.record.Event.Held;
+import org.blindrelay.chaos.record.Event.Saved;
 import org.blindrelay.chaos.record.Event.Wrote;
 
 /** A record, indexed for the questions that several checks ask. */
@@ -23,6 +24,7 @@ final class History {
   final List<Event> events;
   final Map<String, Described> items = new HashMap<>();
   final Map<String, Wrote> writes = new HashMap<>();
+  private final Map<String, Wrote> writesByToken = new HashMap<>();
   private final Map<String, Acked> firstAcks = new HashMap<>();
   private final Map<String, List<Acked>> acksBySpace = new HashMap<>();
   private final Map<String, Map<String, Long>> heldAt = new HashMap<>();
@@ -32,6 +34,7 @@ final class History {
     this.events = events;
     all(Described.class).forEach(item -> items.put(item.item(), item));
     all(Wrote.class).forEach(write -> writes.put(write.change(), write));
+    writes.values().forEach(write -> writesByToken.put(write.token(), write));
     for (Acked ack : inTimeOrder(Acked.class)) {
       // Nobody waits for a snapshot, and servers may drop one.
       Described item = items.get(ack.item());
@@ -63,6 +66,13 @@ final class History {
   /** The first ack of each item of a space, earliest first. */
   List<Acked> acks(String space) {
     return acksBySpace.getOrDefault(space, List.of());
+  }
+
+  List<Wrote> writesOf(Saved saved) {
+    return saved.tokens().stream()
+        .filter(writesByToken::containsKey)
+        .map(writesByToken::get)
+        .toList();
   }
 
   int ackedItems() {

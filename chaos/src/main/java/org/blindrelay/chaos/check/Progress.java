@@ -2,9 +2,12 @@ package org.blindrelay.chaos.check;
 
 import static org.blindrelay.chaos.check.Findings.seconds;
 
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import org.blindrelay.chaos.check.History.Seat;
 import org.blindrelay.chaos.record.Event.Failed;
+import org.blindrelay.chaos.record.Event.Freed;
 import org.blindrelay.chaos.record.Event.Held;
 import org.blindrelay.chaos.record.Event.Refused;
 import org.blindrelay.chaos.record.Event.Settled;
@@ -34,7 +37,10 @@ final class Progress {
           refusal.space());
     }
     List<Settled> ends = history.all(Settled.class);
-    for (String device : history.all(Held.class).stream().map(Held::device).distinct().toList()) {
+    Set<String> devices = new LinkedHashSet<>();
+    history.all(Held.class).forEach(held -> devices.add(held.device()));
+    history.all(Freed.class).forEach(freed -> devices.remove(freed.device()));
+    for (String device : devices) {
       List<Settled> own = ends.stream().filter(end -> end.device().equals(device)).toList();
       findings.require(
           Promise.PROGRESS,

@@ -16,6 +16,14 @@ public enum Promise {
   CATCH_UP,
   /** A removed device cannot read what is written by those who know of the removal. */
   REMOVAL,
+  /** A document's status is "saved" only when two replicas have all of it. */
+  SAVED,
+  /** Freeing a space deletes no work that the device has yet to get acked. */
+  FREEING,
+  /** A background sync that shows "up to date" has saved its work, and is right as of its time. */
+  BACKGROUND,
+  /** The change feed, queries and a sync's account of attachments agree with the documents. */
+  VIEWS,
   /** Faults cost only time: nothing throws or exits, and all is well once they are lifted. */
   PROGRESS
 }

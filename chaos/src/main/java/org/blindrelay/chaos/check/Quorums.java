@@ -8,10 +8,14 @@ import org.blindrelay.chaos.record.Event.Acked;
 import org.blindrelay.chaos.record.Event.Fault;
 import org.blindrelay.chaos.record.Event.Founded;
 import org.blindrelay.chaos.record.Event.Moved;
+import org.blindrelay.chaos.record.Event.Saved;
 import org.blindrelay.chaos.record.Event.Synced;
+import org.blindrelay.chaos.record.Event.Wrote;
 
 /** A sync gets no ack and does not complete while two replicas have been silent since it began. */
 final class Quorums {
+  private static final List<Wrote> NONE = List.of();
+
   private Quorums() {}
 
   static void check(History history, Findings findings) {
@@ -22,6 +26,17 @@ final class Quorums {
           history.inTimeOrder(Moved.class).stream()
               .filter(move -> move.space().equals(space.space()))
               .toList();
+      for (Saved saved : history.all(Saved.class)) {
+        for (Wrote write : saved.space().equals(space.space()) ? history.writesOf(saved) : NONE) {
+          findings.require(
+              Promise.SAVED,
+              hadQuorum(silences, space, moves, write.at(), saved.at()),
+              "at %.3f s, %s called %s saved, though two replicas were silent since it was made",
+              seconds(saved.at()),
+              saved.device(),
+              write.token());
+        }
+      }
       for (Acked ack : history.acks(space.space())) {
         findings.require(
             Promise.QUORUM,

@@ -21,6 +21,10 @@ public final class Homes {
   /** Granted and removed again and again. */
   static final List<String> GUESTS = List.of("guest-1", "live-guest", "slow-guest");
 
+  /** Writers like the crew, in runs that ask for them. Each is an {@link Extra} of its own kind. */
+  static final List<String> EXTRAS =
+      List.of(Automatic.NAME, Frugal.NAME, Metered.NAME, Remote.NAME);
+
   /** Holds nothing until the faults are over, so all that it then shows came from the servers. */
   static final String AUDITOR = "auditor";
 
@@ -40,7 +44,8 @@ public final class Homes {
    *
    * @param host given the organization's public file, lays out its cluster and returns the map
    */
-  public static void create(Path dir, UnaryOperator<String> host) throws IOException {
+  public static void create(Path dir, boolean extras, UnaryOperator<String> host)
+      throws IOException {
     byte[] key = new byte[32];
     new SecureRandom().nextBytes(key);
     Files.write(Files.createDirectories(dir).resolve(KEY_FILE), key);
@@ -49,7 +54,8 @@ public final class Homes {
     try (Device admin =
         Device.createOrganization(dir.resolve(ADMIN), homes.unlock, "Chaos", options)) {
       admin.connect(host.apply(admin.organizationJson()));
-      for (List<String> names : List.of(CREW, GUESTS, List.of(AUDITOR))) {
+      for (List<String> names :
+          List.of(CREW, GUESTS, List.of(AUDITOR), extras ? EXTRAS : List.<String>of())) {
         for (String name : names) {
           try (Device device = Device.request(dir.resolve(name), homes.unlock, name, options)) {
             device.join(admin.enroll(device.enrolmentRequest()));
@@ -57,6 +63,15 @@ public final class Homes {
         }
       }
     }
+  }
+
+  boolean hasExtras() {
+    return Files.exists(dir.resolve(EXTRAS.get(0)));
+  }
+
+  /** A place for files that are carried by hand. */
+  Path stick() {
+    return dir.resolve("stick");
   }
 
   Device open(String name) {

@@ -25,6 +25,7 @@ public final class Load implements AutoCloseable {
   private final Office office;
   private final List<Tablet> working;
   private final Tablet auditor;
+  private final List<Extra> extras;
 
   public Load(Homes homes, RecordFile record) {
     this.record = record;
@@ -37,11 +38,20 @@ public final class Load implements AutoCloseable {
             .toList();
     this.auditor = new Tablet(Homes.AUDITOR, observer, () -> homes.open(Homes.AUDITOR));
     this.office = new Office(working.get(0), reports);
+    Extra.Setting setting = new Extra.Setting(homes, observer, office, reports, working);
+    this.extras =
+        homes.hasExtras()
+            ? List.of(
+                new Automatic(setting),
+                new Frugal(setting),
+                new Metered(setting),
+                new Remote(setting))
+            : List.of();
   }
 
   /** Founds the spaces. That needs no server. */
   public void found(ClusterMap map) {
-    office.found(observer, map);
+    office.found(observer, map, extras.isEmpty() ? List.of() : Homes.EXTRAS);
   }
 
   /** Keeps every device working for as long as {@code meanwhile} runs. */
@@ -50,13 +60,17 @@ public final class Load implements AutoCloseable {
     AtomicBoolean over = new AtomicBoolean();
     List<CompletableFuture<Void>> threads = new ArrayList<>();
     working.stream().filter(tablet -> tablet.name.startsWith("live")).forEach(Tablet::goOnline);
+    List<Runnable> steps = new ArrayList<>();
     for (Tablet tablet : working) {
-      Worker worker = new Worker(tablet, working, office, reports, new Random(seeds.nextLong()));
+      steps.add(new Worker(tablet, working, office, reports, new Random(seeds.nextLong()))::step);
+    }
+    extras.forEach(extra -> steps.add(extra.begin(new Random(seeds.nextLong()))));
+    for (Runnable step : steps) {
       threads.add(
           Waiting.inBackground(
               () -> {
                 while (!over.get()) {
-                  worker.step();
+                  step.run();
                 }
               }));
     }
@@ -66,6 +80,7 @@ public final class Load implements AutoCloseable {
       over.set(true);
       threads.forEach(CompletableFuture::join);
       working.forEach(Tablet::goOffline);
+      extras.forEach(Extra::end);
     }
   }
 
@@ -75,11 +90,12 @@ public final class Load implements AutoCloseable {
    */
   public void settle() {
     office.grantEveryone();
-    working.forEach(tablet -> tablet.sync(SETTLE_LIMIT));
+    List<Tablet> all = Stream.concat(working.stream(), extras.stream().map(Extra::tablet)).toList();
+    all.forEach(tablet -> tablet.sync(SETTLE_LIMIT));
     office.admin.sync(SETTLE_LIMIT);
     office.admitHeldEdits();
     office.admin.sync(SETTLE_LIMIT);
-    Stream.concat(working.stream(), Stream.of(auditor))
+    Stream.concat(all.stream(), Stream.of(auditor))
         .map(tablet -> Waiting.inBackground(() -> settle(tablet)))
         .toList()
         .forEach(CompletableFuture::join);
@@ -109,6 +125,7 @@ public final class Load implements AutoCloseable {
   @Override
   public void close() {
     working.forEach(Tablet::close);
+    extras.forEach(extra -> extra.tablet().close());
     auditor.close();
   }
 }

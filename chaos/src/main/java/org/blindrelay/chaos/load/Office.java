@@ -44,7 +44,7 @@ final class Office {
     return reportCount.get();
   }
 
-  void found(Observer observer, ClusterMap map) {
+  void found(Observer observer, ClusterMap map, List<String> extras) {
     for (String name : SPACES) {
       Space space = admin.device().createSpace(name);
       observer.name(space.id(), name);
@@ -53,6 +53,7 @@ final class Office {
           new Founded(at, name, space.id().toString(), map.partitionOf(space.id()).replicas()));
       recordAccess(at, new Seat(name, admin.name), true);
       Homes.CREW.forEach(device -> setMember(new Seat(name, device), true));
+      extras.forEach(device -> setMember(new Seat(name, device), true));
     }
     startReports();
   }

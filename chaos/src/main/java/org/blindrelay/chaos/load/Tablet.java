@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.blindrelay.chaos.record.Event;
 import org.blindrelay.chaos.record.Event.Acked;
@@ -104,12 +105,17 @@ final class Tablet implements AutoCloseable {
   }
 
   boolean sync(Duration limit) {
+    return sync(limit, SyncResult::upToDate).upToDate();
+  }
+
+  /** {@code coversAll} says whether a result claims to be up to date in every space. */
+  SyncResult sync(Duration limit, Predicate<SyncResult> coversAll) {
     long since = record.now();
     SyncResult result = device.sync(options(limit, since));
     long at = result.upToDate() ? record.timeOf(result.completedNanos()) : record.now();
-    record.add(new Synced(at, since, name, result.upToDate(), result.problems()));
+    record.add(new Synced(at, since, name, coversAll.test(result), result.problems()));
     takeStock();
-    return result.upToDate();
+    return result;
   }
 
   void syncWith(Tablet peer) {
@@ -149,7 +155,7 @@ final class Tablet implements AutoCloseable {
     return SyncOptions.defaults().withTimeout(limit).withListener(listener(since));
   }
 
-  private SyncListener listener(long since) {
+  SyncListener listener(long since) {
     Map<Hash, String> names = observer.spaces();
     return new SyncListener() {
       @Override

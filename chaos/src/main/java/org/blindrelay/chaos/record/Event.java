@@ -121,6 +121,31 @@ public sealed interface Event {
       long at, long since, int node, String space, List<String> missing, boolean restarted)
       implements Event {}
 
+  /** A document that showed these tokens, among others, then had the status "saved". */
+  record Saved(long at, String device, String space, List<String> tokens) implements Event {}
+
+  /**
+   * A device deleted its copy of a space. From then on it goes by another name, since the checks
+   * take a store to only grow.
+   *
+   * @param carried the bundles of that space which it had from shipmates
+   */
+  record Freed(long at, String device, String space, List<String> carried) implements Event {}
+
+  /**
+   * A background sync's state was "up to date".
+   *
+   * @param since just before the call
+   * @param asOf no later than the time that the state gave
+   */
+  record Assured(long at, long since, long asOf, String device) implements Event {}
+
+  /**
+   * A view of a space, such as a copy kept from its change feed, was compared with its documents.
+   */
+  record Viewed(long at, String device, String space, String view, List<String> differences)
+      implements Event {}
+
   /** With every fault lifted, a device synced for the last time. */
   record Settled(long at, String device, boolean upToDate, long unackedChanges) implements Event {}
 

@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.blindrelay.chaos.cases.Vessel.sync;
 
 import java.io.IOException;
+import java.io.InputStream;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
@@ -17,9 +19,13 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.blindrelay.access.Role;
+import org.blindrelay.client.Courier;
 import org.blindrelay.client.Device;
 import org.blindrelay.client.DeviceOptions;
 import org.blindrelay.client.Document;
+import org.blindrelay.client.Filter;
+import org.blindrelay.client.Index;
+import org.blindrelay.client.Query;
 import org.blindrelay.client.Space;
 import org.blindrelay.client.Unlock;
 import org.blindrelay.format.Bundle;
@@ -29,19 +35,24 @@ import org.blindrelay.format.Item;
 import org.blindrelay.format.Part;
 import org.blindrelay.reconcile.Hellos;
 import org.blindrelay.reconcile.Wire;
+import org.blindrelay.server.Administration;
+import org.blindrelay.server.Backups;
 import org.blindrelay.server.ClusterLayout;
 import org.blindrelay.server.LocalCluster;
+import org.blindrelay.server.Operator;
 import org.blindrelay.transport.Addresses;
 import org.blindrelay.wire.Frame;
 import org.blindrelay.wire.Put;
+import org.blindrelay.wire.control.Order;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /**
  * P5. Every name, value and key of a small organization is sought in all that its host has: disks,
- * logs, heaps and decrypted traffic. In each of the four, the search must find a planted leak, and
- * nothing else.
+ * backups, logs, heaps and decrypted traffic. In each of these, the search must find a planted
+ * leak, and nothing else. In metrics, a courier's files and the devices' own disks it must find
+ * nothing.
  */
 class SecrecyTest {
   private static final String SENT_LEAK = "leak-sent-by-a-careless-client";
@@ -52,6 +63,7 @@ class SecrecyTest {
   private final Search search = new Search();
   private final List<AutoCloseable> resources = new ArrayList<>();
   private final List<Device> devices = new ArrayList<>();
+  private final List<String> monitors = new ArrayList<>();
   private LocalCluster cluster;
 
   @AfterEach
@@ -71,9 +83,11 @@ class SecrecyTest {
     startTappedCluster(admin.organizationJson());
     admin.connect(cluster.clusterJson());
     Space space = work(admin);
+    indexAndSendByCourier(space);
     seekKeys(admin, space);
     leak(admin, space);
     search.text(PRINTED_LEAK);
+    operate();
 
     for (int node : Harbour.NODES) {
       assertThat(search.in(dumpHeap(node)))
@@ -85,7 +99,10 @@ class SecrecyTest {
       assertThat(search.in(cluster.logFile(node))).containsExactly(PRINTED_LEAK);
       assertThat(search.in(cluster.dataDir(node))).containsExactly(SENT_LEAK);
       assertThat(search.in(dir.resolve("traffic-" + node))).containsExactly(SENT_LEAK);
+      assertThat(search.in(dir.resolve("backup-" + node))).containsExactly(SENT_LEAK);
+      assertThat(search.in(dir.resolve("metrics-" + node))).isEmpty();
     }
+    assertThat(search.in(dir.resolve("stick"))).as("a courier's files").isEmpty();
     assertThat(search.in(dir.resolve("cluster"))).containsExactly(PRINTED_LEAK, SENT_LEAK);
     for (String home : List.of("admin", "first", "second")) {
       assertThat(search.in(dir.resolve(home))).as("a device's own disk").isEmpty();
@@ -148,6 +165,48 @@ class SecrecyTest {
     return space;
   }
 
+  /** The word has no hyphens, so that a text index keeps it whole. */
+  private void indexAndSendByCourier(Space space) throws IOException {
+    Device writer = devices.get(1);
+    Space copy = writer.space(space.name());
+    String word = search.text("markerindexedword");
+    String words = marker("text-index-name");
+    String field = marker("field-index-name");
+    copy.declare(Index.text(words, "/note"));
+    copy.declare(Index.field(field, "/note"));
+    Document note = copy.document(marker("name-in-the-feed"));
+    note.edit(tx -> tx.set("/note", word));
+    String undone = marker("undone-value");
+    note.edit(tx -> tx.set("/undone", undone));
+    note.undo();
+    Filter both = Filter.and(Filter.matches(words, word), Filter.equal(field, word));
+    assertThat(copy.query(Query.all().where(both)).total()).isEqualTo(1);
+
+    Path stick = Files.createDirectories(dir.resolve("stick"));
+    writer.files().write(stick.resolve("work"), List.of(copy));
+    Path receipts = stick.resolve("receipts");
+    Courier.deliver(stick.resolve("work"), cluster.clusterJson(), receipts, Harbour.PATIENCE);
+    assertThat(writer.files().read(receipts).changes()).isEqualTo(3);
+  }
+
+  /** Has the voters decide something, and takes each node's backup and metrics. */
+  private void operate() throws IOException {
+    try (Operator operator = new Operator(dir.resolve("cluster"))) {
+      new Administration(operator, line -> {}, Harbour.PATIENCE)
+          .order(Order.newBuilder().setReplaceAfterSeconds(0));
+    }
+    for (int node : Harbour.NODES) {
+      new Backups(dir.resolve("backup-" + node))
+          .create(ClusterLayout.node(dir.resolve("cluster"), node), 1, 0);
+      Path metrics = dir.resolve("metrics-" + node);
+      try (InputStream in =
+          URI.create("http://" + monitors.get(node) + "/metrics").toURL().openStream()) {
+        Files.copy(in, metrics);
+      }
+      assertThat(metrics).content().contains("blindrelay_");
+    }
+  }
+
   private void seekKeys(Device admin, Space space) {
     List<Item> items = new ArrayList<>();
     space.inventory(items::add);
@@ -193,13 +252,18 @@ class SecrecyTest {
   /** Each node listens on a private port, behind a tap at the address that the map gives. */
   private void startTappedCluster(String organization)
       throws IOException, GeneralSecurityException {
-    int port = LocalCluster.freeBasePort();
+    int port = LocalCluster.freeBasePort(3 * Harbour.NODES.size());
     List<ClusterLayout.Host> hosts =
         Harbour.NODES.stream()
             .map(i -> new ClusterLayout.Host(loopback(port + i), loopback(port + 3 + i), ""))
             .toList();
     ClusterLayout.create(dir.resolve("cluster"), hosts, organization);
     for (int node : Harbour.NODES) {
+      monitors.add(loopback(port + 6 + node));
+      Files.writeString(
+          ClusterLayout.node(dir.resolve("cluster"), node).path().resolve("node.json"),
+          "{\"listen\": \"%s\", \"monitor\": \"%s\"}"
+              .formatted(hosts.get(node).listen(), monitors.get(node)));
       resources.add(
           new Tap(
               new Tls(ClusterLayout.node(dir.resolve("cluster"), node).path()),

@@ -1,0 +1,68 @@
+package org.blindrelay.chaos.load;
+
+import java.util.List;
+import java.util.Random;
+import org.blindrelay.chaos.load.Reports.Copy;
+import org.blindrelay.chaos.record.Event.Viewed;
+import org.blindrelay.client.SyncOptions;
+import org.blindrelay.client.SyncResult;
+import org.blindrelay.format.BlindrelayException;
+
+/** Mostly syncs on a metered link, and fetches some of the attachments that this leaves out. */
+final class Metered extends Extra {
+  static final String NAME = "metered";
+
+  Metered(Setting setting) {
+    super(setting, setting.open(NAME));
+  }
+
+  @Override
+  void act(Random random) {
+    int percent = random.nextInt(100);
+    if (percent < 70) {
+      tablet.device().setMetered(percent >= 5);
+      checkLeftOut(tablet.sync(pick(LIMITS, random), SyncResult::upToDate));
+    } else if (percent < 80) {
+      openReports().stream()
+          .filter(copy -> !isWhole(copy.document()))
+          .limit(1)
+          .forEach(this::fetch);
+    } else if (percent < 90) {
+      visitShipmate(random);
+    } else {
+      compareViews();
+    }
+  }
+
+  /** A sync that names nothing as left out has brought every attachment. */
+  private void checkLeftOut(SyncResult result) {
+    if (result.upToDate() && result.leftOut().isEmpty()) {
+      openReports().forEach(copy -> expectWhole(copy, "complete sync"));
+    }
+  }
+
+  private void fetch(Copy copy) {
+    SyncOptions options = SyncOptions.defaults().withTimeout(LIMITS.get(1));
+    try {
+      for (String name : copy.document().attachments()) {
+        tablet.device().fetchAttachment(copy.space(), copy.document().name(), name, options);
+      }
+    } catch (BlindrelayException outOfReach) {
+      return;
+    }
+    expectWhole(copy, "fetch");
+  }
+
+  private void expectWhole(Copy copy, String deed) {
+    List<String> lacking =
+        isWhole(copy.document())
+            ? List.of()
+            : List.of(copy.document().name() + " lacks attachments");
+    record.add(new Viewed(record.now(), NAME, copy.space(), deed, lacking));
+  }
+
+  @Override
+  void end() {
+    tablet.device().setMetered(false);
+  }
+}
