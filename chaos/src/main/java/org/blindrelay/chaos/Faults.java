@@ -145,6 +145,14 @@ final class Faults {
     return catchingUpSince.isEmpty() && lostData < 0;
   }
 
+  /** The final audit asks nothing of the voters, so a run that ends early could otherwise pass. */
+  void noticeNoRecovery() {
+    String what =
+        "it did not recover: nodes %s did not vote, or voters did not return"
+            .formatted(catchingUpSince.keySet());
+    record.add(new Failed(record.now(), "the cluster", what));
+  }
+
   private boolean allVotersReturned() {
     ClusterStatus status = audit.status();
     return status.votersReady() == status.voters().stream().filter(all::contains).count();

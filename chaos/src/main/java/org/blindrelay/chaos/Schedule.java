@@ -67,6 +67,9 @@ final class Schedule {
         recovering = Waiting.until(Audit.RECOVERY_LIMIT, this::hasRecovered);
       }
     }
+    if (!recovering) {
+      faults.noticeNoRecovery();
+    }
     if (reshaping != null) {
       reshaping.finish();
     }
