@@ -50,6 +50,9 @@ final class ChannelLink extends FramedLink {
   /** Encrypted bytes for which the socket had no room. */
   private ByteBuffer unsent = NOTHING;
 
+  /** It was accepted, and has yet to send a frame. */
+  private boolean stranger;
+
   private boolean opened;
   private boolean released;
   private int unpacedBytes;
@@ -68,6 +71,7 @@ final class ChannelLink extends FramedLink {
     this.tls = tls;
     this.tlsPin = () -> pin;
     this.pace = pace;
+    this.stranger = true;
   }
 
   static ChannelLink dial(
@@ -156,11 +160,21 @@ final class ChannelLink extends FramedLink {
     if ((operations & SelectionKey.OP_CONNECT) != 0 && requireNonNull(channel).finishConnect()) {
       connected();
     }
-    if ((operations & SelectionKey.OP_READ) != 0) {
+    if ((operations & SelectionKey.OP_READ) != 0 && stranger) {
+      want(SelectionKey.OP_READ, false);
+      reactor.greet(this::greet);
+    } else if ((operations & SelectionKey.OP_READ) != 0) {
       read();
     }
     if ((operations & SelectionKey.OP_WRITE) != 0) {
       reactor.atEndOfTurn(writer);
+    }
+  }
+
+  private void greet() {
+    if (!released) {
+      want(SelectionKey.OP_READ, true);
+      attempt(this::read);
     }
   }
 
@@ -275,6 +289,7 @@ final class ChannelLink extends FramedLink {
 
   @Override
   protected void delivered(int weight) {
+    stranger = false;
     unpacedBytes += weight;
   }
 

@@ -38,6 +38,7 @@ final class Network implements Dialer, AutoCloseable {
   private static final int MAX_CONNECTIONS = 16_384;
   private static final int MAX_REACTORS = 4;
   private static final int BACKLOG = 4096;
+  private static final int ACCEPTS_PER_TURN = 64;
   private static final int ACCEPT_RETRY_MILLIS = 100;
 
   private final Provider provider = BoringSsl.load();
@@ -171,8 +172,11 @@ final class Network implements Dialer, AutoCloseable {
 
     private void accept() {
       try {
-        for (SocketChannel channel; (channel = server.accept()) != null; ) {
-          SocketChannel accepted = channel;
+        for (int i = 0; i < ACCEPTS_PER_TURN; i++) {
+          SocketChannel accepted = server.accept();
+          if (accepted == null) {
+            return;
+          }
           Reactor home = nextReactor();
           home.execute(
               () -> ChannelLink.accept(home, accepted, engine(tls, false), tlsPin, acceptor, pace));

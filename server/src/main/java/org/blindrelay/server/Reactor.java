@@ -6,8 +6,10 @@ import java.nio.ByteBuffer;
 import java.nio.channels.SelectableChannel;
 import java.nio.channels.SelectionKey;
 import java.nio.channels.Selector;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Queue;
 import java.util.function.Consumer;
 import org.blindrelay.transport.Records;
 
@@ -22,6 +24,9 @@ final class Reactor extends ThreadLoop {
   /** More than TLS adds to the largest write. */
   private static final int TLS_SLACK_BYTES = 64 << 10;
 
+  /** Bounds how long a crowd of new connections can hold up the links that are open. */
+  private static final int GREETINGS_PER_TURN = 8;
+
   final ByteBuffer incoming = ByteBuffer.allocateDirect(READ_BYTES);
   final ByteBuffer plain = ByteBuffer.allocateDirect(Records.MAX_BYTES);
   final ByteBuffer outgoing = ByteBuffer.allocateDirect(Records.MAX_BYTES + TLS_SLACK_BYTES);
@@ -29,6 +34,7 @@ final class Reactor extends ThreadLoop {
   private final Selector selector;
   private final List<SelectionKey> ready = new ArrayList<>();
   private final Consumer<SelectionKey> noteReady = ready::add;
+  private final Queue<Runnable> greetings = new ArrayDeque<>();
   private final List<Runnable> writers = new ArrayList<>();
 
   Reactor(String name, Consumer<Throwable> onFailure) {
@@ -51,10 +57,15 @@ final class Reactor extends ThreadLoop {
     writers.add(writer);
   }
 
+  /** Queues a step of a handshake or a hello, which takes about a millisecond. */
+  void greet(Runnable step) {
+    greetings.add(step);
+  }
+
   @Override
   void await(long millis) {
     try {
-      if (millis > 0) {
+      if (millis > 0 && greetings.isEmpty()) {
         selector.select(noteReady, millis);
       } else {
         selector.selectNow(noteReady);
@@ -77,6 +88,9 @@ final class Reactor extends ThreadLoop {
       }
     }
     ready.clear();
+    for (int i = 0; i < GREETINGS_PER_TURN && !greetings.isEmpty(); i++) {
+      greetings.remove().run();
+    }
   }
 
   /** Its tasks are short, so it wakes others once a turn. */
