@@ -22,7 +22,7 @@ short to pay back the optimizing compiler's work on gRPC and Netty.
 | Option | Result |
 | --- | --- |
 | The quick compiler alone | Compiling fell to 1 s, but the shards' CPU doubled to 41 s: on JDK 17 only the optimizing compiler has the SHA-256 instructions. That run was on an overloaded machine, so the 41 is rough. |
-| **Compiler directives: optimize BouncyCastle's arithmetic, SHA-256 and `format`, and nothing else** | Chosen (838f8aa). |
+| **Compiler directives: optimize BouncyCastle's arithmetic, SHA-256 and `format`, and nothing else** | Chosen then (838f8aa), and replaced below. |
 | Have the node exercise its own code while it waits out the lease cap | Not built. It would move CPU to before time 0 rather than save it, and the workload says that there is no warm-up. |
 
 On an idle machine, three alternating runs of `port-small.json` each, 39683b7 against the same code
@@ -36,7 +36,7 @@ with the directives and the feed's tails:
 CPU fell by 37%. The p99 did not move beyond its spread. In all six runs the slowest sync came
 within two seconds of the killed server's return, when it takes devices while it is cold and
 catching up. The price is that the network code never gets the optimizing compiler, which may lower the
-ceiling of a server that runs for hours at full load. That has not been measured.
+ceiling of a server that runs for hours at full load.
 
 ## Replicas following each other
 
@@ -53,9 +53,92 @@ to learn that they had it.
 - **Holding idle requests for a minute** would save more, but a lost frame would then delay the third
   copy by a minute. Not built.
 
+## From 200 ms to 80
+
+These runs use a **short storm**: `port-small.json` without faults, and with 8,000 documents, 9,000
+changes of history, no long document and 100 shore changes. They ran two at a time, each on half of an
+otherwise idle 32-core VM whose host was shared. Every run is listed.
+
+| Version | Server CPU a device, ms | Of which the compilers |
+| --- | --- | --: |
+| c62ea90 | 224, 189 | 55, 47 |
+| [No gRPC](transport.md), native hashing and signing, recent rows cached; the same directives | 128 | 38 |
+| The same, with the JVM's default compilers | 186 | 100 |
+| The same, with the quick compiler alone | 114, 87 | about 1 |
+| And one shard for two cores | 84, 82 | |
+| One shard, the serial collector, 16 MB of young heap | 87, 83 | |
+| One shard, compiling after a tenth of the calls, a pre-touched heap in huge pages | 77, 80 | |
+
+The last row's JVM options were kept (18dbdfe). They do move some compiling and page faults to before
+time 0, about 5 ms a device, but the node runs nothing that it would not run anyway. One shard was not
+kept: its gain is within the spread, and one cold read would stall the whole node.
+
+**The wrong guess** this time was that signatures need the optimizing compiler. One process checked
+2,000 signatures of 400 keys, then 20,000, on a busy machine:
+
+| Optimizing compiler for | Process CPU for 2,000, ms | For 20,000 |
+| --- | --: | --: |
+| All of BouncyCastle's arithmetic, as before | 1,850, 2,140 | 4,760 |
+| Only its multiplication and squaring | 760, 830 | 3,070 |
+| Nothing | 750, 710 | 2,130 |
+
+Only SHA-256 needed it. With the quick compiler and the JDK's SHA-256, a storm's shards spent a third
+of their time in it. BoringSSL's costs 385 ns for 65 bytes against the JDK's best of 171, because of
+three native calls, but it needs no compiler. Signing went the same way, since any library gives the
+same bytes. Checking did not: libraries disagree on which signatures are valid.
+
+Counting calls found more than the profile did. For each device the four servers together made 60
+signatures, 26 checks, 12 fsyncs, 212 socket writes and about 850 lookups in RocksDB, and hashed 9,200
+changes where three copies need 6,000.
+
+- A shard's cache of recent index rows cut the lookups to 228.
+- The extra changes were bundles with photos, parsed again at each offer to find their parts (e91196c).
+- The JVM compiles no method of over 8,000 bytes, and protobuf writes every message with one. It was 7%
+  of the servers' samples in `bench relay` (14b2ccd).
+
+### Shards on the network thread
+
+Commit 90b6d69 runs a node's only shard on its network thread, and 76ea34a removes it. In two pairs of
+short storms on a noisy host, CPU fell from 102 and 88 ms to 93 and 74. The median wait rose from 101
+and 72 ms to 144 and 79. In `bench relay` it saved no CPU once warm. Every fsync would also silence
+the gateway.
+
+### What the quick compiler costs a server that runs for long
+
+One pair of runs, with 2,160 devices arriving evenly over 100 s. CPU-seconds on four servers:
+
+| Seconds | Quick compiler: shards and network | Both compilers: shards and network | And the optimizing compiler itself |
+| --- | --: | --: | --: |
+| 0 to 25 | 38.0 | 36.6 | 32.3 |
+| 25 to 50 | 32.8 | 28.7 | 8.1 |
+| 50 to 75 | 44.6 | 37.7 | 5.8 |
+| 75 to 100 | 49.9 | 41.3 | 6.5 |
+
+Optimized code did the work for 13 to 17% less, but had not paid for its compiling by the end: 101 ms
+a device against 85. A server that has been busy for hours would gain that sixth. One that restarts
+before a storm would lose more, at the worst time, so the default is the quick compiler. Both runs had
+a p99 of 3 to 4 s, which was not looked into; they shared one disk.
+
 ## What is left
 
-The goal of 40 ms is missed by about five times. It allows under 10 CPU-seconds for the whole run, and
-the compilers alone still take more than that. Outside them, Netty and gRPC take as much as the shards
-do. The next things to try are fewer frames (one answer for each node rather than each shard, and a
-receipt inside its `Stored`), and keeping devices away from a node that is still catching up.
+The goal of 40 ms is still missed, by about a factor of two. The profile of `port-small.json` without
+faults is now flat. Shares of all samples, the kernel's included, on an overloaded machine:
+
+| Work | Share |
+| --- | --: |
+| Our own protocol code | 21% |
+| RocksDB's reads, writes and flushes | 18% |
+| Parsing and hashing bundles and parts | 9% |
+| Socket calls | 9% |
+| Sleeping and waking | 9% |
+| Protobuf | 8% |
+| TLS | 7% |
+| Signatures | 8% |
+| fsync | 6% |
+| Compiler and collector | 6% |
+
+Each operation costs several times its figure in a tight loop, a signature check about twice and a
+socket write 35 µs. Our guess is that a thread which wakes for a moment finds its caches cold. No one
+part is large enough to halve the total, so that would take fewer messages. A device causes about 230
+frames between and into servers, most of them because every read, release and push involves all three
+replicas. Asking only two would bring back the wait for a frozen one.
