@@ -55,6 +55,15 @@ final class ClusterStatusText {
     lines.add(
         ("A silent node is replaced " + (after == 0 ? "only by order." : "after " + after + " s."))
             + (status.seeds().isEmpty() ? "" : " Seeds: " + String.join(", ", status.seeds())));
+    List<Integer> away =
+        status.voters().stream()
+            .filter(node -> !status.node(node).answers() && !status.node(node).standing().isGone())
+            .toList();
+    if (2 * status.votersReady() <= status.voters().size() && !away.isEmpty()) {
+      lines.add(
+          ("Syncs go on, but nothing can move until you start " + Trouble.name(away))
+              + ", or name them in 'cluster lost' if they are gone for good.");
+    }
     if (status.troubles().isEmpty()) {
       lines.add("Every partition has three voting replicas.");
     }

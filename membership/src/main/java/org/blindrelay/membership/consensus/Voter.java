@@ -165,6 +165,13 @@ public final class Voter {
 
   private void merge(Map<Integer, Turn> turns) {
     acceptance.merge(turns);
+    Turn theirs = turns.getOrDefault(self, own);
+    if (theirs.getNumber() == own.getNumber() && !theirs.equals(own)) {
+      // A predecessor got this number from a voter that was not asked, which would never sit with
+      // us.
+      sure = false;
+      claimAbove(theirs);
+    }
     sure &= acceptance.turn(self).equals(own);
   }
 

@@ -29,6 +29,11 @@ class VoterTest {
   }
 
   @Test
+  void votersThatGaveOneTurnToTwoProcessesStillSit() {
+    storm(21791);
+  }
+
+  @Test
   void twoVotersDecideWithoutTheThirdUntilOneOfThemRestarts() {
     Parliament house = new Parliament(1, CLUSTERS.get(0));
     house.loop.run(5000);
