@@ -29,3 +29,39 @@ those two.
 
 The number of partitions is a multiple of the number of nodes, so that shares can be exactly equal.
 Three nodes therefore have 66 and not 64.
+
+## When nodes come and go
+
+Laying the shares out afresh would shift nearly every boundary, so `Planner` starts from where the
+replicas are. It gives each node a quota, rounding up for the fullest, and moves replicas straight from
+nodes above their quota to nodes below. Partitions of one triple go in runs, and a run that makes no
+new triple goes first.
+
+These are the planner's results on `Placement`'s maps, with no zones unless named. The minimum is the
+sum of what the nodes gain, which any way to the same shares must move.
+
+| Change | Replicas moved | Minimum | Shares | Triples, before and after |
+| --- | --: | --: | --- | --- |
+| 6 nodes to 12 | 96 of 198 | 96 | 16 to 17 | 2, 4 |
+| Then to 9 | 50 | 50 | 22 | 4, 9 |
+| 12 in three zones, less one | 24 of 288 | 24 | 24, and 32 in its zone | 4, 6 |
+| 1,200, less one | 24 of 28,800 | 24 | 24 to 25 | 400, 423 |
+| Then plus one | 24 | 24 | 24 | 423, 400 |
+| 1,200 plus 120 | 2,520 | 2,520 | 21 to 22 | 400, 704 |
+| 1,200 plus 1,200 | 14,400 | 14,400 | 12 | 400, 800 |
+| 1,200; 100 times a death and then a new node | 4,613 | 4,613 | 23 to 24 | 400, 561 |
+| The same in 100 zones | 4,617 | 4,613 | 23 to 24 | 400, 626 |
+| 1,200, less 100, one at a time | 2,513 | 2,513 | 26 to 27 | 400, 2,698 |
+
+The last row is the weak one. Equal shares send each of a leaver's 24 replicas to a different node, and
+each makes a triple. Moving whole partitions would keep the triples few at three times the copying, and
+uneven shares would keep them fewer too. Neither was built, since a host mostly replaces what it loses.
+
+Adding 120 nodes first gave 1,600 triples. The guess was that the nodes of a triple rounded differently,
+so quotas were rounded a triple at a time. That gave 1,588, and made the 100 deaths worse, 1,810 against
+551. The real cause was that one newcomer took from all three nodes of a triple, which left nothing for
+the next two newcomers to complete its partitions with. Preferring triples in which every node still has
+some to spare gave 704.
+
+Planning took at most 1 s for these, on a busy 32-core AMD EPYC VM. Adding 192 nodes to 8,000 took 9 s
+with the first version. A voter answers nothing meanwhile, so that size needs a faster search.

@@ -61,8 +61,8 @@ final class ClusterStatusText {
             .toList();
     if (2 * status.votersReady() <= status.voters().size() && !away.isEmpty()) {
       lines.add(
-          ("Syncs go on, but nothing can move until you start " + Trouble.name(away))
-              + ", or name them in 'cluster lost' if they are gone for good.");
+          ("Syncs go on where partitions have two replicas. Start " + Trouble.name(away))
+              + ", or name the dead in 'cluster lost'.");
     }
     if (status.troubles().isEmpty()) {
       lines.add("Every partition has three voting replicas.");

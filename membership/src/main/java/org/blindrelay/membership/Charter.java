@@ -42,7 +42,7 @@ public record Charter(
     check(votersSince >= 1 && votersSince <= map.version(), "the voters are newer than the map");
     check(
         replaceAfterSeconds >= 0 && replaceAfterSeconds <= MAX_REPLACE_AFTER_SECONDS,
-        "the time after which a node is replaced must be a year at most");
+        "the time after which a node is replaced must be 0 or more, and a year at most");
     voters = List.copyOf(voters);
     absent = List.copyOf(absent);
   }

@@ -1,5 +1,6 @@
 package org.blindrelay.server;
 
+import org.blindrelay.replica.Health;
 import java.io.File;
 import java.security.SecureRandom;
 import java.util.List;
@@ -29,6 +30,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Membership implements Steward.Host, AutoCloseable {
   private static final long RESTART_PAUSE_MILLIS = 2000;
+  private static final long LAG_LIMIT_MILLIS = 500;
 
   private final NodeDirectory directory;
   private final Node.Config config;
@@ -98,8 +100,17 @@ final class Membership implements Steward.Host, AutoCloseable {
         .node()
         .map(node -> Watch.describe(node.report()))
         .orElseGet(Condition::newBuilder)
+        .setLagMillis(withLag ? supervisor.node().map(Membership::lagMillis).orElse(0L) : 0)
         .setDiskFreeBytes(disk.getUsableSpace())
         .setDiskTotalBytes(disk.getTotalSpace());
+  }
+
+  /** A shard that does not answer in time lags by at least that long. */
+  private static long lagMillis(Node node) {
+    return node.survey()
+        .thenApply(all -> all.stream().mapToLong(Health::lagMillis).max().orElse(0))
+        .completeOnTimeout(LAG_LIMIT_MILLIS, LAG_LIMIT_MILLIS, TimeUnit.MILLISECONDS)
+        .join();
   }
 
   @Override
