@@ -1,6 +1,5 @@
 package org.blindrelay.server;
 
-import org.blindrelay.replica.Health;
 import java.io.File;
 import java.security.SecureRandom;
 import java.util.List;
@@ -18,6 +17,7 @@ import org.blindrelay.membership.steward.Watch;
 import org.blindrelay.reconcile.Dialer;
 import org.blindrelay.reconcile.Link;
 import org.blindrelay.reconcile.Loop;
+import org.blindrelay.replica.Health;
 import org.blindrelay.replica.Node;
 import org.blindrelay.replica.PartitionReport;
 import org.blindrelay.wire.control.Condition;
