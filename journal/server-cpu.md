@@ -139,6 +139,6 @@ faults is now flat. Shares of all samples, the kernel's included, on an overload
 
 Each operation costs several times its figure in a tight loop, a signature check about twice and a
 socket write 35 µs. Our guess is that a thread which wakes for a moment finds its caches cold. No one
-part is large enough to halve the total, so that would take fewer messages. A device causes about 230
+part is large enough to halve the total, so that would take fewer messages. A device causes about 250
 frames between and into servers, most of them because every read, release and push involves all three
 replicas. Asking only two would bring back the wait for a frozen one.

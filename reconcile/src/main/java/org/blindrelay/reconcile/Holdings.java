@@ -38,12 +38,17 @@ public final class Holdings {
 
   private final Store store;
   private final Organization organization;
-  private final Verifier verifier = new Verifier();
+  private final Verifier verifier;
   private final Map<Hash, Rights> rights = new LruMap<>(MAX_CACHED_SPACES);
   private final List<Consumer<Item>> observers = new ArrayList<>();
   private long accessVersion;
 
   public Holdings(Store store, Organization organization) {
+    this(store, organization, new Verifier());
+  }
+
+  public Holdings(Store store, Organization organization, Verifier verifier) {
+    this.verifier = verifier;
     this.store = store;
     this.organization = organization;
   }

@@ -44,7 +44,7 @@ final class Inbound implements Link.Listener {
     this.gatewayLoop = gatewayLoop;
     this.gateway = gateway;
     this.shards = shards;
-    this.verifier = new Verifier();
+    this.verifier = shards.verifier;
   }
 
   @Override

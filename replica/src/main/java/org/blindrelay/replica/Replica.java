@@ -60,7 +60,7 @@ final class Replica {
     this.quorums = quorums;
     this.slot = quorums.members().indexOf(config.self());
     Store store = new Store(shard.disk, partition);
-    this.holdings = new Holdings(store, config.organization());
+    this.holdings = new Holdings(store, config.organization(), shard.host.verifier());
     this.scrub = new Scrub(holdings, shard.host.events());
     List<Integer> peers = quorums.peersOf(slot);
     this.incarnations =

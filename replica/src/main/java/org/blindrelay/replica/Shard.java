@@ -8,6 +8,7 @@ import java.util.function.Supplier;
 import org.blindrelay.format.FormatException;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.PublicKey;
+import org.blindrelay.format.Verifier;
 import org.blindrelay.reconcile.Calls;
 import org.blindrelay.reconcile.Loop;
 import org.blindrelay.reconcile.Refused;
@@ -36,7 +37,8 @@ final class Shard {
       long process,
       Node.Events events,
       BiConsumer<Integer, Frame.Builder> sendToPeer,
-      Standing standing) {}
+      Standing standing,
+      Verifier verifier) {}
 
   final Host host;
   final Loop loop;

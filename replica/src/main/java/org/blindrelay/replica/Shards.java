@@ -22,6 +22,7 @@ import java.util.stream.Stream;
 import org.blindrelay.format.ClusterMap;
 import org.blindrelay.format.FormatException;
 import org.blindrelay.format.Hash;
+import org.blindrelay.format.Verifier;
 import org.blindrelay.reconcile.Responder;
 import org.blindrelay.reconcile.Wire;
 import org.blindrelay.replica.PartitionReport.Phase;
@@ -39,6 +40,10 @@ import org.blindrelay.wire.Refusal;
  */
 final class Shards {
   final Standing standing;
+
+  /** One for the node, so that a device's key is validated once and not in every partition. */
+  final Verifier verifier = new Verifier();
+
   private final Node.Config config;
   private final Node.Environment environment;
   private final Maps maps;
@@ -56,7 +61,8 @@ final class Shards {
 
   void open(Engine engine, BiConsumer<Integer, Frame.Builder> sendToPeer) {
     long process = environment.random().nextLong();
-    Shard.Host host = new Shard.Host(config, process, environment.events(), sendToPeer, standing);
+    Shard.Host host =
+        new Shard.Host(config, process, environment.events(), sendToPeer, standing, verifier);
     environment.shards().forEach(loop -> shards.add(new Shard(host, loop, engine)));
     leftOver = new HashSet<>(Erasure.partitionsOn(engine));
     standing.adopt(maps.current());
