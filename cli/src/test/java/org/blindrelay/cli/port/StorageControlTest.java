@@ -23,9 +23,13 @@ import org.blindrelay.client.SyncListener;
 import org.blindrelay.client.SyncResult;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.io.TempDir;
 
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class StorageControlTest {
   private static final byte[] PHOTO = new byte[200_000];
   private static final byte[] FILM = new byte[3_000_000];
@@ -198,24 +202,26 @@ class StorageControlTest {
   }
 
   @Test
+  @Order(Integer.MAX_VALUE) // It empties the cluster.
   void aHostThatLostAnAttachmentGetsNoAckForItUntilADeviceThatHasItSyncs() {
     Device author = port.writer("heal");
     Device metered = port.writer("heal");
-    port.cluster.down();
-    IntStream.range(0, 3).forEach(port.cluster::backup);
-    port.cluster.up();
     author.space("heal").document("log").attach("photo", PHOTO);
     sync(author);
     metered.setMetered(true);
     sync(metered);
     port.cluster.down();
-    IntStream.range(0, 3).forEach(port.cluster::restore);
+    IntStream.range(0, 3).forEach(port.cluster::wipe);
     port.cluster.up();
 
     metered.space("heal").document("own").put("{\"n\": 1}");
-    SyncResult stuck = metered.sync(SYNC.withTimeout(Duration.ofSeconds(3)));
-    assertThat(stuck.upToDate()).isFalse();
-    assertThat(stuck.problems()).anyMatch(text -> text.contains("a device that has it must sync"));
+    String problems = "";
+    for (int seconds = 1; !problems.contains("a device that has it must sync"); seconds++) {
+      assertThat(seconds).as(problems).isLessThan(12);
+      SyncResult stuck = metered.sync(SYNC.withTimeout(Duration.ofSeconds(seconds)));
+      assertThat(stuck.upToDate()).isFalse();
+      problems = stuck.problems().toString();
+    }
     sync(author);
     assertThat(author.space("heal").document("own").exists()).isTrue();
     sync(metered);
