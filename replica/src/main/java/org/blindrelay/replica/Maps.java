@@ -30,6 +30,7 @@ final class Maps {
   private final Map<Span, ByteString> updates =
       Collections.synchronizedMap(new LruMap<>(MAX_CACHED_UPDATES));
   private final Node.Environment environment;
+  private final long storedVersion;
   private volatile ClusterMap current;
   private ClusterMap newest;
 
@@ -38,16 +39,29 @@ final class Maps {
     this.engine = engine;
     byte[] saved = engine.get(Table.PRIVATE, KEY);
     ClusterMap stored = saved == null ? null : MapCodec.decode(saved);
-    if (stored != null && stored.cluster().equals(given.cluster()) && isNewer(stored, given)) {
-      current = stored;
+    boolean ours = stored != null && stored.cluster().equals(given.cluster());
+    newest = stored != null && ours && isNewer(stored, given) ? stored : given;
+    current = newest;
+    storedVersion = stored != null && ours ? stored.version() : 1;
+  }
+
+  /** Runs a task on the gateway's loop once the map that the node was given is durable too. */
+  void start(Runnable then) {
+    if (newest.version() > storedVersion) {
+      store(newest, then);
     } else {
-      current = given;
-      // The shards' first fsync covers it. Every disk without one starts from the first version.
-      if (given.version() > (stored == null ? 1 : stored.version())) {
-        engine.write(new Batch().put(Table.PRIVATE, KEY, MapCodec.encode(given)));
-      }
+      then.run();
     }
-    newest = current;
+  }
+
+  private void store(ClusterMap map, Runnable then) {
+    Runnable write =
+        () -> {
+          engine.write(new Batch().put(Table.PRIVATE, KEY, MapCodec.encode(map)));
+          engine.sync();
+          environment.gateway().execute(then);
+        };
+    environment.shards().get(0).execute(write);
   }
 
   /** May be called from any thread. */
@@ -68,13 +82,7 @@ final class Maps {
     if (isNewer(map, newest)) {
       newest.checkVouchesFor(map);
       newest = map;
-      Runnable store =
-          () -> {
-            engine.write(new Batch().put(Table.PRIVATE, KEY, MapCodec.encode(map)));
-            engine.sync();
-            environment.gateway().execute(() -> publish(map, adopted));
-          };
-      environment.shards().get(0).execute(store);
+      store(map, () -> publish(map, adopted));
     }
   }
 

@@ -4,10 +4,12 @@ import static org.blindrelay.replica.PartitionReport.Phase.ANNOUNCING;
 import static org.blindrelay.replica.PartitionReport.Phase.LEAVING;
 
 import java.util.List;
+import java.util.Random;
 import java.util.function.BiConsumer;
 import java.util.function.IntConsumer;
 import org.blindrelay.format.ClusterMap;
 import org.blindrelay.reconcile.Loop;
+import org.blindrelay.reconcile.Scout;
 import org.blindrelay.wire.Frame;
 
 /**
@@ -17,6 +19,8 @@ import org.blindrelay.wire.Frame;
 final class Neighbours {
   private static final int CHECK_MILLIS = 1000;
   private static final int CHECKS_BEFORE_ASKING = 2;
+  private static final int CHECKS_BEFORE_SCOUTING = 30;
+  private static final int SCOUT_EVERY_MILLIS = 10_000;
   private static final int MAX_CHECKS_BETWEEN_ASKS = 16;
 
   final Peers peers;
@@ -26,6 +30,8 @@ final class Neighbours {
   private final Maps maps;
   private final Shards shards;
   private final Departures departures;
+  private final Scout scout;
+  private final Random random;
   private final BiConsumer<Integer, Frame> forDevice;
   private boolean started;
   private boolean checking;
@@ -46,12 +52,34 @@ final class Neighbours {
     this.forDevice = forDevice;
     this.peers = new Peers(config, environment, maps, this::received, lost);
     this.news = new MapFollower(config, environment, maps, this::send, this::adopted);
+    this.random = environment.random();
+    this.scout = new Scout(new Search(), loop, environment.dialer(), SCOUT_EVERY_MILLIS);
     this.departures = new Departures(maps, shards, this::send);
   }
 
+  private final class Search implements Scout.Seeker {
+    @Override
+    public ClusterMap map() {
+      return maps.newest();
+    }
+
+    @Override
+    public Random random() {
+      return random;
+    }
+
+    @Override
+    public void found(ClusterMap map, int node) {
+      news.adopt(map);
+    }
+  }
+
   void start() {
-    started = true;
-    seat(maps.current());
+    maps.start(
+        () -> {
+          started = true;
+          seat(maps.current());
+        });
   }
 
   /** Sends one of this node's replicas' own requests. May be called from any loop. */
@@ -105,12 +133,19 @@ final class Neighbours {
     checking = false;
     List<PartitionReport> reports = shards.standing.reports();
     departures.ask(reports);
+    boolean waiting =
+        reports.stream().anyMatch(one -> one.phase() == ANNOUNCING || one.phase() == LEAVING);
     if (++checks == askAtCheck) {
       askAtCheck += Math.min(checks, MAX_CHECKS_BETWEEN_ASKS);
       // Those whom it waits for may be named only by an old map.
-      if (reports.stream().anyMatch(one -> one.phase() == ANNOUNCING || one.phase() == LEAVING)) {
+      if (waiting) {
         news.askAround();
       }
+    }
+    if (checks >= CHECKS_BEFORE_SCOUTING && waiting) {
+      scout.start(); // Every certificate that it knows may have been replaced.
+    } else {
+      scout.stop();
     }
     if (!shards.isSettled()) {
       checkLater();

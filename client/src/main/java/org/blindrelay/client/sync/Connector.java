@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import org.blindrelay.format.ClusterMap;
 import org.blindrelay.format.Hash;
 import org.blindrelay.reconcile.Calls;
@@ -13,6 +14,7 @@ import org.blindrelay.reconcile.Dialer;
 import org.blindrelay.reconcile.Hellos;
 import org.blindrelay.reconcile.Link;
 import org.blindrelay.reconcile.Loop;
+import org.blindrelay.reconcile.Scout;
 import org.blindrelay.reconcile.Wire;
 import org.blindrelay.wire.Frame;
 import org.blindrelay.wire.Refusal;
@@ -25,6 +27,7 @@ import org.jspecify.annotations.Nullable;
 final class Connector implements Link.Listener {
   private static final int HEDGE_MILLIS = 300;
   private static final int MAX_ATTEMPTS_AT_ONCE = 3;
+  private static final int SCOUT_EVERY_MILLIS = 250;
   private static final int ATTEMPTS_BEFORE_SCOUTING = 5;
   private static final int MIN_RETRY_MILLIS = 25;
   private static final int MAX_RETRY_MILLIS = 500;
@@ -86,7 +89,7 @@ final class Connector implements Link.Listener {
     this.dialer = dialer;
     this.forecheck = new Forecheck(loop, host.holdings().verifier(), this);
     this.news = new MapNews(host, new NewsEvents());
-    this.scout = new Scout(host, loop, dialer, this::scouted);
+    this.scout = new Scout(new Search(), loop, dialer, SCOUT_EVERY_MILLIS);
   }
 
   /** Sets the one task to run when the device's map may have changed under an open link. */
@@ -122,13 +125,27 @@ final class Connector implements Link.Listener {
     }
   }
 
-  private void scouted(int node) {
-    scout.stop();
-    referrals.forget();
-    candidates = Gateways.inOrder(host);
-    dialled = candidates.indexOf(node);
-    unopened = 0;
-    connect();
+  private final class Search implements Scout.Seeker {
+    @Override
+    public ClusterMap map() {
+      return host.map();
+    }
+
+    @Override
+    public Random random() {
+      return host.random();
+    }
+
+    @Override
+    public void found(ClusterMap map, int node) {
+      host.adopt(map);
+      scout.stop();
+      referrals.forget();
+      candidates = Gateways.inOrder(host);
+      dialled = candidates.indexOf(node);
+      unopened = 0;
+      connect();
+    }
   }
 
   /** Starts to connect, and keeps reconnecting until stopped. */
@@ -235,7 +252,8 @@ final class Connector implements Link.Listener {
     int waits = ++failuresInARow - ClusterMap.REPLICAS;
     long delay = waits < 0 ? 0 : (long) MIN_RETRY_MILLIS << Math.min(waits, MAX_PATIENCE);
     after(Math.min(delay, longestWait), this::connect);
-    requireNonNull(events).lost(scout.isSearching() ? reason + Scout.ADVICE : reason, notEnrolled);
+    requireNonNull(events)
+        .lost(scout.isSearching() ? reason + MapNews.ADVICE : reason, notEnrolled);
   }
 
   /** The sync got somewhere, so the next failure is retried at once. */

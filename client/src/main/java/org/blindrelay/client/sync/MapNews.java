@@ -14,6 +14,9 @@ import org.blindrelay.wire.Frame;
  * device goes back to theirs. It never takes a node that the operator has not endorsed.
  */
 final class MapNews {
+  static final String ADVICE =
+      "; if the host has replaced its servers, get its current cluster.json and run 'org connect'";
+
   private static final int GATEWAYS_TO_GO_BACK = 4;
   private static final int DOUBTS_PER_COMPARISON = 16;
 
@@ -83,7 +86,7 @@ final class MapNews {
         known.checkVouchesFor(map);
       } catch (FormatException e) {
         if (MapCodec.isWhole(update)) {
-          events.drop("its cluster map cannot be used: " + e.getMessage() + Scout.ADVICE);
+          events.drop("its cluster map cannot be used: " + e.getMessage() + ADVICE);
         } else {
           ask(0);
         }

@@ -1,4 +1,4 @@
-package org.blindrelay.client.sync;
+package org.blindrelay.reconcile;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -7,39 +7,40 @@ import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.IntConsumer;
+import java.util.Random;
 import org.blindrelay.format.ClusterMap;
 import org.blindrelay.format.FormatException;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.MapCodec;
-import org.blindrelay.reconcile.Dialer;
-import org.blindrelay.reconcile.Link;
-import org.blindrelay.reconcile.Loop;
-import org.blindrelay.reconcile.LoopListener;
-import org.blindrelay.reconcile.Wire;
 import org.blindrelay.wire.Frame;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Looks for the cluster when the nodes that a device knows do not answer. It asks for the map at
- * the seeds and at every address that a node has ever had, and accepts any certificate.
+ * Looks for the cluster when the nodes that a device, or a node, knows do not answer. It asks for
+ * the map at the seeds and at every address that a node has ever had, and accepts any certificate.
  *
  * <p>It tells the other side nothing but the cluster's key. It believes a map only if the operator
  * has endorsed every node that is new in it, and the certificate that it came under is that of one
  * of its present nodes.
  */
-final class Scout implements Link.Listener {
-  static final String ADVICE =
-      "; if the host has replaced its servers, get its current cluster.json and run 'org connect'";
-
-  private static final int DIAL_EVERY_MILLIS = 250;
+public final class Scout implements Link.Listener {
   private static final int MAX_LINKS = 24;
   private static final int REST_MILLIS = 5000;
 
-  private final SyncHost host;
+  /** Whoever is looking. */
+  public interface Seeker {
+    ClusterMap map();
+
+    Random random();
+
+    /** That node of that map is up. The map may be the seeker's own. */
+    void found(ClusterMap map, int node);
+  }
+
+  private final Seeker seeker;
+  private final int dialEveryMillis;
   private final Loop loop;
   private final Dialer dialer;
-  private final IntConsumer found;
   private final Deque<String> addresses = new ArrayDeque<>();
 
   /** Each open link, with its certificate once that is known. */
@@ -47,25 +48,24 @@ final class Scout implements Link.Listener {
 
   private Loop.@Nullable Timer timer;
 
-  /** {@code found} is told of a node that is up, after the device has adopted any newer map. */
-  Scout(SyncHost host, Loop loop, Dialer dialer, IntConsumer found) {
-    this.host = host;
+  public Scout(Seeker seeker, Loop loop, Dialer dialer, int dialEveryMillis) {
+    this.seeker = seeker;
     this.loop = loop;
     this.dialer = dialer;
-    this.found = found;
+    this.dialEveryMillis = dialEveryMillis;
   }
 
-  boolean isSearching() {
+  public boolean isSearching() {
     return timer != null;
   }
 
-  void start() {
+  public void start() {
     if (timer == null) {
       dialNext();
     }
   }
 
-  void stop() {
+  public void stop() {
     if (timer != null) {
       timer.cancel();
       timer = null;
@@ -77,9 +77,9 @@ final class Scout implements Link.Listener {
   private void dialNext() {
     if (addresses.isEmpty()) {
       List<String> known = new ArrayList<>();
-      host.map().nodes().forEach(node -> known.add(node.address()));
-      Collections.shuffle(known, host.random());
-      addresses.addAll(host.map().seeds());
+      seeker.map().nodes().forEach(node -> known.add(node.address()));
+      Collections.shuffle(known, seeker.random());
+      addresses.addAll(seeker.map().seeds());
       addresses.addAll(known);
     }
     if (links.size() == MAX_LINKS) {
@@ -87,8 +87,8 @@ final class Scout implements Link.Listener {
     }
     Link link = dialer.dial(addresses.remove(), null, new LoopListener(loop, this));
     links.put(link, Hash.ZERO);
-    link.send(Wire.mapRequest(host.map(), 0).build());
-    timer = loop.after(addresses.isEmpty() ? REST_MILLIS : DIAL_EVERY_MILLIS, this::dialNext);
+    link.send(Wire.mapRequest(seeker.map(), 0).build());
+    timer = loop.after(dialEveryMillis + (addresses.isEmpty() ? REST_MILLIS : 0), this::dialNext);
   }
 
   private void hangUp(Link link) {
@@ -108,7 +108,7 @@ final class Scout implements Link.Listener {
       return;
     }
     hangUp(link);
-    ClusterMap known = host.map();
+    ClusterMap known = seeker.map();
     ClusterMap map;
     try {
       map = MapCodec.decode(frame.getMapUpdate().toByteArray());
@@ -119,8 +119,7 @@ final class Scout implements Link.Listener {
     }
     int node = presentNode(map, tlsPin);
     if (node >= 0 && !(node < known.nodes().size() && known.isGone(node))) {
-      host.adopt(map);
-      found.accept(node);
+      seeker.found(map, node);
     }
   }
 
