@@ -123,21 +123,26 @@ final class Audit implements AutoCloseable {
   }
 
   private List<String> missing(int node, Founded space, long ackedBefore) {
+    return inspector(node)
+        .missing(Hash.fromHex(space.id()), acked(record, space, ackedBefore))
+        .stream()
+        .map(Hash::toString)
+        .toList();
+  }
+
+  /** The items that a replica must hold, of those acked before some time. */
+  static List<Hash> acked(RecordFile record, Founded space, long ackedBefore) {
     Set<String> snapshots =
         record.events(Described.class).stream()
             .filter(item -> item.kind() == Described.Kind.SNAPSHOT)
             .map(Described::item)
             .collect(Collectors.toSet());
-    List<Hash> acked =
-        record.events(Acked.class).stream()
-            .filter(ack -> ack.space().equals(space.space()) && ack.at() < ackedBefore)
-            .map(Acked::item)
-            .filter(item -> !snapshots.contains(item))
-            .distinct()
-            .map(Hash::fromHex)
-            .toList();
-    return inspector(node).missing(Hash.fromHex(space.id()), acked).stream()
-        .map(Hash::toString)
+    return record.events(Acked.class).stream()
+        .filter(ack -> ack.space().equals(space.space()) && ack.at() < ackedBefore)
+        .map(Acked::item)
+        .filter(item -> !snapshots.contains(item))
+        .distinct()
+        .map(Hash::fromHex)
         .toList();
   }
 

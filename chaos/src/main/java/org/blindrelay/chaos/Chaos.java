@@ -67,10 +67,12 @@ public final class Chaos {
     LocalCluster cluster = LocalCluster.open(clusterDir(), options);
     try (RecordFile record = new RecordFile(recordFile());
         Load load = new Load(homes(), record);
-        Audit audit = new Audit(clusterDir(), record)) {
+        Audit audit = new Audit(clusterDir(), record);
+        FirstVotes firstVotes =
+            extras && !moves ? new FirstVotes(cluster, clusterDir(), record) : null) {
       cluster.up();
       Random random = new Random(seed);
-      Faults faults = new Faults(cluster, audit, record, new Random(random.nextLong()));
+      Faults faults = new Faults(cluster, audit, firstVotes, record, new Random(random.nextLong()));
       faults.backUpAll();
       try (Placements unusedPlacements = moves ? new Placements(clusterDir(), record) : null;
           Operator operator = new Operator(clusterDir())) {

@@ -17,6 +17,7 @@ import org.blindrelay.chaos.record.Event.Fault;
 import org.blindrelay.chaos.record.RecordFile;
 import org.blindrelay.server.ClusterStatus;
 import org.blindrelay.server.LocalCluster;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Inflicts and lifts faults on a local cluster, from one thread.
@@ -38,6 +39,7 @@ final class Faults {
 
   private final LocalCluster cluster;
   private final Audit audit;
+  private final @Nullable FirstVotes firstVotes;
   private final RecordFile record;
   private final Random random;
   private final List<Integer> all;
@@ -47,7 +49,13 @@ final class Faults {
   private int lostData = -1;
   private boolean repairing;
 
-  Faults(LocalCluster cluster, Audit audit, RecordFile record, Random random) {
+  Faults(
+      LocalCluster cluster,
+      Audit audit,
+      @Nullable FirstVotes firstVotes,
+      RecordFile record,
+      Random random) {
+    this.firstVotes = firstVotes;
     this.cluster = cluster;
     this.audit = audit;
     this.record = record;
@@ -123,11 +131,19 @@ final class Faults {
         cluster.resume(node);
         if (down.remove(node)) {
           catchingUpSince.put(node, record.now());
-          starts.add(Waiting.inBackground(() -> cluster.start(node)));
+          starts.add(Waiting.inBackground(() -> start(node)));
         }
       }
     }
     starts.forEach(CompletableFuture::join);
+  }
+
+  private void start(int node) {
+    long since = record.now();
+    cluster.start(node);
+    if (firstVotes != null) {
+      firstVotes.started(node, since);
+    }
   }
 
   /** Audits each restarted node as soon as it votes. Call it only with no fault active. */

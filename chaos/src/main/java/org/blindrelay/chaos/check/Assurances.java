@@ -27,6 +27,9 @@ final class Assurances {
   private final Findings findings;
   private final Map<String, String> bundlesByChange = new HashMap<>();
 
+  /** One device frees spaces. These are the names that it has had so far. */
+  private final Set<String> freersNames = new HashSet<>();
+
   private Assurances(History history, Findings findings) {
     this.history = history;
     this.findings = findings;
@@ -95,8 +98,9 @@ final class Assurances {
   }
 
   private void freedOnlyAckedWork(Freed freed) {
+    freersNames.add(freed.device());
     for (Wrote write : history.writes.values()) {
-      if (write.device().equals(freed.device()) && write.space().equals(freed.space())) {
+      if (freersNames.contains(write.device()) && write.space().equals(freed.space())) {
         requireAck(Promise.FREEING, write, freed.at(), "freed its space");
       }
     }

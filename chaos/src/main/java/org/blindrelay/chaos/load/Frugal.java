@@ -101,6 +101,7 @@ final class Frugal extends Extra {
 
   /** The device stays open, so that whatever it remembers of the freed space is put to the test. */
   private void rename() {
+    tablet.device().core().seal(); // Only sealed edits are found again under the new name.
     String name = nameNow(setting);
     for (Access grant : record.events(Access.class)) {
       if (grant.device().equals(NAME)) {

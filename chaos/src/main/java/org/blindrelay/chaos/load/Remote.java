@@ -19,9 +19,9 @@ import org.blindrelay.server.Disk;
 import org.blindrelay.transport.ClusterMapJson;
 
 /**
- * Seldom reaches the cluster. It sends its work, and its shipmates', by a courier who has only the
- * device's old map, and it reads the receipts late, out of order and more than once. What they ack
- * is recorded as any other ack, and so is held to P1 and P4.
+ * Seldom reaches the cluster. It sends its work, and its shipmates', by a courier whose map may be
+ * old, and it reads the receipts late, out of order and more than once. What they ack is recorded
+ * as any other ack, and so is held to P1 and P4.
  */
 final class Remote extends Extra {
   static final String NAME = "remote";
@@ -30,10 +30,16 @@ final class Remote extends Extra {
 
   private record Trip(long since, Path receipts) {}
 
+  private final String firstMap;
   private final List<Trip> trips = new ArrayList<>();
 
   Remote(Setting setting) {
     super(setting, setting.open(NAME));
+    firstMap = presentMap();
+  }
+
+  private String presentMap() {
+    return ClusterMapJson.print(tablet.device().core().map());
   }
 
   @Override
@@ -59,7 +65,7 @@ final class Remote extends Extra {
       Path work = stick.resolve("work-" + trip.since);
       tablet.device().files().write(work);
       tablet.takeStock();
-      String map = ClusterMapJson.print(tablet.device().core().map());
+      String map = random.nextBoolean() ? firstMap : presentMap();
       Courier.deliver(work, map, trip.receipts, pick(LIMITS, random));
       handToShipmate(work, pick(setting.shipmates(), random));
       Files.delete(work);

@@ -1,0 +1,100 @@
+package org.blindrelay.chaos;
+
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.blindrelay.chaos.load.Waiting;
+import org.blindrelay.chaos.record.Event.Audited;
+import org.blindrelay.chaos.record.Event.Founded;
+import org.blindrelay.chaos.record.RecordFile;
+import org.blindrelay.format.BlindrelayException;
+import org.blindrelay.format.Hash;
+import org.blindrelay.server.ClusterLayout;
+import org.blindrelay.server.Inspector;
+import org.blindrelay.server.LocalCluster;
+import org.blindrelay.wire.NodeStatus;
+
+/**
+ * Audits each new process within milliseconds of its first vote, also while other faults last. A
+ * later audit lets off a node that votes too soon and then copies quickly. The spaces must not
+ * move.
+ */
+final class FirstVotes implements AutoCloseable {
+  private static final Duration POLL = Duration.ofMillis(5);
+  private static final Duration STATUS_LIMIT = Duration.ofSeconds(1);
+
+  private final LocalCluster cluster;
+  private final Path clusterDir;
+  private final RecordFile record;
+  private final List<CompletableFuture<Void>> watches = new ArrayList<>();
+  private volatile boolean over;
+
+  FirstVotes(LocalCluster cluster, Path clusterDir, RecordFile record) {
+    this.cluster = cluster;
+    this.clusterDir = clusterDir;
+    this.record = record;
+  }
+
+  /** Call it once the process runs. Thread-safe. */
+  synchronized void started(int node, long since) {
+    long pid = cluster.pid(node);
+    watches.add(Waiting.inBackground(() -> watch(node, pid, since)));
+  }
+
+  private void watch(int node, long pid, long since) {
+    Map<Founded, List<Hash>> due = new HashMap<>();
+    record.events(Founded.class).stream()
+        .filter(space -> space.replicas().contains(node))
+        .forEach(space -> due.put(space, Audit.acked(record, space, since)));
+    try (Inspector inspector =
+        new Inspector(cluster.map(), node, ClusterLayout.node(clusterDir, node))) {
+      while (!over && runs(node, pid)) {
+        List<Audited> audits = auditIfVoting(inspector, node, since, due);
+        if (!audits.isEmpty() && runs(node, pid)) {
+          audits.forEach(record::add);
+          return;
+        }
+        Waiting.sleep(POLL);
+      }
+    }
+  }
+
+  private List<Audited> auditIfVoting(
+      Inspector inspector, int node, long since, Map<Founded, List<Hash>> due) {
+    List<Audited> audits = new ArrayList<>();
+    try {
+      NodeStatus status = inspector.status(STATUS_LIMIT);
+      if (status.getVoting() == status.getPartitions()) {
+        due.forEach(
+            (space, ids) -> {
+              List<String> missing =
+                  inspector.missing(Hash.fromHex(space.id()), ids).stream()
+                      .map(Hash::toString)
+                      .toList();
+              audits.add(new Audited(record.now(), since, node, space.space(), missing, true));
+            });
+      }
+      return audits;
+    } catch (BlindrelayException silent) {
+      return List.of();
+    }
+  }
+
+  private boolean runs(int node, long pid) {
+    try {
+      return cluster.pid(node) == pid;
+    } catch (BlindrelayException stopped) {
+      return false;
+    }
+  }
+
+  @Override
+  public synchronized void close() {
+    over = true;
+    watches.forEach(CompletableFuture::join);
+  }
+}
