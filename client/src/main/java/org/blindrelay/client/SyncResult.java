@@ -28,30 +28,6 @@ public record SyncResult(
     List<Loss> losses,
     List<String> leftOut) {
 
-  /** A result that leaves nothing out. */
-  public SyncResult(
-      @Nullable Instant asOf,
-      long completedNanos,
-      long changesSent,
-      long changesReceived,
-      long bytesSent,
-      long bytesReceived,
-      List<String> problems,
-      List<String> warnings,
-      List<Loss> losses) {
-    this(
-        asOf,
-        completedNanos,
-        changesSent,
-        changesReceived,
-        bytesSent,
-        bytesReceived,
-        problems,
-        warnings,
-        losses,
-        List.of());
-  }
-
   /**
    * Whether every change that the device held at the start is acked, and every change in its spaces
    * that was acked before {@link #asOf} is verified and on its disk, but for what is {@link

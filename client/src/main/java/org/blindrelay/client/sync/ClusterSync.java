@@ -291,6 +291,7 @@ public final class ClusterSync {
             connector.bytesReceived() - bytesReceivedBefore,
             List.copyOf(problems),
             List.copyOf(acks.warnings),
-            List.copyOf(acks.losses)));
+            List.copyOf(acks.losses),
+            List.of()));
   }
 }
