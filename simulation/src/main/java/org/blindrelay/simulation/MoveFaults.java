@@ -4,11 +4,15 @@ import static org.blindrelay.simulation.machine.Scheduler.MILLI;
 import static org.blindrelay.simulation.machine.Scheduler.SECOND;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.function.Predicate;
 import org.blindrelay.format.ClusterMap;
 import org.blindrelay.format.ClusterMap.Move;
+import org.blindrelay.format.Hash;
+import org.blindrelay.reconcile.Wire;
 import org.blindrelay.simulation.machine.Scheduler;
+import org.blindrelay.simulation.machine.Socket;
 import org.blindrelay.simulation.machine.Weather;
 import org.blindrelay.transport.ClusterMapJson;
 import org.blindrelay.wire.Frame;
@@ -23,6 +27,7 @@ final class MoveFaults {
   private final Authority authority;
   private final Operator operator;
   private final Workload workload;
+  private int leaseAmbushes;
 
   MoveFaults(World world, Authority authority, Operator operator, Workload workload) {
     this.world = world;
@@ -30,6 +35,7 @@ final class MoveFaults {
     this.authority = authority;
     this.operator = operator;
     this.workload = workload;
+    world.network.tap(this::moveUnderLease);
   }
 
   List<Runnable> all() {
@@ -44,7 +50,8 @@ final class MoveFaults {
         this::loseLiveNode,
         this::moveWhileTheNewReplicasLag,
         this::moveBehindTheLeaversBack,
-        this::moveUnderLeases);
+        this::moveFromAnEmptyStayer,
+        () -> leaseAmbushes++);
   }
 
   private int anyPartition() {
@@ -52,14 +59,20 @@ final class MoveFaults {
   }
 
   private @Nullable Started startMove() {
-    int partition = anyPartition();
+    return startMove(anyPartition());
+  }
+
+  private @Nullable Started startMove(int partition, Integer... staying) {
     List<Integer> stayers = new ArrayList<>(world.map.partitions().get(partition).replicas());
     List<Integer> others = new ArrayList<>(world.servers.stream().map(Server::node).toList());
     others.removeIf(node -> stayers.contains(node) || world.map.isGone(node));
     if (others.isEmpty()) {
       return null;
     }
-    Move move = new Move(stayers.remove(dice.between(0, 2)), dice.pick(others));
+    List<Integer> leavers = new ArrayList<>(stayers);
+    leavers.removeAll(List.of(staying));
+    Move move = new Move(dice.pick(leavers), dice.pick(others));
+    stayers.removeIf(node -> node == move.from());
     return authority.edit(edit -> edit.startMove(partition, move.from(), move.to()))
         ? new Started(partition, move, stayers)
         : null;
@@ -165,29 +178,60 @@ final class MoveFaults {
     }
   }
 
-  /** The leaver and one stayer answer readers slowly, while the other two take writes. */
-  private void moveUnderLeases() {
-    int deaf = dice.pick(world.servers).node();
-    long until = world.endOfFault(400 * MILLI, 1200 * MILLI);
-    Tablet reader = dice.pick(world.tablets);
-    lose(deaf, Frame::hasRead, until);
+  /**
+   * Springs on a read under a lease. One stayer never gets it and the answers are slow, so the move
+   * could end, and that stayer and the newcomer take writes, before the reader is done.
+   */
+  private List<Frame> moveUnderLease(Socket from, Frame frame) {
+    Tablet reader = world.tabletOf(from.program());
+    long lease = frame.getRead().getLeaseMs() * MILLI;
+    if (leaseAmbushes == 0 || reader == null || lease == 0 || !world.isStormy()) {
+      return List.of(frame);
+    }
+    Hash space = Wire.hash(frame.getRead().getAsks(0).getSpace());
+    List<Integer> deaf = new ArrayList<>(world.map.partitionOf(space).replicas());
+    deaf.removeIf(node -> Server.host(node).equals(from.other().program().host()));
+    int stayer = dice.pick(deaf);
+    long until = Math.min(world.scenario.storm(), dice.now() + lease * 7 / 10);
+    leaseAmbushes--;
+    lose(stayer, Frame::hasRead, dice.now() + lease / 4);
     world.network.add(
         new Weather(
             Weather.Effect.HOLD,
-            (from, to) -> reader.equals(world.tabletOf(to)),
+            (sender, to) -> reader.equals(world.tabletOf(to)),
             Frame::hasAnswer,
             1,
             until));
-    workload.justSync(reader);
     Runnable move =
         () -> {
-          Started started = startMove();
+          Started started = startMove(world.map.partitionNumber(space), stayer);
           if (started != null) {
-            world.note("move under leases", started);
+            world.note("move under a lease", started);
             authority.hurry(until);
-            dice.after(dice.span(30 * MILLI, 200 * MILLI), world.ifStormy(workload::rush));
+            dice.after(dice.span(40 * MILLI, 150 * MILLI), world.ifStormy(workload::rush));
           }
         };
-    dice.after(dice.span(20 * MILLI, 600 * MILLI), world.ifStormy(move));
+    dice.after(lease / dice.between(6, 12), world.ifStormy(move));
+    return List.of(frame);
+  }
+
+  /** A stayer loses its disk, and with it the second copy of what the other has missed. */
+  private void moveFromAnEmptyStayer() {
+    int partition = anyPartition();
+    List<Integer> replicas = new ArrayList<>(world.map.partitions().get(partition).replicas());
+    Collections.shuffle(replicas, dice.random);
+    Server wiped = world.servers.get(replicas.get(0));
+    long until = world.endOfFault(10 * SECOND, 16 * SECOND);
+    lose(replicas.get(1), frame -> frame.hasPut() || NetworkFaults.carriesItems(frame), until);
+    Runnable wipe =
+        () -> {
+          if (FaultModel.mayLoseDisk(world, wiped, false)) {
+            world.note("move from an empty stayer", wiped);
+            lose(wiped.node(), NetworkFaults::carriesItems, until);
+            wiped.replaceDisk(world.newDisk(), dice.now());
+            startMove(partition, replicas.get(0), replicas.get(1));
+          }
+        };
+    dice.after(dice.span(SECOND, 4 * SECOND), world.ifStormy(wipe));
   }
 }

@@ -18,7 +18,6 @@ import org.blindrelay.store.StoreException;
 /** What users do during the storm. A device may refuse any of it. */
 final class Workload {
   private static final int MAX_SPACES = 3;
-  private static final Duration LONGEST_SYNC = Duration.ofSeconds(30);
   private static final int BURST_BUNDLES = 70;
 
   private final World world;
@@ -59,17 +58,6 @@ final class Workload {
   /** Everyone acts at once. */
   void rush() {
     world.tablets.forEach(tablet -> tablet.run().act(this::visit));
-  }
-
-  void justSync(Tablet tablet) {
-    tablet
-        .run()
-        .act(
-            run -> {
-              if (!run.syncing) {
-                Uplink.sync(run, SyncOptions.defaults().withTimeout(LONGEST_SYNC), result -> {});
-              }
-            });
   }
 
   private void visit(Tablet.Run run) {
