@@ -116,7 +116,7 @@ final class DocumentSource {
   }
 
   boolean isName(String name) {
-    return StoredDocument.isFitName(name)
+    return DocumentNames.isFit(name)
         && shared.keyring().topic(address.space(), name).equals(address.topic());
   }
 }

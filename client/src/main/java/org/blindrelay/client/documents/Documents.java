@@ -10,6 +10,7 @@ import java.util.Random;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.blindrelay.client.Document;
 import org.blindrelay.client.internal.Keyring;
 import org.blindrelay.client.sync.Outbox;
@@ -194,5 +195,14 @@ public final class Documents {
       }
     }
     upkeep.arrived(item);
+  }
+
+  /** Runs a call of the public API, which an edit's callback may not make. */
+  <T> T locked(SyncHost host, Supplier<T> action) {
+    return host.transact(
+        () -> {
+          checkNotEditing();
+          return action.get();
+        });
   }
 }

@@ -1,7 +1,5 @@
 package org.blindrelay.client.documents;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import com.google.gson.JsonElement;
 import com.google.gson.JsonObject;
 import java.io.IOException;
@@ -28,26 +26,24 @@ import org.blindrelay.format.Hash;
 import org.blindrelay.format.Part;
 import org.blindrelay.format.PublicKey;
 import org.blindrelay.merge.Transaction;
-import org.blindrelay.secrets.ChunkCipher;
-import org.blindrelay.store.SpaceStore;
 import org.jspecify.annotations.Nullable;
 
 /** The public handle. It takes the device's lock for each call, but never while streaming. */
 final class StoredDocument implements Document {
-  /** Chunks stored under one hold of the lock. A smaller attachment is a single commit. */
-  private static final int CHUNKS_AT_ONCE = 32;
 
   private final Documents documents;
   private final SyncHost host;
   private final Hash space;
   private final String name;
+  private final AttachmentStore chunks;
   private @Nullable Address address;
 
   StoredDocument(Documents documents, SyncHost host, Hash space, String name) {
     this.documents = documents;
     this.host = host;
     this.space = space;
-    this.name = checkName("a document", name);
+    this.name = DocumentNames.check("a document", name);
+    this.chunks = new AttachmentStore(documents, host, space);
   }
 
   @Override
@@ -228,10 +224,10 @@ final class StoredDocument implements Document {
   @Override
   public Hash attach(String attachmentName, InputStream content) {
     List<Part> unstored = new ArrayList<>();
-    Attachment attachment = encrypt(attachmentName, content, unstored);
+    Attachment attachment = chunks.encrypt(attachmentName, content, unstored);
     return locked(
         () -> {
-          store(unstored);
+          chunks.store(unstored);
           return attach(attachmentName, attachment);
         });
   }
@@ -242,32 +238,13 @@ final class StoredDocument implements Document {
     return commit(unlessDeleted(edit), attachment.content().roots(), true);
   }
 
-  /** Stores an attachment's parts, but for the last few, which it leaves in the list. */
-  Attachment encrypt(String attachmentName, InputStream content, List<Part> unstored) {
-    checkName("an attachment", attachmentName);
-    ChunkCipher cipher = locked(() -> ChunkCipher.generate(host.random()));
-    Consumer<Part> collect =
-        part -> {
-          unstored.add(part);
-          if (unstored.size() == CHUNKS_AT_ONCE) {
-            locked(() -> store(unstored));
-            unstored.clear();
-          }
-        };
-    try {
-      return new Attachment(cipher, Blob.write(content, cipher, collect));
-    } catch (IOException e) {
-      throw unreadable(attachmentName, e);
-    }
-  }
-
   @Override
   public Hash attach(String attachmentName, Path file) {
     try (InputStream in = Files.newInputStream(file)) {
       Blob.checkSize(Files.size(file));
       return attach(attachmentName, in);
     } catch (IOException e) {
-      throw unreadable(attachmentName, e);
+      throw AttachmentStore.unreadable(attachmentName, e);
     }
   }
 
@@ -278,12 +255,7 @@ final class StoredDocument implements Document {
 
   @Override
   public boolean isDownloaded(String attachmentName) {
-    return isDownloaded(find(attachmentName));
-  }
-
-  private boolean isDownloaded(Attachment attachment) {
-    List<Hash> roots = attachment.content().roots();
-    return locked(() -> host.holdings().missingParts(space, roots).isEmpty());
+    return chunks.isDownloaded(find(attachmentName));
   }
 
   List<Hash> rootsOf(String attachmentName) {
@@ -304,60 +276,13 @@ final class StoredDocument implements Document {
     try {
       return Attachment.decode(reference);
     } catch (FormatException e) {
-      throw malformed(attachmentName, e);
+      throw AttachmentStore.malformed(attachmentName, e);
     }
   }
 
   @Override
   public long attachment(String attachmentName, OutputStream out) {
-    return read(attachmentName, find(attachmentName), out);
-  }
-
-  long read(String attachmentName, Attachment attachment, OutputStream out) {
-    if (!isDownloaded(attachment)) {
-      throw new BlindrelayException(
-          ("attachment '" + attachmentName + "' is not on this device, or is damaged here;")
-              + " fetch it, or sync on a link that is not metered");
-    }
-    try {
-      attachment.content().read(attachment.cipher(), ids -> locked(() -> parts(ids)), out);
-      return attachment.content().bytes();
-    } catch (FormatException e) {
-      throw malformed(attachmentName, e);
-    } catch (IOException e) {
-      throw new BlindrelayException("could not write out '" + attachmentName + "': " + e, e);
-    }
-  }
-
-  private static BlindrelayException malformed(String attachmentName, FormatException e) {
-    return new BlindrelayException(
-        "attachment '"
-            + attachmentName
-            + "' is malformed ("
-            + e.getMessage()
-            + "); attach it again",
-        e);
-  }
-
-  /** Returns how many it stored. */
-  int store(List<Part> parts) {
-    documents.committer.checkWritable(space);
-    parts.forEach(host.holdings().store().space(space)::addPart);
-    return parts.size();
-  }
-
-  private List<Part> parts(List<Hash> ids) {
-    SpaceStore store = host.holdings().store().space(space);
-    List<Part> parts = new ArrayList<>();
-    for (Hash id : ids) {
-      byte[] encoded = store.part(id);
-      if (encoded == null) {
-        throw new BlindrelayException(
-            "chunk " + id.brief() + " is missing or damaged on this device; sync to fetch it");
-      }
-      parts.add(Part.decode(encoded));
-    }
-    return parts;
+    return chunks.read(attachmentName, find(attachmentName), out);
   }
 
   Hash commit(Consumer<Transaction> edit, List<Hash> parts, boolean evenIfEmpty) {
@@ -415,11 +340,7 @@ final class StoredDocument implements Document {
   }
 
   private <T> T locked(Supplier<T> action) {
-    return host.transact(
-        () -> {
-          documents.checkNotEditing();
-          return action.get();
-        });
+    return documents.locked(host, action);
   }
 
   private DocumentSource withHistory() {
@@ -464,29 +385,5 @@ final class StoredDocument implements Document {
 
   private BlindrelayException deleted() {
     return new BlindrelayException(quoted() + " is deleted; restore it, or put a new value");
-  }
-
-  private static BlindrelayException unreadable(String attachmentName, IOException cause) {
-    return new BlindrelayException(
-        "could not read the content of '" + attachmentName + "', so it was not attached: " + cause,
-        cause);
-  }
-
-  static boolean isFitName(String name) {
-    return !name.isEmpty()
-        && UTF_8.newEncoder().canEncode(name)
-        && name.getBytes(UTF_8).length <= MAX_NAME_BYTES
-        && name.chars().noneMatch(Character::isISOControl);
-  }
-
-  static String checkName(String what, String name) {
-    if (!isFitName(name)) {
-      throw new FormatException(
-          what
-              + " needs a name of 1 to "
-              + MAX_NAME_BYTES
-              + " bytes of valid text, without control characters");
-    }
-    return name;
   }
 }

@@ -37,6 +37,7 @@ public final class WholeDocument {
   private final Core core;
   private final Hash space;
   private final StoredDocument document;
+  private final AttachmentStore chunks;
   private final Version version;
   private final Map<String, Attachment> uploads = new LinkedHashMap<>();
 
@@ -45,6 +46,7 @@ public final class WholeDocument {
     this.core = core;
     this.space = space;
     document = new StoredDocument(core.documents(), core, space, name);
+    chunks = new AttachmentStore(core.documents(), core, space);
     version =
         document.viewWhole(
             merged ->
@@ -57,8 +59,8 @@ public final class WholeDocument {
 
   /** Throws {@link FormatException} if a document or an attachment cannot be called so. */
   public static void checkNames(String name, Collection<String> attachments) {
-    StoredDocument.checkName("a document", name);
-    attachments.forEach(each -> StoredDocument.checkName("an attachment", each));
+    DocumentNames.check("a document", name);
+    attachments.forEach(each -> DocumentNames.check("an attachment", each));
   }
 
   /** Whether it exists or is deleted. */
@@ -77,15 +79,15 @@ public final class WholeDocument {
 
   /** Writes out one of the {@link #attachments}, and returns its size. */
   public long attachment(String name, OutputStream out) {
-    return document.read(
+    return chunks.read(
         name, Attachment.decode(Objects.requireNonNull(version.files.get(name))), out);
   }
 
   /** Stores an attachment's chunks, for {@link #write} to attach. Call it without the lock. */
   public void upload(String name, InputStream content) {
     List<Part> unstored = new ArrayList<>();
-    uploads.put(name, document.encrypt(name, content, unstored));
-    core.run(() -> document.store(unstored));
+    uploads.put(name, chunks.encrypt(name, content, unstored));
+    core.run(() -> chunks.store(unstored));
   }
 
   /** Makes these edits, and attaches the uploads. The caller's transaction makes them one. */

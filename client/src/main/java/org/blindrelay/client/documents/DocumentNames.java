@@ -1,0 +1,29 @@
+package org.blindrelay.client.documents;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import org.blindrelay.client.Document;
+import org.blindrelay.format.FormatException;
+
+/** What a document or an attachment may be called. */
+final class DocumentNames {
+  private DocumentNames() {}
+
+  static boolean isFit(String name) {
+    return !name.isEmpty()
+        && UTF_8.newEncoder().canEncode(name)
+        && name.getBytes(UTF_8).length <= Document.MAX_NAME_BYTES
+        && name.chars().noneMatch(Character::isISOControl);
+  }
+
+  static String check(String what, String name) {
+    if (!isFit(name)) {
+      throw new FormatException(
+          what
+              + " needs a name of 1 to "
+              + Document.MAX_NAME_BYTES
+              + " bytes of valid text, without control characters");
+    }
+    return name;
+  }
+}
