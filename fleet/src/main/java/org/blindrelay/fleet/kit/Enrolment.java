@@ -12,7 +12,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
-import org.blindrelay.access.Role;
 import org.blindrelay.client.Device;
 import org.blindrelay.client.DeviceOptions;
 import org.blindrelay.client.Unlock;
@@ -21,16 +20,11 @@ import org.blindrelay.fleet.host.Progress;
 import org.blindrelay.fleet.workload.Fleet;
 import org.blindrelay.fleet.workload.Names;
 import org.blindrelay.format.Hash;
-import org.blindrelay.format.Item;
-import org.blindrelay.format.Part;
 import org.blindrelay.format.PublicKey;
 import org.blindrelay.format.Signer;
 import org.blindrelay.secrets.ContentKey;
 import org.blindrelay.server.ClusterLayout;
 import org.blindrelay.server.Disk;
-import org.blindrelay.store.MemoryEngine;
-import org.blindrelay.store.SpaceStore;
-import org.blindrelay.store.Store;
 import org.blindrelay.transport.ClusterMapJson;
 
 /**
@@ -39,14 +33,13 @@ import org.blindrelay.transport.ClusterMapJson;
  * never sync, live only in memory.
  */
 public final class Enrolment {
-  private static final int BUNDLE_LIMIT = Integer.MAX_VALUE;
 
   private final Path dir;
   private final Fleet fleet;
   private final SecureRandom random = new SecureRandom();
   private final byte[] unlockKey = ContentKey.generate(random).exportSecret();
-  private final Core admin =
-      Core.createOrganization(new MemoryEngine(), random, BUNDLE_LIMIT, "Tidewater");
+  private final Administrator administrator = Administrator.create();
+  private final Core admin = administrator.core();
   private final Map<Integer, Roster.Author> authors = new ConcurrentHashMap<>();
 
   private Enrolment(Path dir, Fleet fleet) {
@@ -71,7 +64,7 @@ public final class Enrolment {
         () -> spaces.size() + " of " + count,
         () -> IntStream.range(0, count).forEach(space -> spaces.add(enrolment.found(space))));
     admin.seal();
-    admin.run(enrolment::spoolAccess);
+    enrolment.spoolAccess();
     String nonceSeed = Roster.hex(ContentKey.generate(enrolment.random).exportSecret());
     return Kit.seal(
         dir,
@@ -98,7 +91,7 @@ public final class Enrolment {
   private void enrol(int number, FileSystem zip) {
     String name = Names.device(number);
     if (fleet.role(number) == Fleet.Role.IDLE) {
-      Core idle = Core.request(new MemoryEngine(), random, BUNDLE_LIMIT, name);
+      Core idle = Administrator.applicant(number);
       admin.enroll(idle.enrolmentRequest());
       note(number, idle.signer());
       return;
@@ -119,44 +112,24 @@ public final class Enrolment {
   }
 
   private Roster.Space found(int space) {
-    Hash id = admin.createSpace(Names.space(space));
     List<Integer> writers = new ArrayList<>(fleet.followers(space));
-    Map<String, Role> roles = new HashMap<>();
-    writers.forEach(device -> roles.put(Names.device(device), Role.WRITER));
-    if (!roles.isEmpty()) {
-      admin.grant(id, roles);
-    }
+    Hash id = administrator.found(space, writers.stream().map(Names::device).toList());
     writers.add(Fleet.ADMINISTRATOR);
-    return admin.transact(
-        () -> {
-          Map<Integer, String> grants = new HashMap<>();
-          for (int writer : writers) {
-            PublicKey author = PublicKey.fromHex(requireNonNull(authors.get(writer)).id());
-            grants.put(writer, admin.keyring().contextOf(id, author).grant().toString());
-          }
-          byte[] key = requireNonNull(admin.keyring().key(id, id)).exportSecret();
-          return new Roster.Space(id.toString(), Roster.hex(key), grants);
-        });
+    Map<Integer, String> grants = new HashMap<>();
+    for (int writer : writers) {
+      PublicKey author = PublicKey.fromHex(requireNonNull(authors.get(writer)).id());
+      grants.put(writer, administrator.contextOf(id, author).grant().toString());
+    }
+    String key = Roster.hex(administrator.firstKey(id).exportSecret());
+    return new Roster.Space(id.toString(), key, grants);
   }
 
   /** Writes out what the administrator's sync would have uploaded. */
   private void spoolAccess() {
-    Store store = admin.holdings().store();
     try (Spool spool = new Spool(Kit.access(dir))) {
-      for (Hash id : store.spaces()) {
-        SpaceStore space = store.space(id);
-        for (long position = 1; position <= space.end().position(); position++) {
-          Item item = Item.parseStored(id, requireNonNull(space.body(position)));
-          item.parts().forEach(part -> spoolPart(space, part, spool));
-          spool.add(item);
-        }
+      for (Hash id : administrator.writtenSpaces()) {
+        administrator.visit(id, part -> spool.add(id, part), spool::add);
       }
     }
-  }
-
-  private static void spoolPart(SpaceStore space, Hash id, Spool spool) {
-    Part part = Part.decode(requireNonNull(space.part(id)));
-    part.children().forEach(child -> spoolPart(space, child, spool));
-    spool.add(space.id(), part);
   }
 }

@@ -1,6 +1,5 @@
 package org.blindrelay.fleet.bench.restart;
 
-import static java.util.Objects.requireNonNull;
 import static org.blindrelay.fleet.workload.Fleet.ADMINISTRATOR;
 
 import java.security.SecureRandom;
@@ -14,7 +13,6 @@ import java.util.Random;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
-import org.blindrelay.access.Role;
 import org.blindrelay.client.Device;
 import org.blindrelay.client.internal.Core;
 import org.blindrelay.client.internal.EnrolmentRequest;
@@ -22,6 +20,7 @@ import org.blindrelay.client.internal.Identity;
 import org.blindrelay.fleet.history.HistoryPlan;
 import org.blindrelay.fleet.history.SpaceHistory;
 import org.blindrelay.fleet.history.SpaceKeys;
+import org.blindrelay.fleet.kit.Administrator;
 import org.blindrelay.fleet.workload.Edit;
 import org.blindrelay.fleet.workload.Fleet;
 import org.blindrelay.fleet.workload.Names;
@@ -32,10 +31,7 @@ import org.blindrelay.format.Hash;
 import org.blindrelay.format.Item;
 import org.blindrelay.format.Part;
 import org.blindrelay.format.Signer;
-import org.blindrelay.reconcile.Holdings;
 import org.blindrelay.secrets.ContentKey;
-import org.blindrelay.store.MemoryEngine;
-import org.blindrelay.store.SpaceStore;
 
 /**
  * The history of port-call.json at another size: fewer or more ships, each as busy as there. Its
@@ -52,13 +48,12 @@ final class ScaledHistory {
 
   private static final int CHANGES_PER_SHIP = 60_000;
   private static final int CREW = 8;
-  private static final int NO_LIMIT = Integer.MAX_VALUE;
 
   /** What the administrator wrote in one space: its access records and keys, or an inbox. */
   record Records(Hash space, List<Part> parts, List<Item> items) {}
 
   final Fleet fleet;
-  final Core administrator;
+  final Administrator administrator = Administrator.create();
   private final int bundleLimit;
   private final HistoryPlan plan;
   private final List<Signer> signers = new ArrayList<>();
@@ -69,8 +64,6 @@ final class ScaledHistory {
     this.bundleLimit = bundleLimit;
     fleet = new Fleet(workload(changes));
     plan = new HistoryPlan(fleet, (space, document) -> true);
-    administrator =
-        Core.createOrganization(new MemoryEngine(), new SecureRandom(), NO_LIMIT, "Tidewater");
   }
 
   private static Workload workload(long changes) {
@@ -98,7 +91,7 @@ final class ScaledHistory {
 
   /** Enrols a device that is no part of the fleet, to be granted some spaces by {@link #found}. */
   void invite(Device guest, IntPredicate follows) {
-    guest.join(administrator.enroll(guest.enrolmentRequest()));
+    guest.join(administrator.core().enroll(guest.enrolmentRequest()));
     guests.put(guest.name(), follows);
   }
 
@@ -107,10 +100,7 @@ final class ScaledHistory {
     List<Identity> identities =
         IntStream.range(0, fleet.devices())
             .parallel()
-            .mapToObj(
-                device ->
-                    Core.request(
-                        new MemoryEngine(), new SecureRandom(), NO_LIMIT, Names.device(device)))
+            .mapToObj(Administrator::applicant)
             .map(Core::identity)
             .toList();
     identities.forEach(identity -> signers.add(identity.signer()));
@@ -118,19 +108,16 @@ final class ScaledHistory {
         identities.parallelStream()
             .map(one -> new EnrolmentRequest(one.name(), one.keys()))
             .toList();
-    administrator.with(parts -> parts.administration().enroll(requests));
+    administrator.core().with(parts -> parts.administration().enroll(requests));
     for (int space = 0; space < fleet.spaces(); space++) {
-      Map<String, Role> roles = new LinkedHashMap<>();
-      fleet.followers(space).forEach(device -> roles.put(Names.device(device), Role.WRITER));
+      List<String> writers = new ArrayList<>();
+      fleet.followers(space).forEach(device -> writers.add(Names.device(device)));
       for (Map.Entry<String, IntPredicate> guest : guests.entrySet()) {
         if (guest.getValue().test(space)) {
-          roles.put(guest.getKey(), Role.WRITER);
+          writers.add(guest.getKey());
         }
       }
-      spaces.add(administrator.createSpace(Names.space(space)));
-      if (!roles.isEmpty()) {
-        administrator.grant(id(space), roles);
-      }
+      spaces.add(administrator.found(space, writers));
     }
   }
 
@@ -144,26 +131,10 @@ final class ScaledHistory {
     return space -> space < ships && space >= ships - Math.min(count, ships / 3);
   }
 
-  /** Everything that the administrator has written to: spaces, inboxes and the directory. */
-  List<Hash> writtenSpaces() {
-    return administrator.transact(() -> administrator.holdings().store().spaces());
-  }
-
   Records records(Hash space) {
-    return administrator.transact(
-        () -> {
-          Holdings holdings = administrator.holdings();
-          SpaceStore stored = holdings.store().space(space);
-          Records records = new Records(space, new ArrayList<>(), new ArrayList<>());
-          for (long position = 1; position <= stored.end().position(); position++) {
-            Item item = requireNonNull(holdings.item(space, position));
-            holdings
-                .reachableParts(item)
-                .forEach(id -> records.parts.add(Part.decode(requireNonNull(stored.part(id)))));
-            records.items.add(item);
-          }
-          return records;
-        });
+    Records records = new Records(space, new ArrayList<>(), new ArrayList<>());
+    administrator.visit(space, records.parts::add, records.items::add);
+    return records;
   }
 
   /** Makes a space's bundles. Thread-safe. */
@@ -207,8 +178,7 @@ final class ScaledHistory {
 
     Keys(Hash space) {
       this.space = space;
-      this.key =
-          administrator.transact(() -> requireNonNull(administrator.keyring().key(space, space)));
+      this.key = administrator.firstKey(space);
     }
 
     @Override
@@ -219,15 +189,12 @@ final class ScaledHistory {
     @Override
     public ChangeContext context(int author) {
       return contexts.computeIfAbsent(
-          author,
-          unused ->
-              administrator.transact(
-                  () -> administrator.keyring().contextOf(space, signer(author).publicKey())));
+          author, unused -> administrator.contextOf(space, signer(author).publicKey()));
     }
 
     @Override
     public Signer signer(int author) {
-      return author == ADMINISTRATOR ? administrator.signer() : signers.get(author);
+      return author == ADMINISTRATOR ? administrator.core().signer() : signers.get(author);
     }
 
     @Override

@@ -55,9 +55,9 @@ final class Stage implements AutoCloseable {
             dir.resolve("cluster"),
             ClusterMap.REPLICAS,
             LocalCluster.freeBasePort(),
-            history.administrator.organization().toJson(),
+            history.administrator.core().organization().toJson(),
             LocalCluster.Options.defaults().withOwned(true));
-    history.administrator.connect(cluster.clusterJson());
+    history.administrator.core().connect(cluster.clusterJson());
   }
 
   Path home(String name) {
@@ -80,7 +80,7 @@ final class Stage implements AutoCloseable {
     progress.say("enrolling devices and founding spaces");
     history.found();
     try (Filling servers = new Filling(cluster)) {
-      history.writtenSpaces().forEach(space -> servers.add(history.records(space)));
+      history.administrator.writtenSpaces().forEach(space -> servers.add(history.records(space)));
       progress.forEach(
           "filling the spaces",
           IntStream.range(0, history.fleet.spaces()).boxed().toList(),
