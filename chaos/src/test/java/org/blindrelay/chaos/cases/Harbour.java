@@ -15,9 +15,6 @@ final class Harbour implements AutoCloseable {
   static final List<Integer> NODES = List.of(0, 1, 2);
   static final Duration PATIENCE = Duration.ofMinutes(2);
 
-  /** These servers restart often and never get warm. */
-  private static final List<String> QUICK_START = List.of("-XX:TieredStopAtLevel=1");
-
   final Path dir;
   final Device admin;
   final LocalCluster cluster;
@@ -34,10 +31,7 @@ final class Harbour implements AutoCloseable {
             NODES.size(),
             LocalCluster.freeBasePort(),
             admin.organizationJson(),
-            LocalCluster.Options.defaults()
-                .withOwned(true)
-                .withMemoryMib(1024)
-                .withJvmOptions(QUICK_START));
+            LocalCluster.Options.defaults().withOwned(true).withMemoryMib(1024));
     admin.connect(cluster.clusterJson());
   }
 

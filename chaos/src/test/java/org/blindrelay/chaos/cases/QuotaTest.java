@@ -32,14 +32,14 @@ class QuotaTest {
       sync(other);
       SyncResult refused = tablet.sync(SyncOptions.defaults().withTimeout(Duration.ofSeconds(3)));
       assertThat(refused.upToDate()).isFalse();
-      assertThat(refused.problems()).anyMatch(problem -> problem.contains("quota"));
+      assertThat(refused.problems()).anyMatch(problem -> problem.contains("over its quota"));
       assertThat(tablet.status().unackedChanges()).isEqualTo(1);
       assertThat(vessel.count(tablet)).as("it can still download").isEqualTo(1);
     } finally {
       restartWithQuota(vessel, usual);
     }
 
-    sync(tablet);
+    assertThat(sync(tablet).changesSent()).isEqualTo(1);
     sync(other);
     assertThat(vessel.attachment(other, "large", "video")).isEqualTo(video);
   }

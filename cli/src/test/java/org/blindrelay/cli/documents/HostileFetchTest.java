@@ -3,12 +3,12 @@ package org.blindrelay.cli.documents;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.blindrelay.cli.port.Port.SYNC;
 
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import org.blindrelay.access.Role;
 import org.blindrelay.cli.port.Port;
+import org.blindrelay.cli.port.WithPort;
 import org.blindrelay.client.Device;
 import org.blindrelay.client.Document;
 import org.blindrelay.client.FetchResult;
@@ -35,9 +35,6 @@ import org.blindrelay.secrets.ContentKey;
 import org.blindrelay.secrets.DocumentKey;
 import org.blindrelay.store.Batch;
 import org.blindrelay.transport.TlsDialer;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.BeforeAll;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
@@ -45,10 +42,8 @@ import org.junit.jupiter.params.provider.EnumSource;
  * A writer signs whatever it likes, and others fetch the document from real servers. They must get
  * the history's value, or be told that they see that writer's snapshot.
  */
-class HostileFetchTest {
+class HostileFetchTest extends WithPort {
   private static final String NAME = "log";
-
-  private static Port port;
 
   private final Random random = new Random(1);
   private final ChangeCipher cipher = new ChangeCipher(random);
@@ -68,16 +63,6 @@ class HostileFetchTest {
     OVERCOUNTS_WHAT_A_FRONTIER_COVERS,
     NAMES_A_BODY_THAT_NOBODY_HAS,
     NAMES_AN_EPOCH_THAT_IS_NONE
-  }
-
-  @BeforeAll
-  static void start(@TempDir Path dir) {
-    port = new Port(dir);
-  }
-
-  @AfterAll
-  static void stop() {
-    port.close();
   }
 
   @ParameterizedTest

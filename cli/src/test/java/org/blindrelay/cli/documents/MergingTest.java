@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.stream.Stream;
 import org.blindrelay.cli.port.Port;
+import org.blindrelay.cli.port.WithPort;
 import org.blindrelay.client.Conflict;
 import org.blindrelay.client.Device;
 import org.blindrelay.client.Document;
@@ -25,18 +26,15 @@ import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.Bundle;
 import org.blindrelay.format.Hash;
 import org.blindrelay.merge.Json;
-import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInfo;
-import org.junit.jupiter.api.io.TempDir;
 
 /** What inspectors see after editing one report offline and syncing through real servers. */
-class MergingTest {
+class MergingTest extends WithPort {
   private static final String SPACE = "aurora";
 
-  private static Port port;
   private static Device[] crew;
 
   private Document first;
@@ -44,14 +42,8 @@ class MergingTest {
   private Document third;
 
   @BeforeAll
-  static void start(@TempDir Path dir) {
-    port = new Port(dir);
+  static void start() {
     crew = new Device[] {port.writer(SPACE), port.writer(SPACE), port.writer(SPACE)};
-  }
-
-  @AfterAll
-  static void stop() {
-    port.close();
   }
 
   @BeforeEach

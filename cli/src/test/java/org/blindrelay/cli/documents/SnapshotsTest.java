@@ -4,13 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.blindrelay.cli.port.Port.SYNC;
 
-import java.nio.file.Path;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
 import org.blindrelay.access.Role;
 import org.blindrelay.cli.port.Port;
+import org.blindrelay.cli.port.WithPort;
 import org.blindrelay.client.Device;
 import org.blindrelay.client.Document;
 import org.blindrelay.client.FetchResult;
@@ -34,29 +34,14 @@ import org.blindrelay.secrets.ContentKey;
 import org.blindrelay.secrets.DocumentKey;
 import org.blindrelay.store.Batch;
 import org.blindrelay.transport.TlsDialer;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 
 /** Long documents through real servers. No test here asks for a snapshot to be made. */
-class SnapshotsTest {
+class SnapshotsTest extends WithPort {
   private static final String NAME = "log";
   private static final int LONG = 10_500;
 
-  private static Port port;
-
   private final Random random = new Random(1);
-
-  @BeforeAll
-  static void start(@TempDir Path dir) {
-    port = new Port(dir);
-  }
-
-  @AfterAll
-  static void stop() {
-    port.close();
-  }
 
   @Test
   void aDocumentOf100000ChangesOpensWithoutThemAndTakesEditsThatForkedAtTheTenth() {

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Set;
 import org.blindrelay.access.Role;
 import org.blindrelay.cli.port.Port;
+import org.blindrelay.cli.port.WithPort;
 import org.blindrelay.client.Device;
 import org.blindrelay.client.Document;
 import org.blindrelay.client.internal.Core;
@@ -18,26 +19,12 @@ import org.blindrelay.fleet.bench.Trace;
 import org.blindrelay.format.Bundle;
 import org.blindrelay.format.Item;
 import org.blindrelay.store.Batch;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Real editing traces, one change for each transaction, through real servers. */
-class TracesTest {
-  private static Port port;
-
-  @BeforeAll
-  static void start(@TempDir Path dir) {
-    port = new Port(dir);
-  }
-
-  @AfterAll
-  static void stop() {
-    port.close();
-  }
+class TracesTest extends WithPort {
 
   @ParameterizedTest
   @ValueSource(strings = {"automerge-paper", "sveltecomponent"})

@@ -4,7 +4,6 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.blindrelay.cli.port.Port.sync;
 
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -15,26 +14,11 @@ import org.blindrelay.client.Device;
 import org.blindrelay.client.Document;
 import org.blindrelay.client.SyncState;
 import org.blindrelay.client.SyncState.Phase;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 
-class BackgroundSyncTest {
+class BackgroundSyncTest extends WithPort {
   /** Under the time after which a background sync runs anyway. */
   private static final int PATIENCE_SECONDS = 20;
-
-  private static Port port;
-
-  @BeforeAll
-  static void start(@TempDir Path dir) {
-    port = new Port(dir);
-  }
-
-  @AfterAll
-  static void stop() {
-    port.close();
-  }
 
   private static final class Watched {
     final BlockingQueue<SyncState> states = new LinkedBlockingQueue<>();

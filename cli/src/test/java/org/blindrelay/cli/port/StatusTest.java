@@ -7,7 +7,6 @@ import static org.blindrelay.client.DocumentStatus.SAVED;
 
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
@@ -26,24 +25,10 @@ import org.blindrelay.client.QueryResult;
 import org.blindrelay.client.Space;
 import org.blindrelay.client.SyncListener;
 import org.blindrelay.format.Item;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 
 /** A document's status, its feed and its indexes, through real servers. */
-class StatusTest {
-  private static Port port;
-
-  @BeforeAll
-  static void start(@TempDir Path dir) {
-    port = new Port(dir);
-  }
-
-  @AfterAll
-  static void stop() {
-    port.close();
-  }
+class StatusTest extends WithPort {
 
   /** The status, on which the document and a query must agree. */
   private static DocumentStatus status(Device device, String space) {

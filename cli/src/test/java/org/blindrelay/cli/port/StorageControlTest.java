@@ -21,7 +21,6 @@ import org.blindrelay.client.PeerServer;
 import org.blindrelay.client.Space;
 import org.blindrelay.client.SyncListener;
 import org.blindrelay.client.SyncResult;
-import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.MethodOrderer;
 import org.junit.jupiter.api.Order;
@@ -30,22 +29,15 @@ import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.io.TempDir;
 
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
-class StorageControlTest {
+class StorageControlTest extends WithPort {
   private static final byte[] PHOTO = new byte[200_000];
   private static final byte[] FILM = new byte[3_000_000];
-
-  private static Port port;
 
   @BeforeAll
   static void start(@TempDir Path dir) {
     new Random(1).nextBytes(PHOTO);
     new Random(2).nextBytes(FILM);
     port = new Port(dir);
-  }
-
-  @AfterAll
-  static void stop() {
-    port.close();
   }
 
   private static byte[] read(Document document, String name) {

@@ -6,25 +6,16 @@ import static org.blindrelay.cli.port.Port.sync;
 
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
-import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.concurrent.Semaphore;
 import org.blindrelay.client.Device;
 import org.blindrelay.client.Document;
 import org.blindrelay.client.SyncListener;
-import org.blindrelay.client.SyncResult;
 import org.blindrelay.format.Item;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 
-class SubscriptionTest {
+class SubscriptionTest extends WithPort {
   /** Under the half minute after which a subscribed device syncs anyway. */
   private static final int PATIENCE_SECONDS = 25;
-
-  private static Port port;
 
   private final Semaphore changesStored = new Semaphore(0);
   private final SyncListener listener =
@@ -34,16 +25,6 @@ class SubscriptionTest {
           changesStored.release(item.changeCount());
         }
       };
-
-  @BeforeAll
-  static void start(@TempDir Path dir) {
-    port = new Port(dir);
-  }
-
-  @AfterAll
-  static void stop() {
-    port.close();
-  }
 
   private void awaitChange() throws InterruptedException {
     assertThat(changesStored.tryAcquire(PATIENCE_SECONDS, SECONDS)).isTrue();
@@ -86,34 +67,5 @@ class SubscriptionTest {
     sync(author);
     removed.sync(Port.SYNC);
     assertThat(changesStored.availablePermits()).isZero();
-  }
-
-  @Test
-  void workOverTheQuotaIsRefusedKeptAndSavedOnceTheQuotaIsRaised() throws IOException {
-    Device author = port.writer("quota");
-    setQuota(100_000);
-    try {
-      author
-          .space("quota")
-          .document("log")
-          .attach("scan", new ByteArrayInputStream(new byte[300_000]));
-      SyncResult refused = author.sync(Port.SYNC);
-      assertThat(refused.upToDate()).isFalse();
-      assertThat(refused.problems()).anyMatch(problem -> problem.contains("over its quota"));
-      assertThat(author.status().unackedChanges()).isEqualTo(1);
-    } finally {
-      setQuota(1L << 30);
-    }
-    assertThat(sync(author).changesSent()).isEqualTo(1);
-  }
-
-  private static void setQuota(long bytes) throws IOException {
-    port.cluster.down();
-    for (int node = 0; node < 3; node++) {
-      Path settings = port.cluster.dataDir(node).resolveSibling("node.json");
-      Files.writeString(
-          settings, Files.readString(settings).replaceAll("(quota_bytes\": )\\d+", "$1" + bytes));
-    }
-    port.cluster.up();
   }
 }

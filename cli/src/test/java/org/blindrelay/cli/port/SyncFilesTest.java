@@ -36,15 +36,12 @@ import org.blindrelay.reconcile.Wire;
 import org.blindrelay.transport.TlsDialer;
 import org.blindrelay.wire.Frame;
 import org.blindrelay.wire.Get;
-import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-class SyncFilesTest {
+class SyncFilesTest extends WithPort {
   private static final byte[] FILM = new byte[1_500_000];
-
-  private static Port port;
 
   @TempDir Path stick;
   private int files;
@@ -53,11 +50,6 @@ class SyncFilesTest {
   static void start(@TempDir Path dir) {
     new Random(1).nextBytes(FILM);
     port = new Port(dir);
-  }
-
-  @AfterAll
-  static void stop() {
-    port.close();
   }
 
   private Path next() {
