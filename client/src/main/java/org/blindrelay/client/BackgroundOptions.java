@@ -34,18 +34,22 @@ public record BackgroundOptions(
         true, Duration.ofSeconds(1), Duration.ofMinutes(5), state -> {}, new SyncListener() {});
   }
 
+  /** Whether to start online. See {@link BackgroundSync#setOnline}. */
   public BackgroundOptions withOnline(boolean now) {
     return new BackgroundOptions(now, firstWait, longestWait, stateListener, listener);
   }
 
+  /** The wait after one failure, and the longest that it doubles to. */
   public BackgroundOptions withBackOff(Duration first, Duration longest) {
     return new BackgroundOptions(online, first, longest, stateListener, listener);
   }
 
+  /** Hears each new state, without the device's lock. */
   public BackgroundOptions withStateListener(Consumer<SyncState> newListener) {
     return new BackgroundOptions(online, firstWait, longestWait, newListener, listener);
   }
 
+  /** Hears of each item, with the device locked. */
   public BackgroundOptions withListener(SyncListener newListener) {
     return new BackgroundOptions(online, firstWait, longestWait, stateListener, newListener);
   }

@@ -147,10 +147,12 @@ public final class Device implements AutoCloseable {
     }
   }
 
+  /** The key that signs this device's changes. */
   public PublicKey id() {
     return core.identity().id();
   }
 
+  /** What the organization calls this device. */
   public String name() {
     return core.identity().name();
   }
@@ -175,6 +177,7 @@ public final class Device implements AutoCloseable {
     core.join(inviteJson);
   }
 
+  /** Whether it belongs to an organization yet. */
   public boolean hasJoined() {
     return core.hasJoined();
   }
@@ -347,6 +350,7 @@ public final class Device implements AutoCloseable {
     };
   }
 
+  /** What is unsaved or held here. It does not touch the network. */
   public DeviceStatus status() {
     return core.status();
   }

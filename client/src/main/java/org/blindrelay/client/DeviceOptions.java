@@ -29,6 +29,7 @@ public final class DeviceOptions {
     this.platform = platform;
   }
 
+  /** Safe settings: every edit is fsynced before it returns. */
   public static DeviceOptions defaults() {
     return DEFAULTS;
   }

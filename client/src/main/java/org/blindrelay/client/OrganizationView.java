@@ -37,6 +37,7 @@ public final class OrganizationView {
     return Fingerprint.of(Invite.fromJson(inviteJson).organization());
   }
 
+  /** The name that it was created with. */
   public String name() {
     return core.organization().name();
   }

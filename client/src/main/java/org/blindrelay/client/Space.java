@@ -36,6 +36,7 @@ public final class Space {
     this.name = state.label();
   }
 
+  /** The same on every device and, unlike the name, known to the host. */
   public Hash id() {
     return id;
   }
@@ -75,6 +76,7 @@ public final class Space {
     queries.indexSoon();
   }
 
+  /** Drops a declared index, or throws if there is none. The documents stay. */
   public void dropIndex(String indexName) {
     queries.drop(id, indexName);
   }
@@ -193,6 +195,7 @@ public final class Space {
     core.run(() -> core.workspace().erasure().erase(id, force));
   }
 
+  /** Whether syncs download its documents. See {@link #unfollow}. */
   public boolean isFollowed() {
     return core.transact(() -> core.following().coverage().isFollowed(id));
   }

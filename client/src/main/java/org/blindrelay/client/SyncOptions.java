@@ -10,18 +10,22 @@ import org.jspecify.annotations.Nullable;
  * @param accessOnly whether to download only grants and keys, and no documents
  */
 public record SyncOptions(@Nullable Duration timeout, boolean accessOnly, SyncListener listener) {
+  /** A whole sync, which goes on until a minute passes without progress. */
   public static SyncOptions defaults() {
     return new SyncOptions(null, false, new SyncListener() {});
   }
 
+  /** Gives up after this long, whatever the progress. The next sync resumes. */
   public SyncOptions withTimeout(Duration limit) {
     return new SyncOptions(limit, accessOnly, listener);
   }
 
+  /** Whether to download only grants and keys. */
   public SyncOptions withAccessOnly(boolean only) {
     return new SyncOptions(timeout, only, listener);
   }
 
+  /** Hears of each item as it is acked or stored. */
   public SyncOptions withListener(SyncListener newListener) {
     return new SyncOptions(timeout, accessOnly, newListener);
   }
