@@ -1,5 +1,6 @@
 package org.blindrelay.android;
 
+import org.blindrelay.store.Keys;
 import static org.blindrelay.store.sqlite.SqliteSchema.nameOf;
 
 import android.database.Cursor;
@@ -10,7 +11,6 @@ import android.database.sqlite.SQLiteFullException;
 import java.io.ByteArrayOutputStream;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.function.Function;
 import org.blindrelay.store.Batch;
@@ -88,7 +88,7 @@ final class AndroidEngine implements Engine {
         if (value != null && !visitor.row(row.key(), value)) {
           return;
         }
-        next = Arrays.copyOf(row.key(), row.key().length + 1);
+        next = Keys.successor(row.key());
       }
       if (page.size() < limit) {
         return;

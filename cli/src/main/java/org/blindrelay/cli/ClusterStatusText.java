@@ -48,9 +48,7 @@ final class ClusterStatusText {
             status.movesRunning(),
             status.votersReady(),
             status.voters().size(),
-            2 * status.votersReady() > status.voters().size()
-                ? ""
-                : ", too few to change the map"));
+            status.canChangeMap() ? "" : ", too few to change the map"));
     long after = status.replaceAfterSeconds();
     lines.add(
         ("A silent node is replaced " + (after == 0 ? "only by order." : "after " + after + " s."))
@@ -99,7 +97,7 @@ final class ClusterStatusText {
   }
 
   private static String words(Enum<?> value) {
-    return value.name().toLowerCase(Locale.ROOT).replace('_', ' ');
+    return Output.word(value).replace('_', ' ');
   }
 
   @SuppressWarnings("AnnotateFormatMethod") // The annotation is not on the class path.

@@ -1,7 +1,6 @@
 package org.blindrelay.cli;
 
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import org.blindrelay.client.Document;
 import org.blindrelay.client.DocumentStatus;
@@ -24,7 +23,7 @@ final class DocEditCommands {
     @Override
     public void run() {
       DocumentStatus status = parent.home.get(device -> target.in(device).status());
-      report.print(Map.of("status", status), status.name().toLowerCase(Locale.ROOT));
+      report.print(Map.of("status", status), Output.word(status));
     }
   }
 

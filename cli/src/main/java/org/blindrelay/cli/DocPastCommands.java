@@ -147,7 +147,7 @@ final class DocPastCommands {
           snapshot.id().brief(),
           snapshot.author(),
           Output.count(snapshot.changes(), "change"),
-          snapshot.verdict().name().toLowerCase(Locale.ROOT));
+          Output.word(snapshot.verdict()));
     }
   }
 }

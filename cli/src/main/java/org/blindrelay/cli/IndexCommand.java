@@ -1,7 +1,6 @@
 package org.blindrelay.cli;
 
 import java.util.List;
-import java.util.Locale;
 import org.blindrelay.client.Index;
 import org.blindrelay.client.Query;
 import org.blindrelay.client.Space;
@@ -60,7 +59,7 @@ final class IndexCommand {
       List<String> pointers = index.pointers();
       table.row(
           index.name(),
-          index.kind().name().toLowerCase(Locale.ROOT),
+          Output.word(index.kind()),
           pointers.contains("") ? "(the whole document)" : String.join(" ", pointers));
     }
     report.print(indexes, table.lines());

@@ -54,6 +54,11 @@ final class Output {
     return String.format(Locale.ROOT, "%,d %s%s", number, noun, number == 1 ? "" : "s");
   }
 
+  /** A constant as commands print and read it. */
+  static String word(Enum<?> constant) {
+    return constant.name().toLowerCase(Locale.ROOT);
+  }
+
   static PrintWriter writer() {
     return new PrintWriter(RESULTS, true, UTF_8);
   }

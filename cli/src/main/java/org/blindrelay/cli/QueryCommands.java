@@ -1,7 +1,6 @@
 package org.blindrelay.cli;
 
 import java.util.List;
-import java.util.Locale;
 import org.blindrelay.client.Changes;
 import org.blindrelay.client.DocumentChange;
 import org.blindrelay.client.Filter;
@@ -108,7 +107,7 @@ final class QueryCommands {
     }
 
     private static String describe(DocumentChange change) {
-      String status = change.status().name().toLowerCase(Locale.ROOT);
+      String status = Output.word(change.status());
       return change.name() + "\t" + (change.exists() ? "exists" : "gone") + "\t" + status;
     }
   }

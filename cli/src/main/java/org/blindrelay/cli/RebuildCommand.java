@@ -9,6 +9,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
+/** {@code bench rebuild}. */
 @Command(name = "rebuild", description = "Empty one server's store, and time its rebuilding.")
 final class RebuildCommand implements Callable<Integer> {
   @Option(names = "--changes", required = true, paramLabel = "N", description = "The store's size.")

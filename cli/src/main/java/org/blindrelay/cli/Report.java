@@ -8,7 +8,6 @@ import com.google.gson.JsonPrimitive;
 import com.google.gson.JsonSerializer;
 import java.time.Instant;
 import java.util.List;
-import java.util.Locale;
 import org.blindrelay.format.FixedBytes;
 import picocli.CommandLine.Option;
 
@@ -17,7 +16,7 @@ final class Report {
   private static final JsonSerializer<Object> AS_TEXT =
       (value, type, context) -> new JsonPrimitive(value.toString());
   private static final JsonSerializer<Enum<?>> IN_LOWER_CASE =
-      (value, type, context) -> new JsonPrimitive(value.name().toLowerCase(Locale.ROOT));
+      (value, type, context) -> new JsonPrimitive(Output.word(value));
 
   @Option(names = "--json", description = "Report as JSON.")
   boolean json;

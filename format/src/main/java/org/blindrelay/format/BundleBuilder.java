@@ -27,12 +27,6 @@ public final class BundleBuilder {
     this.previous = previous;
   }
 
-  /** Whether a change that names this many parts fits in a bundle of its own. */
-  public static boolean fitsAlone(Change change, int partCount) {
-    return OVERHEAD_BYTES + bound(change, change.dependencies().size() + partCount)
-        <= Item.MAX_BYTES;
-  }
-
   private static long bound(Change change, int headerIds) {
     return CHANGE_OVERHEAD_BYTES
         + change.ciphertext().length

@@ -34,6 +34,15 @@ public final class Part {
     return new Part(encoded);
   }
 
+  /** Whether these bytes are the part with that id. */
+  public static boolean isEncodingOf(Hash id, byte[] encoded) {
+    try {
+      return decode(encoded).id.equals(id);
+    } catch (FormatException e) {
+      return false;
+    }
+  }
+
   public Hash id() {
     return id;
   }

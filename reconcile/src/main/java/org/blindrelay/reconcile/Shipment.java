@@ -103,19 +103,11 @@ final class Shipment {
 
   private byte @Nullable [] part(Hash id) {
     byte[] body = space.part(id);
-    if (body != null && request.getRecheck() && !isPart(id, body)) {
+    if (body != null && request.getRecheck() && !Part.isEncodingOf(id, body)) {
       space.markPartDamaged(id);
       return null;
     }
     return body;
-  }
-
-  private static boolean isPart(Hash id, byte[] body) {
-    try {
-      return Part.decode(body).id().equals(id);
-    } catch (FormatException e) {
-      return false;
-    }
   }
 
   private void add(int index, Hash id, byte @Nullable [] encoded) {

@@ -193,7 +193,7 @@ public final class Administration {
         throw new BlindrelayException(
             "not done yet (" + line + "). The cluster carries on; see 'cluster status'");
       }
-      Polling.until(POLL, () -> false);
+      Polling.pause(POLL);
     }
   }
 
@@ -211,7 +211,7 @@ public final class Administration {
     if (status.waiting() > 0) {
       line.append("; %d partitions wait, see 'cluster status'".formatted(status.waiting()));
     }
-    if (2 * status.votersReady() <= status.voters().size()) {
+    if (!status.canChangeMap()) {
       line.append("; too few voters are ready");
     }
     return line.toString();

@@ -1,13 +1,9 @@
 package org.blindrelay.server;
 
-import com.google.gson.FieldNamingPolicy;
 import com.google.gson.Gson;
-import com.google.gson.GsonBuilder;
 import com.google.gson.JsonElement;
 import com.google.gson.JsonParseException;
 import com.google.gson.JsonParser;
-import com.google.gson.Strictness;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -17,6 +13,7 @@ import org.blindrelay.format.ClusterMap;
 import org.blindrelay.format.FormatException;
 import org.blindrelay.membership.Charter;
 import org.blindrelay.transport.ClusterMapJson;
+import org.blindrelay.transport.JsonFiles;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,11 +22,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class CharterFile {
   static final String NAME = "membership.json";
-  private static final Gson GSON =
-      new GsonBuilder()
-          .setStrictness(Strictness.STRICT)
-          .setFieldNamingPolicy(FieldNamingPolicy.LOWER_CASE_WITH_UNDERSCORES)
-          .create();
+  private static final Gson GSON = JsonFiles.gson().create();
 
   private record Text(
       @Nullable List<Integer> voters,
@@ -75,26 +68,13 @@ final class CharterFile {
             charter.absent(),
             map);
     Disk.write(dir.resolve(NAME), GSON.toJson(text) + "\n");
-    syncEntries(dir);
+    Disk.syncEntries(dir);
   }
 
   /** Also writes the map for devices to pin. */
   static void publish(Path dir, Charter charter) {
     write(dir, charter);
     Disk.write(dir.resolve(NodeDirectory.MAP_FILE), ClusterMapJson.print(charter.map()));
-  }
-
-  /** Makes the renaming of a directory's files durable. */
-  static void syncEntries(Path dir) {
-    Disk.attempt(
-        "sync",
-        dir,
-        () -> {
-          try (FileChannel entries = FileChannel.open(dir)) {
-            entries.force(true);
-            return dir;
-          }
-        });
   }
 
   private static List<Integer> numbers(@Nullable List<Integer> nodes) {

@@ -137,4 +137,9 @@ public record ClusterStatus(
   public Member node(int number) {
     return nodes.get(ClusterLayout.checked(number, nodes.size()));
   }
+
+  /** Whether a majority of the voters is ready. */
+  public boolean canChangeMap() {
+    return 2 * votersReady > voters.size();
+  }
 }

@@ -95,4 +95,17 @@ public final class Disk {
           }
         });
   }
+
+  /** Makes the renaming of a directory's files durable. */
+  static void syncEntries(Path dir) {
+    Disk.attempt(
+        "sync",
+        dir,
+        () -> {
+          try (FileChannel entries = FileChannel.open(dir)) {
+            entries.force(true);
+            return dir;
+          }
+        });
+  }
 }

@@ -1,6 +1,5 @@
 package org.blindrelay.server;
 
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -258,34 +257,23 @@ public final class LocalCluster {
   /** Kills a node and deletes its data, and what it holds as a voter. It stays down. */
   public void wipe(int node) {
     kill(node);
-    Disk.deleteTree(dataDir(node));
-    Disk.deleteTree(directory(node).consensus());
+    new DiskFaults(directory(node)).wipe();
   }
 
   /** Kills a node and copies its data, in place of any earlier backup. It stays down. */
   public void backup(int node) {
     kill(node);
-    Disk.deleteTree(backupDir(node));
-    Disk.attempt("create", backupDir(node), () -> Files.createDirectories(backupDir(node)));
-    state(node).forEach(path -> Disk.copyTree(path, backupDir(node).resolve(path.getFileName())));
+    new DiskFaults(directory(node)).backUp();
   }
 
   /** Kills a node and rolls its data back to its backup. It stays down. */
   public void restore(int node) {
-    if (!Files.exists(backupDir(node))) {
+    DiskFaults disk = new DiskFaults(directory(node));
+    if (!disk.hasBackup()) {
       throw new BlindrelayException("node " + node + " has no backup; make one first");
     }
     kill(node);
-    for (Path path : state(node)) {
-      Disk.deleteTree(path);
-      Disk.copyTree(backupDir(node).resolve(path.getFileName()), path);
-    }
-  }
-
-  /** All that a running node writes and relies on. */
-  private List<Path> state(int node) {
-    NodeDirectory files = directory(node);
-    return List.of(files.data(), files.consensus(), files.path().resolve(CharterFile.NAME));
+    disk.restore();
   }
 
   /** Silently cuts a node off from the others, also across restarts. Devices still reach it. */
@@ -402,10 +390,6 @@ public final class LocalCluster {
   /** Its connection is dead, and may not have noticed yet. */
   private void forgetInspector(int node) {
     Optional.ofNullable(inspectors.remove(node)).ifPresent(Inspector::close);
-  }
-
-  private Path backupDir(int node) {
-    return directory(node).path().resolve("backup");
   }
 
   private NodeProcess process(int node) {

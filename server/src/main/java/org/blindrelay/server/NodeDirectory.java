@@ -2,11 +2,8 @@ package org.blindrelay.server;
 
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 
-import com.google.gson.FieldNamingPolicy;
 import com.google.gson.Gson;
-import com.google.gson.GsonBuilder;
 import com.google.gson.JsonParseException;
-import com.google.gson.Strictness;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -20,6 +17,7 @@ import org.blindrelay.format.PublicKey;
 import org.blindrelay.format.Signer;
 import org.blindrelay.reconcile.Wire;
 import org.blindrelay.transport.Addresses;
+import org.blindrelay.transport.JsonFiles;
 import org.blindrelay.transport.TlsIdentity;
 import org.blindrelay.wire.control.Keys;
 import org.jspecify.annotations.Nullable;
@@ -30,12 +28,7 @@ public record NodeDirectory(Path path) {
   static final String NEXT_IDENTITY_FILE = "identity.next.json";
   static final String MAP_FILE = "cluster.json";
   static final String ORGANIZATION_FILE = "org.json";
-  private static final Gson GSON =
-      new GsonBuilder()
-          .setStrictness(Strictness.STRICT)
-          .setFieldNamingPolicy(FieldNamingPolicy.LOWER_CASE_WITH_UNDERSCORES)
-          .setPrettyPrinting()
-          .create();
+  private static final Gson GSON = JsonFiles.gson().setPrettyPrinting().create();
 
   /** The text of identity.json, in hex. The map's entry with this key is this node's. */
   private record Identity(String signingKey, String tlsKey, String tlsCertificate) {}
@@ -101,7 +94,7 @@ public record NodeDirectory(Path path) {
   /** Makes the keys that are to replace the node's own, unless it has, and names them. */
   Keys prepareNextIdentity() {
     Identity next = identityOnce(NEXT_IDENTITY_FILE);
-    CharterFile.syncEntries(path);
+    Disk.syncEntries(path);
     return Keys.newBuilder()
         .setKey(Wire.bytes(signer(next).publicKey()))
         .setTlsPin(Wire.bytes(tls(next).pin()))

@@ -1,11 +1,9 @@
 package org.blindrelay.server;
 
-import com.google.gson.GsonBuilder;
 import com.google.gson.JsonElement;
 import com.google.gson.JsonObject;
 import com.google.gson.JsonParseException;
 import com.google.gson.JsonPrimitive;
-import com.google.gson.Strictness;
 import java.math.BigDecimal;
 import java.nio.file.Path;
 import java.util.List;
@@ -14,6 +12,7 @@ import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.replica.Node;
 import org.blindrelay.replica.scrub.ScrubPolicy;
 import org.blindrelay.transport.Addresses;
+import org.blindrelay.transport.JsonFiles;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,17 +41,13 @@ record NodeSettings(
     JsonObject json = new JsonObject();
     json.addProperty("listen", listen);
     json.addProperty("device_quota_bytes", Node.DEFAULT_DEVICE_QUOTA_BYTES);
-    return new GsonBuilder().setPrettyPrinting().create().toJson(json) + "\n";
+    return JsonFiles.gson().setPrettyPrinting().create().toJson(json) + "\n";
   }
 
   static NodeSettings read(Path file) {
     String text = Disk.read(file);
     try {
-      return of(
-          new GsonBuilder()
-              .setStrictness(Strictness.STRICT)
-              .create()
-              .fromJson(text, JsonElement.class));
+      return of(JsonFiles.gson().create().fromJson(text, JsonElement.class));
     } catch (JsonParseException e) {
       String where = String.valueOf(e.getMessage()).replaceAll("(?s).*( at line \\d+).*|.*", "$1");
       throw new BlindrelayException(file + " is not valid JSON" + where + "; repair it", e);

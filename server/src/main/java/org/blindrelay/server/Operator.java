@@ -132,7 +132,7 @@ public final class Operator implements AutoCloseable {
       if (replies.values().stream().anyMatch(Note::getDone)) {
         return;
       }
-      Polling.until(ORDER_PAUSE, () -> false);
+      Polling.pause(ORDER_PAUSE);
     } while (System.nanoTime() - deadline < 0);
     List<String> reasons = new ArrayList<>();
     replies.forEach((node, reply) -> reasons.add("voter " + node + ": " + reply.getFailure()));

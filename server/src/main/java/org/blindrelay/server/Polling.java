@@ -8,7 +8,7 @@ import org.blindrelay.format.BlindrelayException;
 
 /** Waits for things that give no signal, such as another program's process. */
 final class Polling {
-  private static final long INTERVAL_MILLIS = 15;
+  private static final Duration INTERVAL = Duration.ofMillis(15);
 
   private Polling() {}
 
@@ -19,13 +19,17 @@ final class Polling {
       if (System.nanoTime() - start > limit.toNanos()) {
         return false;
       }
-      try {
-        Thread.sleep(INTERVAL_MILLIS);
-      } catch (InterruptedException e) {
-        throw interrupted(e);
-      }
+      pause(INTERVAL);
     }
     return true;
+  }
+
+  static void pause(Duration time) {
+    try {
+      Thread.sleep(time.toMillis());
+    } catch (InterruptedException e) {
+      throw interrupted(e);
+    }
   }
 
   /** Waits for another thread's result, and throws what it threw. */

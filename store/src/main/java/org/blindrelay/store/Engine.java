@@ -30,6 +30,15 @@ public interface Engine extends AutoCloseable {
   /** Returns the value, or null. Throws {@link DamagedException} if only this row is unreadable. */
   byte @Nullable [] get(Table table, byte[] key);
 
+  /** As {@link #get}, for a caller to whom a damaged row is the same as none. */
+  default byte @Nullable [] getUnlessDamaged(Table table, byte[] key) {
+    try {
+      return get(table, key);
+    } catch (DamagedException e) {
+      return null;
+    }
+  }
+
   /** Visits the rows from {@code from} up to but not including {@code to}. */
   void scan(Table table, byte[] from, byte[] to, Visitor visitor);
 

@@ -20,4 +20,9 @@ public final class Keys {
     end[length - 1]++;
     return end;
   }
+
+  /** The first key that follows this one. */
+  public static byte[] successor(byte[] key) {
+    return Arrays.copyOf(key, key.length + 1);
+  }
 }

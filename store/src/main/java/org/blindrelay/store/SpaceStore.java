@@ -334,11 +334,7 @@ public final class SpaceStore {
   }
 
   private byte @Nullable [] read(byte[] key) {
-    try {
-      return engine.get(BODIES, key);
-    } catch (DamagedException e) {
-      return null; // The caller marks it, and it is fetched again.
-    }
+    return engine.getUnlessDamaged(BODIES, key); // The caller marks it, and it is fetched again.
   }
 
   private byte[] headKey() {

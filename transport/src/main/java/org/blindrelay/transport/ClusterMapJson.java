@@ -1,10 +1,7 @@
 package org.blindrelay.transport;
 
-import com.google.gson.FieldNamingPolicy;
 import com.google.gson.Gson;
-import com.google.gson.GsonBuilder;
 import com.google.gson.JsonParseException;
-import com.google.gson.Strictness;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -18,11 +15,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A cluster map as the text of cluster.json. It holds nothing secret. */
 public final class ClusterMapJson {
-  private static final Gson GSON =
-      new GsonBuilder()
-          .setStrictness(Strictness.STRICT)
-          .setFieldNamingPolicy(FieldNamingPolicy.LOWER_CASE_WITH_UNDERSCORES)
-          .create();
+  private static final Gson GSON = JsonFiles.gson().create();
 
   /** What is null is left out, and has the value that it has in a new cluster's map. */
   private record MapText(

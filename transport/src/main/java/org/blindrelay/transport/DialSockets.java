@@ -2,12 +2,20 @@ package org.blindrelay.transport;
 
 import java.io.IOException;
 import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.net.SocketException;
 import javax.net.SocketFactory;
 
-/** A socket factory that needs only {@code createSocket(InetAddress, int)}, as dialers do. */
+/** A socket factory for dialers, which needs only {@code createSocket()}. */
 public abstract class DialSockets extends SocketFactory {
+  @Override
+  public Socket createSocket(InetAddress host, int port) throws IOException {
+    Socket socket = createSocket();
+    socket.connect(new InetSocketAddress(host, port));
+    return socket;
+  }
+
   @Override
   public final Socket createSocket(String host, int port) throws IOException {
     return createSocket(InetAddress.getByName(host), port);

@@ -7,7 +7,8 @@ import java.util.concurrent.locks.LockSupport;
 
 /** The daemon threads on which links do whatever may block. Idle ones end after a minute. */
 public final class LinkThreads {
-  public static final Executor POOL = Executors.newCachedThreadPool(LinkThreads::daemon);
+  public static final Executor POOL =
+      Executors.newCachedThreadPool(Daemons.named("blindrelay-link"));
 
   private LinkThreads() {}
 
@@ -16,11 +17,5 @@ public final class LinkThreads {
     for (long left; (left = until - System.nanoTime()) > 0; ) {
       LockSupport.parkNanos(left);
     }
-  }
-
-  private static Thread daemon(Runnable task) {
-    Thread thread = new Thread(task, "blindrelay-link");
-    thread.setDaemon(true);
-    return thread;
   }
 }

@@ -3,8 +3,6 @@ package org.blindrelay.cli.documents;
 import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;
-import java.net.InetAddress;
-import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.util.concurrent.atomic.AtomicLong;
 import org.blindrelay.transport.DialSockets;
@@ -43,12 +41,5 @@ final class BadLink extends DialSockets {
         };
       }
     };
-  }
-
-  @Override
-  public Socket createSocket(InetAddress host, int port) throws IOException {
-    Socket socket = createSocket();
-    socket.connect(new InetSocketAddress(host, port));
-    return socket;
   }
 }

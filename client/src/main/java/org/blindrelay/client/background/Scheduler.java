@@ -9,6 +9,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
@@ -25,6 +26,7 @@ import org.blindrelay.client.internal.Core;
 import org.blindrelay.client.sync.Online;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.Item;
+import org.blindrelay.transport.Daemons;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,6 +44,8 @@ public final class Scheduler implements BackgroundSync {
   /** Twice round a space's replicas. */
   private static final int MAX_FAILED_DIALS = 6;
 
+  private static final ThreadFactory THREADS = Daemons.named("blindrelay-background");
+
   private record Standing(
       Phase phase, @Nullable Instant asOf, @Nullable Instant nextAttempt, List<String> problems) {}
 
@@ -51,8 +55,8 @@ public final class Scheduler implements BackgroundSync {
   private final BackgroundOptions options;
   private final BackOff backOff;
   private final ScheduledThreadPoolExecutor control =
-      new ScheduledThreadPoolExecutor(1, Scheduler::thread, new ThreadPoolExecutor.DiscardPolicy());
-  private final ExecutorService waiter = Executors.newSingleThreadExecutor(Scheduler::thread);
+      new ScheduledThreadPoolExecutor(1, THREADS, new ThreadPoolExecutor.DiscardPolicy());
+  private final ExecutorService waiter = Executors.newSingleThreadExecutor(THREADS);
   private final AtomicLong changesSent = new AtomicLong();
   private final AtomicLong changesReceived = new AtomicLong();
   private final AtomicBoolean reviewDue = new AtomicBoolean();
@@ -325,11 +329,5 @@ public final class Scheduler implements BackgroundSync {
           });
       options.listener().disconnected(reason);
     }
-  }
-
-  private static Thread thread(Runnable work) {
-    Thread thread = new Thread(work, "blindrelay-background");
-    thread.setDaemon(true);
-    return thread;
   }
 }

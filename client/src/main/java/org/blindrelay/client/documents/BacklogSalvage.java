@@ -25,7 +25,6 @@ import org.blindrelay.merge.ChangeSummary;
 import org.blindrelay.merge.Leftover;
 import org.blindrelay.secrets.DocumentKey;
 import org.blindrelay.store.Batch;
-import org.blindrelay.store.DamagedException;
 import org.blindrelay.store.Engine;
 import org.blindrelay.store.Keys;
 import org.blindrelay.store.StoreException;
@@ -73,11 +72,11 @@ public final class BacklogSalvage {
   /** Does nothing unless some of the changes are unreadable, or are another identity's. */
   public void run() {
     for (byte[] key : keys(engine, Rows.OPEN_PAGE.key(space).toBytes())) {
-      byte[] page = read(key);
+      byte[] page = engine.getUnlessDamaged(PRIVATE, key);
       lostPages += page == null ? 1 : 0;
       Optional.ofNullable(page).ifPresent(pages::add);
     }
-    byte[] head = read(Rows.OPEN_BUNDLE.key(space).toBytes());
+    byte[] head = engine.getUnlessDamaged(PRIVATE, Rows.OPEN_BUNDLE.key(space).toBytes());
     ChangeContext context = pages.isEmpty() ? null : findContext();
     if (lostPages == 0 && head != null && context != null && context.author().equals(self)) {
       return;
@@ -136,7 +135,9 @@ public final class BacklogSalvage {
   /** They stay in the store, so that a report which nobody read loses nothing. */
   private void keepLeftovers() {
     byte[] key = Rows.LEFTOVERS.key(space).toBytes();
-    Encoder row = new Encoder().raw(Optional.ofNullable(read(key)).orElse(new byte[0]));
+    Encoder row =
+        new Encoder()
+            .raw(Optional.ofNullable(engine.getUnlessDamaged(PRIVATE, key)).orElse(new byte[0]));
     unusable.forEach(
         (topic, plaintexts) -> {
           String name = names.getOrDefault(topic, "(a document whose name is lost)");
@@ -219,14 +220,6 @@ public final class BacklogSalvage {
     DocumentSource source = new DocumentSource(shared, new Address(space, change.document()));
     DocumentKey key = source.keys.key(change.context().epoch());
     return key == null ? null : shared.cipher().decrypt(key, change);
-  }
-
-  private byte @Nullable [] read(byte[] key) {
-    try {
-      return engine.get(PRIVATE, key);
-    } catch (DamagedException e) {
-      return null;
-    }
   }
 
   private static List<byte[]> keys(Engine engine, byte[] prefix) {

@@ -20,6 +20,7 @@ import org.blindrelay.client.sync.Syncer;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.Topic;
+import org.blindrelay.transport.Daemons;
 
 /**
  * The snapshot work around a device's syncs. It runs on a thread of its own, which exists only
@@ -42,7 +43,7 @@ public final class Housekeeper implements AutoCloseable {
           1,
           TimeUnit.SECONDS,
           new LinkedBlockingQueue<>(),
-          Housekeeper::newThread,
+          Daemons.named("blindrelay-snapshots"),
           new ThreadPoolExecutor.DiscardPolicy());
 
   public Housekeeper(Core core, Supplier<Syncer> syncers) {
@@ -166,11 +167,5 @@ public final class Housekeeper implements AutoCloseable {
     } catch (BlindrelayException e) {
       // Only time is lost. Whatever stopped it will stop, and be reported by, the next real call.
     }
-  }
-
-  private static Thread newThread(Runnable work) {
-    Thread thread = new Thread(work, "blindrelay-snapshots");
-    thread.setDaemon(true);
-    return thread;
   }
 }

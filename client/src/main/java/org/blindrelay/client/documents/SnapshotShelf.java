@@ -15,7 +15,6 @@ import org.blindrelay.format.Hash;
 import org.blindrelay.merge.Document;
 import org.blindrelay.merge.Snapshot;
 import org.blindrelay.store.Batch;
-import org.blindrelay.store.DamagedException;
 import org.blindrelay.store.Engine;
 import org.jspecify.annotations.Nullable;
 
@@ -54,12 +53,12 @@ final class SnapshotShelf {
 
   /** Whether a document has a snapshot for loading, even an outdated one. */
   static boolean exists(Engine engine, Address document) {
-    return read(engine, rootKey(document, Use.LOADING)) != null;
+    return engine.getUnlessDamaged(PRIVATE, rootKey(document, Use.LOADING)) != null;
   }
 
   /** Returns null if there is none, or if other bundles may be held now than were then. */
   @Nullable Saved load() {
-    byte[] row = read(engine, rootKey());
+    byte[] row = engine.getUnlessDamaged(PRIVATE, rootKey());
     if (row == null) {
       return null;
     }
@@ -111,24 +110,16 @@ final class SnapshotShelf {
   }
 
   private List<Hash> storedSections() {
-    byte[] row = read(engine, rootKey());
+    byte[] row = engine.getUnlessDamaged(PRIVATE, rootKey());
     return row == null ? new ArrayList<>() : new Decoder(row).hashes();
   }
 
   private byte[] section(Hash digest) {
-    byte[] section = read(engine, sectionKey(digest));
+    byte[] section = engine.getUnlessDamaged(PRIVATE, sectionKey(digest));
     if (section == null) {
       throw new FormatException("a section of a local snapshot is unreadable");
     }
     return section;
-  }
-
-  private static byte @Nullable [] read(Engine engine, byte[] key) {
-    try {
-      return engine.get(PRIVATE, key);
-    } catch (DamagedException e) {
-      return null;
-    }
   }
 
   private byte[] rootKey() {

@@ -73,7 +73,7 @@ public final class Salvage {
         } catch (DamagedException e) {
           damaged.add(key);
         }
-        from = Arrays.copyOf(key, key.length + 1);
+        from = Keys.successor(key);
       }
     } while (keys.size() == PAGE_KEYS);
   }

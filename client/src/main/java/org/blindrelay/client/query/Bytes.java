@@ -32,11 +32,6 @@ final class Bytes implements Comparable<Bytes> {
     return at;
   }
 
-  /** The least byte string after this one. */
-  static byte[] successor(byte[] bytes) {
-    return Arrays.copyOf(bytes, bytes.length + 1);
-  }
-
   @Override
   public int compareTo(Bytes other) {
     return compare(array, other.array, 0);

@@ -13,6 +13,7 @@ import org.blindrelay.client.internal.Core;
 import org.blindrelay.client.sync.SyncActivity;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.Hash;
+import org.blindrelay.transport.Daemons;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -50,7 +51,7 @@ final class Notifier {
   private final AtomicBoolean indexingDue = new AtomicBoolean();
   private final ScheduledThreadPoolExecutor worker =
       new ScheduledThreadPoolExecutor(
-          1, Notifier::newThread, new ThreadPoolExecutor.DiscardPolicy());
+          1, Daemons.named("blindrelay-listeners"), new ThreadPoolExecutor.DiscardPolicy());
 
   /** Whether the application has declared an index since the device was opened. */
   private volatile boolean hasIndexed;
@@ -161,11 +162,5 @@ final class Notifier {
 
   private boolean mustYield() {
     return syncs.isRunning() || tellingDue.get() || worker.isShutdown();
-  }
-
-  private static Thread newThread(Runnable work) {
-    Thread thread = new Thread(work, "blindrelay-listeners");
-    thread.setDaemon(true);
-    return thread;
   }
 }

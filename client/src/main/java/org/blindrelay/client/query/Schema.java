@@ -20,7 +20,6 @@ import org.blindrelay.format.Decoder;
 import org.blindrelay.format.Encoder;
 import org.blindrelay.format.Hash;
 import org.blindrelay.store.Batch;
-import org.blindrelay.store.DamagedException;
 import org.blindrelay.store.Engine;
 import org.blindrelay.store.Keys;
 
@@ -34,12 +33,7 @@ record Schema(List<Index> declared) {
   /** A damaged row counts as no declaration, so that declaring again mends it. */
   static Schema load(Engine engine, Hash space) {
     List<Index> declared = new ArrayList<>();
-    byte[] row;
-    try {
-      row = engine.get(PRIVATE, key(space));
-    } catch (DamagedException e) {
-      row = null;
-    }
+    byte[] row = engine.getUnlessDamaged(PRIVATE, key(space));
     for (Decoder in = new Decoder(row == null ? new byte[0] : row); in.remaining() > 0; ) {
       String name = in.string();
       Index.Kind kind = Index.Kind.valueOf(in.string());

@@ -65,10 +65,10 @@ final class Selection {
     byte[] value = Values.encode(filter.value());
     byte[] type = {value[0]};
     return switch (filter.relation()) {
-      case EQUAL -> postings.find(index, value, Bytes.successor(value));
+      case EQUAL -> postings.find(index, value, Keys.successor(value));
       case LESS -> postings.find(index, type, value);
-      case AT_MOST -> postings.find(index, type, Bytes.successor(value));
-      case GREATER -> postings.find(index, Bytes.successor(value), Keys.after(type));
+      case AT_MOST -> postings.find(index, type, Keys.successor(value));
+      case GREATER -> postings.find(index, Keys.successor(value), Keys.after(type));
       case AT_LEAST -> postings.find(index, value, Keys.after(type));
       case STARTS_WITH -> {
         if (!(filter.value() instanceof JsonPrimitive prefix && prefix.isString())) {

@@ -11,6 +11,7 @@ import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.Decoder;
 import org.blindrelay.format.Encoder;
 import org.blindrelay.format.FormatException;
+import org.blindrelay.store.Keys;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -69,7 +70,7 @@ final class Sorter {
     }
     boolean descending = order.get(level).descending();
     byte[] from = bounded && !descending ? after.get(level).array : Values.NONE;
-    byte[] to = bounded && descending ? Bytes.successor(after.get(level).array) : Values.END;
+    byte[] to = bounded && descending ? Keys.successor(after.get(level).array) : Values.END;
     Postings.Walk walk =
         catalog.postings.walk(
             new Postings.Span(indexes[level], from, to, descending, true), documents);

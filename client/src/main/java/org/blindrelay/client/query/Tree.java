@@ -5,6 +5,7 @@ import java.util.Map;
 import org.blindrelay.client.documents.SizedCache;
 import org.blindrelay.client.query.CatalogRows.Kind;
 import org.blindrelay.format.Hash;
+import org.blindrelay.store.Keys;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,7 +29,7 @@ final class Tree {
   }
 
   byte @Nullable [] get(byte[] key) {
-    Range range = new Range(key, Bytes.successor(key), false);
+    Range range = new Range(key, Keys.successor(key), false);
     return range.next() ? range.value() : null;
   }
 

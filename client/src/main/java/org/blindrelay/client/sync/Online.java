@@ -10,6 +10,7 @@ import org.blindrelay.client.SyncOptions;
 import org.blindrelay.client.SyncResult;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.reconcile.Dialer;
+import org.blindrelay.transport.Daemons;
 import org.jspecify.annotations.Nullable;
 
 /** Runs a {@link LiveSync} on a thread of its own. Thread-safe. */
@@ -23,9 +24,7 @@ public final class Online implements Subscription {
     this.loop = new DeviceLoop(host);
     this.live = host.transact(() -> new LiveSync(host, loop.environment(dialer), listener));
     loop.whenOutdated(live::reconnect);
-    Thread thread = new Thread(() -> run(listener), "blindrelay-online");
-    thread.setDaemon(true);
-    thread.start();
+    Daemons.start("blindrelay-online", () -> run(listener));
   }
 
   private void run(SyncListener listener) {

@@ -15,6 +15,7 @@ import org.blindrelay.format.Hash;
 import org.blindrelay.reconcile.Dialer;
 import org.blindrelay.reconcile.Link;
 import org.blindrelay.reconcile.LoopListener;
+import org.blindrelay.transport.Daemons;
 import org.blindrelay.wire.Frame;
 import org.jspecify.annotations.Nullable;
 
@@ -89,9 +90,7 @@ public final class Syncer {
           return;
         }
         run.listener.opened(link, tlsPin);
-        Thread thread = new Thread(() -> serve(run, link), "blindrelay-peer");
-        thread.setDaemon(true);
-        thread.start();
+        Daemons.start("blindrelay-peer", () -> serve(run, link));
       }
 
       @Override

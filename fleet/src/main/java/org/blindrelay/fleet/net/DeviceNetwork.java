@@ -2,7 +2,6 @@ package org.blindrelay.fleet.net;
 
 import java.io.IOException;
 import java.net.ConnectException;
-import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.net.SocketException;
@@ -107,12 +106,5 @@ public final class DeviceNetwork extends DialSockets {
   @Override
   public Socket createSocket() {
     return new LinkSocket(this, line);
-  }
-
-  @Override
-  public Socket createSocket(InetAddress host, int port) throws IOException {
-    Socket socket = createSocket();
-    socket.connect(new InetSocketAddress(host, port));
-    return socket;
   }
 }

@@ -1,7 +1,6 @@
 package org.blindrelay.replica.scrub;
 
 import java.util.List;
-import org.blindrelay.format.FormatException;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.Item;
 import org.blindrelay.format.Part;
@@ -141,7 +140,7 @@ final class SpaceScrub {
 
   private void checkPart(Hash part) {
     byte[] body = space.part(part);
-    if (body != null && isPart(part, body)) {
+    if (body != null && Part.isEncodingOf(part, body)) {
       checked(body);
     } else {
       space.markPartDamaged(part);
@@ -165,14 +164,6 @@ final class SpaceScrub {
           && !needed.equals(uses.of(damage.id()))) {
         uses.drop(damage.id());
       }
-    }
-  }
-
-  private static boolean isPart(Hash id, byte[] body) {
-    try {
-      return Part.decode(body).id().equals(id);
-    } catch (FormatException e) {
-      return false;
     }
   }
 }
