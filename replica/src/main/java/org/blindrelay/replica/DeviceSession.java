@@ -5,6 +5,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import org.blindrelay.format.ClusterMap;
 import org.blindrelay.format.FormatException;
@@ -48,7 +49,10 @@ final class DeviceSession implements Link.Listener {
   private final Runnable admit = this::admit;
   private final Deque<Frame> held = new ArrayDeque<>();
   private final Set<Integer> asked = new TreeSet<>();
-  private final Set<Integer> awaited = new TreeSet<>();
+
+  /** By node, the last request that it was sent, until it has got as far as that. */
+  private final Map<Integer, Long> awaited = new TreeMap<>();
+
   private final Set<Integer> leasing = new TreeSet<>();
   private final Set<Integer> pushing = new TreeSet<>();
   private final Map<ByteString, Integer> pushed = new LruMap<>(REMEMBERED_PUSHES);
@@ -114,7 +118,7 @@ final class DeviceSession implements Link.Listener {
     }
     setIdle(frame.getRelease().getIdle());
     if (!admitted && !inLine) {
-      inLine = gateway.admission.join(admit);
+      inLine = gateway.admission.join(admit, frame.getRead().getResumes());
       if (!inLine) {
         gateway.events.measured(Measure.DEVICES_DEFERRED, 1);
         send(Wire.busy("too many devices are waiting", LINE_FULL_RETRY_MILLIS));
@@ -198,7 +202,7 @@ final class DeviceSession implements Link.Listener {
       pushing.addAll(routes.keySet());
     }
     asked.addAll(routes.keySet());
-    awaited.addAll(routes.keySet());
+    routes.keySet().forEach(node -> awaited.put(node, frame.getRequest()));
     routes.forEach(
         (node, share) -> {
           if (!gateway.forward(node, share)) {
@@ -225,7 +229,7 @@ final class DeviceSession implements Link.Listener {
     }
     gateway.allowance(account).spend(RequestCost.ofBytes(frame), loop.nowMillis());
     send(frame.toBuilder().clearSession().clearMapVersion().setNode(node));
-    awaited.remove(node);
+    awaited.remove(node, frame.getRequest());
     updateBusy();
   }
 

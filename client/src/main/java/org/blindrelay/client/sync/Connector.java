@@ -81,6 +81,8 @@ final class Connector implements Link.Listener {
   private long earlierBytesSent;
   private long earlierBytesReceived;
   private boolean idle;
+  private boolean wasServed;
+  private boolean resumes;
   private boolean stopped;
 
   Connector(SyncHost host, Loop loop, Dialer dialer) {
@@ -182,6 +184,11 @@ final class Connector implements Link.Listener {
     earlierBytesReceived += ended.bytesReceived();
   }
 
+  /** Whether an earlier link had been admitted. */
+  boolean resumes() {
+    return resumes;
+  }
+
   int gateway() {
     return gateway;
   }
@@ -281,6 +288,7 @@ final class Connector implements Link.Listener {
       abortAttempts();
       link = opened;
       sentOnceDrained = 0;
+      resumes = wasServed;
       gateway = attempt.node;
       dialled = candidates.indexOf(gateway) + 1;
       hedges = 0;
@@ -314,6 +322,7 @@ final class Connector implements Link.Listener {
         news.refused(frame.getMapVersion());
       }
     } else {
+      wasServed |= frame.hasAnswer();
       requireNonNull(events).received(frame);
     }
   }

@@ -82,6 +82,7 @@ final class Download {
           spaces.subList(from, Math.min(spaces.size(), from + MAX_ASKS_PER_READ));
       Read.Builder builder =
           Read.newBuilder().setNonce(nonce).setLeaseMs(leaseMillis).setWatch(watch);
+      builder.setResumes(round.resumes);
       batch.forEach(space -> builder.addAsks(space.ask()));
       Read read = builder.build();
       round.calls.ask(Frame.newBuilder().setRead(read), reply -> replied(read, batch, reply));
