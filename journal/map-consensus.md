@@ -78,6 +78,10 @@ stands in for Ratis. `chaos --moves` runs the real one. Each rule was then broke
 - **The status said that partitions waited** for a moment in each batch of moves, since it counted only
   votes in the newest epoch. Only the controller is that strict now.
 
+Moves are slow under constant faults, since one is called off whenever a node that it needs is silent for
+3 s. In `chaos --moves`, emptying a dead node took up to three and a half minutes, against 10 to 30 s on a
+calm cluster. Waiting instead would stall that partition's writes, so it was left.
+
 ## Replacing a dead node
 
 The first idea was to declare it lost after the set time. But a move needs only the two replicas that
