@@ -32,6 +32,7 @@ final class Connector implements Link.Listener {
   private static final int MIN_RETRY_MILLIS = 25;
   private static final int MAX_RETRY_MILLIS = 500;
   private static final int OUTAGE_FRACTION = 32;
+  private static final int MAX_RESUMED_OUTAGE_MILLIS = 10_000;
   private static final int MIN_CHECK_MILLIS = 100;
   private static final int IDLE_CHECK_MILLIS = 1000;
   private static final int MAX_PATIENCE = 5;
@@ -184,7 +185,7 @@ final class Connector implements Link.Listener {
     earlierBytesReceived += ended.bytesReceived();
   }
 
-  /** Whether an earlier link had been admitted. */
+  /** Whether a link that was lost just now had been admitted. */
   boolean resumes() {
     return resumes;
   }
@@ -288,7 +289,7 @@ final class Connector implements Link.Listener {
       abortAttempts();
       link = opened;
       sentOnceDrained = 0;
-      resumes = wasServed;
+      resumes = wasServed && loop.nowMillis() - offlineSince < MAX_RESUMED_OUTAGE_MILLIS;
       gateway = attempt.node;
       dialled = candidates.indexOf(gateway) + 1;
       hedges = 0;
