@@ -79,3 +79,39 @@ ended well. A failed pull from a peer is now tried once more, which gives that o
   refusing at 206.306 s; it does not say for which space. The load had checked the role and then
   edited, while the subscription could store a removal in between. Such a refusal is now an event
   with its space, and passes only if the device then held its removal and no later grant.
+
+## After moves, couriers, statuses and background sync
+
+The load used none of the device's new ways to sync, and nothing checked what a device shows apart from
+a sync's result. `--extras` adds them as four more devices, so that runs without it keep their seeds.
+
+- **Freeing breaks the checker's first assumption,** that a store only grows. Teaching every check about
+  deletion would have loosened checks that the other devices rely on. So the freeing device takes a new
+  name in the record each time, and all the old checks apply to it unchanged.
+- **"Saved" is not quite an ack.** Of another's edit it rests on two replicas' listings, which wait for
+  no lease. So it binds only syncs that begin later. An author's own "saved" must follow its ack.
+- **A courier's receipts are recorded as plain acks,** so P1, P4 and the quorum check judge them.
+
+### 7. A node that had just died could not be declared lost
+
+`--moves --faults 40 --nodes 4 --seed 7101` ended with "node 4 still answers", for a node that was dead
+and wiped. The voter judged by its last survey. Fixed in ba3e623.
+
+### 8. Undo after freeing can take back the wrong edit
+
+Found by hand: free a space, follow it, edit a document before syncing, sync, and undo. The new edit is
+concurrent with the device's own older ones, and undo took back one of those. Nothing is lost.
+
+### The tests again
+
+- The simulation's "vote before catching up" passed under `chaos`. That plant still waits out the 4 s
+  lease cap, and the copy is made by then. The audit also came only once every fault was lifted. Now a
+  watcher asks each new process every 5 ms. That plant still passes; one that votes at once is caught.
+- Since a wiped voter must return before the next disk is harmed, a run could wait two minutes for it,
+  skip its remaining faults, and pass. No run was seen to. Ending early is now a violation.
+- The first runs with a freeing device broke P2 and P3 on that device alone. Its unsealed edits in other
+  spaces had been recorded under its earlier name. It now seals before it is renamed.
+- A metered device warns when it cannot reach the attachments that it left for later, and every warning
+  counted as a loss. Those two wordings, from that device, no longer do.
+- Both false alarms showed first as extra checks "catching" planted faults that could not have tripped
+  them. So `chaos/plant` prints each check's first violation, and not just its name.

@@ -20,6 +20,7 @@ final class Placements implements AutoCloseable {
 
   private final RecordFile record;
   private final Audit audit;
+  private final Decisions decisions;
   private final List<Founded> spaces;
   private final Map<String, List<Integer>> replicas = new HashMap<>();
   private final CompletableFuture<Void> watching;
@@ -32,6 +33,7 @@ final class Placements implements AutoCloseable {
   Placements(Path clusterDir, RecordFile record) {
     this.record = record;
     this.audit = new Audit(clusterDir, record);
+    this.decisions = new Decisions(clusterDir, record);
     this.spaces = record.events(Founded.class);
     spaces.forEach(space -> replicas.put(space.space(), space.replicas()));
     record.events(Moved.class).forEach(move -> replicas.put(move.space(), move.replicas()));
@@ -48,6 +50,7 @@ final class Placements implements AutoCloseable {
   private void look() {
     long asked = record.now();
     ClusterStatus status = audit.status();
+    decisions.sample(status.nodes().size());
     Map<Founded, ClusterMap.Partition> seen = new HashMap<>();
     spaces.forEach(space -> seen.put(space, audit.placement(space)));
     List<Runnable> audits = new ArrayList<>();

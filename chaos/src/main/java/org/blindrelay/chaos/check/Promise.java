@@ -24,6 +24,8 @@ public enum Promise {
   BACKGROUND,
   /** The change feed, queries and a sync's account of attachments agree with the documents. */
   VIEWS,
+  /** No version of the cluster map is decided twice. */
+  MAP,
   /** Faults cost only time: nothing throws or exits, and all is well once they are lifted. */
   PROGRESS
 }

@@ -35,6 +35,7 @@ public record Verdict(
     Freshness.check(history, findings);
     Quorums.check(history, findings);
     Assurances.check(history, findings);
+    Agreement.check(history, findings);
     Progress.check(history, findings);
     Map<String, Long> faults = new TreeMap<>();
     history.all(Fault.class).forEach(fault -> faults.merge(fault.kind(), 1L, Long::sum));

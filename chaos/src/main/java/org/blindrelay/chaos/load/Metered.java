@@ -34,6 +34,12 @@ final class Metered extends Extra {
     }
   }
 
+  /** Whether a warning says only that no server answered for what was left for later. */
+  static boolean isOutOfReach(String warning) {
+    return warning.startsWith("could not download attachments")
+        || (warning.startsWith("an attachment in") && warning.endsWith("(no replica answered)"));
+  }
+
   /** A sync that names nothing as left out has brought every attachment. */
   private void checkLeftOut(SyncResult result) {
     if (result.upToDate() && result.leftOut().isEmpty()) {

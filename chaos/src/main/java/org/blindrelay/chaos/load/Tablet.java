@@ -160,7 +160,9 @@ final class Tablet implements AutoCloseable {
     return new SyncListener() {
       @Override
       public void warning(String message) {
-        record.add(new Warned(record.now(), name, message));
+        if (!name.equals(Metered.NAME) || !Metered.isOutOfReach(message)) {
+          record.add(new Warned(record.now(), name, message));
+        }
       }
 
       @Override

@@ -146,6 +146,9 @@ public sealed interface Event {
   record Viewed(long at, String device, String space, String view, List<String> differences)
       implements Event {}
 
+  /** A node's disk held this as a decided version of the map, with its voters and settings. */
+  record Decided(long at, int node, long version, String digest) implements Event {}
+
   /** With every fault lifted, a device synced for the last time. */
   record Settled(long at, String device, boolean upToDate, long unackedChanges) implements Event {}
 

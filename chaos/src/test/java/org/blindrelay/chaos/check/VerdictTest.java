@@ -15,6 +15,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
+import org.blindrelay.chaos.record.Event.Decided;
 import org.blindrelay.chaos.record.Event.Described;
 import org.blindrelay.chaos.record.Event.Failed;
 import org.blindrelay.chaos.record.Event.Fault;
@@ -176,6 +177,14 @@ class VerdictTest {
     assertThat(silence(List.of(0, 1), () -> story.ack("a"))).doesNotContain(QUORUM);
     story.write("ann", "b");
     assertThat(silence(List.of(3, 2), () -> story.ack("b"))).contains(QUORUM);
+  }
+
+  @Test
+  void catchesAVersionOfTheMapThatIsDecidedTwice() {
+    story.add(at -> new Decided(at, 0, 2, "one")).add(at -> new Decided(at, 1, 2, "one"));
+    assertThat(story.add(at -> new Decided(at, 1, 3, "other")).broken()).isEmpty();
+    assertThat(story.add(at -> new Decided(at, 2, 2, "other")).broken())
+        .containsExactly(Promise.MAP);
   }
 
   @Test
