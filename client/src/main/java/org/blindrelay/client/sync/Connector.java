@@ -222,10 +222,14 @@ final class Connector implements Link.Listener {
       scout.start();
     }
     ClusterMap map = host.map();
+    // The device may have been given another map since the candidates were chosen.
+    if (candidates.stream().anyMatch(node -> node >= map.nodes().size() || map.isGone(node))) {
+      candidates = Gateways.inOrder(host);
+      referrals.forget();
+    }
     int insistOn = referrals.nextInsistence();
     int node = insistOn >= 0 ? insistOn : candidates.get(dialled++ % candidates.size());
-    // Another connection of this device may have gone back to a map without that node.
-    ClusterMap.Node target = map.nodes().get(Math.min(node, map.nodes().size() - 1));
+    ClusterMap.Node target = map.nodes().get(node);
     Link attempt = dialer.dial(target.address(), target.tlsPin(), forecheck);
     attempts.put(attempt, new Attempt(node, loop.nowMillis()));
     Frame.Builder hello =
