@@ -7,10 +7,8 @@ import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.List;
 import java.util.Random;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiFunction;
 import java.util.function.Supplier;
-import org.blindrelay.client.background.Scheduler;
 import org.blindrelay.client.coverage.Attachments;
 import org.blindrelay.client.documents.Housekeeper;
 import org.blindrelay.client.internal.Core;
@@ -18,7 +16,6 @@ import org.blindrelay.client.internal.DeviceHome;
 import org.blindrelay.client.internal.Names;
 import org.blindrelay.client.internal.Salvage;
 import org.blindrelay.client.query.Queries;
-import org.blindrelay.client.sync.Online;
 import org.blindrelay.client.sync.Syncer;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.PublicKey;
@@ -26,7 +23,6 @@ import org.blindrelay.reconcile.Link;
 import org.blindrelay.store.Engine;
 import org.blindrelay.transport.PeerListener;
 import org.blindrelay.transport.TlsDialer;
-import org.jspecify.annotations.Nullable;
 
 /**
  * One device: its keys, its encrypted store and its spaces. Thread-safe. While it is open, no other
@@ -44,11 +40,11 @@ import org.jspecify.annotations.Nullable;
 public final class Device implements AutoCloseable {
   private final DeviceHome home;
   private final Core core;
-  private final AtomicReference<@Nullable Online> online = new AtomicReference<>();
-  private final AtomicReference<@Nullable BackgroundSync> background = new AtomicReference<>();
+
   private final DeviceOptions options;
   private final Housekeeper housekeeper;
   private final Queries queries;
+  private final Presence presence;
 
   private Device(DeviceHome home, Core core, DeviceOptions options) {
     this.home = home;
@@ -57,6 +53,7 @@ public final class Device implements AutoCloseable {
     core.setPlatform(options.platform);
     this.housekeeper = new Housekeeper(core, this::syncer);
     this.queries = new Queries(core);
+    this.presence = new Presence(core, housekeeper, this::syncer);
   }
 
   /**
@@ -111,11 +108,14 @@ public final class Device implements AutoCloseable {
    */
   public static SalvageReport salvage(Path home, Unlock unlock, DeviceOptions options) {
     Random random = new SecureRandom();
-    DeviceHome.Mode mode =
-        new DeviceHome.Mode(false, options.fsync, options.lockWait, options.platform);
-    try (DeviceHome opened = DeviceHome.open(home, unlock.lock, mode, random)) {
+
+    try (DeviceHome opened = DeviceHome.open(home, unlock.lock, mode(options, false), random)) {
       return Salvage.run(opened.engine(), random);
     }
+  }
+
+  private static DeviceHome.Mode mode(DeviceOptions options, boolean create) {
+    return new DeviceHome.Mode(create, options.fsync, options.lockWait, options.platform);
   }
 
   private static BiFunction<Engine, Random, Core> opening(DeviceOptions options) {
@@ -129,9 +129,12 @@ public final class Device implements AutoCloseable {
       boolean create,
       BiFunction<Engine, Random, Core> load) {
     Random random = new SecureRandom();
-    DeviceHome.Mode mode =
-        new DeviceHome.Mode(create, options.fsync, options.lockWait, options.platform);
-    return load(DeviceHome.open(directory, unlock.lock, mode, random), options, random, load);
+
+    return load(
+        DeviceHome.open(directory, unlock.lock, mode(options, create), random),
+        options,
+        random,
+        load);
   }
 
   private static Device load(
@@ -216,25 +219,7 @@ public final class Device implements AutoCloseable {
 
   /** Syncs with the cluster until this device is up to date or the time is up. */
   public SyncResult sync(SyncOptions syncOptions) {
-    Online connection = online.get();
-    return syncRun()
-        .run(
-            syncOptions,
-            connection != null && connection.isOpen() ? connection::sync : syncer()::sync,
-            () -> true);
-  }
-
-  /** Attachments that were left earlier give way to an edit, and to going offline. */
-  private SyncResult syncUnasked(Online link, SyncOptions syncOptions) {
-    return syncRun()
-        .run(
-            syncOptions,
-            link::sync,
-            () -> link.isOpen() && !core.with(parts -> parts.standing().hasUnsent()));
-  }
-
-  private SyncRun syncRun() {
-    return new SyncRun(core, housekeeper, this::syncer);
+    return presence.sync(syncOptions);
   }
 
   /**
@@ -258,8 +243,7 @@ public final class Device implements AutoCloseable {
    * reach the cluster, and {@link #sync} uses the open connection. It reconnects by itself.
    */
   public Subscription subscribe(SyncListener listener) {
-    replaceBackground(null);
-    return stayOnline(listener);
+    return presence.subscribe(listener);
   }
 
   /**
@@ -268,32 +252,7 @@ public final class Device implements AutoCloseable {
    */
   public BackgroundSync syncInBackground(BackgroundOptions backgroundOptions) {
     core.organization(); // Refuses now if the device has not joined.
-    replaceBackground(null);
-    replaceSubscription(null);
-    BackgroundSync started =
-        new Scheduler(core, this::stayOnline, this::syncUnasked, backgroundOptions);
-    replaceBackground(started);
-    return started;
-  }
-
-  private Online stayOnline(SyncListener listener) {
-    Online connection = syncer().stayOnline(listener);
-    replaceSubscription(connection);
-    return connection;
-  }
-
-  private void replaceBackground(@Nullable BackgroundSync next) {
-    BackgroundSync earlier = background.getAndSet(next);
-    if (earlier != null) {
-      earlier.close();
-    }
-  }
-
-  private void replaceSubscription(@Nullable Online next) {
-    Online earlier = online.getAndSet(next);
-    if (earlier != null) {
-      earlier.close();
-    }
+    return presence.syncInBackground(backgroundOptions);
   }
 
   /**
@@ -366,8 +325,7 @@ public final class Device implements AutoCloseable {
    */
   @Override
   public void close() {
-    replaceBackground(null);
-    replaceSubscription(null);
+    presence.close();
     queries.close();
     housekeeper.close();
     if (core.close()) {

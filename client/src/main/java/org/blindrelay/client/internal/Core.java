@@ -28,7 +28,6 @@ import org.blindrelay.secrets.DeviceSecrets;
 import org.blindrelay.store.Batch;
 import org.blindrelay.store.Engine;
 import org.blindrelay.store.StoreException;
-import org.blindrelay.transport.ClusterMapJson;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,10 +44,10 @@ public final class Core implements SyncHost {
   private final LazySyncEngine engine;
   private final SyncActivity syncActivity = new SyncActivity();
   private final Identity identity;
+  private final ClusterPin cluster;
   private final Random random;
   private final int bundleLimit;
   private @Nullable Workspace workspace;
-  private @Nullable ClusterMap map;
 
   /** Whether the engine failed, so that caches may show writes that it has dropped. */
   private boolean stale;
@@ -59,6 +58,7 @@ public final class Core implements SyncHost {
   private Core(LazySyncEngine engine, Identity identity, Random random, int bundleLimit) {
     this.engine = engine;
     this.identity = identity;
+    this.cluster = new ClusterPin(engine, identity);
     this.random = random;
     this.bundleLimit = bundleLimit;
   }
@@ -181,21 +181,17 @@ public final class Core implements SyncHost {
                     + joined.name()
                     + ". Make a new request from an empty directory.");
           }
-          if (!invite.clusterJson().isEmpty()) {
-            map = ClusterMapJson.parse(invite.clusterJson());
+          if (invite.clusterJson().isEmpty()) {
+            engine.write(batch);
+          } else {
+            cluster.pin(invite.clusterJson(), batch);
           }
-          engine.write(Identity.putCluster(batch, invite.clusterJson()));
         });
   }
 
   /** Pins a cluster. Invites carry it from then on. */
   public void connect(String clusterJson) {
-    ClusterMap parsed = ClusterMapJson.parse(clusterJson);
-    run(
-        () -> {
-          engine.write(Identity.putCluster(new Batch(), clusterJson));
-          map = parsed;
-        });
+    run(() -> cluster.pin(clusterJson, new Batch()));
   }
 
   public Hash createSpace(String name) {
@@ -262,26 +258,12 @@ public final class Core implements SyncHost {
 
   @Override
   public ClusterMap map() {
-    return with(
-        parts -> {
-          if (map == null) {
-            String json = identity.clusterJson();
-            if (json.isEmpty()) {
-              throw new BlindrelayException(
-                  "This device knows no cluster. Pin one with 'org connect CLUSTER_FILE'.");
-            }
-            map = ClusterMapJson.parse(json);
-          }
-          return map;
-        });
+    return with(parts -> cluster.map());
   }
 
   @Override
   public void adopt(ClusterMap other) {
-    if (!other.equals(map())) {
-      engine.write(Identity.putCluster(new Batch(), ClusterMapJson.print(other)));
-      map = other;
-    }
+    cluster.adopt(other);
   }
 
   public void setPlatform(@Nullable Platform now) {
@@ -364,7 +346,7 @@ public final class Core implements SyncHost {
       throw new BlindrelayException("This device has been closed. Open it again.");
     }
     if (stale) {
-      map = null;
+      cluster.reload();
       if (workspace != null) {
         workspace.reload();
       }

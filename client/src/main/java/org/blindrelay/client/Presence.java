@@ -1,0 +1,83 @@
+package org.blindrelay.client;
+
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Supplier;
+import org.blindrelay.client.background.Scheduler;
+import org.blindrelay.client.documents.Housekeeper;
+import org.blindrelay.client.internal.Core;
+import org.blindrelay.client.sync.Online;
+import org.blindrelay.client.sync.Syncer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A device's standing connection to the cluster, and the background sync that may run it. There is
+ * at most one of each: a new one ends the last. Thread-safe.
+ */
+final class Presence implements AutoCloseable {
+  private final AtomicReference<@Nullable Online> online = new AtomicReference<>();
+  private final AtomicReference<@Nullable BackgroundSync> background = new AtomicReference<>();
+  private final Core core;
+  private final Supplier<Syncer> syncers;
+  private final SyncRun syncRun;
+
+  Presence(Core core, Housekeeper housekeeper, Supplier<Syncer> syncers) {
+    this.core = core;
+    this.syncers = syncers;
+    this.syncRun = new SyncRun(core, housekeeper, syncers);
+  }
+
+  /** Syncs over the standing connection if it is open, and otherwise over one of its own. */
+  SyncResult sync(SyncOptions options) {
+    Online connection = online.get();
+    return syncRun.run(
+        options,
+        connection != null && connection.isOpen() ? connection::sync : syncers.get()::sync,
+        () -> true);
+  }
+
+  Subscription subscribe(SyncListener listener) {
+    replaceBackground(null);
+    return stayOnline(listener);
+  }
+
+  BackgroundSync syncInBackground(BackgroundOptions options) {
+    close();
+    BackgroundSync started = new Scheduler(core, this::stayOnline, this::syncUnasked, options);
+    replaceBackground(started);
+    return started;
+  }
+
+  @Override
+  public void close() {
+    replaceBackground(null);
+    replaceSubscription(null);
+  }
+
+  /** Attachments that were left earlier give way to an edit, and to going offline. */
+  private SyncResult syncUnasked(Online link, SyncOptions options) {
+    return syncRun.run(
+        options,
+        link::sync,
+        () -> link.isOpen() && !core.with(parts -> parts.standing().hasUnsent()));
+  }
+
+  private Online stayOnline(SyncListener listener) {
+    Online connection = syncers.get().stayOnline(listener);
+    replaceSubscription(connection);
+    return connection;
+  }
+
+  private void replaceBackground(@Nullable BackgroundSync next) {
+    BackgroundSync earlier = background.getAndSet(next);
+    if (earlier != null) {
+      earlier.close();
+    }
+  }
+
+  private void replaceSubscription(@Nullable Online next) {
+    Online earlier = online.getAndSet(next);
+    if (earlier != null) {
+      earlier.close();
+    }
+  }
+}
