@@ -3,12 +3,12 @@ package org.blindrelay.cli;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import org.blindrelay.client.Device;
+import org.blindrelay.server.Disk;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
 
@@ -33,9 +33,7 @@ final class RecoveryCommand {
       Files.createFile(
           file, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
       Files.write(file, secret, StandardOpenOption.SYNC);
-      try (FileChannel folder = FileChannel.open(file.toAbsolutePath().resolveSibling("."))) {
-        folder.force(true);
-      }
+      Disk.sync(file.toAbsolutePath().resolveSibling("."));
       device.organization().forgetRecoveryKey();
     }
     Output.note(file + " is now the only copy of the recovery key. Store it offline.");

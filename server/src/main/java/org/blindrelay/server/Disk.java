@@ -96,15 +96,15 @@ public final class Disk {
         });
   }
 
-  /** Makes the renaming of a directory's files durable. */
-  static void syncEntries(Path dir) {
-    Disk.attempt(
+  /** Makes a file's content durable, or the creation and renaming of a folder's files. */
+  public static void sync(Path path) {
+    attempt(
         "sync",
-        dir,
+        path,
         () -> {
-          try (FileChannel entries = FileChannel.open(dir)) {
-            entries.force(true);
-            return dir;
+          try (FileChannel channel = FileChannel.open(path)) {
+            channel.force(true);
+            return path;
           }
         });
   }

@@ -15,6 +15,7 @@ import java.util.StringJoiner;
 import org.blindrelay.format.ClusterMap;
 import org.blindrelay.reconcile.Dialer;
 import org.blindrelay.transport.Addresses;
+import org.blindrelay.transport.Daemons;
 
 /**
  * Carries the traffic between a local cluster's nodes through this process, so that it can be cut
@@ -146,8 +147,6 @@ final class Relays implements AutoCloseable {
             // One side has gone, and the other has been closed to tell it so.
           }
         };
-    Thread thread = new Thread(task, "blindrelay-relay");
-    thread.setDaemon(true);
-    thread.start();
+    Daemons.start("blindrelay-relay", task);
   }
 }

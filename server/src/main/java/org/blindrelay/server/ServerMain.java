@@ -16,6 +16,7 @@ import org.blindrelay.membership.Charter;
 import org.blindrelay.reconcile.Dialer;
 import org.blindrelay.replica.Node;
 import org.blindrelay.transport.Addresses;
+import org.blindrelay.transport.Daemons;
 import org.blindrelay.transport.TlsIdentity;
 
 /** Runs one node from its directory, until the process is told to end. */
@@ -143,9 +144,7 @@ public final class ServerMain {
         };
     Runtime.getRuntime().addShutdownHook(new Thread(stop, "stop"));
     if (Boolean.getBoolean(NodeCommand.OWNED_PROPERTY)) {
-      Thread watcher = new Thread(() -> stopAtEndOfInput(supervisor), "owner");
-      watcher.setDaemon(true);
-      watcher.start();
+      Daemons.start("owner", () -> stopAtEndOfInput(supervisor));
     }
   }
 

@@ -115,7 +115,7 @@ public final class FileIntake {
     boolean hasRecords =
         number <= recordsEnd.getOrDefault(space, 0)
             && (granted.contains(space) || host.following().isMember(space));
-    if (!hasRecords && !wantsDocuments(space)) {
+    if (!hasRecords && !host.following().wantsDocuments(space)) {
       return;
     }
     SpaceStore stored = host.holdings().store().space(space);
@@ -139,7 +139,7 @@ public final class FileIntake {
     boolean wanted =
         item instanceof Statement record
             ? record.isAccessRecord()
-            : item instanceof Bundle && wantsDocuments(item.space());
+            : item instanceof Bundle && host.following().wantsDocuments(item.space());
     if (wanted && !holdings.store().space(item.space()).holds(item.id())) {
       holdings.verifier().checkSignature(item);
       check(
@@ -151,9 +151,5 @@ public final class FileIntake {
       host.outbox().relay(item);
       changes += item.changeCount();
     }
-  }
-
-  private boolean wantsDocuments(Hash space) {
-    return host.following().isMember(space) && host.following().coverage().isFollowed(space);
   }
 }

@@ -71,4 +71,9 @@ public final class Following {
   boolean isMember(Hash space) {
     return knownMember.test(space) || holdings.access(space).isMember(self);
   }
+
+  /** Whether to take a space's documents from a shipmate, and not only its access records. */
+  boolean wantsDocuments(Hash space) {
+    return isMember(space) && coverage.isFollowed(space);
+  }
 }

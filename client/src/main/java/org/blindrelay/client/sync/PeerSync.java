@@ -169,7 +169,7 @@ public final class PeerSync implements Link.Listener {
       if (space != null) {
         pulling = true;
         // Only access records are taken until they show that this device belongs in the space.
-        pull(from, space, wantsAll(space) ? null : Topic.ACCESS);
+        pull(from, space, host.following().wantsDocuments(space) ? null : Topic.ACCESS);
         return;
       }
       offered.remove();
@@ -179,10 +179,6 @@ public final class PeerSync implements Link.Listener {
         finish();
       }
     }
-  }
-
-  private boolean wantsAll(Hash space) {
-    return host.following().isMember(space) && host.following().coverage().isFollowed(space);
   }
 
   private void pull(PublicKey from, Hash space, @Nullable Topic topic) {
@@ -197,7 +193,7 @@ public final class PeerSync implements Link.Listener {
             }
             problems.add("space " + host.describe(space) + ": " + ended.failure());
           }
-          if (topic != null && wantsAll(space)) {
+          if (topic != null && host.following().wantsDocuments(space)) {
             pull(from, space, null);
           } else {
             loop.execute(() -> pullNext(from));

@@ -1,7 +1,6 @@
 package org.blindrelay.fleet.host;
 
 import java.io.File;
-import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.util.Arrays;
 import org.blindrelay.server.Disk;
@@ -12,18 +11,7 @@ public final class Folders {
 
   /** Fsyncs a folder and all in it, which nobody may be changing. */
   public static void force(Path root) {
-    Tasks.forEach(
-        Disk.tree(root),
-        path ->
-            Disk.attempt(
-                "fsync",
-                path,
-                () -> {
-                  try (FileChannel channel = FileChannel.open(path)) {
-                    channel.force(true);
-                    return true;
-                  }
-                }));
+    Tasks.forEach(Disk.tree(root), Disk::sync);
   }
 
   /** Files may come and go meanwhile: {@code File} counts one that has gone as empty. */

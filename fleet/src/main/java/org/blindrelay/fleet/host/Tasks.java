@@ -11,16 +11,12 @@ import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import org.blindrelay.transport.Daemons;
 
 /** A group of concurrent tasks. The first to fail fails the group, and none outlives it. */
 public final class Tasks implements AutoCloseable {
   private static final int STOP_SECONDS = 60;
-  private static final ThreadFactory THREADS =
-      task -> {
-        Thread thread = new Thread(task, "fleet");
-        thread.setDaemon(true);
-        return thread;
-      };
+  private static final ThreadFactory THREADS = Daemons.named("fleet");
 
   private final ExecutorService threads;
   private final CompletionService<Boolean> finished;

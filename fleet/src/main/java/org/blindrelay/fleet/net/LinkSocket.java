@@ -11,6 +11,7 @@ import java.net.SocketException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
+import org.blindrelay.transport.Daemons;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,12 +23,7 @@ final class LinkSocket extends Socket {
   private static final int PUMP_BYTES = 16 * 1024;
   private static final String RESET = "Connection reset";
   private static final ExecutorService PUMPS =
-      Executors.newCachedThreadPool(
-          task -> {
-            Thread thread = new Thread(task, "fleet-link");
-            thread.setDaemon(true);
-            return thread;
-          });
+      Executors.newCachedThreadPool(Daemons.named("fleet-link"));
 
   private record Pipes(DelayPipe up, DelayPipe down) {}
 

@@ -1,12 +1,12 @@
 package org.blindrelay.fleet.bench.restart;
 
 import java.io.IOException;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
 import org.blindrelay.format.BlindrelayException;
+import org.blindrelay.server.Disk;
 
 /** The files of a store that no process has open. */
 final class StoreFiles {
@@ -25,9 +25,7 @@ final class StoreFiles {
   /** Drops these files, and no others, from the page cache. It needs no root. */
   static void evict(Path folder) throws IOException {
     for (Path file : list(folder)) {
-      try (FileChannel channel = FileChannel.open(file)) {
-        channel.force(true);
-      }
+      Disk.sync(file);
       Process dd =
           new ProcessBuilder("dd", "if=" + file, "iflag=nocache", "count=0", "status=none")
               .redirectError(ProcessBuilder.Redirect.INHERIT)
