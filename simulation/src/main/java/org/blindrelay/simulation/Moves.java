@@ -3,6 +3,7 @@ package org.blindrelay.simulation;
 import static org.blindrelay.simulation.machine.Scheduler.SECOND;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
@@ -55,12 +56,27 @@ final class Moves {
    * the storm left. Otherwise it gets the help that it is entitled to.
    */
   void stormEnded(Patience patience) {
-    if (world.servers.stream().noneMatch(Server::isMissed) && dice.chance(0.5)) {
+    if (world.servers.stream().noneMatch(Server::isMissed)
+        && !nodesMissSomeone()
+        && dice.chance(0.5)) {
       world.note("calm with the authority down", "");
       authority.downUntil(Long.MAX_VALUE);
     } else {
       settle(patience);
     }
+  }
+
+  /** The end of a dead node's replacement may be known only to the authority. */
+  private boolean nodesMissSomeone() {
+    ClusterMap newestKnown =
+        world.servers.stream()
+            .filter(server -> !server.isDead())
+            .map(Server::map)
+            .max(Comparator.comparingLong(ClusterMap::version))
+            .orElseThrow();
+    return newestKnown.partitions().stream()
+        .flatMap(partition -> partition.members().stream())
+        .anyMatch(node -> world.servers.get(node).isDead());
   }
 
   /** All moves must end, and each node that left a partition must drop it. */

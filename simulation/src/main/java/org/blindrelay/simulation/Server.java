@@ -95,6 +95,10 @@ final class Server implements Durability.Replica {
     return recovering;
   }
 
+  ClusterMap map() {
+    return current.node.map();
+  }
+
   boolean isDead() {
     return dead;
   }
