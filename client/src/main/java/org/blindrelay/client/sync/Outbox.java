@@ -4,7 +4,9 @@ import static org.blindrelay.store.Engine.Table.PRIVATE;
 
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.blindrelay.access.SpaceAccess;
 import org.blindrelay.format.Decoder;
 import org.blindrelay.format.Encoder;
@@ -30,6 +32,9 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Outbox {
   private static final int PREFIX = 'o';
+
+  /** Bounds the cost of a status. Items further past the mark count as unsaved. */
+  private static final int MAX_RECEIPT_LOOKUPS = 256;
 
   /** In the order of upload. */
   enum Kind {
@@ -156,12 +161,22 @@ public final class Outbox {
   public BitSet unsavedPositions(Hash space) {
     SpaceStore stored = holdings.store().space(space);
     Cursor mark = stored.cursor(Acks.ON_TWO_REPLICAS);
+    long marked = mark == null ? 0 : mark.position();
     BitSet unsaved = new BitSet();
     unsaved.set(1, Math.toIntExact(stored.end().position() + 1));
-    unsaved.clear(0, mark == null ? 0 : Math.toIntExact(mark.position() + 1));
-    for (Entry entry : entries(space)) {
-      unsaved.set(Math.toIntExact(stored.position(entry.id)), !entry.saved);
+    unsaved.clear(0, Math.toIntExact(marked + 1));
+    List<Entry> entries = entries(space);
+    Map<Hash, Long> recent = new HashMap<>();
+    stored
+        .log(marked, entries.size() + MAX_RECEIPT_LOOKUPS)
+        .forEach(each -> recent.put(each.id(), each.position()));
+    for (Entry entry : entries) {
+      Long known = recent.remove(entry.id);
+      unsaved.set(Math.toIntExact(known != null ? known : stored.position(entry.id)), !entry.saved);
     }
+    // An acked item leaves the outbox even if a shipmate's newer one holds the mark back.
+    recent.forEach(
+        (id, position) -> unsaved.set(Math.toIntExact(position), !Receipts.exist(engine(), id)));
     unsaved.clear(0);
     return unsaved;
   }

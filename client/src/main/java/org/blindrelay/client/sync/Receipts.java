@@ -32,6 +32,10 @@ final class Receipts {
     items.forEach(item -> batch.put(PRIVATE, key(BY_ITEM, item), name.toBytes()));
   }
 
+  static boolean exist(Engine engine, Hash item) {
+    return engine.get(PRIVATE, key(BY_ITEM, item)) != null;
+  }
+
   /** Returns the receipts by node, or none if this device never saw the item acked. */
   static Map<Integer, Receipt> of(Engine engine, Hash item) {
     Map<Integer, Receipt> pair = new TreeMap<>();
