@@ -1,6 +1,8 @@
 package org.blindrelay.format;
 
+import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** A change with its bundle's signature and its Merkle path, so that it can be verified alone. */
 public final class SignedChange {
@@ -9,6 +11,7 @@ public final class SignedChange {
   private final int index;
   private final List<Hash> path;
   private final byte[] signature;
+  private @Nullable Hash bundleId;
 
   SignedChange(Change change, BundleHeader header, int index, List<Hash> path, byte[] signature) {
     this.change = change;
@@ -18,8 +21,13 @@ public final class SignedChange {
     this.signature = signature;
   }
 
-  /** Parses an exported change, and throws {@link FormatException} unless its author signed it. */
-  public static SignedChange verify(byte[] encoded, Verifier verifier) {
+  /**
+   * Parses an exported change, and throws {@link FormatException} unless its author signed it.
+   *
+   * @param previous an earlier result. If it has the same signature, that is not checked again.
+   */
+  public static SignedChange verify(
+      byte[] encoded, Verifier verifier, @Nullable SignedChange previous) {
     Decoder in = new Decoder(encoded);
     BundleHeader header = BundleHeader.decode(in.hash(), in);
     Change change =
@@ -34,9 +42,15 @@ public final class SignedChange {
             in.raw(PublicKey.SIGNATURE_BYTES));
     in.finish();
     FormatException.check(
-        verifier.signed(header.context().author(), signed.bundleId(), signed.signature),
+        (previous != null && previous.sharesSignatureWith(signed))
+            || verifier.signed(header.context().author(), signed.bundleId(), signed.signature),
         "a change has a bad signature");
     return signed;
+  }
+
+  /** A bundle's id covers its author. */
+  private boolean sharesSignatureWith(SignedChange other) {
+    return Arrays.equals(signature, other.signature) && bundleId().equals(other.bundleId());
   }
 
   public Change change() {
@@ -44,7 +58,10 @@ public final class SignedChange {
   }
 
   public Hash bundleId() {
-    return header.id(ChangeTree.rootFromPath(change.id(), index, header.changeCount(), path));
+    if (bundleId == null) {
+      bundleId = header.id(ChangeTree.rootFromPath(change.id(), index, header.changeCount(), path));
+    }
+    return bundleId;
   }
 
   public byte[] encode() {

@@ -135,16 +135,17 @@ class BundleTest {
     for (int count : new int[] {1, 2, 3, 6, 13}) {
       Bundle bundle = seal(changes(count, 2, 8));
       for (SignedChange signed : bundle.signedChanges()) {
-        SignedChange read = SignedChange.verify(signed.encode(), verifier);
+        SignedChange read = SignedChange.verify(signed.encode(), verifier, null);
         assertThat(read.change().id()).isEqualTo(signed.change().id());
         assertThat(read.bundleId()).isEqualTo(bundle.id());
       }
     }
     byte[] encoded = seal(changes(6, 2, 8)).signedChanges().get(4).encode();
+    SignedChange sound = SignedChange.verify(encoded, verifier, null);
     for (int at = 0; at < encoded.length; at++) {
       byte[] altered = encoded.clone();
       altered[at] ^= 1;
-      assertThatThrownBy(() -> SignedChange.verify(altered, verifier))
+      assertThatThrownBy(() -> SignedChange.verify(altered, verifier, sound))
           .isInstanceOf(FormatException.class);
     }
   }

@@ -34,6 +34,7 @@ import org.blindrelay.format.Verifier;
 import org.blindrelay.merge.Document;
 import org.blindrelay.secrets.ChangeCipher;
 import org.blindrelay.secrets.DocumentKey;
+import org.jspecify.annotations.Nullable;
 
 /** Verifies one exported history. It trusts nothing in the file but the organization it names. */
 public final class ExportReader {
@@ -45,6 +46,7 @@ public final class ExportReader {
   private final History history = new History();
   private final DocumentKeys decryptor =
       new DocumentKeys(new ChangeCipher(new SecureRandom()), keys::get);
+  private @Nullable SignedChange lastChange;
   private Hash chain = Hash.ZERO;
   private Hash chainBeforeLast = Hash.ZERO;
 
@@ -109,7 +111,8 @@ public final class ExportReader {
       names.put(entry.publicKey(), entry.string());
     } else if (tag == ExportEntry.CHANGE.tag) {
       boolean held = entry.varint(1) == 1;
-      Change change = SignedChange.verify(entry.raw(entry.remaining()), verifier).change();
+      lastChange = SignedChange.verify(entry.raw(entry.remaining()), verifier, lastChange);
+      Change change = lastChange.change();
       check(change.document().equals(topic), "a change is of another document");
       checkRights(change.context(), access);
       history.add(decryptor, List.of(change), held);
