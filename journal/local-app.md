@@ -48,8 +48,10 @@ everything (240 to 550 ms at 100,000 changes). They follow a tap and not each ke
   get back in. With one lasting token, its retries would hand that token and the edits to whoever took the
   free port. So the page asks for proof of the key first, and derives the new token. The key is never stored
   in the browser, so a reload into a stranger's server gives away only a dead token.
-- **Unsent edits stay in memory.** The browser's storage would survive a crash, but would put plaintext
-  beside an encrypted store. The page warns, asks before closing, and offers a download instead.
+- **Unsent edits are kept encrypted.** At first they stayed in memory, since the browser's storage would put
+  plaintext beside an encrypted store. `app/key` could not encrypt them either: it lies on the same disk. The
+  key is now derived from the device's locked secret. A draft is written only while an outbox is stuck, so
+  ordinary typing costs nothing. An edit in a draft is never added to, so a stale draft is only a repeat.
 
 ## Smaller choices
 
@@ -58,9 +60,14 @@ everything (240 to 550 ms at 100,000 changes). They follow a tap and not each ke
 - **A pushed edit is not yet "saved".** It came from one server. Until the next sync, up to 25 s later, a
   shipmate's report read "On this device only" under "Up to date". The app now asks for a sync a second after
   a push. Only the app does: a sync for each push would cost every background device's servers a lease.
-- **A status that stuck.** Twice, early on, the demo's test saw "On this device only" stay for a minute. It
-  did not recur with later builds of the library, and its cause was not found. The feed reports differences, so
-  it can miss a status that changes and changes back while the page reads it. The page therefore also reads
-  again whenever a sync ends with the open report not saved.
+- **A status that stuck.** Twice, early on, the demo's test saw "On this device only" stay for a minute. The
+  feed was suspected, but the status itself went backwards. A sync drops acked items from the outbox, and then
+  moves the "on two replicas" mark only if both replicas listed all that the device has. A shipmate's push in
+  mid-sync holds the mark back, so the device's own acked edit was covered by neither. With two background
+  devices editing within 40 ms of each other, 10 of 150 edits went from saved back to "on this device only",
+  and 12 read so under "up to date". An item with stored receipts now counts as saved. The feed reports
+  differences, so it can miss such a flip and its return, which would leave the page stale for good. That this
+  is what the two early failures were is an inference. The page also reads again every 2 s while it shows an
+  unsaved report under "Up to date".
 - **The host's view reads a copy of a running server's store,** not the tablets' idea of what they sent. Its
   search also looks for the latest ciphertext, to show that it can find something.

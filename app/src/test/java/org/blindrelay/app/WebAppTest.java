@@ -10,6 +10,7 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -221,6 +222,52 @@ class WebAppTest {
     ship.meet();
     browser.press("Restore report");
     assertThat(value(browser.field("/notes"))).endsWith("Keel bent.");
+  }
+
+  @Test
+  void aDeletedReportIsFoundAndRestoredLater() {
+    ship.theirs(SURVEY).delete();
+    ship.meet();
+    browser.driver.navigate().refresh();
+    browser.awaitText(".list", "No reports yet");
+    browser.find(".list .segments label:last-child").click();
+    browser.press("Annual survey");
+    browser.awaitText(".report-notes", "This report is deleted");
+    browser.screenshot("deleted");
+    browser.press("Restore report");
+    assertThat(value(browser.field("/notes"))).isEqualTo("Bow sound. Stern dry.");
+    browser.awaitText(".list", "No report matches");
+  }
+
+  @Test
+  void editsMadeWhileTheAppIsDownOutliveThePageEncrypted() throws IOException {
+    ship.stop();
+    browser.field("/notes").sendKeys(" Keel bent.");
+    Path photo = Files.writeString(dir.resolve("Keel.png"), "Keel");
+    browser.driver.findElement(By.cssSelector("[type=file]")).sendKeys(photo.toString());
+    eventually(() -> assertThat(drafts()).hasSize(2));
+    browser.awaitText(".unsent-warning", "This browser keeps");
+    assertThat(drafts()).noneMatch(record -> record.toString().contains("Keel"));
+    browser.driver.get("about:blank");
+
+    ship.theirs(SURVEY).edit(edit -> edit.splice("/notes", 0, 0, "Seen: "));
+    ship.meet();
+    ship.serve();
+    browser.driver.get(ship.app.folder().openingPage().toUri().toString());
+    eventually(() -> assertThat(ship.ours(SURVEY).attachments()).hasSize(1));
+    assertThat(stored("/notes")).isEqualTo("Seen: Bow sound. Stern dry. Keel bent.");
+    eventually(() -> assertThat(drafts()).isEmpty());
+  }
+
+  /** Each record in the browser's storage, as text. */
+  private static List<?> drafts() {
+    return (List<?>)
+        browser.driver.executeScript(
+            """
+            const result = (request) => new Promise((done) => (request.onsuccess = () => done(request.result)));
+            return result(indexedDB.open('blindrelay'))
+              .then((base) => result(base.transaction('drafts').objectStore('drafts').getAll()))
+              .then((all) => all.map(({ bytes }) => new TextDecoder('latin1').decode(bytes)));""");
   }
 
   @Test

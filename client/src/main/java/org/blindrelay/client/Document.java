@@ -47,6 +47,9 @@ public interface Document {
   /** Whether the document has been written and is not deleted. */
   boolean exists();
 
+  /** Whether it is deleted, so that {@link #restore} can bring it back. */
+  boolean isDeleted();
+
   /** Returns a copy of the value. Fails unless the document {@link #exists}. */
   JsonObject read();
 

@@ -1,8 +1,12 @@
 package org.blindrelay.client;
 
+import static java.util.stream.Collectors.toList;
+
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.util.ArrayDeque;
 import java.util.Collection;
+import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -64,6 +68,20 @@ public final class Space {
   /** The names of the documents, in order of code point. For a page of them, use a query. */
   public List<String> documents() {
     return queries.names(id);
+  }
+
+  /** The names of the deleted documents, the one that changed last first. It reads the feed. */
+  public List<String> deletedDocuments() {
+    Deque<String> gone = new ArrayDeque<>();
+    Changes page = null;
+    do {
+      page = changes(page == null ? null : page.token(), Changes.MAX_LIMIT);
+      page.documents().stream()
+          .filter(each -> !each.exists())
+          .forEach(each -> gone.push(each.name()));
+    } while (page.more());
+    // A document whose edits are all held does not exist either.
+    return gone.stream().distinct().filter(each -> document(each).isDeleted()).collect(toList());
   }
 
   /**

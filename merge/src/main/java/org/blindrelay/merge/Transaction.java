@@ -61,6 +61,14 @@ public final class Transaction {
     set(pointer, new JsonPrimitive(value));
   }
 
+  public void set(String pointer, Number value) {
+    set(pointer, new JsonPrimitive(value));
+  }
+
+  public void set(String pointer, boolean value) {
+    set(pointer, new JsonPrimitive(value));
+  }
+
   /**
    * Overwrites a map key or an existing list item, which also resolves any conflict there. Missing
    * maps on the way are created. The empty pointer stands for the document, as in {@link #put}.

@@ -27,6 +27,11 @@ public final class DeviceSecrets {
     return signer;
   }
 
+  /** A key for what the app's page keeps in a browser. It tells nothing of the other keys. */
+  public byte[] draftKey() {
+    return seed.derive("draft key");
+  }
+
   /** The public X25519 key. */
   public Hash encryptionKey() {
     return Hash.fromBytes(((X25519PublicKeyParameters) decryptionKey().getPublic()).getEncoded());

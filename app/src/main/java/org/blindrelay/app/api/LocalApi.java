@@ -1,5 +1,6 @@
 package org.blindrelay.app.api;
 
+import java.util.Map;
 import org.blindrelay.app.http.Routes;
 import org.blindrelay.client.BackgroundOptions;
 import org.blindrelay.client.BackgroundSync;
@@ -26,6 +27,8 @@ public final class LocalApi implements AutoCloseable {
     new DocumentRoutes(targets).addTo(routes);
     new AttachmentRoutes(targets).addTo(routes);
     new QueryRoutes(targets).addTo(routes);
+    byte[] draftKey = device.core().identity().secrets().draftKey();
+    routes.add("GET", "/v1/draft-key", call -> Map.of("key", draftKey));
     routes.addStream("/v1/events", call -> events.stream(call, syncRoutes::status));
   }
 

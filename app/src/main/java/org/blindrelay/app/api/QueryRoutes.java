@@ -2,6 +2,7 @@ package org.blindrelay.app.api;
 
 import static org.blindrelay.app.api.Targets.SPACE;
 
+import com.google.gson.JsonObject;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -10,6 +11,7 @@ import org.blindrelay.app.http.Call;
 import org.blindrelay.app.http.Fields;
 import org.blindrelay.app.http.HttpError;
 import org.blindrelay.app.http.Routes;
+import org.blindrelay.client.Document;
 import org.blindrelay.client.Filter;
 import org.blindrelay.client.Index;
 import org.blindrelay.client.Query;
@@ -32,6 +34,7 @@ final class QueryRoutes {
     routes.add("PUT", SPACE + "/indexes/{index}", this::declare);
     routes.add("DELETE", SPACE + "/indexes/{index}", this::drop);
     routes.add("POST", SPACE + "/query", this::query);
+    routes.add("POST", SPACE + "/deleted", this::deleted);
     routes.add("POST", SPACE + "/count", this::count);
     routes.add("GET", SPACE + "/changes", this::changes);
   }
@@ -68,9 +71,27 @@ final class QueryRoutes {
     String order = body.text("order_by").orElse(Index.NAME);
     query = body.flag("descending") ? query.orderByDescending(order) : query.orderBy(order);
     query = body.text("after").map(query::after).orElse(query);
-    Optional<List<String>> keys = body.texts("select");
-    QueryResult result = targets.space(call).query(query);
-    keys.ifPresent(kept -> result.rows().forEach(row -> row.value().keySet().retainAll(kept)));
+    return select(body, targets.space(call).query(query));
+  }
+
+  private QueryResult deleted(Call call) throws IOException {
+    Fields body = call.fields("limit", "select");
+    int limit = body.number("limit", 1, MAX_ROWS, USUAL_ROWS);
+    Space space = targets.space(call);
+    List<String> names = space.deletedDocuments();
+    List<QueryResult.Row> rows =
+        names.stream().limit(limit).map(space::document).map(QueryRoutes::lastVersion).toList();
+    return select(body, new QueryResult(rows, names.size(), null, List.of()));
+  }
+
+  private static QueryResult.Row lastVersion(Document document) {
+    JsonObject value = document.readAt(document.heads());
+    return new QueryResult.Row(document.name(), value, document.status(), false);
+  }
+
+  private static QueryResult select(Fields body, QueryResult result) {
+    body.texts("select")
+        .ifPresent(kept -> result.rows().forEach(row -> row.value().keySet().retainAll(kept)));
     return result;
   }
 

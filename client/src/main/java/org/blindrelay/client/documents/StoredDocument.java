@@ -57,6 +57,11 @@ final class StoredDocument implements Document {
   }
 
   @Override
+  public boolean isDeleted() {
+    return view(merged -> merged.isDeleted());
+  }
+
+  @Override
   public JsonObject read() {
     return viewExisting(merged -> merged.value());
   }
@@ -113,7 +118,7 @@ final class StoredDocument implements Document {
   public Hash restore() {
     return locked(
         () -> {
-          if (!view(merged -> merged.isDeleted())) {
+          if (!isDeleted()) {
             throw new BlindrelayException(
                 quoted() + " is not deleted; there is nothing to restore");
           }

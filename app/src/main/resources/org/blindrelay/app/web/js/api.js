@@ -10,7 +10,11 @@ export function path(...names) {
 /** Sends JSON or a Blob, and returns the JSON answer. */
 export async function call(method, target, body) {
   const response = await send(method, target, body);
-  return JSON.parse(await whole(response.text()), keepDigits);
+  return parse(await whole(response.text()));
+}
+
+export function parse(json) {
+  return JSON.parse(json, keepDigits);
 }
 
 /** Returns bytes with no type, so that a browser never runs them as a page. */

@@ -5,6 +5,7 @@
 // page merges nothing: it takes the device's version only while it has nothing of its own to send.
 
 import { call, path } from './api.js';
+import { Draft } from './drafts.js';
 import { Outbox } from './outbox.js';
 import { apply, isObject, parentOf, valueAt } from './patch.js';
 import { Steps } from './steps.js';
@@ -26,6 +27,9 @@ export class Editor extends EventTarget {
   absence = null;
   outbox = new Outbox(() => this.#settle());
   steps = new Steps();
+  /** The outbox's copy, from when it gets stuck until it is empty; otherwise null. */
+  draft = null;
+  #drafted = 0;
   #seen = [];
   #edits = 0;
   #composing = false;
@@ -79,11 +83,34 @@ export class Editor extends EventTarget {
     const step = this.steps.current(operation.op === 'splice' ? operation.path : null);
     let batch = this.outbox.writes.at(-1);
     if (batch?.step !== step || batch.sent || batch.size + size > MAX_BATCH_CHARACTERS) {
-      batch = { patch: [], step, size: 0, send: (repeat) => this.#sendPatch(batch, repeat) };
-      this.outbox.add(batch);
+      batch = this.#addBatch([], step);
     }
     batch.patch.push(operation);
     batch.size += size;
+    this.#edited();
+  }
+
+  /** What a draft keeps. A page that resumes it may send these, so none may change from now on. */
+  unsent() {
+    const { writes } = this.outbox;
+    const batches = writes.filter((write) => write.patch);
+    batches.forEach((batch) => (batch.sent = true));
+    return {
+      space: this.space,
+      name: this.name,
+      value: this.value,
+      seen: this.#seen,
+      patches: batches.map((batch) => batch.patch),
+      files: writes.filter((write) => write.file),
+    };
+  }
+
+  /** Takes over what an earlier page left {@link unsent}. */
+  resume({ value, seen, patches, files }, draft) {
+    Object.assign(this, { value, draft, loaded: true });
+    this.#seen = seen;
+    patches.forEach((patch) => (this.#addBatch(patch, { changes: [] }).sent = true));
+    files.forEach(({ name, file }) => this.attach(name, file));
     this.#edited();
   }
 
@@ -150,6 +177,12 @@ export class Editor extends EventTarget {
     this.#edited();
   }
 
+  #addBatch(patch, step) {
+    const batch = { patch, step, size: 0, send: (repeat) => this.#sendPatch(batch, repeat) };
+    this.outbox.add(batch);
+    return batch;
+  }
+
   async #sendPatch({ patch, step }, repeat) {
     const { change } = await call('POST', this.path('edits'), { patch, seen: this.#seen, repeat });
     this.#seen = [change];
@@ -204,7 +237,19 @@ export class Editor extends EventTarget {
     this.#announce();
   }
 
+  #updateDraft() {
+    if (this.outbox.isEmpty) {
+      this.draft?.delete();
+      this.draft = null;
+    } else if ((this.draft || this.outbox.problem) && this.#drafted !== this.#edits) {
+      this.#drafted = this.#edits;
+      this.draft ??= new Draft();
+      this.draft.save(this).then(() => this.#announce());
+    }
+  }
+
   #announce() {
+    this.#updateDraft();
     this.dispatchEvent(new Event('change'));
   }
 }

@@ -14,6 +14,7 @@ const FILTERS = {
   All: {},
   'Not saved': { not: { status: 'saved' } },
   'To decide': { has_conflicts: true },
+  Deleted: null,
 };
 
 export function reportList({ onOpen, onNew }) {
@@ -35,6 +36,7 @@ export function reportList({ onOpen, onNew }) {
   const chips = Object.keys(FILTERS).map((name) => {
     const onchange = () => {
       filter = name;
+      search.disabled = FILTERS[name] === null;
       restart();
     };
     return h(
@@ -77,24 +79,31 @@ export function reportList({ onOpen, onNew }) {
   }
 
   async function load(asked) {
+    const select = ['title', 'vessel', 'date', 'findings'];
+    const result = await (FILTERS[filter] === null
+      ? call('POST', path('spaces', asked, 'deleted'), { limit, select })
+      : find(asked, select));
+    if (asked !== space) return;
+    rows = result.rows;
+    more.hidden = rows.length >= result.total || limit >= MAX_ROWS;
+    footer.textContent = [tally(result.total), ...result.warnings.map(sentence)].join(' ');
+    draw();
+  }
+
+  async function find(asked, select) {
     if (!declared.has(asked)) {
       for (const [name, index] of Object.entries(INDEXES)) {
         await call('PUT', path('spaces', asked, 'indexes', name), index);
       }
       declared.add(asked);
     }
-    const result = await call('POST', path('spaces', asked, 'query'), {
+    return call('POST', path('spaces', asked, 'query'), {
       where: { index: 'app-words', matches: search.value.toWellFormed(), ...FILTERS[filter] },
       order_by: 'app-date',
       descending: true,
       limit,
-      select: ['title', 'vessel', 'date', 'findings'],
+      select,
     });
-    if (asked !== space) return;
-    rows = result.rows;
-    more.hidden = rows.length >= result.total || limit >= MAX_ROWS;
-    footer.textContent = [tally(result.total), ...result.warnings.map(sentence)].join(' ');
-    draw();
   }
 
   function tally(total) {
@@ -124,7 +133,8 @@ export function reportList({ onOpen, onNew }) {
     draw();
   }
 
-  return { element, select, refresh };
+  const showsUnsaved = () => rows.some((row) => row.status === 'on_device');
+  return { element, select, refresh, showsUnsaved };
 }
 
 function summary({ name, value, status, has_conflicts: disputed }) {

@@ -3,6 +3,7 @@
 
 import { listen } from './api.js';
 import { fill, h, icon, redraw } from './dom.js';
+import { resumeDrafts } from './drafts.js';
 import { Editor } from './editor.js';
 import { blankReport } from './layout.js';
 import { reportList } from './list.js';
@@ -12,6 +13,7 @@ import { syncStatus } from './status.js';
 import { unsentWarnings } from './unsent.js';
 
 const RECONNECT_MS = 500;
+const RECHECK_MS = 2000;
 
 /** The open report's editor, and any others with edits to send or to undo. */
 let editors = [];
@@ -50,12 +52,14 @@ function open(name) {
 }
 
 function editorOf(name) {
-  let editor = editors.find((each) => each.space === space && each.name === name);
-  if (!editor) {
-    editor = new Editor(space, name);
-    editor.addEventListener('change', unsent.update);
-    editors.push(editor);
-  }
+  const known = editors.find((each) => each.space === space && each.name === name);
+  return known ?? newEditor(space, name);
+}
+
+function newEditor(itsSpace, name) {
+  const editor = new Editor(itsSpace, name);
+  editor.addEventListener('change', unsent.update);
+  editors.push(editor);
   return editor;
 }
 
@@ -91,10 +95,14 @@ function showStatus(latest) {
       placeholder('This device is in no space yet. Ask an administrator to add it to one.'),
     );
   spaces.value = space;
-  // A status that changes and changes back makes no event, but the page may have read it between.
-  if (status.sync.phase === 'up_to_date' && view?.editor.status === 'on_device')
-    view.editor.refresh();
   update();
+}
+
+/** A status that changes and changes back makes no event, but the page may have read it between. */
+function recheck() {
+  if (status?.sync.phase !== 'up_to_date' || document.hidden) return;
+  if (view?.editor.status === 'on_device') view.editor.refresh();
+  if (list.showsUnsaved()) list.refresh();
 }
 
 function refresh(documents) {
@@ -123,6 +131,8 @@ async function follow() {
     let first = true;
     const onEvent = (event, data) => {
       if (event === 'status') showStatus(data);
+      // Without storage there are no drafts, and the warning about unsent edits then says so.
+      if (first) resumeDrafts(newEditor).catch(() => {});
       if (first) refresh();
       else if (event === 'changes' && data.space === space) refresh(data.documents);
       sync.element.hidden = first = false;
@@ -143,5 +153,6 @@ document.body.append(
   h('div.panes', {}, list.element, pane),
 );
 addEventListener('hashchange', acceptLink);
+setInterval(recheck, RECHECK_MS);
 acceptLink();
 follow();

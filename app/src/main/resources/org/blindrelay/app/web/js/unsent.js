@@ -1,5 +1,4 @@
-// The warning about edits that exist only in this page, and the ways to keep them.
-// They are never put in the browser's storage, which is not encrypted.
+// The warning about edits that the device has not stored, and the ways to keep them.
 
 import { button, h, icon, redraw, saveAs, sentence } from './dom.js';
 import { titleOf } from './layout.js';
@@ -12,7 +11,7 @@ export function unsentWarnings(editors) {
   });
   const update = () => {
     const stuck = editors().filter((editor) => editor.outbox.problem);
-    const data = stuck.map((editor) => [editor.name, editor.outbox.problem.message]);
+    const data = stuck.map(({ name, outbox, draft }) => [name, outbox.problem.message, draft?.isKept]);
     redraw(element, data, () => stuck.map(warning));
   };
   return { element, update };
@@ -21,9 +20,10 @@ export function unsentWarnings(editors) {
 function warning(editor) {
   const { outbox } = editor;
   const discard = () => confirm('Discard the edits that were not stored?') && editor.discard();
-  const advice = outbox.isRefused
-    ? ''
-    : ' Keep this page open: they are stored as soon as it is back.';
+  const kept = editor.draft?.isKept
+    ? ' This browser keeps your typing and photos, encrypted.'
+    : ' They are lost if this page closes.';
+  const advice = outbox.isRefused ? kept : ` They are stored as soon as it is back.${kept}`;
   return h(
     'div.unsent-warning',
     {},
