@@ -18,17 +18,18 @@ import picocli.CommandLine.Option;
 @Command(
     name = "cluster",
     description = "Run, watch and change a cluster of servers.",
-    subcommands = {
-      MembershipCommands.Status.class,
-      MembershipCommands.Add.class,
-      MembershipCommands.Drain.class,
-      MembershipCommands.Remove.class,
-      MembershipCommands.Replace.class,
-      MembershipCommands.Lost.class,
-      MembershipCommands.Rotate.class,
-      MembershipCommands.Wait.class,
-      MembershipCommands.Set.class
-    })
+    addMethodSubcommands = false)
+@Verbs({
+  MembershipCommands.Status.class,
+  MembershipCommands.Add.class,
+  MembershipCommands.Drain.class,
+  MembershipCommands.Remove.class,
+  MembershipCommands.Replace.class,
+  MembershipCommands.Lost.class,
+  MembershipCommands.Rotate.class,
+  MembershipCommands.Wait.class,
+  MembershipCommands.Set.class
+})
 final class ClusterCommand {
   private static final int DEFAULT_NODES = 3;
   private static final int DEFAULT_BASE_PORT = 7400;

@@ -14,7 +14,11 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
 
 /** The three steps of enrolment. */
-@Command(name = "device", description = "Enrol a device: request, enroll, then join.")
+@Command(
+    name = "device",
+    description = "Enrol a device: request, enroll, then join.",
+    addMethodSubcommands = false)
+@Verbs
 final class DeviceCommand {
   private static final String NEW_PASSPHRASE = "BLINDRELAY_NEW_PASSPHRASE";
 

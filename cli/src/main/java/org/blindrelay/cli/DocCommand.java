@@ -27,14 +27,15 @@ import picocli.CommandLine.Parameters;
 @Command(
     name = "doc",
     description = "Read and edit documents, online or not.",
-    subcommands = {
-      DocEditCommands.Status.class,
-      DocEditCommands.Undo.class,
-      DocEditCommands.Redo.class,
-      DocPastCommands.Export.class,
-      DocPastCommands.Verify.class,
-      DocPastCommands.Snapshots.class
-    })
+    addMethodSubcommands = false)
+@Verbs({
+  DocEditCommands.Status.class,
+  DocEditCommands.Undo.class,
+  DocEditCommands.Redo.class,
+  DocPastCommands.Export.class,
+  DocPastCommands.Verify.class,
+  DocPastCommands.Snapshots.class
+})
 final class DocCommand {
   private static final String FILE_HELP = "Default: standard input.";
 
@@ -128,12 +129,15 @@ final class DocCommand {
   @Command(description = "List a space's documents.")
   void list(
       @Parameters(paramLabel = "SPACE", description = "The space's name.") String space,
+      @Option(names = "--deleted", description = "List the deleted ones instead, latest first.")
+          boolean deleted,
       @Mixin Report report) {
     try (Device device = home.open()) {
       if (!device.space(space).isFollowed()) {
         Output.warn(space + " is not followed, so this list may lack documents.");
       }
-      List<String> names = device.space(space).documents();
+      List<String> names =
+          deleted ? device.space(space).deletedDocuments() : device.space(space).documents();
       report.print(names, names);
     }
   }

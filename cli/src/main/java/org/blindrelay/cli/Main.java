@@ -1,5 +1,9 @@
 package org.blindrelay.cli;
 
+import java.lang.reflect.AnnotatedElement;
+import java.lang.reflect.Method;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -7,6 +11,7 @@ import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.IFactory;
 import picocli.CommandLine.IVersionProvider;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.ScopeType;
 
@@ -35,9 +40,9 @@ public final class Main {
   private Main() {}
 
   public static void main(String[] args) {
-    CompletableFuture<Void> tls = FastTls.loadFor(commandWord(args));
+    CompletableFuture<Void> loading = Preload.start(word(args, 0));
     int status = run(args);
-    tls.join();
+    loading.join();
     System.exit(status);
   }
 
@@ -46,25 +51,58 @@ public final class Main {
     return Exit.execute(parser(args), args);
   }
 
-  /** Describing a group to the parser takes time, so leaves out those that cannot be meant. */
+  /**
+   * Describing a command to the parser takes time, so leaves out those that cannot be meant. With
+   * no arguments, it has them all.
+   */
   static CommandLine parser(String... args) {
     Home home = new Home();
-    CommandLine root = new CommandLine(new Main(), new Factory(home));
+    Factory factory = new Factory(home);
+    CommandLine root = new CommandLine(new Main(), factory);
     root.addMixin("home", home);
-    String word = commandWord(args);
+    String word = word(args, 0);
     List<Object> all = args.length == 1 && word.equals("--version") ? List.of() : commands(home);
-    List<Object> named =
-        all.stream()
-            .filter(command -> command.getClass().getAnnotation(Command.class).name().equals(word))
-            .toList();
-    (named.isEmpty() ? all : named).forEach(root::addSubcommand);
+    for (Object command : meant(all, word)) {
+      CommandLine group = new CommandLine(command, factory);
+      if (args.length != 1 || !word.equals("--help")) {
+        meant(verbs(command.getClass()), word(args, 1))
+            .forEach(verb -> group.addSubcommand(new CommandLine(verb, factory)));
+      }
+      root.addSubcommand(group);
+    }
     root.setExpandAtFiles(false).setCaseInsensitiveEnumValuesAllowed(true);
     return root.setOut(Output.writer()).setErr(Output.ERRORS);
   }
 
-  private static String commandWord(String[] args) {
-    int at = args.length > 0 && args[0].equals("--home") ? 2 : 0;
+  private static String word(String[] args, int index) {
+    int at = index + (args.length > 0 && args[0].equals("--home") ? 2 : 0);
     return at < args.length ? args[at] : "";
+  }
+
+  /** The command of that name, or else all of them. */
+  private static List<Object> meant(List<Object> commands, String word) {
+    List<Object> named = commands.stream().filter(each -> nameOf(each).equals(word)).toList();
+    return named.isEmpty() ? commands : named;
+  }
+
+  private static String nameOf(Object command) {
+    AnnotatedElement annotated =
+        command instanceof AnnotatedElement given ? given : command.getClass();
+    String name = annotated.getAnnotation(Command.class).name();
+    return command instanceof Method method && name.equals(CommandSpec.DEFAULT_COMMAND_NAME)
+        ? method.getName()
+        : name;
+  }
+
+  private static List<Object> verbs(Class<?> group) {
+    List<Object> verbs = new ArrayList<>();
+    Verbs listed = group.getAnnotation(Verbs.class);
+    if (listed != null) {
+      verbs.addAll(CommandLine.getCommandMethods(group, null));
+      verbs.addAll(List.of(listed.value()));
+      verbs.sort(Comparator.comparing(Main::nameOf));
+    }
+    return verbs;
   }
 
   /** In the order of the help. */
@@ -97,7 +135,7 @@ public final class Main {
         new CompletionCommand());
   }
 
-  /** Makes the classes that a group lists as {@code subcommands}, with the home if they take it. */
+  /** Makes the classes that a group lists, with the home if they take it. */
   private record Factory(Home home) implements IFactory {
     @Override
     public <T> T create(Class<T> type) throws Exception {

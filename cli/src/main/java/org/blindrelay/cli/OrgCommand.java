@@ -10,7 +10,11 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
 
 /** Founds an organization and ties it to a cluster. */
-@Command(name = "org", description = "Found an organization, and connect it to a cluster.")
+@Command(
+    name = "org",
+    description = "Found an organization, and connect it to a cluster.",
+    addMethodSubcommands = false)
+@Verbs
 final class OrgCommand {
   private final Home home;
 

@@ -17,7 +17,8 @@ import picocli.CommandLine.Parameters;
 @Command(
     name = "space",
     description = "Make spaces, and decide who is in them.",
-    subcommands = {HeldCommand.class, AdmitCommand.class})
+    addMethodSubcommands = false)
+@Verbs({HeldCommand.class, AdmitCommand.class})
 final class SpaceCommand {
   static final String SYNC_NEXT = " Others learn of it after 'sync'.";
 

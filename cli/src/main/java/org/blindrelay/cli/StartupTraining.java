@@ -9,7 +9,10 @@ import java.time.Duration;
 import org.blindrelay.access.Role;
 import org.blindrelay.client.Device;
 import org.blindrelay.client.DeviceOptions;
+import org.blindrelay.client.Filter;
+import org.blindrelay.client.Index;
 import org.blindrelay.client.PeerServer;
+import org.blindrelay.client.Query;
 import org.blindrelay.client.SyncOptions;
 import org.blindrelay.client.Unlock;
 import org.blindrelay.format.ClusterMap;
@@ -26,7 +29,7 @@ final class StartupTraining {
   private StartupTraining() {}
 
   public static void main(String[] args) throws IOException {
-    Main.run("--help");
+    Main.run("doc", "--help");
     Path dir = Files.createTempDirectory("blindrelay-training-");
     try {
       train(dir);
@@ -48,10 +51,14 @@ final class StartupTraining {
       admin.createSpace("s").add("t", Role.WRITER);
       admin.space("s").document("d").put("{\"a\": [1, {\"b\": \"c\"}]}");
       admin.space("s").document("d").patch("[{\"op\": \"remove\", \"path\": \"/a/0\"}]");
+      admin.space("s").declare(Index.text("t", ""));
+      admin.space("s").query(Query.all().where(Filter.matches("t", "c")));
+      admin.space("s").document("d").undo();
+      admin.space("s").document("d").history();
       Output.print(Report.toJson(admin.status()) + admin.space("s").document("d").json());
       tablet.syncWithPeer(
           "127.0.0.1:" + server.port(), SyncOptions.defaults().withTimeout(Duration.ofSeconds(10)));
-      FastTls.load();
+      Preload.tls();
       admin.connect(startNodes(dir.resolve("c"), admin.organizationJson()));
       admin.sync(SyncOptions.defaults().withTimeout(Duration.ofSeconds(10)));
     }

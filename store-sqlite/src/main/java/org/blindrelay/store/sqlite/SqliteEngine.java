@@ -38,6 +38,11 @@ public final class SqliteEngine implements Engine {
     this.room = new DiskRoom(file.toFile(), RESERVE_BYTES);
   }
 
+  /** Does the slow part of a process's first {@link #open} ahead of it. */
+  public static void preload() throws SQLException {
+    SqliteFile.loadDriver();
+  }
+
   /**
    * Opens the file, or creates it in a folder that exists.
    *

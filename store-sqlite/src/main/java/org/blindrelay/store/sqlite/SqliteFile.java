@@ -33,6 +33,10 @@ final class SqliteFile {
 
   private SqliteFile() {}
 
+  static void loadDriver() throws SQLException {
+    JDBC.createConnection("jdbc:sqlite::memory:", new Properties()).close();
+  }
+
   /** Returns a connection that holds the file's lock and has begun a transaction. */
   static Connection connect(Path file, boolean fsync) throws SQLException {
     boolean recovering = new File(file + "-wal").length() > 0;
