@@ -1,6 +1,5 @@
 package org.blindrelay.android;
 
-import org.blindrelay.store.Keys;
 import static org.blindrelay.store.sqlite.SqliteSchema.nameOf;
 
 import android.database.Cursor;
@@ -17,6 +16,7 @@ import org.blindrelay.store.Batch;
 import org.blindrelay.store.DamagedException;
 import org.blindrelay.store.DiskRoom;
 import org.blindrelay.store.Engine;
+import org.blindrelay.store.Keys;
 import org.blindrelay.store.StoreException;
 import org.blindrelay.store.sqlite.SqliteSchema;
 import org.blindrelay.store.sqlite.SqliteTrouble;
