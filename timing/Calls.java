@@ -87,6 +87,7 @@ public class Calls {
     space.query(search);
     time("document, first read", i -> space.document("report-" + (20 + i)).json());
     time("documents", i -> space.documents());
+    time("deletedDocuments", i -> space.deletedDocuments());
     time("declare again, indexes", i -> {
       space.declare(Index.field("vessel", "/vessel"));
       space.indexes();

@@ -118,7 +118,8 @@ public interface Document {
    * It works for every kind of edit, across restarts, and after the edit has been synced. What
    * others have done meanwhile stays: if they overwrote all of the edit, nothing shows.
    *
-   * <p>This and the next four methods read the whole history.
+   * <p>This and the next two methods read the whole history. {@link #canUndo} and {@link #canRedo}
+   * need not just after an edit.
    */
   Hash undo();
 

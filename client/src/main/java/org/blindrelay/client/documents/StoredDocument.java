@@ -140,12 +140,12 @@ final class StoredDocument implements Document {
 
   @Override
   public boolean canUndo() {
-    return locked(() -> !undoLog().nextUndo().isEmpty());
+    return locked(() -> endsWithEdit() || !undoLog().nextUndo().isEmpty());
   }
 
   @Override
   public boolean canRedo() {
-    return locked(() -> !undoLog().nextRedo().isEmpty());
+    return locked(() -> !endsWithEdit() && !undoLog().nextRedo().isEmpty());
   }
 
   @Override
@@ -176,6 +176,10 @@ final class StoredDocument implements Document {
           log.record(reversal, changes);
           return reversal;
         });
+  }
+
+  private boolean endsWithEdit() {
+    return UndoLog.endsWithEdit(source(), host.signer().publicKey(), heads());
   }
 
   private UndoLog undoLog() {

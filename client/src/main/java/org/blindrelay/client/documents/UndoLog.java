@@ -28,10 +28,12 @@ import org.blindrelay.store.Engine;
  * back. So an ordinary edit stores nothing for them. A redo is the reversal of an undo.
  */
 final class UndoLog {
+  private static final int RECENT_BUNDLES = 64;
+
   private final Engine engine;
   private final Address address;
   private final History history;
-  private final Map<Hash, List<Hash>> reversals = new HashMap<>();
+  private final Map<Hash, List<Hash>> reversals;
 
   /** This device's edits and reversals, oldest first. */
   private final List<Hash> own = new ArrayList<>();
@@ -46,7 +48,18 @@ final class UndoLog {
     engine = source.shared.holdings().store().engine();
     address = source.address;
     history = History.of(source);
-    byte[] prefix = Rows.REVERSAL.key(address).toBytes();
+    reversals = reversalsOf(source);
+    for (Change change : history.all()) {
+      if (change.author().equals(self) && !change.held()) {
+        take(change);
+      }
+    }
+  }
+
+  private static Map<Hash, List<Hash>> reversalsOf(DocumentSource source) {
+    Map<Hash, List<Hash>> reversals = new HashMap<>();
+    Engine engine = source.shared.holdings().store().engine();
+    byte[] prefix = Rows.REVERSAL.key(source.address).toBytes();
     engine.scan(
         PRIVATE,
         prefix,
@@ -55,11 +68,42 @@ final class UndoLog {
               new Decoder(key, prefix.length, Hash.BYTES).hash(), new Decoder(value).hashes());
           return true;
         });
-    for (Change change : history.all()) {
-      if (change.author().equals(self) && !change.held()) {
-        take(change);
+    return reversals;
+  }
+
+  /**
+   * Whether the latest changes show that this device's last one is an ordinary edit. There is then
+   * something to undo and nothing to redo, which takes no read of the history.
+   */
+  static boolean endsWithEdit(DocumentSource source, PublicKey self, List<Hash> heads) {
+    History latest = new History();
+    latest.add(source.keys, lastOwn(source, self), false);
+    Map<Hash, List<Hash>> reversals = reversalsOf(source);
+    // Unless it is a head, it may be a clone's copy of an edit from before a reversal.
+    return latest.all().stream()
+        .filter(change -> reversals.isEmpty() || heads.contains(change.id()))
+        .anyMatch(
+            change ->
+                !reversals.containsKey(change.id()) && !ChangeSummary.isEmpty(change.plaintext()));
+  }
+
+  /** This device's last change that is not held, if that is recent; otherwise nothing. */
+  private static List<org.blindrelay.format.Change> lastOwn(DocumentSource source, PublicKey self) {
+    var own = source.unsealed();
+    List<Long> positions =
+        own.isEmpty()
+            ? source.store().positions(source.address.topic(), 0, Integer.MAX_VALUE)
+            : List.of();
+    int oldest = Math.max(positions.size() - RECENT_BUNDLES, 0);
+    for (int i = positions.size() - 1; i >= oldest && own.isEmpty(); i--) {
+      Slice slice = source.slice(positions.get(i), source.store().entry(positions.get(i)).id());
+      if (slice != null
+          && slice.header().context().author().equals(self)
+          && !source.isHeld(slice)) {
+        own = slice.changes();
       }
     }
+    return own.subList(Math.max(own.size() - 1, 0), own.size());
   }
 
   private void take(Change change) {

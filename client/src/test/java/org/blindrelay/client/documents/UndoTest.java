@@ -174,6 +174,23 @@ class UndoTest {
     assertBothShow("/n", "5");
   }
 
+  @Test
+  void askingAfterEachEditReadsNoHistory() {
+    start();
+    me.count(500);
+    me.report().undo();
+    assertThat(me.report().canRedo()).isTrue();
+    me.count(1);
+    for (int round = 0; round < 2; round++) {
+      me.report().read();
+      long before = me.decrypted();
+      assertThat(me.report().canUndo()).isTrue();
+      assertThat(me.report().canRedo()).isFalse();
+      assertThat(me.decrypted() - before).isLessThan(10);
+      me.core.seal();
+    }
+  }
+
   static IntStream seeds() {
     return IntStream.range(0, Integer.getInteger("undo.seeds", 25));
   }
