@@ -58,7 +58,7 @@ in one run, with a p99 of 296 ms against the goal of 100.
 
 What is left on the servers: network threads 36%, shards 31%, the JIT 23%, the gateway 9%. Each
 follower gets every push three times. A gateway that dropped the repeats would send a third as many
-frames of that kind to devices; that is the next thing to try.
+frames of that kind to devices; it now does.
 
 ## A returning device
 
@@ -73,6 +73,4 @@ Considered, and not built:
 
 - **Not checking the third replica's answer.** It only moves a cursor. That would save at most a third
   of the answers' checks, and the rule that every answer is checked is worth more.
-- **Keeping the lease through a small fetch.** It would save `bench relay`'s download its last round,
-  but the design has fetches hold no lease. So that download still takes a round for the inbox, one
-  for the space with its fetch, and a leased one, and its goal of 30 ms is still missed.
+- **Keeping the lease through a small fetch** was refused here, and [built later](slow-links.md).
