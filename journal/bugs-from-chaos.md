@@ -102,6 +102,13 @@ and wiped. The voter judged by its last survey. Fixed in ba3e623.
 Found by hand: free a space, follow it, edit a document before syncing, sync, and undo. The new edit is
 concurrent with the device's own older ones, and undo took back one of those. Nothing is lost.
 
+### 9. Sound receipts were refused as altered after a node got new keys
+
+`--extras --moves --faults 60 --nodes 4 --seed 7107` had 16 such refusals. A courier with an old map can
+get receipts from the two other replicas and never learn of the new key. Its file names the old map, and a
+device that knows the newer one refuses all of it, since a key may never go back. Nothing is lost, but the
+work stays unsaved until a sync, or a trip with a newer map.
+
 ### The tests again
 
 - The simulation's "vote before catching up" passed under `chaos`. That plant still waits out the 4 s
@@ -115,3 +122,5 @@ concurrent with the device's own older ones, and undo took back one of those. No
   counted as a loss. Those two wordings, from that device, no longer do.
 - Both false alarms showed first as extra checks "catching" planted faults that could not have tripped
   them. So `chaos/plant` prints each check's first violation, and not just its name.
+- The simulation's 13 older planted faults are all still caught, the last by seed 562. New draws have
+  changed what each seed does, so the five in `seedsThatOnceFailedPass` no longer replay their failures.
