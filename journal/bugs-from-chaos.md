@@ -124,3 +124,6 @@ work stays unsaved until a sync, or a trip with a newer map.
   them. So `chaos/plant` prints each check's first violation, and not just its name.
 - The simulation's 13 older planted faults are all still caught, the last by seed 562. New draws have
   changed what each seed does, so the five in `seedsThatOnceFailedPass` no longer replay their failures.
+- A long run with `--moves` can replace all the founding nodes, as seed 7107 did on a second run. The
+  last device, which has only the founding map and no seed, then finds no cluster and says so. That is
+  the documented limit, but it fails `PROGRESS`, and is not mended.
