@@ -30,6 +30,7 @@ import org.jspecify.annotations.Nullable;
 final class DeviceSession implements Link.Listener {
   private static final int PULSE_MILLIS = 100;
   private static final int IDLE_PULSE_MILLIS = 1000;
+  private static final int LINE_PULSE_FRACTION = 4;
 
   /** Far above the windows that a client keeps to. */
   private static final int MAX_HELD_BYTES = 8 * 1024 * 1024;
@@ -138,6 +139,7 @@ final class DeviceSession implements Link.Listener {
 
   private void admit() {
     admitted = true;
+    pulseLater(PULSE_MILLIS);
     gateway.events.took(Measure.ADMISSION_WAIT, loop.nowMillis() - syncingSince);
     drain();
   }
@@ -257,25 +259,33 @@ final class DeviceSession implements Link.Listener {
     idle = now;
     if (wakes) {
       syncingSince = loop.nowMillis();
-      pulseLater();
+      pulseLater(PULSE_MILLIS);
     }
   }
 
-  private void pulseLater() {
+  private void pulseLater(int millis) {
     if (pulseTimer != null) {
       pulseTimer.cancel();
     }
     sentSincePulse = false;
-    pulseTimer = loop.after(idle ? IDLE_PULSE_MILLIS : PULSE_MILLIS, this::pulse);
+    pulseTimer = loop.after(millis, this::pulse);
   }
 
   private void pulse() {
     if (!closed) {
+      Pulse.Builder pulse = Pulse.newBuilder().setHolding(!held.isEmpty());
+      int next = idle ? IDLE_PULSE_MILLIS : PULSE_MILLIS;
+      if (!admitted) {
+        // A long line would otherwise take the node's time and network from those it serves.
+        long waited = loop.nowMillis() - syncingSince;
+        next = (int) Math.max(next, Math.min(waited / LINE_PULSE_FRACTION, IDLE_PULSE_MILLIS));
+        pulse.setNextMs(next);
+      }
       if (!sentSincePulse) {
-        send(Frame.newBuilder().setPulse(Pulse.newBuilder().setHolding(!held.isEmpty())));
+        send(Frame.newBuilder().setPulse(pulse));
       }
       asked.forEach(gateway::watch);
-      pulseLater();
+      pulseLater(next);
     }
   }
 

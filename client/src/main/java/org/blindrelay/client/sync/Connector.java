@@ -79,6 +79,7 @@ final class Connector implements Link.Listener {
   private long sentOnceDrained;
   private long offlineSince;
   private long roundTripMillis;
+  private int promisedPulseMillis;
   private long earlierBytesSent;
   private long earlierBytesReceived;
   private boolean idle;
@@ -302,6 +303,7 @@ final class Connector implements Link.Listener {
       news.connected();
       roundTripMillis = (loop.nowMillis() - attempt.startedAt) / ROUND_TRIPS_TO_OPEN;
       silentChecks = 0;
+      promisedPulseMillis = 0;
       checkLater();
       requireNonNull(events).connected();
     }
@@ -312,6 +314,7 @@ final class Connector implements Link.Listener {
     if (!from.equals(link)) {
       return;
     }
+    expectPulseIn(Math.min(frame.getPulse().getNextMs(), IDLE_CHECK_MILLIS));
     if (frame.hasRefusal() && frame.getRefusal().getReason() == Refusal.Reason.UNAUTHENTICATED) {
       drop(Wire.detail(frame.getRefusal()), true);
     } else if (frame.getRefusal().getReason() == Refusal.Reason.GO_ELSEWHERE) {
@@ -346,8 +349,17 @@ final class Connector implements Link.Listener {
     }
   }
 
+  /** A gateway speaks less often to a device that has long been in its line. */
+  private void expectPulseIn(int millis) {
+    if (millis != promisedPulseMillis) {
+      promisedPulseMillis = millis;
+      silentChecks = 0;
+      checkLater();
+    }
+  }
+
   private void checkLater() {
-    long least = idle ? IDLE_CHECK_MILLIS : MIN_CHECK_MILLIS;
+    long least = idle ? IDLE_CHECK_MILLIS : Math.max(MIN_CHECK_MILLIS, promisedPulseMillis);
     after(Math.max(least, roundTripMillis) << patience, this::check);
   }
 

@@ -35,6 +35,11 @@ final class SpaceDownload {
   /** A third replica's answer is worth a short wait if its cursor is this far behind. */
   private static final int STALE_CURSOR_ENTRIES = 64;
 
+  /** The gateway's own answer is worth a short wait if this much would cross a second link. */
+  private static final int BULK_BYTES = 64 * 1024;
+
+  private static final int GATEWAY_WAIT_MILLIS = 300;
+
   private record Heard(int slot, Listing listing) {
     Vote vote() {
       return new Vote(slot, listing.getIncarnationsList());
@@ -66,6 +71,7 @@ final class SpaceDownload {
   private long shortestLength = Long.MAX_VALUE;
   private int pullSlot = -1;
   private boolean decided;
+  private boolean waitedForGateway;
   private boolean hasQuorum;
   private boolean triedThird;
   private boolean finished;
@@ -191,7 +197,7 @@ final class SpaceDownload {
     if (hasAnswered(answer.slot)) {
       return;
     }
-    heard.add(answer);
+    heard.add(node == round.gateway ? 0 : heard.size(), answer);
     if (finished) {
       advanceCursor(answer);
     } else {
@@ -231,6 +237,10 @@ final class SpaceDownload {
       }
       round.noQuorum(space, "vouch for", refusals);
       chosen = List.copyOf(heard);
+    } else if (!waitedForGateway && isGatewayWorthWaitingFor()) {
+      waitedForGateway = true;
+      round.after(GATEWAY_WAIT_MILLIS, this::decide);
+      return;
     }
     decided = true;
     chosen.stream()
@@ -239,6 +249,21 @@ final class SpaceDownload {
                 .thenComparing(one -> replicas.get(one.slot) != round.gateway))
         .forEach(toPull::add);
     download.ready(this);
+  }
+
+  private boolean isGatewayWorthWaitingFor() {
+    Listing listing = chosen.get(0).listing;
+    int slot = slotOf(round.gateway);
+    if (slot < 0 || !isAwaited(slot) || listing.getIds().size() != listing.getWeightsCount() * Hash.BYTES) {
+      return false;
+    }
+    SpaceStore stored = intake.holdings().store().space(space);
+    List<Hash> listed = Wire.hashes(listing.getIds());
+    long bytes = 0;
+    for (int i = 0; i < listed.size() && bytes < BULK_BYTES; i++) {
+      bytes += stored.knows(listed.get(i)) ? 0 : Integer.toUnsignedLong(listing.getWeights(i));
+    }
+    return bytes >= BULK_BYTES;
   }
 
   void pullNext() {
