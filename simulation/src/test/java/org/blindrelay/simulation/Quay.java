@@ -38,8 +38,12 @@ final class Quay {
   BiPredicate<Socket, Frame> loses = (from, frame) -> false;
 
   Quay(Scenario.Host host) {
-    world = new World(scheduler, new Scenario(host, 3, 1, 1, 3, 0, 0, 0));
-    Founding.populate(world, image -> new Tablet(world, image, ROUND_TRIP / 2, false));
+    this(host, 3, ROUND_TRIP);
+  }
+
+  Quay(Scenario.Host host, int tablets, long roundTrip) {
+    world = new World(scheduler, new Scenario(host, 3, 1, 1, tablets, 0, 0, 0));
+    Founding.populate(world, image -> new Tablet(world, image, roundTrip / 2, false));
     admin = world.tablets.get(0);
     anna = world.tablets.get(1);
     ben = world.tablets.get(2);

@@ -254,7 +254,9 @@ final class SpaceDownload {
   private boolean isGatewayWorthWaitingFor() {
     Listing listing = chosen.get(0).listing;
     int slot = slotOf(round.gateway);
-    if (slot < 0 || !isAwaited(slot) || listing.getIds().size() != listing.getWeightsCount() * Hash.BYTES) {
+    if (slot < 0
+        || !isAwaited(slot)
+        || listing.getIds().size() != listing.getWeightsCount() * Hash.BYTES) {
       return false;
     }
     SpaceStore stored = intake.holdings().store().space(space);

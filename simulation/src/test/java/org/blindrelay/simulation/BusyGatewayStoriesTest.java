@@ -1,0 +1,96 @@
+package org.blindrelay.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.blindrelay.simulation.Quay.sends;
+import static org.blindrelay.simulation.Scenario.Host.HONEST;
+import static org.blindrelay.simulation.machine.Scheduler.MILLI;
+import static org.blindrelay.simulation.machine.Scheduler.SECOND;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.blindrelay.client.SyncOptions;
+import org.blindrelay.client.SyncResult;
+import org.blindrelay.format.Hash;
+import org.blindrelay.simulation.check.Edits;
+import org.blindrelay.simulation.machine.Socket;
+import org.blindrelay.wire.Frame;
+import org.junit.jupiter.api.Test;
+
+/** What a gateway and its devices spare each other when it has more to do than it can. */
+class BusyGatewayStoriesTest {
+  private static final int CROWD = 120;
+
+  @Test
+  void devicesInALongLineGetFewPulsesAndKeepTheirPlaces() {
+    Quay quay = new Quay(HONEST, CROWD, 10 * MILLI);
+    Map<Socket, List<Integer>> gaps = new HashMap<>();
+    int[] hellos = {0};
+    quay.loses =
+        (from, frame) -> {
+          hellos[0] += frame.hasHello() ? 1 : 0;
+          if (frame.getPulse().getNextMs() > 0) {
+            gaps.computeIfAbsent(from, line -> new ArrayList<>()).add(frame.getPulse().getNextMs());
+          }
+          return frame.hasAnswer() && frame.getSession() != 0;
+        };
+    List<SyncResult> results = new ArrayList<>();
+    quay.world.tablets.forEach(
+        tablet -> Uplink.sync(tablet.run(), SyncOptions.defaults(), results::add));
+    quay.scheduler.sleep(2990 * MILLI);
+
+    assertThat(gaps.values())
+        .isNotEmpty()
+        .allSatisfy(
+            one -> {
+              assertThat(one).hasSizeLessThan(15).isSorted();
+              assertThat(one.get(one.size() - 1)).isGreaterThan(600);
+            });
+    assertThat(hellos[0]).isEqualTo(CROWD);
+
+    quay.loses = (from, frame) -> false;
+    quay.scheduler.await(60 * SECOND, () -> results.size() == CROWD);
+    assertThat(results).hasSize(CROWD).allMatch(SyncResult::upToDate);
+  }
+
+  @Test
+  void bulkComesFromTheGatewayThoughItsOwnAnswerIsLast() {
+    assertThat(sourcesOfBulk(50 * MILLI)).isNotEmpty().containsOnly(true);
+  }
+
+  @Test
+  void bulkComesFromOtherReplicasIfTheGatewaysAnswerIsVeryLate() {
+    assertThat(sourcesOfBulk(10 * SECOND)).isNotEmpty().containsOnly(false);
+  }
+
+  /** For each request for bodies, whether it was to the gateway's own replica. */
+  private static List<Boolean> sourcesOfBulk(long delay) {
+    Quay quay = new Quay(HONEST, 3, 10 * MILLI);
+    Hash space = quay.found(quay.anna);
+    quay.world.tablets.forEach(quay::upToDate);
+    Reader.open(quay.admin.run(), new Edits.Place(space, "report"))
+        .attach(Writer.ATTACHMENT, quay.scheduler.bytes(200_000));
+    quay.upToDate(quay.admin);
+
+    List<Boolean> fromGateway = new ArrayList<>();
+    quay.loses =
+        (from, frame) -> {
+          if (frame.hasGet() && sends(quay.anna, from)) {
+            fromGateway.add(isAt(quay, from.other(), frame));
+          } else if (frame.hasAnswer()
+              && sends(quay.anna, from.other())
+              && isAt(quay, from, frame)) {
+            quay.scheduler.after(delay, () -> from.transmit(frame));
+            return true;
+          }
+          return false;
+        };
+    quay.upToDate(quay.anna);
+    return fromGateway;
+  }
+
+  private static boolean isAt(Quay quay, Socket socket, Frame frame) {
+    return socket.program().equals(quay.world.servers.get(frame.getNode()).program());
+  }
+}
