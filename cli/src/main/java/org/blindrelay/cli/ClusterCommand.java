@@ -113,13 +113,17 @@ final class ClusterCommand {
 
   @Command(description = "Stop one node.")
   void stop(@Mixin Dir dir, @Mixin Node node) {
-    dir.open().stop(node.number);
+    LocalCluster cluster = dir.open();
+    cluster.stop(node.number);
+    cluster.requireHere(node.number);
     Output.note("Node " + node.number + " is stopped.");
   }
 
   @Command(description = "Stop every node. Their data stays.")
   void down(@Mixin Dir dir) {
-    dir.open().down();
+    LocalCluster cluster = dir.open();
+    cluster.down();
+    cluster.present().forEach(cluster::requireHere);
     Output.note("All nodes are stopped.");
   }
 

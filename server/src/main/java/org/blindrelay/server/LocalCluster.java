@@ -1,5 +1,6 @@
 package org.blindrelay.server;
 
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -354,7 +355,20 @@ public final class LocalCluster {
     }
   }
 
+  /** Refuses a node whose folder has been moved to its own host. */
+  public void requireHere(int node) {
+    Path folder = directory(node).path();
+    if (!Files.isDirectory(folder)) {
+      throw new BlindrelayException(
+          folder
+              + " is not here, so node "
+              + node
+              + " cannot be started or stopped from this machine; do that on its host");
+    }
+  }
+
   private void spawn(int node) {
+    requireHere(node);
     List<String> properties = new ArrayList<>();
     if (options.isolatable()) {
       properties.add("-D" + NodeCommand.ROUTES_PROPERTY + "=" + writeRoutes(node));
