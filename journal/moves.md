@@ -91,9 +91,11 @@ Seeds replay only on the commit that they were found at, and some of these were 
 Bugs 5 and 7 to 9 first looked like planted faults being caught. `simulation/plant` only checks that the
 seed passes without the patch, and any patch changes the schedule. So read what the failure says.
 
-One failure was the checker's. In seed 100003596 it demanded progress with the authority down, because
+Two failures were the checker's. In seed 100003596 it demanded progress with the authority down, because
 the last map had replaced a dead node. But no node had that map, and a restarted replica rightly
-waited. It now goes by the newest map that any node has.
+waited. It now goes by the newest map that any node has. In seed 100006389 every server was restored,
+and a notice that no device held was lost. That is a known limit, but the checker counted a copy on a
+node that was no longer a replica. It now looks at the replicas only.
 
 ## Planted faults
 

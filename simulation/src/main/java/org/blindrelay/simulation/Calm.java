@@ -127,7 +127,7 @@ final class Calm {
   }
 
   private boolean isOnAServer(Ledger.Entry entry) {
-    return world.servers.stream().anyMatch(server -> isOn(server.disk(), entry));
+    return world.replicasOf(entry.item().space()).stream().anyMatch(s -> isOn(s.disk(), entry));
   }
 
   private static boolean isOn(Disk disk, Ledger.Entry entry) {
