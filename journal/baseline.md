@@ -9,7 +9,7 @@ documents. Later versions are measured against it, in alternating runs on one ma
 
 Three runs, alternating with 4d2a600, on an otherwise idle VM (AMD EPYC, 32 cores, 126 GiB, Linux,
 Java 17.0.15). Each includes the server kill, and none of the six had a violation. Times are p50 /
-p99 / max in ms. The last column is the median of [4d2a600's runs](../docs/port-sync.md) over the
+p99 / max in ms. The last column is the median of 4d2a600's runs over the
 baseline's median.
 
 | | Run 1 | Run 2 | Run 3 | 4d2a600 over the baseline |

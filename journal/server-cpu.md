@@ -142,3 +142,27 @@ socket write 35 µs. Our guess is that a thread which wakes for a moment finds i
 part is large enough to halve the total, so that would take fewer messages. A device causes about 250
 frames between and into servers, most of them because every read, release and push involves all three
 replicas. Asking only two would bring back the wait for a frozen one.
+
+## The result
+
+`port-small.json` as written, with its kill, alternating on an otherwise idle VM. No run had a
+violation. The later commit also has the changes of [sync-rounds.md](sync-rounds.md), and new work
+such as membership and the scrub.
+
+| | c62ea90 | fbc7011 |
+| --- | --- | --- |
+| Server CPU a device, ms | 252, 205, 207 | 93, 87, 91 |
+| Returning p50, ms | 126, 101, 101 | 80, 68, 71 |
+| Returning p99, ms | 328, 302, 295 | 148, 167, 181 |
+| Live edit to a follower's store, p99, ms | 72, 53, 46 | 55, 28, **113** |
+
+One run of fbc7011 without faults cost 78 ms a device. The third run's live edits were worse than any
+before, and why was not established.
+
+### The relay benchmark
+
+The same changes cut a download's server CPU from 22 ms to 7 when warm, and from 50 to 15 after five
+devices; the earlier figures are of 4d2a600, from a separate set of runs. A cold download still misses its
+goal. It is one handshake, two rounds of reads at three replicas and one fetch, and its profile is as
+flat as the storm's. Sharing one thread, above, took it from 13.7 ms to 13.2. What a cold node has yet
+to compile is probably the rest, since the same download costs half as much later.
