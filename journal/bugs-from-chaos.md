@@ -106,8 +106,8 @@ concurrent with the device's own older ones, and undo took back one of those. No
 
 `--extras --moves --faults 60 --nodes 4 --seed 7107` had 16 such refusals. A courier with an old map can
 get receipts from the two other replicas and never learn of the new key. Its file names the old map, and a
-device that knows the newer one refuses all of it, since a key may never go back. Nothing is lost, but the
-work stays unsaved until a sync, or a trip with a newer map.
+device that knew the newer one refused all of it, since a key may never go back. Nothing was lost, but the
+work stayed unsaved. The device now leaves out that node's receipts and counts the others.
 
 ### The tests again
 

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -195,6 +196,11 @@ public record ClusterMap(
    * key or address of their own into it.
    */
   public void checkVouchesFor(ClusterMap other) {
+    checkVouchesFor(other, number -> false);
+  }
+
+  /** The same, but for nodes whose word the caller will not take. */
+  public void checkVouchesFor(ClusterMap other, IntPredicate ignored) {
     check(
         other.cluster.equals(cluster) && other.partitions.size() == partitions.size(),
         "the map is another cluster's");
@@ -202,7 +208,8 @@ public record ClusterMap(
       Node node = other.nodes.get(number);
       Node known = number < nodes.size() ? nodes.get(number) : null;
       check(
-          (known != null && node.isSameHostAs(known) && node.serial() == known.serial())
+          ignored.test(number)
+              || (known != null && node.isSameHostAs(known) && node.serial() == known.serial())
               || (node.isEndorsedBy(cluster, number)
                   && (known == null || node.serial() > known.serial())),
           "the map names a node that the operator has not endorsed");

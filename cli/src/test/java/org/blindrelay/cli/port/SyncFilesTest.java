@@ -10,9 +10,11 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.BlockingQueue;
@@ -31,8 +33,10 @@ import org.blindrelay.client.files.FrameWriter;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.ClusterMap;
 import org.blindrelay.format.Hash;
+import org.blindrelay.format.Signer;
 import org.blindrelay.reconcile.Link;
 import org.blindrelay.reconcile.Wire;
+import org.blindrelay.transport.ClusterMapJson;
 import org.blindrelay.transport.TlsDialer;
 import org.blindrelay.wire.Frame;
 import org.blindrelay.wire.Get;
@@ -90,6 +94,55 @@ class SyncFilesTest extends WithPort {
     ByteArrayOutputStream out = new ByteArrayOutputStream();
     document.attachment("film", out);
     return out.toByteArray();
+  }
+
+  @Test
+  void afterANodeChangesItsKeyOnlyItsOwnReceiptsStopCounting() throws IOException {
+    Device author = port.writer("rotated");
+    Device shipmate = port.writer("rotated");
+    author.space("rotated").document("log").put("{}");
+    Path work = written(author);
+    shipmate.files().read(work);
+    List<Integer> signers = new ArrayList<>();
+    Path twoReceipts =
+        rewritten(
+            receiptsFor(work),
+            frames -> {
+              frames.stream()
+                  .filter(Frame::hasReceipt)
+                  .map(Frame::getNode)
+                  .distinct()
+                  .limit(2)
+                  .forEach(signers::add);
+              frames.removeIf(frame -> frame.hasReceipt() && !signers.contains(frame.getNode()));
+              return frames;
+            });
+
+    author.connect(mapWithNewKey(3 - signers.get(0) - signers.get(1)));
+    assertThat(author.files().read(twoReceipts).problems()).isEmpty();
+    assertThat(author.status().unackedChanges()).isZero();
+
+    shipmate.connect(mapWithNewKey(signers.get(0)));
+    assertThat(shipmate.files().read(twoReceipts).problems())
+        .singleElement()
+        .asString()
+        .contains("changed its key");
+    assertThat(shipmate.status().unackedChanges()).isEqualTo(1);
+  }
+
+  private static String mapWithNewKey(int number) throws IOException {
+    Path key = port.cluster.logFile(0).getParent().resolveSibling("operator.key");
+    Signer operator = new Signer(HexFormat.of().parseHex(Files.readString(key).strip()));
+    ClusterMap map = port.cluster.map();
+    ClusterMap.Node old = map.nodes().get(number);
+    ClusterMap.Node fresh =
+        new ClusterMap.Node(
+            old.address(),
+            old.zone(),
+            Signer.generate(new SecureRandom()).publicKey(),
+            old.tlsPin());
+    return ClusterMapJson.print(
+        map.edit().putNode(number, fresh.endorsed(operator, number, old.serial() + 1)).build());
   }
 
   @Test

@@ -44,7 +44,7 @@ final class PartFetch implements AutoCloseable {
     this.timeout = timeout;
   }
 
-  /** Throws {@link FormatException} at a part of which no replica has a good copy. */
+  /** Throws {@link FormatException} at a part of which no replica sends a good copy. */
   void fetch(List<Hash> roots, BooleanSupplier wanted) {
     for (List<Hash> missing = missing(roots); !missing.isEmpty(); missing = missing(roots)) {
       for (int from = 0; from < missing.size(); from += PARTS_AT_ONCE) {

@@ -40,17 +40,19 @@ public final class FileReceipts {
     Set<Hash> awaited = host.transact(() -> unsaved().keySet());
     ClusterMap known = host.map();
     ClusterMap map = known;
+    boolean skipped = false;
     Map<Hash, ReceiptCount> counts = new HashMap<>();
     List<ReceiptCount.Ack> found = new ArrayList<>();
     try (FrameReader reader = new FrameReader(file)) {
       for (Frame frame = reader.next(); frame != null; frame = reader.next()) {
         int node = frame.getNode();
         if (frame.hasMapUpdate()) {
-          map = MapCodec.decode(frame.getMapUpdate().toByteArray());
-          known.checkVouchesFor(map);
+          ClusterMap carried = MapCodec.decode(frame.getMapUpdate().toByteArray());
+          known.checkVouchesFor(carried, number -> isOutdated(known, carried, number));
+          map = carried;
           counts.clear();
-        } else if (node >= 0 && node < known.nodes().size() && known.isGone(node)) {
-          problems.add("some receipts are from a node that has left the cluster; sync instead");
+        } else if (isOutdated(known, map, node)) {
+          skipped = true;
         } else {
           Hash space = Wire.hash(frame.getReceipt().getSpace());
           ClusterMap signedUnder = map;
@@ -63,8 +65,20 @@ public final class FileReceipts {
         }
       }
     }
+    if (skipped && !awaited.isEmpty()) {
+      problems.add(
+          "some receipts are from a node that has left the cluster or changed its key; sync instead");
+    }
     long changes = host.transact(() -> ack(found));
     return new FileResult(FileResult.Kind.RECEIPTS, changes, List.copyOf(problems));
+  }
+
+  /** Whether the device knows that a node of the courier's map has gone, or has a newer key. */
+  private static boolean isOutdated(ClusterMap known, ClusterMap carried, int node) {
+    return node >= 0
+        && node < Math.min(known.nodes().size(), carried.nodes().size())
+        && (known.isGone(node)
+            || carried.nodes().get(node).serial() < known.nodes().get(node).serial());
   }
 
   private long ack(List<ReceiptCount.Ack> found) {

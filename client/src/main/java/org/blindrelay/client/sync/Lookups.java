@@ -132,7 +132,7 @@ public final class Lookups implements AutoCloseable {
     }
     if (!lacking.isEmpty()) {
       throw new FormatException(
-          "no replica has a good copy of " + lacking.iterator().next().brief());
+          "no replica sent a good copy of " + lacking.iterator().next().brief());
     }
   }
 
