@@ -38,7 +38,7 @@ connections and pushes, and was not built.
 ## Other knobs
 
 One run each at 66ddc60, at a load average of 60 to 130, so only the costs mean anything. `port-small.json`
-costs 390 KB up, 2,280 KB down, and about 70 ms of the syncing thread.
+costs 390 KB up, 2,280 KB down, and 65 ms of the syncing thread when idle.
 
 | Knob | KB up / down | Syncing thread, ms | What stands out |
 | --- | --- | --: | --- |

@@ -42,7 +42,7 @@ next round waited for the upload, while shipmates' work piled up on the servers.
 ## Chasing shipmates
 
 On `mobile-link` the slowest device had its acks at 1.3 s and ended at 2.9 s. Each leased read found one
-more shipmate's upload, gave up its lease to fetch it, and read again: five times. P4 demands whatever was
+more shipmate's upload, gave up its lease to fetch it, and read again: four times. P4 demands whatever was
 acked meanwhile, so a device's own bytes understate what it needs.
 
 An earlier note refused to hold a lease through a fetch, since the design gives bulk transfers none. But
