@@ -73,12 +73,20 @@ final class FaultModel {
               .isPresent();
     }
     return world.scenario.host().keepsAcks()
-        && world.servers.stream().filter(server -> server.disk().holdsIntact(body)).count() == 3;
+        && world.servers.stream().filter(server -> hasCopy(world, server, body)).count() == 3;
   }
 
   private static boolean allHoldIntact(World world, Hash space, ByteString body) {
     return world.map.partitionOf(space).members().stream()
-        .allMatch(n -> !world.map.isGone(n) && world.servers.get(n).disk().holdsIntact(body));
+        .allMatch(n -> !world.map.isGone(n) && hasCopy(world, world.servers.get(n), body));
+  }
+
+  /** A part is no copy on a node that lacks its item, since that node is free to reclaim it. */
+  private static boolean hasCopy(World world, Server server, ByteString body) {
+    return server.disk().holdsIntact(body)
+        && world.ledger.entries().stream()
+            .filter(entry -> entry.parts().contains(body))
+            .allMatch(entry -> server.disk().bodies().contains(entry.body()));
   }
 
   private static boolean holdsAllOf(

@@ -98,7 +98,9 @@ final class Moves {
         () -> "moves never end: " + world.map.partitions() + " " + reports());
     patience.await(
         () -> world.servers.stream().noneMatch(this::keepsWhatItLeft),
-        () -> "a node keeps data of a partition that it has left");
+        () ->
+            "data of a partition that it has left is kept by "
+                + world.servers.stream().filter(this::keepsWhatItLeft).toList());
   }
 
   private long activeNodes() {
@@ -115,6 +117,7 @@ final class Moves {
   private boolean keepsWhatItLeft(Server server) {
     for (Ledger.Entry entry : world.ledger.entries()) {
       if (!world.map.isGone(server.node())
+          && !server.isDead()
           && !world.replicasOf(entry.item().space()).contains(server)
           && server.disk().bodies().contains(entry.body())) {
         return true;
