@@ -20,6 +20,7 @@ final class Neighbours {
   private static final int CHECK_MILLIS = 1000;
   private static final int CHECKS_BEFORE_ASKING = 2;
   private static final int CHECKS_BEFORE_SCOUTING = 30;
+  private static final int CUT_OFF_CHECKS_BEFORE_SCOUTING = 5;
   private static final int SCOUT_EVERY_MILLIS = 10_000;
   private static final int MAX_CHECKS_BETWEEN_ASKS = 16;
 
@@ -37,6 +38,7 @@ final class Neighbours {
   private boolean checking;
   private long checks;
   private long askAtCheck;
+  private long cutOffChecks;
 
   Neighbours(
       Node.Config config,
@@ -50,7 +52,8 @@ final class Neighbours {
     this.maps = maps;
     this.shards = shards;
     this.forDevice = forDevice;
-    this.peers = new Peers(config, environment, maps, this::received, lost);
+    this.peers =
+        new Peers(config, environment, maps, this::received, lost.andThen(node -> noteIfCutOff()));
     this.news = new MapFollower(config, environment, maps, this::send, this::adopted);
     this.random = environment.random();
     this.scout = new Scout(new Search(), loop, environment.dialer(), SCOUT_EVERY_MILLIS);
@@ -121,6 +124,13 @@ final class Neighbours {
     checkLater();
   }
 
+  /** A node whose replicas wait for nothing must still find the cluster, to be a gateway. */
+  private void noteIfCutOff() {
+    if (peers.areAllLost()) {
+      checkLater();
+    }
+  }
+
   /** Runs only while something is unsettled, so an idle node pays nothing for it. */
   private void checkLater() {
     if (!checking) {
@@ -142,12 +152,14 @@ final class Neighbours {
         news.askAround();
       }
     }
-    if (checks >= CHECKS_BEFORE_SCOUTING && waiting) {
+    cutOffChecks = peers.areAllLost() ? cutOffChecks + 1 : 0;
+    if ((checks >= CHECKS_BEFORE_SCOUTING && waiting)
+        || cutOffChecks >= CUT_OFF_CHECKS_BEFORE_SCOUTING) {
       scout.start(); // Every certificate that it knows may have been replaced.
     } else {
       scout.stop();
     }
-    if (!shards.isSettled()) {
+    if (!shards.isSettled() || cutOffChecks > 0) {
       checkLater();
     }
   }

@@ -65,6 +65,11 @@ final class Peers {
     }
   }
 
+  /** Whether this node has tried some peers, and can reach none of them. */
+  boolean areAllLost() {
+    return !peers.isEmpty() && peers.values().stream().allMatch(peer -> peer.suspect);
+  }
+
   /** Hangs up on peers that have gone, or have a new address or new keys. */
   void adopt(ClusterMap map) {
     for (Peer peer : new ArrayList<>(peers.values())) {

@@ -172,18 +172,50 @@ class MoveStoriesTest {
     assertThat(asked).hasSizeBetween(inboxes, inboxes + 20);
   }
 
+  @Test
+  void aGatewayThatMissedAllItsPeersNewKeysFindsThemAgain() {
+    addNode();
+    quay.upToDate(quay.anna);
+    List<Server> replicas = List.copyOf(world.servers.subList(0, 3));
+    MapEdit edit = world.map.edit();
+    for (Server replica : replicas) {
+      int node = replica.node();
+      Signer key = Signer.generate(quay.scheduler.random);
+      edit.putNode(node, world.newEntry(node, key).endorsed(world.operator, node, 2));
+      world.nodeKeys.set(node, key);
+    }
+    world.decided(edit.build());
+    for (Server replica : replicas) {
+      replica.configure();
+      replica.kill(quay.scheduler.now());
+    }
+    await(() -> replicas.stream().allMatch(Server::isVoting));
+    assertThat(world.servers.get(3).map()).isNotEqualTo(world.map);
+
+    quay.sync(quay.anna);
+    quay.scheduler.sleep(30 * SECOND);
+
+    assertThat(world.servers.get(3).map()).isEqualTo(world.map);
+    quay.upToDate(quay.anna);
+  }
+
   private void replaceAndSwitchOff(int node) {
     replace(node);
     decide(edit -> edit.setState(node, ClusterMap.State.RETIRED));
     world.servers.get(node).die();
   }
 
-  private void replace(int leaver) {
+  private int addNode() {
     int node = world.servers.size();
     Signer key = Signer.generate(quay.scheduler.random);
     decide(edit -> edit.putNode(node, world.newEntry(node, key).endorsed(world.operator, node, 1)));
     world.nodeKeys.add(key);
     world.addServer();
+    return node;
+  }
+
+  private void replace(int leaver) {
+    int node = addNode();
     decide(edit -> edit.startMove(0, leaver, node));
     await(
         () -> {
