@@ -63,7 +63,7 @@ final class MembershipCommands {
     }
 
     /** Starts the new nodes if they are to run here, and otherwise says how to. */
-    void add(
+    List<Integer> add(
         Operator operator,
         Administration admin,
         List<String> hosts,
@@ -88,6 +88,7 @@ final class MembershipCommands {
           Output.note(added + " Copy " + folder + " there, and run 'blindrelay server' on it.");
         }
       }
+      return numbers;
     }
   }
 
@@ -151,9 +152,9 @@ final class MembershipCommands {
       if (where.count > MAX_LOCAL_NODES) {
         throw new Exit.UsageException("--nodes can be " + MAX_LOCAL_NODES + " at most");
       }
-      add(operator, admin, where.hosts, where.count, List.of());
+      List<Integer> added = add(operator, admin, where.hosts, where.count, List.of());
       if (!noWait.set) {
-        admin.awaitSettled();
+        admin.awaitJoined(added);
         Output.note("The partitions are spread over all active nodes.");
       }
     }

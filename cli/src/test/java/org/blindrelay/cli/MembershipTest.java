@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.gson.JsonObject;
 import java.io.IOException;
 import java.nio.file.Path;
+import org.blindrelay.server.LocalCluster;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -52,6 +53,12 @@ class MembershipTest {
     assertThat(healed.get("voters").toString()).isEqualTo("[1,2,3]");
     assertThat(healed.getAsJsonArray("troubles")).isEmpty();
     shell.fails(Exit.FAILED, "blindrelay cluster start --dir c --node 0", "has left the cluster");
+
+    shell.ok("blindrelay cluster set --dir c --replace-after 5");
+    shell.fails(
+        Exit.FAILED,
+        "blindrelay cluster add --dir c --host 127.0.0.1:" + LocalCluster.freeBasePort(1),
+        "node 4 did not answer");
 
     assertThat(
             shell.ok(

@@ -48,6 +48,11 @@ public final class Administration {
   public List<Integer> add(List<Host> hosts, List<Integer> replaced) {
     operator.status();
     List<ClusterMap.Node> known = operator.charter().map().nodes();
+    if (known.stream().noneMatch(node -> node.zone().isEmpty())
+        && hosts.stream().anyMatch(host -> host.zone().isEmpty())) {
+      throw new BlindrelayException(
+          "this cluster's nodes have zones; name the new node's too, as HOST:PORT/ZONE");
+    }
     Order.Builder order = Order.newBuilder().addAllDrain(replaced);
     List<Integer> numbers = new ArrayList<>();
     for (Host host : hosts) {
@@ -162,6 +167,21 @@ public final class Administration {
                 && status.nodes().stream()
                     .filter(node -> node.standing() == ClusterMap.State.ACTIVE)
                     .allMatch(node -> node.state() == LocalCluster.State.SERVING));
+  }
+
+  /** The same, and throws if the cluster has settled by giving up on any of these nodes. */
+  public void awaitJoined(List<Integer> nodes) {
+    awaitSettled();
+    ClusterStatus status = operator.status();
+    List<Integer> absent =
+        nodes.stream()
+            .filter(node -> status.node(node).standing() != ClusterMap.State.ACTIVE)
+            .toList();
+    if (!absent.isEmpty()) {
+      throw new BlindrelayException(
+          Trouble.name(absent)
+              + " did not answer, and got no partitions; start it, then run 'cluster wait'");
+    }
   }
 
   /** Waits until no partition names these nodes, and those that run have dropped their copies. */
