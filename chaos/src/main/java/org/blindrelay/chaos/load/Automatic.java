@@ -56,6 +56,7 @@ final class Automatic extends Extra {
     if (background != null) {
       background.close();
       background = null;
+      tablet.takeStock(); // When the last pushes arrived is known only to this process.
     }
   }
 }
