@@ -127,3 +127,11 @@ work stayed unsaved. The device now leaves out that node's receipts and counts t
 - A long run with `--moves` can replace all the founding nodes, as seed 7107 did on a second run. The
   last device, which has only the founding map and no seed, then finds no cluster and says so. That is
   the documented limit, but it fails `PROGRESS`, and is not mended.
+
+### A false alarm between `load` and `check`
+
+The first run of `--extras` on separate machines reported 18 violations, all of one sync of the background
+device. A dozen items had been pushed to it in the load's last seconds. When they arrived was known only to
+that process, which ended without noting it. `check` then found them in the store 4 ms after its first sync
+had completed, and took them for late. The device's log has them before what that sync fetched. The load now
+takes stock as it ends, and the same faults and seed were run again.

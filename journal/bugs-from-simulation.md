@@ -71,6 +71,22 @@ options were weighed on paper.
 So 40,000 notices take about 160 syncs an hour or more apart, and none heals if every device that
 held it is gone. The calm now excuses only that. `GrantStoriesTest` tells these bugs as scripts.
 
+## After moves and reclaiming
+
+At 991ed57, 100,000 seeds and 17,250 with moves had three failures.
+
+- **A gateway that had missed all its peers' new keys stayed useless** (100112990). It held no partition, so
+  nothing in it waited, and only a waiting node looked for the cluster. A tablet with the same old map could
+  reach no other node. A node that has lost every peer for 5 s now looks too. `MoveStoriesTest` has the script.
+- **Seed 85760 reported a breach of P1, and the fault model was wrong.** An acked bundle was on two replicas.
+  The third had its attachment's parts but not the bundle, and rightly reclaimed them. The model still took
+  those parts for a third copy, so it let one real copy rot and then lost the other's disk. No protocol
+  survives that. A part now counts only beside its item, which bars 3 of 459 rots in the first 600 seeds.
+- **The checker expected a dead machine to erase its disk** (100119013), after a rollback of the whole
+  cluster had put an old one back in it.
+
+Both corrections were reviewed independently.
+
 ## Wrong guesses
 
 - The first fix for the unreported ack told the listener late, just before completion. That read the
