@@ -210,9 +210,12 @@ public final class Device implements AutoCloseable {
     return new Space(core, queries, core.with(parts -> parts.spaces().find(name)));
   }
 
-  /** The spaces on this device, in order of name. */
+  /**
+   * The spaces on this device, in order of name. One whose first download has not yet brought this
+   * device's grant is left out. One whose key is missing is listed, and throws when it is read.
+   */
   public List<Space> spaces() {
-    return core.with(parts -> parts.spaces().list()).stream()
+    return core.with(parts -> parts.spaces().joined()).stream()
         .map(state -> new Space(core, queries, state))
         .collect(toList());
   }

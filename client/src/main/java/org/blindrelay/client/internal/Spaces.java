@@ -85,6 +85,13 @@ public final class Spaces {
     return states;
   }
 
+  /** The same, without those of which this device has neither a grant nor the first key yet. */
+  public List<SpaceState> joined() {
+    List<SpaceState> states = list();
+    states.removeIf(state -> state.role() == null && state.name().isEmpty());
+    return states;
+  }
+
   /** Examines every space again, after some of their rows were lost. Known names stay. */
   void startOver() {
     Batch batch = new Batch().delete(PRIVATE, FEED_POSITION);

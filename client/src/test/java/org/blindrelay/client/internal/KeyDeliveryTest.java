@@ -21,6 +21,24 @@ class KeyDeliveryTest {
   private final Hash space = office.space;
 
   @Test
+  void aSpaceIsListedOnlyOnceItsDownloadHasReachedTheGrant() {
+    office.write(admin, "report");
+    Core guest = office.enrol("guest");
+    List<Item> beforeTheGrant = Office.items(admin, space);
+    admin.grant(space, Map.of("guest", Role.READER));
+
+    Office.deliver(admin, beforeTheGrant, guest);
+    assertThat(guest.<List<SpaceState>>with(parts -> parts.spaces().list())).hasSize(1);
+    assertThat(joined(guest)).isEmpty();
+
+    office.carry(admin, guest);
+    assertThat(joined(guest)).hasSize(1);
+    admin.remove(space, "guest");
+    office.carry(admin, guest);
+    assertThat(joined(guest)).hasSize(1);
+  }
+
+  @Test
   void aNewMemberReadsEveryEarlierEpoch() {
     for (String name : List.of("one", "two", "three")) {
       office.write(admin, name);
@@ -120,5 +138,9 @@ class KeyDeliveryTest {
     assertThat(others).anyMatch(device -> !office.hasKey(device, epoch));
     others.forEach(device -> office.settle(device, first));
     assertThat(others).allMatch(device -> office.hasKey(device, epoch));
+  }
+
+  private static List<SpaceState> joined(Core device) {
+    return device.with(parts -> parts.spaces().joined());
   }
 }
