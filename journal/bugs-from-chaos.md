@@ -135,3 +135,10 @@ device. A dozen items had been pushed to it in the load's last seconds. When the
 that process, which ended without noting it. `check` then found them in the store 4 ms after its first sync
 had completed, and took them for late. The device's log has them before what that sync fetched. The load now
 takes stock as it ends, and the same faults and seed were run again.
+
+### A half-downloaded space was listed, and could not be read
+
+`--extras --moves --faults 40 --nodes 5 --seed 84834` broke `PROGRESS` once at 9f96093. A guest's first download
+was cut off three times before it reached the guest's own grant. `Device.spaces()` listed the space, with no name,
+and reading in it threw for want of a key. No promise on data was broken, but any app that walks its spaces would
+have met the same. Such a space is now left out until its grant or key arrives.

@@ -87,6 +87,20 @@ At 991ed57, 100,000 seeds and 17,250 with moves had three failures.
 
 Both corrections were reviewed independently.
 
+## The sweeps
+
+| Commit | Seeds | Failed | Why |
+| --- | --- | --: | --- |
+| 441e0c6 | 1 to 100,000 | 6 | Five from three bugs after damage, and one mistake in the checker |
+| c921a9b | 100,001 to 150,000 | 1 | A grant went up without its notices |
+| 4d2a600 | 1 to 100,000 | 6 | False warnings of loss |
+| 60b6d76, fd5cf9c | 4,500 with moves | 2 | Mistakes in the checker |
+| 991ed57 | 1 to 100,000, and 17,250 with moves | 3 | Above |
+| 9f96093 | 1 to 100,000, and 20,000 with moves | 0 | |
+
+A change to the product reshuffles most seeds, so a clean sweep bounds how common the remaining bugs are, and
+does not show that an old seed's bug is gone. The scripted stories do that.
+
 ## Wrong guesses
 
 - The first fix for the unreported ack told the listener late, just before completion. That read the
