@@ -142,3 +142,10 @@ takes stock as it ends, and the same faults and seed were run again.
 was cut off three times before it reached the guest's own grant. `Device.spaces()` listed the space, with no name,
 and reading in it threw for want of a key. No promise on data was broken, but any app that walks its spaces would
 have met the same. Such a space is now left out until its grant or key arrives.
+That seed then ran clean, as had eleven other runs on the two commits before the fix.
+
+### Open: the load reads attachments in two calls
+
+`--extras --faults 96 --seed 168487` broke `PROGRESS` once at 922c8a6. A removal reached the background device
+between `attachments()` and `attachment(name)`, and made that attachment held. `Tablet.observe` drops a reading
+that a push raced with, but not an exception. It should drop that too, and only when the store has grown.
