@@ -142,7 +142,7 @@ takes stock as it ends, and the same faults and seed were run again.
 was cut off three times before it reached the guest's own grant. `Device.spaces()` listed the space, with no name,
 and reading in it threw for want of a key. No promise on data was broken, but any app that walks its spaces would
 have met the same. Such a space is now left out until its grant or key arrives.
-That seed then ran clean, as had eleven other runs on the two commits before the fix.
+That seed then ran clean, which proves little, since a seed does not fix the timing. `KeyDeliveryTest` has the case.
 
 ### Open: the load reads attachments in two calls
 
