@@ -169,6 +169,10 @@ public interface Document {
   /** Whether an attachment is on this device. If not, {@link Device#fetchAttachment} gets it. */
   boolean isDownloaded(String name);
 
-  /** Writes out an attachment, and returns its size in bytes. */
+  /**
+   * Writes out an attachment as it was when the call began, and returns its size in bytes.
+   *
+   * @throws NoSuchAttachmentException before anything is written; {@link #isDownloaded} does too
+   */
   long attachment(String name, OutputStream out);
 }

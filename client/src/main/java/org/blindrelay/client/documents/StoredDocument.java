@@ -17,6 +17,7 @@ import java.util.function.Supplier;
 import org.blindrelay.client.Conflict;
 import org.blindrelay.client.Document;
 import org.blindrelay.client.DocumentStatus;
+import org.blindrelay.client.NoSuchAttachmentException;
 import org.blindrelay.client.Revision;
 import org.blindrelay.client.SnapshotInfo;
 import org.blindrelay.client.sync.SyncHost;
@@ -276,7 +277,7 @@ final class StoredDocument implements Document {
         viewExisting(merged -> Optional.ofNullable(merged.attachments().get(attachmentName)))
             .orElseThrow(
                 () ->
-                    new BlindrelayException(
+                    new NoSuchAttachmentException(
                         quoted()
                             + " has no attachment '"
                             + attachmentName
