@@ -144,8 +144,13 @@ and reading in it threw for want of a key. No promise on data was broken, but an
 have met the same. Such a space is now left out until its grant or key arrives.
 That seed then ran clean, which proves little, since a seed does not fix the timing. `KeyDeliveryTest` has the case.
 
-### Open: the load reads attachments in two calls
+### The load reads attachments in two calls
 
 `--extras --faults 96 --seed 168487` broke `PROGRESS` once at 922c8a6. A removal reached the background device
-between `attachments()` and `attachment(name)`, and made that attachment held. `Tablet.observe` drops a reading
-that a push raced with, but not an exception. It should drop that too, and only when the store has grown.
+between `attachments()` and `attachment(name)`, and made that attachment held. `Tablet.observe` dropped a reading
+that a push raced with, but not an exception.
+
+The answer was right, but an application can neither avoid that race nor could it tell this exception from a damaged
+chunk, except by its wording. It now has a type, `NoSuchAttachmentException`. A read of a whole document at one moment
+was the other way; it would hold back what a removal is meant to hide, for a failure that costs one `catch`. The load
+drops that one type, and only when the store grew during the reading. `TabletTest` has the case and both near misses.

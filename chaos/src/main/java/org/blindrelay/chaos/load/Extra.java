@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -100,9 +101,11 @@ abstract class Extra {
   }
 
   private void read(Copy copy) {
-    if (isWhole(copy.document())) {
-      tablet.observe(() -> setting.reports.read(copy, false));
-    }
+    tablet.observe(
+        () ->
+            isWhole(copy.document())
+                ? Optional.of(setting.reports.read(copy, false))
+                : Optional.empty());
   }
 
   /** The status is asked last, so it covers at least the tokens. */

@@ -19,6 +19,7 @@ import org.blindrelay.chaos.record.Event.Synced;
 import org.blindrelay.chaos.record.Event.Warned;
 import org.blindrelay.chaos.record.RecordFile;
 import org.blindrelay.client.Device;
+import org.blindrelay.client.NoSuchAttachmentException;
 import org.blindrelay.client.PeerServer;
 import org.blindrelay.client.Space;
 import org.blindrelay.client.Subscription;
@@ -95,12 +96,23 @@ final class Tablet implements AutoCloseable {
     }
   }
 
-  /** Records an observation of the store, unless something was pushed into it meanwhile. */
-  void observe(Supplier<Event> observation) {
+  /**
+   * Records an observation of the store, if there is one, unless something was pushed into the
+   * store meanwhile. Only such a push excuses a listed attachment that is then not there.
+   */
+  void observe(Supplier<Optional<Event>> observation) {
     takeStock();
-    Event seen = observation.get();
+    Optional<Event> seen;
+    try {
+      seen = observation.get();
+    } catch (NoSuchAttachmentException e) {
+      if (takeStock().isEmpty()) {
+        throw e;
+      }
+      return;
+    }
     if (takeStock().isEmpty()) {
-      record.add(seen);
+      seen.ifPresent(record::add);
     }
   }
 

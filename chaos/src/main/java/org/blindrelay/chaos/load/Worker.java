@@ -3,6 +3,7 @@ package org.blindrelay.chaos.load;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Random;
 import java.util.function.Consumer;
 import org.blindrelay.chaos.load.Reports.Copy;
@@ -101,7 +102,7 @@ final class Worker {
   }
 
   private void read(Copy copy) {
-    tablet.observe(() -> reports.read(copy, false));
+    tablet.observe(() -> Optional.of(reports.read(copy, false)));
   }
 
   private void syncWithShipmate() {
