@@ -29,7 +29,6 @@ import org.blindrelay.transport.ClusterMapJson;
  */
 public final class Chaos {
   private static final int NODE_MEMORY_MIB = 1024;
-  private static final int MAX_SPARE_PORTS = 100;
 
   private final Path dir;
   private final boolean extras;
@@ -56,13 +55,12 @@ public final class Chaos {
 
   /** With {@code moves}, nodes are also added, removed and lost while the faults go on. */
   public Verdict run(int nodes, int faultCount, long seed, boolean moves) throws IOException {
-    int ports = moves ? nodes + Math.min(faultCount, MAX_SPARE_PORTS) : nodes;
     LocalCluster.Options options =
         LocalCluster.Options.defaults().withIsolatable(true).withMemoryMib(NODE_MEMORY_MIB);
     create(
         organization ->
             LocalCluster.create(
-                    clusterDir(), nodes, LocalCluster.freeBasePort(ports), organization, options)
+                    clusterDir(), nodes, LocalCluster.freeBasePort(nodes), organization, options)
                 .clusterJson());
     LocalCluster cluster = LocalCluster.open(clusterDir(), options);
     try (RecordFile record = new RecordFile(recordFile());

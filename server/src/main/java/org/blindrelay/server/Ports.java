@@ -22,6 +22,9 @@ final class Ports {
   /** Linux usually starts that range at 32,768, but some systems start it here. */
   private static final int END = 16_384;
 
+  /** So that the ports of nodes that a cluster adds later stay below that range too. */
+  private static final int ROOM_TO_GROW = 256;
+
   private static final int LAST = 65_535;
   private static final int MAX_TRIES = 200;
   private static final Queue<DatagramSocket> RESERVED = new ConcurrentLinkedQueue<>();
@@ -34,7 +37,7 @@ final class Ports {
    */
   static int freeRange(int count) {
     for (int i = 0; i < MAX_TRIES; i++) {
-      int first = ThreadLocalRandom.current().nextInt(FIRST, END - count);
+      int first = ThreadLocalRandom.current().nextInt(FIRST, END - ROOM_TO_GROW - count);
       if (IntStream.range(first, first + count).allMatch(Ports::isFree) && reserve(first, count)) {
         return first;
       }
@@ -42,10 +45,14 @@ final class Ports {
     throw new BlindrelayException("found no " + count + " free ports in a row; stop some clusters");
   }
 
-  /** The first so many free ports above one. */
+  /** The first so many free ports above one, reserved as by {@link #freeRange}. */
   static List<Integer> freeAfter(int port, int count) {
-    List<Integer> free =
-        IntStream.rangeClosed(port + 1, LAST).filter(Ports::isFree).limit(count).boxed().toList();
+    List<Integer> free = new ArrayList<>();
+    for (int next = port + 1; next <= LAST && free.size() < count; next++) {
+      if (isFree(next) && reserve(next, 1)) {
+        free.add(next);
+      }
+    }
     if (free.size() < count) {
       throw new BlindrelayException("found no " + count + " free ports above " + port);
     }
