@@ -1,6 +1,7 @@
 package org.blindrelay.client.sync;
 
 import java.time.Instant;
+import java.util.function.Supplier;
 import org.blindrelay.client.Platform;
 import org.jspecify.annotations.Nullable;
 
@@ -16,17 +17,25 @@ final class LeaseClock {
   private static final long NANOS_PER_MILLI = 1_000_000;
 
   private final @Nullable Platform platform;
-  private ClusterSync.Moment last = read();
-  private long offsetMillis = offset(last);
+  private final Supplier<ClusterSync.Moment> clocks;
+  private ClusterSync.Moment last;
+  private long offsetMillis;
   private long sleptMillis;
 
   /** A platform's own clock counts sleep, and needs none of this. */
   LeaseClock(@Nullable Platform platform) {
+    this(platform, LeaseClock::read);
+  }
+
+  LeaseClock(@Nullable Platform platform, Supplier<ClusterSync.Moment> clocks) {
     this.platform = platform;
+    this.clocks = clocks;
+    this.last = clocks.get();
+    this.offsetMillis = offset(last);
   }
 
   long nowMillis() {
-    last = read();
+    last = clocks.get();
     if (platform != null) {
       return platform.elapsedMillis();
     }

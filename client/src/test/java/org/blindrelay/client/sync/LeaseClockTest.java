@@ -1,0 +1,87 @@
+package org.blindrelay.client.sync;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Instant;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+
+/** A plain JVM, whose {@code nanoTime} stands still while the machine sleeps. */
+class LeaseClockTest {
+  private static final long MILLI = 1_000_000;
+  private static final long HOUR = 3_600_000 * MILLI;
+
+  private Instant wall = Instant.parse("2027-01-01T00:00:00Z");
+  private long nanos = -1000 * MILLI;
+  private final LeaseClock clock = new LeaseClock(null, () -> new ClusterSync.Moment(wall, nanos));
+  private final long start = clock.nowMillis();
+
+  @Test
+  void sleepCountsOnce() {
+    run(20 * MILLI);
+    moveWall(3000 * MILLI);
+    assertThat(elapsed()).isEqualTo(3020);
+    run(MILLI);
+    assertThat(elapsed()).isEqualTo(3021);
+  }
+
+  @Test
+  void napsThatAreEachTooShortToNoticeAddUp() {
+    for (int nap = 0; nap < 100; nap++) {
+      moveWall(2 * MILLI);
+      elapsed();
+    }
+    assertThat(elapsed()).isBetween(196L, 200L);
+  }
+
+  @Test
+  void settingTheWallClockBackNeitherStopsItNorHidesALaterSleep() {
+    moveWall(-HOUR);
+    run(100 * MILLI);
+    assertThat(elapsed()).isEqualTo(100);
+    moveWall(500 * MILLI);
+    assertThat(elapsed()).isEqualTo(600);
+  }
+
+  @Test
+  void roundingIsNotTakenForSleep() {
+    moveWall(MILLI / 2);
+    for (int step = 0; step < 10_000; step++) {
+      run(MILLI * 3 / 10);
+      elapsed();
+    }
+    assertThat(elapsed()).isEqualTo(3000);
+  }
+
+  /** A sync allows itself a margin of 10 ms. */
+  @Test
+  void noLeaseSeemsMuchYoungerThanItIs() {
+    Random random = new Random(1);
+    for (int lease = 0; lease < 2000; lease++) {
+      long from = elapsed();
+      long passed = 0;
+      for (int step = random.nextInt(6); step >= 0; step--) {
+        long awake = random.nextLong(50 * MILLI);
+        long asleep = random.nextLong(1L << random.nextInt(32));
+        run(awake);
+        moveWall(asleep);
+        passed += awake + asleep;
+        assertThat(elapsed() - from).isGreaterThanOrEqualTo(passed / MILLI - 10);
+      }
+      moveWall(-random.nextLong(1L << random.nextInt(42)));
+    }
+  }
+
+  private long elapsed() {
+    return clock.nowMillis() - start;
+  }
+
+  private void run(long awakeNanos) {
+    nanos += awakeNanos;
+    moveWall(awakeNanos);
+  }
+
+  private void moveWall(long byNanos) {
+    wall = wall.plusNanos(byNanos);
+  }
+}
