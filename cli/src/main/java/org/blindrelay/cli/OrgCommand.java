@@ -3,7 +3,6 @@ package org.blindrelay.cli;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
-import org.blindrelay.access.Role;
 import org.blindrelay.client.Device;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -50,10 +49,13 @@ final class OrgCommand {
 
   @Command(description = "Make an enrolled device an administrator, of every space too.")
   void promote(@Parameters(paramLabel = "DEVICE", description = "Its name.") String name) {
-    int spaces = home.get(device -> device.organization().promote(name));
-    Output.note(
-        (name + " administers the organization and " + Output.count(spaces, "space") + ".")
-            + SpaceCommand.SYNC_NEXT);
+    try (Device device = home.open()) {
+      int spaces = device.organization().promote(name);
+      Output.note(
+          (name + " administers the organization and " + Output.count(spaces, "space") + ".")
+              + SpaceCommand.SYNC_NEXT);
+      device.organization().spacesOutOfReach().forEach(Output::warn);
+    }
   }
 
   @Command(description = "Remove a device from every space, and bar it from new grants.")
@@ -71,9 +73,7 @@ final class OrgCommand {
                   + Output.count(spaces.size(), "space")
                   + ".")
               + SpaceCommand.SYNC_NEXT);
-      device.spaces().stream()
-          .filter(space -> space.role() != Role.ADMIN)
-          .forEach(space -> Output.warn("this device does not administer " + space.name() + "."));
+      device.organization().spacesOutOfReach().forEach(Output::warn);
     }
   }
 }

@@ -215,7 +215,7 @@ public final class Device implements AutoCloseable {
    * device's grant is left out. One whose key is missing is listed, and throws when it is read.
    */
   public List<Space> spaces() {
-    return core.with(parts -> parts.spaces().joined()).stream()
+    return core.with(parts -> parts.spaces().list()).stream()
         .map(state -> new Space(core, queries, state))
         .collect(toList());
   }

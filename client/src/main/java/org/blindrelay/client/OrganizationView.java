@@ -87,6 +87,15 @@ public final class OrganizationView {
     return administer(administration -> administration.revoke(deviceName, erase));
   }
 
+  /**
+   * One sentence for each space on this device that {@link #revoke} and {@link #promote} leave as
+   * it is: this device does not administer it, or its download has not yet brought the grant or a
+   * key.
+   */
+  public List<String> spacesOutOfReach() {
+    return administer(Administration::spacesOutOfReach);
+  }
+
   /** Whether the recovery key is still on this device, where a thief could find it. */
   public boolean holdsRecoveryKey() {
     return administer(Administration::holdsRecoveryKey);

@@ -201,9 +201,34 @@ public final class Administration {
     return own.issue(workspace.identity.signer(), root, device, administrator);
   }
 
+  /** One sentence for each space here that {@link #revoke} and {@link #promote} leave as it is. */
+  public List<String> spacesOutOfReach() {
+    return workspace.spaces.all().stream()
+        .filter(state -> !isAdministered(state))
+        .map(Administration::whyOutOfReach)
+        .collect(toList());
+  }
+
+  private static String whyOutOfReach(SpaceState state) {
+    if (!Spaces.isListed(state)) {
+      return "this device has neither a grant nor a key of the space "
+          + state.label()
+          + ". If its download broke off, sync and run this again.";
+    } else if (state.role() == Role.ADMIN) {
+      return "this device has no key of the space "
+          + state.label()
+          + " yet. Sync, and run this again.";
+    }
+    return "this device does not administer " + state.label() + ".";
+  }
+
+  private static boolean isAdministered(SpaceState state) {
+    return state.role() == Role.ADMIN && !state.name().isEmpty();
+  }
+
   private List<Hash> administeredSpaces() {
     return workspace.spaces.list().stream()
-        .filter(state -> state.role() == Role.ADMIN && !state.name().isEmpty())
+        .filter(Administration::isAdministered)
         .map(SpaceState::id)
         .collect(toList());
   }

@@ -66,7 +66,7 @@ public final class Erasure {
   /** Erases the spaces whose removals ask for it and that hold no unsaved work. Names them. */
   public List<String> obeyRemovals() {
     List<String> erased = new ArrayList<>();
-    for (SpaceState state : workspace.spaces.list()) {
+    for (SpaceState state : workspace.spaces.all()) {
       if (wasRemoved(state) && isOrdered(state.id()) && unsaved(state.id()) == 0) {
         erase(state.id(), false);
         erased.add(state.label());

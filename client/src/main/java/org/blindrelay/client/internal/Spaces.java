@@ -75,20 +75,30 @@ public final class Spaces {
     return state;
   }
 
-  /** All spaces but the directory, in order of name. */
+  /**
+   * The spaces that a user is shown and told the number of, in order of name: those of which this
+   * device holds a grant or the first key.
+   */
   public List<SpaceState> list() {
+    List<SpaceState> states = all();
+    states.removeIf(state -> !isListed(state));
+    return states;
+  }
+
+  /** Whether its download has come far enough to say what the space is to this device. */
+  static boolean isListed(SpaceState state) {
+    return state.role() != null || !state.name().isEmpty();
+  }
+
+  /**
+   * Every space with a record here but the directory, for duties that hold in unlisted ones too.
+   */
+  List<SpaceState> all() {
     catchUp();
     List<SpaceState> states = new ArrayList<>();
     Rows.SPACE.values(engine).forEach(row -> states.add(SpaceState.decode(row)));
     states.removeIf(state -> state.id().equals(workspace.organization.directory()));
     states.sort(Comparator.comparing(SpaceState::label));
-    return states;
-  }
-
-  /** The same, without those of which this device has neither a grant nor the first key yet. */
-  public List<SpaceState> joined() {
-    List<SpaceState> states = list();
-    states.removeIf(state -> state.role() == null && state.name().isEmpty());
     return states;
   }
 

@@ -24,12 +24,11 @@ public final class Standing {
 
   public DeviceStatus status() {
     List<String> notices = new ArrayList<>();
-    List<SpaceState> spaces = workspace.spaces.list();
     Set<PublicKey> revoked = workspace.directory.revoked();
     Set<Hash> damaged = new HashSet<>();
     workspace.holdings.store().damage(Integer.MAX_VALUE).forEach(each -> damaged.add(each.space()));
     long held = 0;
-    for (SpaceState space : spaces) {
+    for (SpaceState space : workspace.spaces.all()) {
       notices.addAll(missingKeys(space.id()));
       if (damaged.contains(space.id()) && workspace.holdings.isAccessDamaged(space.id())) {
         notices.add(
@@ -44,8 +43,9 @@ public final class Standing {
         held += reportRemovals(space, notices);
       }
     }
+    int spaces = workspace.spaces.list().size();
     return new DeviceStatus(
-        unackedChanges(), workspace.outbox.unackedItems(), spaces.size(), held, notices);
+        unackedChanges(), workspace.outbox.unackedItems(), spaces, held, notices);
   }
 
   public long unackedChanges() {

@@ -28,11 +28,14 @@ class KeyDeliveryTest {
     admin.grant(space, Map.of("guest", Role.READER));
 
     Office.deliver(admin, beforeTheGrant, guest);
-    assertThat(guest.<List<SpaceState>>with(parts -> parts.spaces().list())).hasSize(1);
+    assertThat(guest.<List<SpaceState>>with(parts -> parts.spaces().all())).hasSize(1);
     assertThat(joined(guest)).isEmpty();
+    assertThat(outOfReach(guest)).singleElement().asString().contains(space.brief(), "broke off");
 
     office.carry(admin, guest);
     assertThat(joined(guest)).hasSize(1);
+    assertThat(outOfReach(guest)).singleElement().asString().contains("does not administer");
+    assertThat(outOfReach(admin)).isEmpty();
     admin.remove(space, "guest");
     office.carry(admin, guest);
     assertThat(joined(guest)).hasSize(1);
@@ -140,7 +143,14 @@ class KeyDeliveryTest {
     assertThat(others).allMatch(device -> office.hasKey(device, epoch));
   }
 
+  /** Also checks that the status counts the same spaces. */
   private static List<SpaceState> joined(Core device) {
-    return device.with(parts -> parts.spaces().joined());
+    List<SpaceState> listed = device.with(parts -> parts.spaces().list());
+    assertThat(listed).hasSize(device.with(parts -> parts.standing().status().spaces()));
+    return listed;
+  }
+
+  private static List<String> outOfReach(Core device) {
+    return device.with(parts -> parts.administration().spacesOutOfReach());
   }
 }
