@@ -76,12 +76,17 @@ public final class Core implements SyncHost {
 
   /** Makes a device that is yet to be enrolled, or opens one of that name that still is. */
   public static Core request(Engine store, Random random, int bundleLimit, String deviceName) {
+    return request(store, random, bundleLimit, deviceName, ContentKey.generate(random));
+  }
+
+  /** The same, with the secret from which a new device's keys follow. */
+  public static Core request(Engine store, Random random, int bundleLimit, String deviceName, ContentKey seed) {
     String name = Names.checked("device", deviceName);
     Identity earlier = Identity.load(store);
     if (earlier != null && earlier.name().equals(name) && earlier.organization() == null) {
       return open(store, random, bundleLimit);
     }
-    Core core = fresh(store, random, bundleLimit, ContentKey.generate(random), name);
+    Core core = fresh(store, random, bundleLimit, seed, name);
     core.write(core.identity.putSelf(new Batch()));
     return core;
   }

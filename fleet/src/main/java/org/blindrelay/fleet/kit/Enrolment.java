@@ -1,5 +1,7 @@
 package org.blindrelay.fleet.kit;
 
+import java.nio.file.Files;
+import com.google.gson.Gson;
 import static java.util.Objects.requireNonNull;
 
 import java.nio.file.FileSystem;
@@ -29,12 +31,13 @@ import org.blindrelay.transport.ClusterMapJson;
 
 /**
  * Makes a run's {@link Kit}: founds the organization, enrols every device and grants its spaces,
- * all in the product's usual way and with fresh random keys. The administrator, and devices that
- * never sync, live only in memory.
+ * all in the product's usual way and with fresh random keys. They all live only in memory.
  */
 public final class Enrolment {
 
-  private final Path dir;
+  private static final Gson GSON = new Gson();
+
+private final Path dir;
   private final Fleet fleet;
   private final SecureRandom random = new SecureRandom();
   private final byte[] unlockKey = ContentKey.generate(random).exportSecret();
@@ -54,8 +57,7 @@ public final class Enrolment {
     Enrolment enrolment = new Enrolment(dir, order.fleet());
     Core admin = enrolment.admin;
     String organization = admin.organization().toJson();
-    admin.connect(
-        ClusterMapJson.print(ClusterLayout.create(Kit.cluster(dir), hosts, organization)));
+    Kit.layOutCluster(dir, hosts, organization);
     enrolment.enrolAll(progress);
     List<Roster.Space> spaces = new ArrayList<>();
     int count = enrolment.fleet.spaces();
@@ -89,21 +91,15 @@ public final class Enrolment {
   }
 
   private void enrol(int number, FileSystem zip) {
-    String name = Names.device(number);
-    if (fleet.role(number) == Fleet.Role.IDLE) {
-      Core idle = Administrator.applicant(number);
-      admin.enroll(idle.enrolmentRequest());
-      note(number, idle.signer());
-      return;
+    Core device = Administrator.applicant(number);
+    String invite = admin.enroll(device.enrolmentRequest());
+    note(number, device.signer());
+    if (fleet.role(number) != Fleet.Role.IDLE) {
+      String seed = Roster.hex(device.identity().secrets().seed().exportSecret());
+      String json = GSON.toJson(new Enrolled(Names.device(number), seed, invite));
+      Path entry = zip.getPath(String.valueOf(number));
+      Disk.attempt("write", entry, () -> Files.writeString(entry, json));
     }
-    Path home = dir.resolve(name);
-    DeviceOptions options = DeviceOptions.defaults().withoutFsync();
-    try (Device device = Device.request(home, Unlock.key(unlockKey), name, options)) {
-      device.join(admin.enroll(device.enrolmentRequest()));
-      note(number, device.core().signer());
-    }
-    Kit.copyFiles(home, zip.getPath(String.valueOf(number)));
-    Disk.deleteTree(home);
   }
 
   private void note(int number, Signer signer) {

@@ -1,5 +1,8 @@
 package org.blindrelay.fleet.kit;
 
+import org.blindrelay.secrets.KeyLock;
+import org.blindrelay.format.FixedBytes;
+import org.blindrelay.fleet.host.Tasks;
 import com.google.gson.Gson;
 import com.google.gson.JsonParseException;
 import java.nio.file.FileSystem;
@@ -50,6 +53,9 @@ public final class Kit {
     }
   }
 
+  private static final String MAP_FILE = "cluster.json";
+  private static final List<String> SHARED_FILES = List.of(MAP_FILE, "org.json");
+
   private record Manifest(Order order, Roster roster) {}
 
   private final Path dir;
@@ -94,11 +100,25 @@ public final class Kit {
     return manifest.roster;
   }
 
+  /** Keeps one copy of the files that all servers share: copying a kit may not keep links. */
+  static void layOutCluster(Path dir, List<ClusterLayout.Host> hosts, String organization) {
+    ClusterLayout.create(cluster(dir), hosts, organization);
+    for (int node = 0; node < hosts.size(); node++) {
+      for (String name : SHARED_FILES) {
+        Disk.deleteTree(ClusterLayout.node(cluster(dir), node).path().resolve(name));
+      }
+    }
+  }
+
   /** Makes a cluster directory with the map, and the identities of some servers. */
   public void copyCluster(List<Integer> servers, Path to) {
     copyFiles(cluster(dir), to);
     for (int node : servers) {
-      copyFiles(ClusterLayout.node(cluster(dir), node).path(), ClusterLayout.node(to, node).path());
+      Path own = ClusterLayout.node(to, node).path();
+      copyFiles(ClusterLayout.node(cluster(dir), node).path(), own);
+      for (String name : SHARED_FILES) {
+        Disk.attempt("copy to", own, () -> Files.copy(to.resolve(name), own.resolve(name)));
+      }
     }
   }
 
@@ -109,19 +129,22 @@ public final class Kit {
 
   /** Makes the homes of enrolled devices that have never synced. */
   public void unpack(Map<Integer, Path> homes) {
+    String map = Disk.read(cluster(dir).resolve(MAP_FILE));
+    KeyLock lock = KeyLock.ofKey(FixedBytes.unhex(roster().unlockKey()));
+    Gson gson = new Gson();
     Disk.attempt(
         "unpack",
         devices(dir),
         () -> {
           try (FileSystem zip = FileSystems.newFileSystem(devices(dir))) {
-            homes.forEach((device, home) -> copyFiles(zip.getPath(device.toString()), home));
+            Tasks.forEach(homes.entrySet(), home -> gson.fromJson(Disk.read(zip.getPath(home.getKey().toString())), Enrolled.class).makeHome(home.getValue(), lock, map));
             return true;
           }
         });
   }
 
-  /** Copies a folder's files but not its folders, also between file systems. */
-  static void copyFiles(Path from, Path to) {
+  /** Copies a folder's files but not its folders. */
+ private static void copyFiles(Path from, Path to) {
     Disk.attempt(
         "copy",
         from,
@@ -136,7 +159,7 @@ public final class Kit {
         });
   }
 
-  static Path cluster(Path dir) {
+  private static Path cluster(Path dir) {
     return dir.resolve("cluster");
   }
 
