@@ -26,6 +26,14 @@ final class Peers {
   /** Counted in checks rather than time, so that a pause of this node blames no peer. */
   private static final int SUSPECT_AFTER_CHECKS = 4;
 
+  /**
+   * For a peer not heard from lately, since a handshake or a cold route can take seconds. Taking
+   * that for death would send devices from gateway to gateway, each with its own first links to
+   * make.
+   */
+  private static final int SUSPECT_STRANGER_AFTER_CHECKS = 25;
+
+  private static final int STRANGER_AFTER_MILLIS = 15_000;
   private static final int REDIAL_AFTER_CHECKS = 30;
   private static final int MIN_DIAL_GAP_MILLIS = 100;
   private static final Frame PING = Frame.newBuilder().setPing(Ping.getDefaultInstance()).build();
@@ -89,6 +97,8 @@ final class Peers {
     private boolean suspect;
     private boolean watching;
     private int silentChecks;
+    private int patienceChecks;
+    private long strangerAt = Long.MIN_VALUE;
     private long bytesAtWatch;
 
     /** The version of a map in which the peer did not find this node's key, or zero. */
@@ -133,6 +143,8 @@ final class Peers {
     void watch() {
       if (!watching && link != null) {
         watching = true;
+        patienceChecks =
+            loop.nowMillis() < strangerAt ? SUSPECT_AFTER_CHECKS : SUSPECT_STRANGER_AFTER_CHECKS;
         silentChecks = 0;
         bytesAtWatch = link.bytesReceived();
         loop.after(CHECK_MILLIS, this::check);
@@ -145,7 +157,7 @@ final class Peers {
         return;
       }
       link.send(PING);
-      if (++silentChecks == SUSPECT_AFTER_CHECKS) {
+      if (++silentChecks == patienceChecks) {
         lose("it does not answer");
       } else if (silentChecks == REDIAL_AFTER_CHECKS) {
         hangUp();
@@ -166,6 +178,7 @@ final class Peers {
 
     @Override
     public void received(Link from, Frame frame) {
+      strangerAt = loop.nowMillis() + STRANGER_AFTER_MILLIS;
       if (frame.getRefusal().getReason() == Refusal.Reason.UNAUTHENTICATED) {
         turnedAwayBy = frame.getMapVersion();
       } else if (suspect && from.equals(link)) {
