@@ -8,6 +8,8 @@ import org.blindrelay.fleet.kit.Enrolment;
 import org.blindrelay.fleet.kit.Kit;
 import org.blindrelay.fleet.record.WorkerRecord;
 import org.blindrelay.fleet.report.FleetReport;
+import org.blindrelay.fleet.run.Absentees;
+import org.blindrelay.fleet.run.Share;
 import org.blindrelay.fleet.run.Worker;
 import org.blindrelay.fleet.team.Hub;
 import org.blindrelay.fleet.team.Member;
@@ -45,7 +47,7 @@ public final class SpreadRun {
     try (Hub hub =
         new Hub(
             Addresses.resolve(listen), opened.roster().token(), workers, new Progress(progress))) {
-      return hub.serve(records);
+      return hub.serve(records, Absentees::describe);
     }
   }
 
@@ -53,11 +55,12 @@ public final class SpreadRun {
   public static void work(Path kit, String hub, Worker.Job job, PrintStream progress) {
     Kit opened = Kit.open(kit);
     Member.Standing standing =
-        job.isResumable() ? Member.Standing.RESUMABLE : Member.Standing.FINAL;
+        job.servers().equals(Share.NONE) ? Member.Standing.DISPENSABLE : Member.Standing.FINAL;
     if (job.resume()) {
       job.checkResumable();
       standing = Member.Standing.RESUMING;
     } else {
+      standing = job.isResumable() ? Member.Standing.RESUMABLE : standing;
       FleetRun.empty(job.dir());
     }
     Path record = job.dir().resolve(FleetRun.RECORD_FILE);

@@ -7,6 +7,7 @@ import com.google.gson.JsonObject;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.blindrelay.fleet.report.FleetReport;
 import org.junit.jupiter.api.Test;
@@ -30,6 +31,10 @@ class FleetRunTest {
     assertThat(count(json.getAsJsonObject("live"), "acked")).isPositive();
     assertThat(json.getAsJsonArray("faults")).hasSize(4);
     assertThat(json.get("server_cpu_ms_per_device").getAsDouble()).isPositive();
+    for (String measure : List.of("cpu_ms", "frames_received", "links_accepted", "fsync")) {
+      JsonObject work = json.getAsJsonObject("server_work").getAsJsonObject(measure);
+      assertThat(work.get("per_device").getAsDouble()).as(measure).isPositive();
+    }
     assertThat(json.get("confinement").toString())
         .contains(json.get("confined_as_written").getAsBoolean() ? "of its own" : "not confined");
   }

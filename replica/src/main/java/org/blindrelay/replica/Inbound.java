@@ -19,6 +19,7 @@ import org.blindrelay.reconcile.Wire;
 import org.blindrelay.wire.Frame;
 import org.blindrelay.wire.Hello;
 import org.blindrelay.wire.MapRequest;
+import org.blindrelay.wire.NodeStatus;
 import org.blindrelay.wire.Pulse;
 import org.blindrelay.wire.Refusal;
 import org.jspecify.annotations.Nullable;
@@ -81,6 +82,9 @@ final class Inbound implements Link.Listener {
       link.send(Frame.newBuilder().setPulse(Pulse.getDefaultInstance()).build());
     } else if (frame.hasMapRequest()) {
       sendMap(link, frame.getMapRequest());
+    } else if (frame.getInspect().getTotals()) {
+      NodeStatus.Builder totals = NodeStatus.newBuilder().putAllTotals(gateway.events.totals());
+      link.send(Frame.newBuilder().setRequest(frame.getRequest()).setNodeStatus(totals).build());
     } else if (!map.isGone(node)) {
       gateway.neighbours.news.heard(node, frame.getMapVersion());
       shards.dispatch(frame, link::send);

@@ -1,6 +1,7 @@
 package org.blindrelay.replica;
 
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import org.blindrelay.access.Organization;
@@ -50,6 +51,11 @@ public final class Node {
 
     /** Called on the hot path. */
     default void measured(Measure what, long amount) {}
+
+    /** Each measure's sum so far, or for one that is timed its count. */
+    default Map<String, Long> totals() {
+      return Map.of();
+    }
 
     default void took(Measure what, long millis) {
       measured(what, 1000 * millis);

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
@@ -43,6 +44,11 @@ public final class Inspector implements AutoCloseable {
   /** Throws if the node does not answer in time. */
   public NodeStatus status(Duration limit) {
     return ask(Inspect.getDefaultInstance(), limit);
+  }
+
+  /** The node's counters, by measure. Throws if the node does not answer in time. */
+  Map<String, Long> totals(Duration limit) {
+    return ask(Inspect.newBuilder().setTotals(true).build(), limit).getTotalsMap();
   }
 
   /** Which of a space's items the node lacks. */

@@ -308,6 +308,11 @@ public final class LocalCluster {
     return process(node).peakMemoryBytes();
   }
 
+  /** What the node's process has counted, by measure. Throws if it does not answer in time. */
+  public Map<String, Long> totals(int node, Duration limit) {
+    return inspector(node).totals(limit);
+  }
+
   /** Which of a space's items a node lacks. Throws if the node does not answer. */
   public List<Hash> missing(int node, Hash space, List<Hash> ids) {
     return inspector(node).missing(space, ids);

@@ -1,7 +1,10 @@
 package org.blindrelay.server;
 
+import java.util.HashMap;
 import java.util.Locale;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.stream.IntStream;
 import org.blindrelay.replica.Measure;
 import org.blindrelay.store.Engine;
 import org.blindrelay.store.ForwardingEngine;
@@ -30,6 +33,18 @@ final class Meters {
 
   long total(Measure what) {
     return cells.get(first(what));
+  }
+
+  /** Each measure's sum, or for one that is timed its count. */
+  Map<String, Long> totals() {
+    Map<String, Long> totals = new HashMap<>();
+    for (Measure what : Measure.values()) {
+      long timed = IntStream.range(1, CELLS).mapToLong(cell -> cells.get(first(what) + cell)).sum();
+      totals.put(
+          what.name().toLowerCase(Locale.ROOT),
+          what.kind == Measure.Kind.COUNT ? total(what) : timed);
+    }
+    return totals;
   }
 
   /** The same engine, with its fsyncs timed. */

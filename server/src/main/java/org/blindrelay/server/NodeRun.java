@@ -7,6 +7,7 @@ import java.util.stream.IntStream;
 import org.blindrelay.reconcile.Dialer;
 import org.blindrelay.reconcile.Link;
 import org.blindrelay.reconcile.Loop;
+import org.blindrelay.replica.Measure;
 import org.blindrelay.replica.Node;
 import org.blindrelay.store.Engine;
 
@@ -16,6 +17,7 @@ final class NodeRun {
   private static final int MAX_SHARDS = 8;
 
   private final OpenLinks links = new OpenLinks();
+  private final Node.Events events;
   private final Loops loops;
   private final Loop gateway;
   private final Node node;
@@ -27,13 +29,16 @@ final class NodeRun {
       Loop network,
       Node.Events events,
       Consumer<Throwable> onFailure) {
+    this.events = events;
     loops = new Loops(onFailure);
     gateway = loops.share(network);
     List<Loop> shards =
         IntStream.range(0, Math.min(MAX_SHARDS, Runtime.getRuntime().availableProcessors()))
             .mapToObj(i -> loops.add("shard-" + i))
             .toList();
-    Dialer tracked = (address, pin, listener) -> dialer.dial(address, pin, links.track(listener));
+    Dialer tracked =
+        (address, pin, listener) ->
+            dialer.dial(address, pin, track(Measure.LINKS_DIALLED, listener));
     try {
       node =
           new Node(
@@ -51,7 +56,11 @@ final class NodeRun {
   }
 
   Link.Listener accept() {
-    return links.track(node.accept());
+    return track(Measure.LINKS_ACCEPTED, node.accept());
+  }
+
+  private Link.Listener track(Measure kind, Link.Listener listener) {
+    return links.track(new MeteredListener(events, kind, listener));
   }
 
   Node node() {

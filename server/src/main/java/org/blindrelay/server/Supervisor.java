@@ -1,6 +1,7 @@
 package org.blindrelay.server;
 
 import java.time.Duration;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -122,6 +123,11 @@ final class Supervisor implements Runnable, Node.Events {
   @Override
   public void measured(Measure what, long amount) {
     meters.add(what, amount);
+  }
+
+  @Override
+  public Map<String, Long> totals() {
+    return meters.totals();
   }
 
   /** Gives a decided map to the node, and to any that starts later. */

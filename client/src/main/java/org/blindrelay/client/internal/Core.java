@@ -80,7 +80,8 @@ public final class Core implements SyncHost {
   }
 
   /** The same, with the secret from which a new device's keys follow. */
-  public static Core request(Engine store, Random random, int bundleLimit, String deviceName, ContentKey seed) {
+  public static Core request(
+      Engine store, Random random, int bundleLimit, String deviceName, ContentKey seed) {
     String name = Names.checked("device", deviceName);
     Identity earlier = Identity.load(store);
     if (earlier != null && earlier.name().equals(name) && earlier.organization() == null) {

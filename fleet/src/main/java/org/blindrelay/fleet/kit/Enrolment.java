@@ -1,11 +1,11 @@
 package org.blindrelay.fleet.kit;
 
-import java.nio.file.Files;
-import com.google.gson.Gson;
 import static java.util.Objects.requireNonNull;
 
+import com.google.gson.Gson;
 import java.nio.file.FileSystem;
 import java.nio.file.FileSystems;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.ArrayList;
@@ -14,9 +14,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
-import org.blindrelay.client.Device;
-import org.blindrelay.client.DeviceOptions;
-import org.blindrelay.client.Unlock;
 import org.blindrelay.client.internal.Core;
 import org.blindrelay.fleet.host.Progress;
 import org.blindrelay.fleet.workload.Fleet;
@@ -27,7 +24,6 @@ import org.blindrelay.format.Signer;
 import org.blindrelay.secrets.ContentKey;
 import org.blindrelay.server.ClusterLayout;
 import org.blindrelay.server.Disk;
-import org.blindrelay.transport.ClusterMapJson;
 
 /**
  * Makes a run's {@link Kit}: founds the organization, enrols every device and grants its spaces,
@@ -37,7 +33,7 @@ public final class Enrolment {
 
   private static final Gson GSON = new Gson();
 
-private final Path dir;
+  private final Path dir;
   private final Fleet fleet;
   private final SecureRandom random = new SecureRandom();
   private final byte[] unlockKey = ContentKey.generate(random).exportSecret();

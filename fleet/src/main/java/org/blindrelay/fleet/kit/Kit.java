@@ -1,8 +1,5 @@
 package org.blindrelay.fleet.kit;
 
-import org.blindrelay.secrets.KeyLock;
-import org.blindrelay.format.FixedBytes;
-import org.blindrelay.fleet.host.Tasks;
 import com.google.gson.Gson;
 import com.google.gson.JsonParseException;
 import java.nio.file.FileSystem;
@@ -13,9 +10,12 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
+import org.blindrelay.fleet.host.Tasks;
 import org.blindrelay.fleet.workload.Fleet;
 import org.blindrelay.fleet.workload.Workload;
 import org.blindrelay.format.BlindrelayException;
+import org.blindrelay.format.FixedBytes;
+import org.blindrelay.secrets.KeyLock;
 import org.blindrelay.server.ClusterLayout;
 import org.blindrelay.server.Disk;
 import org.jspecify.annotations.Nullable;
@@ -137,14 +137,18 @@ public final class Kit {
         devices(dir),
         () -> {
           try (FileSystem zip = FileSystems.newFileSystem(devices(dir))) {
-            Tasks.forEach(homes.entrySet(), home -> gson.fromJson(Disk.read(zip.getPath(home.getKey().toString())), Enrolled.class).makeHome(home.getValue(), lock, map));
+            Tasks.forEach(
+                homes.entrySet(),
+                home ->
+                    gson.fromJson(Disk.read(zip.getPath(home.getKey().toString())), Enrolled.class)
+                        .makeHome(home.getValue(), lock, map));
             return true;
           }
         });
   }
 
   /** Copies a folder's files but not its folders. */
- private static void copyFiles(Path from, Path to) {
+  private static void copyFiles(Path from, Path to) {
     Disk.attempt(
         "copy",
         from,

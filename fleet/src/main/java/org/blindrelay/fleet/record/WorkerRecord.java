@@ -60,9 +60,23 @@ public record WorkerRecord(
    * One server's use.
    *
    * @param cpuMillis from time 0 until every change was on three servers
+   * @param idle its work just before time 0, if there was time to measure that
+   * @param timed its work over the same time as the CPU
    */
   public record Server(
-      int server, long cpuMillis, long peakMemoryBytes, long peakDiskBytes, List<Start> starts) {}
+      int server,
+      long cpuMillis,
+      long peakMemoryBytes,
+      long peakDiskBytes,
+      List<Start> starts,
+      Work idle,
+      Work timed) {}
+
+  /** A server's CPU and its own counters, by name, over some time. */
+  public record Work(long nanos, Map<String, Long> amounts) {
+    public static final String CPU_MILLIS = "cpu_ms";
+    public static final Work UNMEASURED = new Work(0, Map.of());
+  }
 
   /**
    * One start of a server.

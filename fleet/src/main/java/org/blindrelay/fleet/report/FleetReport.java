@@ -44,6 +44,7 @@ public final class FleetReport {
     long zero = records.get(0).zero();
     json.add("returning", returning.upToDate());
     json.addProperty("server_cpu_ms_per_device", perDevice(servers.cpuMillis(), arrivals));
+    json.add("server_work", servers.work(Math.max(1, arrivals)));
     json.add("faults", faults(records, returning, zero));
     addSteps("returning", returning);
     json.add("new", fresh.upToDate());

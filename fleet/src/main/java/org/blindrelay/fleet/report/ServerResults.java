@@ -4,10 +4,14 @@ import com.google.gson.JsonArray;
 import com.google.gson.JsonObject;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.function.ToLongFunction;
 import org.blindrelay.fleet.record.WorkerRecord;
 import org.blindrelay.fleet.record.WorkerRecord.Server;
 import org.blindrelay.fleet.record.WorkerRecord.Start;
+import org.blindrelay.fleet.record.WorkerRecord.Work;
 import org.jspecify.annotations.Nullable;
 
 /** What the servers used, and how long they took to start. */
@@ -35,6 +39,40 @@ final class ServerResults {
         .filter(start -> until.applyAsLong(start) != 0)
         .forEach(start -> samples.add(until.applyAsLong(start) - start.began()));
     return samples.times();
+  }
+
+  /**
+   * Each measure for an arriving device, and what is left of that without what the servers would
+   * have done anyway, at their rate just before time 0.
+   */
+  JsonObject work(int arrivals) {
+    double idleNanos = servers.stream().mapToDouble(server -> server.idle().nanos()).sum();
+    double timedNanos = servers.stream().mapToDouble(server -> server.timed().nanos()).sum();
+    Map<String, Long> idle = sums(Server::idle);
+    JsonObject all = new JsonObject();
+    sums(Server::timed)
+        .forEach(
+            (name, total) -> {
+              JsonObject json = new JsonObject();
+              json.addProperty("per_device", Samples.rounded((double) total / arrivals));
+              if (idleNanos > 0) {
+                double rate = idle.getOrDefault(name, 0L) / idleNanos;
+                json.addProperty("idle_per_server_second", Samples.rounded(rate * 1e9));
+                json.addProperty(
+                    "per_device_above_idle",
+                    Samples.rounded((total - rate * timedNanos) / arrivals));
+              }
+              all.add(name, json);
+            });
+    return all;
+  }
+
+  private Map<String, Long> sums(Function<Server, Work> period) {
+    Map<String, Long> sums = new TreeMap<>();
+    for (Server server : servers) {
+      period.apply(server).amounts().forEach((name, amount) -> sums.merge(name, amount, Long::sum));
+    }
+    return sums;
   }
 
   JsonArray each() {

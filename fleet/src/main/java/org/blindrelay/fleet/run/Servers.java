@@ -6,6 +6,7 @@ import static java.util.stream.Collectors.joining;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -16,6 +17,7 @@ import org.blindrelay.fleet.host.Folders;
 import org.blindrelay.fleet.host.Tasks;
 import org.blindrelay.fleet.record.WorkerRecord;
 import org.blindrelay.fleet.record.WorkerRecord.Start;
+import org.blindrelay.fleet.record.WorkerRecord.Work;
 import org.blindrelay.fleet.workload.Workload;
 import org.blindrelay.fleet.workload.Workload.Fault;
 import org.blindrelay.format.BlindrelayException;
@@ -29,6 +31,9 @@ final class Servers implements AutoCloseable {
   /** One server. Guarded by its own lock. */
   private static final class State {
     final List<Start> starts = new ArrayList<>();
+    final WorkMeter meter;
+    Work idle = Work.UNMEASURED;
+    Work timed = Work.UNMEASURED;
     int kills;
     int faults;
     boolean serving;
@@ -36,13 +41,17 @@ final class Servers implements AutoCloseable {
     long cpuMillis;
     long peakDiskBytes;
     long earlierPeakMemoryBytes;
+
+    State(WorkMeter meter) {
+      this.meter = meter;
+    }
   }
 
   private final LocalCluster cluster;
   private final Map<Integer, State> states = new TreeMap<>();
 
   Servers(Path dir, Workload workload, List<Integer> own, Cores cores) {
-    own.forEach(node -> states.put(node, new State()));
+
     LocalCluster.Options options =
         LocalCluster.Options.defaults()
             .withOwned(true)
@@ -59,6 +68,7 @@ final class Servers implements AutoCloseable {
                   .toList());
     }
     cluster = LocalCluster.open(dir, options);
+    own.forEach(node -> states.put(node, new State(new WorkMeter(cluster, node))));
   }
 
   LocalCluster cluster() {
@@ -116,6 +126,7 @@ final class Servers implements AutoCloseable {
       state.kills++;
       state.serving = false;
       cluster.kill(node);
+      state.meter.killed();
     }
   }
 
@@ -140,6 +151,28 @@ final class Servers implements AutoCloseable {
         .toList();
   }
 
+  /** Leaves what the servers have done so far out of their work. */
+  void startIdling() {
+    Tasks.allAtOnce(states.values(), state -> state.meter.lap());
+  }
+
+  /** Takes what they have done since {@link #startIdling} as their work without devices. */
+  void endIdling() {
+    Tasks.allAtOnce(
+        states.values(),
+        state -> {
+          Work idle = state.meter.lap();
+          synchronized (state) {
+            state.idle = idle;
+          }
+        });
+  }
+
+  /** Reads the servers' own counters, which then count at the next {@link #sample}. */
+  void readCounters(Collection<Integer> nodes) {
+    nodes.forEach(node -> state(node).meter.read());
+  }
+
   /** Counts CPU from now, on top of any that was restored. */
   void startCountingCpu() {
     states.forEach((node, state) -> state.cpuAtZero = cluster.cpuMillis(node) - state.cpuMillis);
@@ -154,6 +187,7 @@ final class Servers implements AutoCloseable {
       synchronized (state) {
         state.cpuMillis = cluster.cpuMillis(node) - state.cpuAtZero;
         state.peakDiskBytes = Math.max(state.peakDiskBytes, disk);
+        state.timed = state.meter.soFar(state.cpuMillis);
         total += state.cpuMillis;
       }
     }
@@ -169,7 +203,13 @@ final class Servers implements AutoCloseable {
             long memory = Math.max(state.earlierPeakMemoryBytes, cluster.peakMemoryBytes(node));
             records.add(
                 new WorkerRecord.Server(
-                    node, state.cpuMillis, memory, state.peakDiskBytes, List.copyOf(state.starts)));
+                    node,
+                    state.cpuMillis,
+                    memory,
+                    state.peakDiskBytes,
+                    List.copyOf(state.starts),
+                    state.idle,
+                    state.timed));
           }
         });
     return records;
@@ -182,6 +222,8 @@ final class Servers implements AutoCloseable {
       state.earlierPeakMemoryBytes = server.peakMemoryBytes();
       state.peakDiskBytes = server.peakDiskBytes();
       state.starts.addAll(server.starts());
+      state.idle = server.idle();
+      state.meter.restore(server.timed());
     }
   }
 

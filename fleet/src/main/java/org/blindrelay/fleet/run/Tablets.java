@@ -136,12 +136,13 @@ final class Tablets implements AutoCloseable {
                 }));
   }
 
-  List<DeviceRecord> audit(Consumer<String> violations) {
+  /** Audits either the devices that take part in the final comparison, or the others. */
+  List<DeviceRecord> audit(boolean sampled, Consumer<String> violations) {
     Map<PublicKey, Integer> authors = kit.roster().numbers();
     List<DeviceRecord> records = Collections.synchronizedList(new ArrayList<>());
     forEach(
         "auditing the devices' stores",
-        all,
+        all.stream().filter(tablet -> fleet.isSampled(tablet.number()) == sampled).toList(),
         tablet -> visit(tablet, violations, () -> records.add(tablet.audit(authors, violations))));
     return records;
   }

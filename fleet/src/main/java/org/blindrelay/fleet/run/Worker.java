@@ -1,9 +1,12 @@
 package org.blindrelay.fleet.run;
 
+import static java.util.Objects.requireNonNull;
+
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -34,6 +37,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Worker {
   private static final long SAMPLE_NANOS = 1_000_000_000;
+  private static final long COUNTERS_NANOS = 5_000_000_000L;
 
   /** Lets threads reach their first sleep before time 0. */
   private static final long LEAD_NANOS = 100_000_000;
@@ -62,8 +66,8 @@ public final class Worker {
     }
   }
 
-  /** When a worker's last sync and fault ended, and what its devices were told is saved. */
-  private record Done(long at, Map<Integer, Set<String>> acked) {}
+  /** The bundles of one space that a worker's devices were told are saved. */
+  private record Acked(int space, Set<String> bundles) {}
 
   private final Kit kit;
   private final Workload workload;
@@ -169,7 +173,7 @@ public final class Worker {
           servers.startAll("set-up");
           team.meet("serving");
           storm.connectLiveDevices();
-          proposeZero();
+          proposeZero(servers);
         }
         zero = Collections.max(team.collect(Team.TIME_ZERO, Long.class));
         machine = timed(servers, storm, faults, cores, zero);
@@ -177,6 +181,8 @@ public final class Worker {
       } finally {
         cores.release();
       }
+      // No later step uses these devices, and machines without servers have nothing else to do.
+      List<DeviceRecord> devices = new ArrayList<>(tablets.audit(false, violations::add));
       // One question for each bundle of the history would have cost the servers measurable CPU.
       loader.spaces().forEach(space -> awaitCopies(servers, List.of(space), loader::allBundles, 0));
       team.meet("checked");
@@ -190,7 +196,7 @@ public final class Worker {
       long clockDoubt = team.clockDoubtNanos();
       List<WorkerRecord.Server> used = servers.records();
       servers.killAll();
-      List<DeviceRecord> devices = tablets.audit(violations::add);
+      devices.addAll(tablets.audit(true, violations::add));
       return new WorkerRecord(
           kit.id(),
           machine,
@@ -204,14 +210,19 @@ public final class Worker {
     }
   }
 
-  private void proposeZero() {
+  private void proposeZero(Servers servers) {
     team.meet("live devices connected");
+    servers.startIdling();
     long earliest = job.start == null ? 0 : Clock.nanos(job.start);
-    team.post(Team.TIME_ZERO, Math.max(earliest, Clock.now() + LEAD_NANOS + team.lagNanos()));
+    team.post(Team.TIME_ZERO, Math.max(earliest, Clock.now() + LEAD_NANOS + team.noticeNanos()));
   }
 
   /** Runs from time 0 until every acked change is on three servers. */
   private Machine timed(Servers servers, Storm storm, Faults faults, Cores cores, long zero) {
+    if (zero - Clock.now() > 2 * SAMPLE_NANOS) {
+      Clock.sleepUntil(zero - SAMPLE_NANOS);
+      servers.endIdling();
+    }
     Clock.sleepUntil(zero - LEAD_NANOS / 2);
     progress.say(job.resume ? "resuming" : "time 0");
     long from = job.resume ? Clock.now() : zero;
@@ -226,11 +237,13 @@ public final class Worker {
       try (Tasks sampler = Tasks.unbounded();
           Tasks phase = Tasks.unbounded()) {
         sampler.start(() -> keepSampling(servers, faults));
+        sampler.start(() -> keepReadingCounters(servers));
         phase.start(() -> storm.run(zero));
         phase.start(() -> faults.run(workload.faults(), zero, from, restarts));
         progress.showing(storm::status, phase::join);
         settle(servers);
       }
+      servers.readCounters(ownServers);
       Machine machine = meter.read(servers.sample() - earlierCpu);
       restarts.join();
       return machine;
@@ -247,22 +260,33 @@ public final class Worker {
     }
   }
 
+  private static void keepReadingCounters(Servers servers) {
+    while (true) {
+      Clock.sleepUntil(Clock.now() + COUNTERS_NANOS);
+      servers.readCounters(servers.healthy());
+    }
+  }
+
   private void settle(Servers servers) {
     progress.say("waiting until every acked change is on three servers");
-    team.post("done", new Done(Clock.now(), tablets.acked()));
+    Map<Integer, Acked> own = new HashMap<>();
+    tablets.acked().forEach((space, bundles) -> own.put(space, new Acked(space, bundles)));
+    team.post("done", Clock.now());
+    team.postByKey("acked", own);
     if (!ownServers.isEmpty()) {
-      List<Done> all = team.collect("done", Done.class);
-      long last = all.stream().mapToLong(Done::at).max().orElseThrow();
-      IntFunction<List<Hash>> owed =
-          space -> {
-            Set<Hash> ids = new HashSet<>(loader.lastBundles(space));
-            for (Done done : all) {
-              done.acked.getOrDefault(space, Set.of()).forEach(id -> ids.add(Hash.fromHex(id)));
-            }
-            return List.copyOf(ids);
-          };
+      long last = Collections.max(team.collect("done", Long.class));
+      Map<Integer, Set<Hash>> owed = new HashMap<>();
+      loader.spaces().forEach(space -> owed.put(space, new HashSet<>(loader.lastBundles(space))));
+      for (Acked acked : team.collect("acked", loader.spaces(), Acked.class)) {
+        acked.bundles.stream()
+            .map(Hash::fromHex)
+            .forEach(requireNonNull(owed.get(acked.space))::add);
+      }
       awaitCopies(
-          servers, loader.spaces(), owed, last + Workload.nanos(workload.deadlineSeconds()));
+          servers,
+          loader.spaces(),
+          space -> List.copyOf(requireNonNull(owed.get(space))),
+          last + Workload.nanos(workload.deadlineSeconds()));
     }
     team.meet("settled");
   }

@@ -34,6 +34,10 @@ final class Channel implements AutoCloseable {
     URGENT_POST,
     /** Asks for all workers' posts on a topic, as a JSON list. */
     COLLECT,
+    /** A post with a line for each key: the key, a space, and JSON. */
+    POST_BY_KEY,
+    /** Asks for what was posted under the keys that its lines name, as a JSON list. */
+    COLLECT_BY_KEY,
     /** Asks for the hub's time. */
     TIME,
     /** A worker's record, and its last message. */

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.function.Function;
 import org.blindrelay.fleet.host.Clock;
 import org.blindrelay.fleet.host.Progress;
 import org.blindrelay.fleet.host.Tasks;
@@ -27,8 +28,9 @@ import org.jspecify.annotations.Nullable;
  * Where the workers of a run on many machines meet. It passes on their posts, lends them its clock
  * and gathers their records. It decides nothing, and carries none of the product's traffic.
  *
- * <p>A worker lost before time 0 fails the run. After it, the others carry on, so that what they
- * measured is kept, and a worker that can resume is given time to.
+ * <p>Until all have joined, a lost worker can be started again. From then until time 0, the loss of
+ * one with servers fails the run. Otherwise the others carry on, so that what they measure is kept,
+ * and a worker that can resume is given time to.
  */
 public final class Hub implements AutoCloseable {
   private static final int BACKLOG = 4096;
@@ -63,13 +65,16 @@ public final class Hub implements AutoCloseable {
     return listener.getLocalPort();
   }
 
-  /** Serves until every worker has sent its record or is lost. Returns the files of the records. */
-  public List<Path> serve(Path dir) {
+  /**
+   * Serves until every worker has sent its record or is lost. Returns the files of the records.
+   *
+   * @param absentees says who is missing, given the names of those who have joined
+   */
+  public List<Path> serve(Path dir, Function<List<String>, String> absentees) {
     threads.start(() -> accept(dir));
     try {
       progress.showing(
-          () -> members().size() + " of " + workers + " workers joined" + board.status(),
-          CompletableFuture.anyOf(board.posts(FINISHED), failed)::join);
+          () -> status(absentees), CompletableFuture.anyOf(board.posts(FINISHED), failed)::join);
     } catch (CompletionException e) {
       String reason = String.valueOf(e.getCause() == null ? e : e.getCause().getMessage());
       Tasks.allAtOnce(members(), member -> send(member, new Message(Kind.FAILED, "", reason)));
@@ -78,6 +83,20 @@ public final class Hub implements AutoCloseable {
     synchronized (this) {
       return List.copyOf(records);
     }
+  }
+
+  private String status(Function<List<String>, String> absentees) {
+    List<String> joined;
+    synchronized (this) {
+      joined = List.copyOf(members.keySet());
+    }
+    String missing = joined.size() < workers ? absentees.apply(joined) : "";
+    return joined.size()
+        + " of "
+        + workers
+        + " workers joined"
+        + (missing.isEmpty() ? "" : "; nobody has " + missing)
+        + board.status(joined);
   }
 
   @Override
@@ -163,6 +182,15 @@ public final class Hub implements AutoCloseable {
           .posts(topic)
           .thenAcceptAsync(
               all -> send(channel, new Message(Kind.COLLECT, topic, all)), threads::start);
+    } else if (message.kind() == Kind.COLLECT_BY_KEY) {
+      Runnable reply =
+          () ->
+              send(
+                  channel,
+                  new Message(Kind.COLLECT_BY_KEY, topic, board.postsByKey(topic, message.text())));
+      board.posts(topic).thenRunAsync(reply, threads::start);
+    } else if (message.kind() == Kind.POST_BY_KEY) {
+      board.postByKey(worker, topic, message.text());
     } else if (board.post(worker, topic, message.text()) && message.kind() == Kind.URGENT_POST) {
       threads.start(
           () -> {
@@ -174,15 +202,28 @@ public final class Hub implements AutoCloseable {
 
   private void lose(String worker, Standing standing, Channel channel, IOException cause) {
     String news = worker + " stopped before its record was in (" + cause + "); see its log";
-    if (!hasStarted()) {
+    if (freePlaceOf(worker)) {
+      progress.say(news + ", and start it again with a new directory");
+    } else if (!hasStarted() && standing != Standing.DISPENSABLE) {
       fail(news);
     } else if (isCurrent(worker, channel)) {
       progress.say(news);
-      Clock.sleepUntil(Clock.now() + (standing == Standing.FINAL ? 0 : RESUME_NANOS));
+      boolean mayResume = standing == Standing.RESUMABLE || standing == Standing.RESUMING;
+      Clock.sleepUntil(Clock.now() + (mayResume ? RESUME_NANOS : 0));
       if (isCurrent(worker, channel)) {
         board.drop(worker);
       }
     }
+  }
+
+  /** No topic closes until all have joined, so until then nothing depends on a worker. */
+  private synchronized boolean freePlaceOf(String worker) {
+    if (members.size() == workers) {
+      return false;
+    }
+    members.remove(worker);
+    board.forget(worker);
+    return true;
   }
 
   private boolean hasStarted() {

@@ -7,13 +7,20 @@ import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Collectors;
 import org.blindrelay.fleet.host.Clock;
 import org.blindrelay.fleet.host.Tasks;
 import org.blindrelay.fleet.team.Channel.Kind;
@@ -29,23 +36,41 @@ public final class Member implements Team {
   private static final long HEARTBEAT_NANOS = 5_000_000_000L;
   private static final long RETRY_NANOS = 500_000_000;
   private static final int JOIN_ATTEMPTS = 240;
+  private static final long NOTICE_NANOS = 6_000_000_000L;
   private static final int CLOCK_PROBES = 32;
+  private static final int REMEMBERED_PROBES = 6;
+  private static final long SMALL_ERROR_NANOS = 2_000_000;
+  private static final long MAX_PROBE_GAP_NANOS = 100_000_000;
+
+  /** Two clocks are taken to part by at most one nanosecond in this many. */
+  private static final int NANOS_PER_DRIFT = 20_000;
 
   /** Whether a worker can come back after it is lost. */
   public enum Standing {
     FINAL,
+    /** It cannot, but it has no servers, so the others can go on without it. */
+    DISPENSABLE,
     RESUMABLE,
     RESUMING
   }
 
-  /** The hub's clock was this far ahead of ours, give or take the error. */
-  private record Probe(long ahead, long error) {}
+  /** What the hub's clock showed at some {@link System#nanoTime}, give or take the error. */
+  private record Probe(long theirs, long nanoTime, long error) {
+    long ahead() {
+      return theirs - Clock.fromNanoTime(nanoTime);
+    }
+
+    long errorAt(long now) {
+      return error + (now - nanoTime) / NANOS_PER_DRIFT;
+    }
+  }
 
   private final Channel channel;
   private final Gson gson = new Gson();
   private final Tasks threads = Tasks.unbounded();
   private final Map<String, CompletableFuture<Message>> answers = new ConcurrentHashMap<>();
   private final AtomicInteger probes = new AtomicInteger();
+  private final Deque<Probe> heartbeats = new ConcurrentLinkedDeque<>();
   private volatile @Nullable BlindrelayException failure;
   private volatile long alignmentError;
 
@@ -85,7 +110,10 @@ public final class Member implements Team {
         () -> {
           while (true) {
             Clock.sleepUntil(Clock.now() + HEARTBEAT_NANOS);
-            probe();
+            heartbeats.add(probe());
+            if (heartbeats.size() > REMEMBERED_PROBES) {
+              heartbeats.remove();
+            }
           }
         });
   }
@@ -102,8 +130,30 @@ public final class Member implements Team {
 
   @Override
   public <T> List<T> collect(String topic, Class<T> type) {
-    String json = ask(new Message(Kind.COLLECT, topic, "")).text();
+    return askForList(new Message(Kind.COLLECT, topic, ""), type);
+  }
+
+  @Override
+  public void postByKey(String topic, Map<Integer, ?> values) {
+    StringBuilder lines = new StringBuilder();
+    values.forEach((key, value) -> lines.append(key + " " + gson.toJson(value) + "\n"));
+    send(new Message(Kind.POST_BY_KEY, topic, lines.toString()));
+  }
+
+  @Override
+  public <T> List<T> collect(String topic, List<Integer> keys, Class<T> type) {
+    String lines = keys.stream().map(key -> key + "\n").collect(Collectors.joining());
+    return askForList(new Message(Kind.COLLECT_BY_KEY, topic, lines), type);
+  }
+
+  private <T> List<T> askForList(Message question, Class<T> type) {
+    String json = ask(question).text();
     return gson.fromJson(json, TypeToken.getParameterized(List.class, type).getType());
+  }
+
+  @Override
+  public long noticeNanos() {
+    return NOTICE_NANOS;
   }
 
   @Override
@@ -120,15 +170,15 @@ public final class Member implements Team {
   @Override
   public void alignClock() {
     Probe best = bestProbe();
-    Clock.shift(best.ahead);
-    alignmentError = best.error;
+    Clock.shift(best.ahead());
+    alignmentError = best.errorAt(System.nanoTime());
   }
 
   /** Clocks drift steadily, so the difference is greatest at one end or the other. */
   @Override
   public long clockDoubtNanos() {
     Probe now = bestProbe();
-    return Math.max(alignmentError, Math.abs(now.ahead) + now.error);
+    return Math.max(alignmentError, Math.abs(now.ahead()) + now.errorAt(System.nanoTime()));
   }
 
   /** Hands the hub a copy of this worker's record, which ends its part in the run. */
@@ -143,13 +193,18 @@ public final class Member implements Team {
     threads.close();
   }
 
+  /** All workers come here at once and crowd the hub, so a recent heartbeat often did better. */
   private Probe bestProbe() {
-    Probe best = probe();
-    for (int i = 1; i < CLOCK_PROBES; i++) {
-      Probe next = probe();
-      best = next.error < best.error ? next : best;
+    List<Probe> taken = new ArrayList<>(heartbeats);
+    for (int i = 1; ; i++) {
+      taken.add(probe());
+      long now = System.nanoTime();
+      Probe best = Collections.min(taken, Comparator.comparingLong(one -> one.errorAt(now)));
+      if (i == CLOCK_PROBES || best.errorAt(now) < SMALL_ERROR_NANOS) {
+        return best;
+      }
+      Clock.sleepUntil(Clock.now() + ThreadLocalRandom.current().nextLong(MAX_PROBE_GAP_NANOS));
     }
-    return best;
   }
 
   private Probe probe() {
@@ -157,7 +212,7 @@ public final class Member implements Team {
     long sent = System.nanoTime();
     long theirs = Long.parseLong(ask(question).text());
     long error = (System.nanoTime() - sent) / 2;
-    return new Probe(theirs - Clock.fromNanoTime(sent + error), error);
+    return new Probe(theirs, sent + error, error);
   }
 
   private Message ask(Message question) {

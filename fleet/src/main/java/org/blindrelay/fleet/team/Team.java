@@ -1,6 +1,7 @@
 package org.blindrelay.fleet.team;
 
 import java.util.List;
+import java.util.Map;
 
 /**
  * The workers of one run, as one of them sees the others. Every worker posts once on each topic.
@@ -18,11 +19,20 @@ public interface Team extends AutoCloseable {
   /** Waits until every worker has posted on the topic, and returns what they posted. */
   <T> List<T> collect(String topic, Class<T> type);
 
+  /** Posts something for each of several keys, for those who need only a few of them. */
+  void postByKey(String topic, Map<Integer, ?> values);
+
+  /** Waits until every worker has posted by key on the topic, and returns what has these keys. */
+  <T> List<T> collect(String topic, List<Integer> keys, Class<T> type);
+
   /** Waits until every worker has come this far. */
   void meet(String topic);
 
   /** Time that news needs to reach all workers. */
   long lagNanos();
+
+  /** How long before time 0 it is agreed. The servers idle meanwhile. */
+  long noticeNanos();
 
   /** Sets this worker's clock to the team's. Call it before noting any time that counts. */
   void alignClock();

@@ -1,10 +1,11 @@
 package org.blindrelay.fleet.team;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
-import java.io.OutputStream;
 import java.io.PrintStream;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -12,6 +13,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.blindrelay.fleet.host.Progress;
@@ -27,14 +29,29 @@ class HubTest {
   private static final InetAddress LOOPBACK = InetAddress.getLoopbackAddress();
 
   @TempDir Path dir;
-  private final Progress silent = new Progress(new PrintStream(OutputStream.nullOutputStream()));
-  private final Hub hub = new Hub(new InetSocketAddress(LOOPBACK, 0), Hash.ZERO, 2, silent);
+  private final CompletableFuture<Boolean> noticedLoss = new CompletableFuture<>();
+  private final Progress log =
+      new Progress(
+          new PrintStream(
+              new ByteArrayOutputStream() {
+                @Override
+                public void flush() {
+                  if (toString(UTF_8).contains("start it again")) {
+                    noticedLoss.complete(true);
+                  }
+                }
+              },
+              true,
+              UTF_8));
+  private final Hub hub = new Hub(new InetSocketAddress(LOOPBACK, 0), Hash.ZERO, 2, log);
   private final AtomicInteger joined = new AtomicInteger();
   private CompletableFuture<List<Path>> records;
 
   @BeforeEach
   void serve() {
-    records = CompletableFuture.supplyAsync(() -> hub.serve(dir), task -> new Thread(task).start());
+    records =
+        CompletableFuture.supplyAsync(
+            () -> hub.serve(dir, names -> ""), task -> new Thread(task).start());
   }
 
   @AfterEach
@@ -68,6 +85,41 @@ class HubTest {
       assertThatThrownBy(() -> waiting.meet("ready")).hasMessageContaining("stopped before");
     }
     assertThatThrownBy(records::join).hasMessageContaining("stopped before");
+  }
+
+  @Test
+  void theOthersGoOnWithoutAWorkerThatHadNoServers() {
+    try (Member waiting = join(Hash.ZERO)) {
+      join("ships", Standing.DISPENSABLE).close();
+      waiting.post("numbers", 1L);
+      assertThat(waiting.collect("numbers", Long.class)).containsExactly(1L);
+    }
+  }
+
+  @Test
+  void aWorkerLostBeforeAllHaveJoinedCanBeStartedAgain() {
+    try (Member lost = join("first", Standing.FINAL)) {
+      lost.post("numbers", 1L);
+    }
+    noticedLoss.join();
+    try (Member other = join("second", Standing.FINAL);
+        Member again = join("first", Standing.FINAL)) {
+      other.post("numbers", 2L);
+      other.clockDoubtNanos(); // The hub has the post once it has answered this.
+      again.post("numbers", 3L);
+      assertThat(other.collect("numbers", Long.class)).containsExactlyInAnyOrder(2L, 3L);
+    }
+  }
+
+  @Test
+  void aWorkerCollectsOnlyTheKeysThatItNames() {
+    try (Member first = join(Hash.ZERO);
+        Member second = join(Hash.ZERO)) {
+      first.postByKey("words", Map.of(1, "a b\nc", 2, "d"));
+      second.postByKey("words", Map.of(1, "e", 11, "f"));
+      assertThat(first.collect("words", List.of(1, 3), String.class))
+          .containsExactlyInAnyOrder("a b\nc", "e");
+    }
   }
 
   @Test

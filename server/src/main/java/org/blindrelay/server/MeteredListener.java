@@ -1,0 +1,41 @@
+package org.blindrelay.server;
+
+import org.blindrelay.format.Hash;
+import org.blindrelay.reconcile.Link;
+import org.blindrelay.replica.Measure;
+import org.blindrelay.replica.Node;
+import org.blindrelay.wire.Frame;
+
+/** Counts one link, and what arrives over it. */
+final class MeteredListener implements Link.Listener {
+  private final Node.Events events;
+  private final Measure links;
+  private final Link.Listener listener;
+  private long countedBytes;
+
+  MeteredListener(Node.Events events, Measure links, Link.Listener listener) {
+    this.events = events;
+    this.links = links;
+    this.listener = listener;
+  }
+
+  @Override
+  public void opened(Link link, Hash tlsPin) {
+    events.measured(links, 1);
+    listener.opened(link, tlsPin);
+  }
+
+  @Override
+  public void received(Link link, Frame frame) {
+    long bytes = link.bytesReceived();
+    events.measured(Measure.FRAMES_RECEIVED, 1);
+    events.measured(Measure.BYTES_RECEIVED, bytes - countedBytes);
+    countedBytes = bytes;
+    listener.received(link, frame);
+  }
+
+  @Override
+  public void closed(Link link, String reason) {
+    listener.closed(link, reason);
+  }
+}
