@@ -235,7 +235,9 @@ public final class Holdings {
 
   /** Devices do not relay caches, so what needed one might never be acked, nor work built on it. */
   private static void requireNoCache(SpaceStore space, List<Hash> needs) {
-    FormatException.check(needs.stream().noneMatch(space::isCache), "an item needs a snapshot");
+    for (Hash need : needs) {
+      FormatException.check(!space.isCache(need), "an item needs a snapshot");
+    }
   }
 
   public List<Hash> missingNeeds(Item item) {

@@ -145,14 +145,21 @@ public final class Responder {
   /** Sends the tail along if all of it fits, since only that saves the reader a round trip. */
   private static void inline(
       Listing.Builder listing, SpaceStore space, List<LogEntry> tail, Set<Long> held, int budget) {
-    List<LogEntry> wanted = new ArrayList<>(tail);
-    wanted.removeIf(entry -> held.contains(entry.id().longAt(0)));
-    if (wanted.stream().mapToLong(Shipment::weight).sum() <= budget) {
-      for (LogEntry entry : wanted) {
-        byte[] body = entry.partCount() == 0 ? space.body(entry.position()) : null;
-        if (body != null) {
-          listing.addItems(Wire.bytes(body));
-        }
+    List<LogEntry> wanted = new ArrayList<>();
+    long weight = 0;
+    for (LogEntry entry : tail) {
+      if (held.isEmpty() || !held.contains(entry.id().longAt(0))) {
+        wanted.add(entry);
+        weight += Shipment.weight(entry);
+      }
+      if (weight > budget) {
+        return;
+      }
+    }
+    for (LogEntry entry : wanted) {
+      byte[] body = entry.partCount() == 0 ? space.bodyToSend(entry.position()) : null;
+      if (body != null) {
+        listing.addItems(Wire.bytes(body));
       }
     }
   }

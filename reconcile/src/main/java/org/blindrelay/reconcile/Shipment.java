@@ -77,10 +77,10 @@ final class Shipment {
         || (request.getRecheck() && holdings.recheckedItem(space.id(), position) == null)) {
       return null;
     }
-    byte[] encoded = space.body(position);
+    byte[] encoded = space.bodyToSend(position);
     if (encoded != null && request.getWithParts()) {
       for (Hash part : ridingParts(encoded)) {
-        byte[] body = space.part(part);
+        byte[] body = space.partToSend(part);
         if (body != null) {
           makeRoom(body.length);
           frame.addParts(Wire.bytes(body));
@@ -102,7 +102,7 @@ final class Shipment {
   }
 
   private byte @Nullable [] part(Hash id) {
-    byte[] body = space.part(id);
+    byte[] body = request.getRecheck() ? space.part(id) : space.partToSend(id);
     if (body != null && request.getRecheck() && !Part.isEncodingOf(id, body)) {
       space.markPartDamaged(id);
       return null;

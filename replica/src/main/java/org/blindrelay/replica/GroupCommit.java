@@ -6,6 +6,7 @@ import org.blindrelay.reconcile.Loop;
 import org.blindrelay.store.Batch;
 import org.blindrelay.store.Engine;
 import org.blindrelay.store.ForwardingEngine;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A shard's view of the disk. Writes go through at once, and every reply made after one waits for
@@ -13,12 +14,22 @@ import org.blindrelay.store.ForwardingEngine;
  * requests that have already arrived, and they share it.
  */
 final class GroupCommit extends ForwardingEngine {
+  /** With eight shards, an eighth of the heap at most. */
+  private static final long BODY_CACHE_BYTES =
+      Math.min(48L << 20, Runtime.getRuntime().maxMemory() / 64);
+
+  private final RecentRows rows;
   private final Loop loop;
   private final Deque<Runnable> waiting = new ArrayDeque<>();
   private boolean dirty;
 
   GroupCommit(Engine engine, Loop loop) {
-    super(new RecentRows(engine));
+    this(new RecentRows(engine, BODY_CACHE_BYTES), loop);
+  }
+
+  private GroupCommit(RecentRows rows, Loop loop) {
+    super(rows);
+    this.rows = rows;
     this.loop = loop;
   }
 
@@ -29,6 +40,11 @@ final class GroupCommit extends ForwardingEngine {
     } else {
       task.run();
     }
+  }
+
+  @Override
+  public byte @Nullable [] bodyToSend(byte[] key) {
+    return rows.bodyToSend(key);
   }
 
   @Override

@@ -9,6 +9,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Remembers small index rows that were lately read or written, and that a row was absent. A crew
  * uploads, offers and reads the same few items within seconds, and most lookups are of those.
+ * Bodies are remembered only for {@link #bodyToSend}, so the scrub and a recheck always read the
+ * disk.
  *
  * <p>Each key has one slot, which it takes from whatever was there. Not thread-safe, and no row
  * that is read through it may be written around it: a shard's partitions are its alone.
@@ -19,17 +21,20 @@ final class RecentRows extends ForwardingEngine {
 
   private final byte[][] keys = new byte[1 << SLOT_BITS][];
   private final byte[][] values = new byte[1 << SLOT_BITS][];
+  private final RecentBodies bodies;
 
-  RecentRows(Engine engine) {
+  RecentRows(Engine engine, long bodyBytes) {
     super(engine);
+    this.bodies = new RecentBodies(bodyBytes);
   }
 
   @Override
   public byte @Nullable [] get(Table table, byte[] key) {
     if (table != Table.INDEX) {
+      bodies.forget(key); // Whatever this read finds, later ones must not contradict it.
       return super.get(table, key);
     }
-    int slot = slot(key);
+    int slot = slot(key, SLOT_BITS);
     if (Arrays.equals(keys[slot], key)) {
       return values[slot];
     }
@@ -39,11 +44,30 @@ final class RecentRows extends ForwardingEngine {
   }
 
   @Override
+  public byte @Nullable [] bodyToSend(byte[] key) {
+    byte[] body = bodies.get(key);
+    if (body == null) {
+      body = getUnlessDamaged(Table.BODIES, key);
+      if (body != null) {
+        bodies.put(key, body);
+      }
+    }
+    return body;
+  }
+
+  @Override
   public void write(Batch batch) {
     super.write(batch);
     for (Batch.Write write : batch.writes()) {
-      if (write.table() == Table.INDEX) {
-        remember(slot(write.key()), write.key(), write.value());
+      if (write.table() != Table.INDEX) {
+        bodies.forget(write.key());
+        continue;
+      }
+      int slot = slot(write.key(), SLOT_BITS);
+      byte[] value = write.value();
+      // Most rows are empty ones that only scans read, and would crowd out the others.
+      if (value == null || value.length > 0 || Arrays.equals(keys[slot], write.key())) {
+        remember(slot, write.key(), value);
       }
     }
   }
@@ -55,7 +79,7 @@ final class RecentRows extends ForwardingEngine {
     values[slot] = fits ? value : null;
   }
 
-  private static int slot(byte[] key) {
-    return (Arrays.hashCode(key) * 0x9e3779b9) >>> (Integer.SIZE - SLOT_BITS);
+  static int slot(byte[] key, int bits) {
+    return (Arrays.hashCode(key) * 0x9e3779b9) >>> (Integer.SIZE - bits);
   }
 }

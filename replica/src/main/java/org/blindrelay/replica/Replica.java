@@ -59,7 +59,7 @@ final class Replica {
     this.process = process;
     this.quorums = quorums;
     this.slot = quorums.members().indexOf(config.self());
-    Store store = new Store(shard.disk, partition);
+    Store store = new Store(shard.disk, partition, shard.tails);
     this.holdings = new Holdings(store, config.organization(), shard.host.verifier());
     this.scrub = new Scrub(holdings, shard.host.events());
     List<Integer> peers = quorums.peersOf(slot);

@@ -18,6 +18,7 @@ import org.blindrelay.replica.scrub.Scrub;
 import org.blindrelay.replica.scrub.ScrubPolicy;
 import org.blindrelay.replica.scrub.Scrubber;
 import org.blindrelay.store.Engine;
+import org.blindrelay.store.LogTails;
 import org.blindrelay.store.StoreException;
 import org.blindrelay.wire.Frame;
 import org.blindrelay.wire.NodeStatus;
@@ -26,6 +27,7 @@ import org.blindrelay.wire.Refusal;
 /** One loop, and the replicas that run on it. They share its fsyncs, leases and background work. */
 final class Shard {
   private static final int BUSY_RETRY_MILLIS = 500;
+  private static final int LOG_TAIL_BYTES = 8 * 1024 * 1024;
 
   /**
    * What all of a node's shards share.
@@ -43,6 +45,7 @@ final class Shard {
   final Host host;
   final Loop loop;
   final GroupCommit disk;
+  final LogTails tails = new LogTails(LOG_TAIL_BYTES);
   final Leases leases;
   final Watchers watchers;
   final Calls calls = new Calls();

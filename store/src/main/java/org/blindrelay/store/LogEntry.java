@@ -1,6 +1,9 @@
 package org.blindrelay.store;
 
+import org.blindrelay.format.Decoder;
+import org.blindrelay.format.Encoder;
 import org.blindrelay.format.Hash;
+import org.blindrelay.format.Item;
 
 /**
  * One arrival.
@@ -10,7 +13,22 @@ import org.blindrelay.format.Hash;
  * @param partCount how many parts the item names
  */
 public record LogEntry(Hash id, Cursor after, int bytes, int partCount) {
+  static final int MAX_ENCODED_BYTES = 2 * Hash.BYTES + 2 * 3;
+
   public long position() {
     return after.position();
+  }
+
+  /** Leaves out the position, which is in the row's key. */
+  byte[] encode() {
+    return new Encoder().id(id).id(after.hash()).varint(bytes).varint(partCount).toBytes();
+  }
+
+  static LogEntry decode(long position, Decoder in) {
+    return new LogEntry(
+        in.hash(),
+        new Cursor(position, in.hash()),
+        in.varint(Item.MAX_BYTES),
+        in.varint(Item.MAX_BYTES));
   }
 }

@@ -5,6 +5,7 @@ import static org.blindrelay.store.Engine.Table.INDEX;
 import static org.blindrelay.store.Store.POSITION_BYTES;
 
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import org.blindrelay.format.Decoder;
 import org.blindrelay.format.Encoder;
@@ -24,10 +25,16 @@ import org.jspecify.annotations.Nullable;
  */
 public final class SpaceStore {
   private static final byte[] EMPTY = {};
+  private static final int CACHE_FILTER_BITS = 2048;
 
   private final Store store;
   private final Engine engine;
   private final Hash id;
+  private final LogTails tails;
+  private final LogTail tail = new LogTail();
+
+  /** Has a bit set for each item that is only a cache. Null until it is first needed. */
+  private @Nullable BitSet cacheFilter;
 
   /** Stands for the space in keys. Zero until something is written. */
   private int number;
@@ -36,10 +43,11 @@ public final class SpaceStore {
   private long feedPosition;
   private boolean grewSinceTidy;
 
-  SpaceStore(Store store, Hash id) {
+  SpaceStore(Store store, Hash id, LogTails tails) {
     this.store = store;
     this.engine = store.engine();
     this.id = id;
+    this.tails = tails;
     byte[] head = engine.get(INDEX, headKey());
     if (head != null) {
       Decoder in = new Decoder(head);
@@ -69,26 +77,57 @@ public final class SpaceStore {
   /** The entries after a position. */
   public List<LogEntry> log(long after, int limit) {
     List<LogEntry> entries = new ArrayList<>();
-    if (after < end.position() && limit > 0) {
-      engine.scan(
-          INDEX,
-          logKey(after + 1),
-          logKey(end.position() + 1),
-          (key, value) -> {
-            entries.add(decodeEntry(after + 1 + entries.size(), value));
-            return entries.size() < limit;
-          });
+    if (after >= end.position() || limit <= 0) {
+      return entries;
+    }
+    long last = after + Math.min(limit, end.position() - after);
+    if (last == end.position()) {
+      extendTail(after);
+    }
+    if (isInTail(after + 1)) {
+      for (long position = after + 1; position <= last; position++) {
+        entries.add(entry(position));
+      }
+    } else {
+      for (byte[] row : logRows(after, last)) {
+        entries.add(LogEntry.decode(after + 1 + entries.size(), new Decoder(row)));
+      }
     }
     return entries;
   }
 
+  private List<byte[]> logRows(long after, long last) {
+    List<byte[]> rows = new ArrayList<>();
+    engine.scan(INDEX, logKey(after + 1), logKey(last + 1), (key, value) -> rows.add(value));
+    return rows;
+  }
+
+  /** Keeps all that follows a position in memory, if there is room. */
+  private void extendTail(long after) {
+    if (tails.hasMemory() && end.position() - after <= LogTail.MAX_ENTRIES) {
+      long last = end.position() - tail.count();
+      List<byte[]> rows = after < last ? logRows(after, last) : List.of();
+      if (rows.size() == last - after) {
+        tail.prepend(rows);
+      }
+      tails.used(tail);
+    }
+  }
+
+  private boolean isInTail(long position) {
+    return position <= end.position() && position > end.position() - tail.count();
+  }
+
   /** The entry at a position from 1 to the end. */
   public LogEntry entry(long position) {
+    if (isInTail(position)) {
+      return tail.entry((int) (end.position() - position), position);
+    }
     byte[] value = engine.get(INDEX, logKey(position));
     if (value == null) {
       throw new StoreException("the log of space " + id.brief() + " lacks entry " + position);
     }
-    return decodeEntry(position, value);
+    return LogEntry.decode(position, new Decoder(value));
   }
 
   /** The positions, after the given one, of the items with a topic. */
@@ -147,7 +186,32 @@ public final class SpaceStore {
 
   /** Whether an item is known, and only a cache. */
   public boolean isCache(Hash item) {
-    return engine.get(INDEX, key(Row.CACHE, item)) != null;
+    if (cacheFilter == null) {
+      cacheFilter = readCacheFilter();
+    }
+    return cacheFilter.get(cacheBit(item)) && engine.get(INDEX, key(Row.CACHE, item)) != null;
+  }
+
+  /** Gives up on a space with so many caches that the filter would pass most ids anyway. */
+  private BitSet readCacheFilter() {
+    BitSet filter = new BitSet();
+    byte[] prefix = key(Row.CACHE).toBytes();
+    int[] left = {CACHE_FILTER_BITS / 2};
+    engine.scan(
+        INDEX,
+        prefix,
+        (key, value) -> {
+          filter.set(cacheBit(Store.rest(key, prefix).hash()));
+          return --left[0] > 0;
+        });
+    if (left[0] == 0) {
+      filter.set(0, CACHE_FILTER_BITS);
+    }
+    return filter;
+  }
+
+  private static int cacheBit(Hash item) {
+    return item.hashCode() & (CACHE_FILTER_BITS - 1);
   }
 
   /** An item's bytes, or null if it is unknown or damaged. */
@@ -158,7 +222,15 @@ public final class SpaceStore {
 
   /** The bytes at a position from 1 to the end, or null after marking them damaged. */
   public byte @Nullable [] body(long position) {
-    byte[] body = read(logKey(position));
+    return orMarkDamaged(read(logKey(position)), position);
+  }
+
+  /** As {@link #body(long)}, for a reader that verifies it. It may not have come from the disk. */
+  public byte @Nullable [] bodyToSend(long position) {
+    return orMarkDamaged(engine.bodyToSend(logKey(position)), position);
+  }
+
+  private byte @Nullable [] orMarkDamaged(byte @Nullable [] body, long position) {
     if (body == null) {
       markDamaged(entry(position).id());
     }
@@ -173,15 +245,19 @@ public final class SpaceStore {
       position = append(batch, item.id(), item.encoded().length, item.parts().size());
     } else {
       // One that was given its place while missing had no size, and seemed to have no parts.
-      Hash running = entry(position).after().hash();
-      byte[] entry = encodeEntry(item.id(), running, item.encoded().length, item.parts().size());
-      batch.put(INDEX, logKey(position), entry);
+      Cursor after = entry(position).after();
+      LogEntry entry = new LogEntry(item.id(), after, item.encoded().length, item.parts().size());
+      batch.put(INDEX, logKey(position), entry.encode());
+      tail.clear();
     }
     for (Topic topic : item.topics()) {
       batch.put(INDEX, topicKey(topic, position), EMPTY);
     }
     if (item.isCache()) {
       batch.put(INDEX, key(Row.CACHE, item.id()), EMPTY);
+      if (cacheFilter != null) {
+        cacheFilter.set(cacheBit(item.id()));
+      }
     }
     putIdRow(batch, item.id(), position << 1);
     writeSound(batch.put(BODIES, logKey(position), item.encoded()), item.id(), mends);
@@ -210,7 +286,15 @@ public final class SpaceStore {
 
   /** A part's bytes, or null if it is unknown, or after marking it damaged. */
   public byte @Nullable [] part(Hash part) {
-    byte[] body = number == 0 ? null : read(key(Row.PART, part));
+    return orMarkDamaged(number == 0 ? null : read(key(Row.PART, part)), part);
+  }
+
+  /** As {@link #part}, for a reader that verifies it. It may not have come from the disk. */
+  public byte @Nullable [] partToSend(Hash part) {
+    return orMarkDamaged(number == 0 ? null : engine.bodyToSend(key(Row.PART, part)), part);
+  }
+
+  private byte @Nullable [] orMarkDamaged(byte @Nullable [] body, Hash part) {
     if (body == null && holdsPart(part)) {
       markPartDamaged(part);
     }
@@ -292,22 +376,13 @@ public final class SpaceStore {
     end = end.then(item);
     feedPosition = store.advanceFeed(batch, id, feedPosition);
     grewSinceTidy = true;
-    byte[] entry = encodeEntry(item, end.hash(), bytes, partCount);
+    byte[] entry = new LogEntry(item, end, bytes, partCount).encode();
+    if (tails.hasMemory()) {
+      tail.append(entry);
+      tails.used(tail);
+    }
     putHead(batch.put(INDEX, logKey(end.position()), entry));
     return end.position();
-  }
-
-  private static byte[] encodeEntry(Hash item, Hash running, int bytes, int partCount) {
-    return new Encoder().id(item).id(running).varint(bytes).varint(partCount).toBytes();
-  }
-
-  private static LogEntry decodeEntry(long position, byte[] value) {
-    Decoder in = new Decoder(value);
-    return new LogEntry(
-        in.hash(),
-        new Cursor(position, in.hash()),
-        in.varint(Item.MAX_BYTES),
-        in.varint(Item.MAX_BYTES));
   }
 
   private Batch numbered(Batch batch) {
@@ -325,6 +400,10 @@ public final class SpaceStore {
 
   /** Twice the item's position, plus one if it is damaged. Zero if it is unknown. */
   private long idRow(Hash item) {
+    int back = tail.find(item);
+    if (back >= 0 && store.damageCount() == 0) {
+      return (end.position() - back) << 1;
+    }
     byte[] row = end.position() == 0 ? null : engine.get(INDEX, key(Row.ID, item));
     return row == null ? 0 : new Decoder(row).varint();
   }

@@ -34,6 +34,7 @@ public final class Store {
 
   private final Engine engine;
   private final int namespace;
+  private final LogTails tails;
   private final Map<Hash, SpaceStore> cache = new LinkedHashMap<>(16, 0.75f, true);
   private int spaceCount;
   private long feedEnd;
@@ -46,7 +47,13 @@ public final class Store {
 
   /** Stores with different namespaces, from 0 to 65,535, can share an engine. */
   public Store(Engine engine, int namespace) {
+    this(engine, namespace, new LogTails(0));
+  }
+
+  /** A store that keeps the ends of its busy logs in that memory. */
+  public Store(Engine engine, int namespace, LogTails tails) {
     this.engine = engine;
+    this.tails = tails;
     this.namespace = namespace;
     reload();
   }
@@ -93,7 +100,7 @@ public final class Store {
 
   /** Returns a space, empty if unknown. Do not keep it across {@link #tidy} or {@link #reload}. */
   public SpaceStore space(Hash id) {
-    return cache.computeIfAbsent(id, unused -> new SpaceStore(this, id));
+    return cache.computeIfAbsent(id, unused -> new SpaceStore(this, id, tails));
   }
 
   /** The ids of all spaces that hold anything. */

@@ -53,6 +53,42 @@ class StoreTest {
   }
 
   @Test
+  void aStoreThatKeepsTailsAnswersAsOneThatKeepsNone() {
+    List<Item> items = items(3000);
+    for (int memory : new int[] {100, 30_000, 1_000_000}) {
+      Store keeping = new Store(new MemoryEngine(), 0, new LogTails(memory));
+      Store plain = new Store(new MemoryEngine(), 0);
+      Random random = new Random(memory);
+      for (int i = 0; i < 12_000; i++) {
+        Hash id = hash(random.nextInt(4) == 0 ? 1 : 0);
+        SpaceStore actual = keeping.space(id);
+        SpaceStore expected = plain.space(id);
+        Item item = items.get(random.nextInt(1 + i / 4));
+        assertThat(actual.position(item.id())).isEqualTo(expected.position(item.id()));
+        assertThat(actual.holds(item.id())).isEqualTo(expected.holds(item.id()));
+        if (random.nextInt(500) == 0) {
+          actual.markDamaged(item.id());
+          expected.markDamaged(item.id());
+          assertThat(actual.holds(item.id())).isFalse();
+        }
+        if (!expected.holds(item.id())) {
+          actual.add(item, new Batch());
+          expected.add(item, new Batch());
+        }
+        long end = expected.end().position();
+        long after = Math.max(0, end - random.nextInt(random.nextInt(50) == 0 ? 1500 : 30));
+        int limit = random.nextBoolean() ? Integer.MAX_VALUE : random.nextInt(20);
+        assertThat(actual.log(after, limit)).isEqualTo(expected.log(after, limit));
+        long position = 1L + random.nextInt((int) end);
+        assertThat(actual.entry(position)).isEqualTo(expected.entry(position));
+        if (random.nextInt(3000) == 0) {
+          keeping.reload();
+        }
+      }
+    }
+  }
+
+  @Test
   void aCursorFromALostHistoryDoesNotPass() {
     List<Item> items = items(3);
     add(SPACE, items.get(0));

@@ -25,11 +25,15 @@ final class RocksSettings implements AutoCloseable {
   private static final long MEMTABLE_BYTES = 48L << 20;
   private static final int MAX_MEMTABLES = 3;
   private static final long BLOCK_CACHE_BYTES = 128L << 20;
+
+  /** Of the cache, what filters and indexes keep however many data blocks pass through. */
+  private static final double FILTER_SHARE = 0.7;
+
   private static final int MAX_OPEN_FILES = 1024;
   private static final long MIN_BLOB_BYTES = 128;
 
   private final Deque<AbstractNativeReference> owned = new ArrayDeque<>();
-  private final Cache cache = own(new LRUCache(BLOCK_CACHE_BYTES, 3));
+  private final Cache cache = own(new LRUCache(BLOCK_CACHE_BYTES, 3, false, FILTER_SHARE));
 
   DBOptions database() {
     return own(new DBOptions())
@@ -74,6 +78,7 @@ final class RocksSettings implements AutoCloseable {
             .setBlockCache(cache)
             .setFilterPolicy(own(new BloomFilter(10)))
             .setCacheIndexAndFilterBlocks(true)
+            .setCacheIndexAndFilterBlocksWithHighPriority(true)
             .setPinL0FilterAndIndexBlocksInCache(true);
     return own(new ColumnFamilyOptions())
         .setTableFormatConfig(tables)
