@@ -84,7 +84,7 @@ final class BundleCodec {
     List<Change> changes = new ArrayList<>();
     Set<Topic> seen = new HashSet<>();
     List<List<Hash>> latest = new ArrayList<>();
-    Encoder scratch = new Encoder();
+    Scratch scratch = new Scratch();
     byte[] nextNonce = null;
     for (int i = 0; i < header.changeCount(); i++) {
       int lead = in.varint(Integer.MAX_VALUE);

@@ -26,7 +26,7 @@ public final class Change {
       List<Hash> dependencies,
       byte[] nonce,
       byte[] ciphertext) {
-    this(context, document, dependencies, nonce, ciphertext, new Encoder(256 + ciphertext.length));
+    this(context, document, dependencies, nonce, ciphertext, new Scratch(256 + ciphertext.length));
   }
 
   /** Hashes in a buffer that a whole bundle's changes can share. */
@@ -36,7 +36,7 @@ public final class Change {
       List<Hash> dependencies,
       byte[] nonce,
       byte[] ciphertext,
-      Encoder scratch) {
+      Scratch scratch) {
     check(!document.equals(Topic.ACCESS), "a change names a reserved document id");
     check(dependencies.size() <= MAX_DEPENDENCIES, "a change has more than 64 dependencies");
     for (int i = 1; i < dependencies.size(); i++) {
@@ -51,11 +51,8 @@ public final class Change {
     this.dependencies = dependencies;
     this.nonce = nonce;
     this.ciphertext = ciphertext;
-    this.id =
-        header(scratch.truncate(0), context, document, dependencies)
-            .raw(nonce)
-            .raw(ciphertext)
-            .hash();
+    header(scratch.begin(), context, document, dependencies).raw(nonce).raw(ciphertext);
+    this.id = scratch.hash();
   }
 
   /** The bytes that a change's encryption must authenticate. */
@@ -66,7 +63,12 @@ public final class Change {
 
   private static Encoder header(
       Encoder out, ChangeContext context, Topic document, List<Hash> dependencies) {
-    return out.u8(Domain.CHANGE.tag).id(context.digest()).id(document).ids(dependencies);
+    int count = dependencies.size();
+    out.u8(Domain.CHANGE.tag).id(context.digest()).id(document).varint(count);
+    for (int i = 0; i < count; i++) { // An iterator here is a tenth of parsing a bundle.
+      out.id(dependencies.get(i));
+    }
+    return out;
   }
 
   public Hash id() {

@@ -38,7 +38,7 @@ final class ChangeTree {
     FormatException.check(index < count, "a change's place is outside its bundle");
     Hash hash = leaf;
     int used = 0;
-    Encoder scratch = new Encoder();
+    Scratch scratch = new Scratch();
     for (int at = index, size = count; size > 1; at /= 2, size = (size + 1) / 2) {
       if ((at ^ 1) < size) {
         FormatException.check(used < path.size(), "a Merkle path is too short");
@@ -60,14 +60,15 @@ final class ChangeTree {
 
   private static Hash[] parents(Hash[] level) {
     Hash[] parents = new Hash[(level.length + 1) / 2];
-    Encoder scratch = new Encoder();
+    Scratch scratch = new Scratch();
     for (int i = 0; i < level.length; i += 2) {
       parents[i / 2] = i + 1 < level.length ? join(scratch, level[i], level[i + 1]) : level[i];
     }
     return parents;
   }
 
-  private static Hash join(Encoder scratch, Hash left, Hash right) {
-    return scratch.truncate(0).u8(Domain.CHANGE_TREE.tag).id(left).id(right).hash();
+  private static Hash join(Scratch scratch, Hash left, Hash right) {
+    scratch.begin().u8(Domain.CHANGE_TREE.tag).id(left).id(right);
+    return scratch.hash();
   }
 }

@@ -2,6 +2,7 @@ package org.blindrelay.format;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.security.MessageDigest;
 import java.util.Arrays;
 import java.util.Collection;
 
@@ -94,7 +95,12 @@ public final class Encoder {
 
   /** Returns the SHA-256 of the bytes so far. Start them with {@link Domain#begin}. */
   public Hash hash() {
-    return Hash.of(buffer, size);
+    return hash(Hash.threadDigest());
+  }
+
+  /** For a caller that hashes many short values, and so looks up its thread's digest once. */
+  Hash hash(MessageDigest digest) {
+    return Hash.of(digest, buffer, size);
   }
 
   private void reserve(int more) {

@@ -26,13 +26,17 @@ public final class Hash extends FixedBytes<Hash> {
 
   /** Hashes a large value without copying it. */
   static Hash of(Domain domain, byte[] value) {
-    SHA256.get().update((byte) domain.tag);
-    return of(value, value.length);
+    MessageDigest digest = threadDigest();
+    digest.update((byte) domain.tag);
+    return of(digest, value, value.length);
+  }
+
+  static MessageDigest threadDigest() {
+    return SHA256.get();
   }
 
   /** Hashes what the encoder holds, which must start with a {@link Domain}. */
-  static Hash of(byte[] buffer, int length) {
-    MessageDigest digest = SHA256.get();
+  static Hash of(MessageDigest digest, byte[] buffer, int length) {
     digest.update(buffer, 0, length);
     return new Hash(digest.digest());
   }
