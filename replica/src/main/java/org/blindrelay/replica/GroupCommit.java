@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * requests that have already arrived, and they share it.
  */
 final class GroupCommit extends ForwardingEngine {
-  /** With eight shards, an eighth of the heap at most. */
+  /** With eight shards, at most an eighth of what the JVM allows outside its heap. */
   private static final long BODY_CACHE_BYTES =
       Math.min(48L << 20, Runtime.getRuntime().maxMemory() / 64);
 

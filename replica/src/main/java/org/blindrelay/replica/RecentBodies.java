@@ -1,5 +1,6 @@
 package org.blindrelay.replica;
 
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import org.blindrelay.format.Decoder;
 import org.blindrelay.format.Encoder;
@@ -7,7 +8,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Copies of the bodies that were lately sent to a reader, whose shipmates will ask for them next.
- * They are written round a ring of bytes, over the oldest, so they make no work for the collector.
+ * They are written round a ring outside the heap, over the oldest, so they make no work for the
+ * collector.
  *
  * <p>Each key has one slot, which it takes from whatever was there. Not thread-safe.
  */
@@ -17,7 +19,7 @@ final class RecentBodies {
   private static final int LENGTH_BYTES = 4;
 
   /** The ring, whose slabs are made when it first reaches them. */
-  private final byte[][] slabs;
+  private final ByteBuffer[] slabs;
 
   private final long capacity;
 
@@ -27,7 +29,7 @@ final class RecentBodies {
   private long written = 1;
 
   RecentBodies(long maxBytes) {
-    this.slabs = new byte[(int) (maxBytes / SLAB_BYTES)][];
+    this.slabs = new ByteBuffer[(int) (maxBytes / SLAB_BYTES)];
     this.capacity = (long) slabs.length * SLAB_BYTES;
   }
 
@@ -65,7 +67,7 @@ final class RecentBodies {
     for (int done = 0; done < bytes.length; ) {
       int offset = (int) (written % SLAB_BYTES);
       int length = Math.min(bytes.length - done, SLAB_BYTES - offset);
-      System.arraycopy(bytes, done, slab(written), offset, length);
+      slab(written).put(offset, bytes, done, length);
       done += length;
       written += length;
     }
@@ -76,16 +78,16 @@ final class RecentBodies {
     for (int done = 0; done < size; ) {
       int offset = (int) ((start + done) % SLAB_BYTES);
       int length = Math.min(size - done, SLAB_BYTES - offset);
-      System.arraycopy(slab(start + done), offset, bytes, done, length);
+      slab(start + done).get(offset, bytes, done, length);
       done += length;
     }
     return bytes;
   }
 
-  private byte[] slab(long place) {
+  private ByteBuffer slab(long place) {
     int index = (int) (place / SLAB_BYTES % slabs.length);
     if (slabs[index] == null) {
-      slabs[index] = new byte[SLAB_BYTES];
+      slabs[index] = ByteBuffer.allocateDirect(SLAB_BYTES);
     }
     return slabs[index];
   }
