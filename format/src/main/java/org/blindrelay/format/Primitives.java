@@ -19,17 +19,23 @@ public final class Primitives {
   /** What precedes the seed in an Ed25519 key's PKCS #8 encoding, by RFC 8410. */
   private static final String KEY_PREFIX = "302e020100300506032b657004220420";
 
+  private static volatile @Nullable Provider hashing;
   private static volatile @Nullable Provider provider;
 
   private Primitives() {}
 
-  /** Takes SHA-256 and Ed25519 signing from this provider, in threads that have yet to use them. */
-  public static void use(Provider faster) {
+  /** Takes SHA-256 from this provider, in threads that have yet to hash. */
+  public static void hashWith(Provider faster) {
+    hashing = faster;
+  }
+
+  /** Takes Ed25519 signing from this provider, in threads that have yet to sign. */
+  public static void signWith(Provider faster) {
     provider = faster;
   }
 
   static MessageDigest sha256() {
-    Provider chosen = provider;
+    Provider chosen = hashing;
     try {
       return chosen == null
           ? MessageDigest.getInstance("SHA-256")

@@ -7,6 +7,9 @@ import org.conscrypt.Conscrypt;
 
 /** A node's TLS, hashing and signing. Being native, they are at full speed from the first call. */
 final class BoringSsl {
+  /** The JDK's SHA-256 is quicker for short values, but only under the optimizing compiler. */
+  private static final String JDK_SHA256_PROPERTY = "blindrelay.jdkSha256";
+
   private BoringSsl() {}
 
   /** Loads the library, and has this process hash and sign with it. */
@@ -20,7 +23,10 @@ final class BoringSsl {
           e);
     }
     Provider provider = Conscrypt.newProvider();
-    Primitives.use(provider);
+    Primitives.signWith(provider);
+    if (!Boolean.getBoolean(JDK_SHA256_PROPERTY)) {
+      Primitives.hashWith(provider);
+    }
     return provider;
   }
 }
