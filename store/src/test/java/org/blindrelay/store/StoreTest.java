@@ -3,6 +3,7 @@ package org.blindrelay.store;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
@@ -12,6 +13,8 @@ import org.blindrelay.format.Item;
 import org.blindrelay.format.Notice;
 import org.blindrelay.format.Part;
 import org.blindrelay.format.PublicKey;
+import org.blindrelay.format.Signer;
+import org.blindrelay.format.Statement;
 import org.blindrelay.format.Topic;
 import org.junit.jupiter.api.Test;
 
@@ -84,6 +87,27 @@ class StoreTest {
         if (random.nextInt(3000) == 0) {
           keeping.reload();
         }
+      }
+    }
+  }
+
+  @Test
+  void everySnapshotIsACacheAndNothingElseIsHoweverManyThereAre() {
+    Signer author = new Signer(new byte[Signer.SEED_BYTES]);
+    Topic topic = Topic.fromBytes(Arrays.copyOf(hash(0).toBytes(), Topic.BYTES));
+    List<Item> all = new ArrayList<>();
+    for (Item notice : items(1500)) {
+      Item snapshot =
+          Statement.snapshot(SPACE, author, topic, List.of(notice.id()), List.of(), new byte[0]);
+      for (Item item : List.of(notice, snapshot)) {
+        assertThat(store.space(SPACE).isCache(item.id())).isFalse();
+        add(SPACE, item);
+        assertThat(store.space(SPACE).isCache(item.id())).isEqualTo(item.isCache());
+        all.add(item);
+      }
+      if (all.size() % 1000 == 0) {
+        store.reload();
+        assertThat(all).allMatch(item -> store.space(SPACE).isCache(item.id()) == item.isCache());
       }
     }
   }
