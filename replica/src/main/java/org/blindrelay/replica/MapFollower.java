@@ -1,7 +1,12 @@
 package org.blindrelay.replica;
 
+import java.util.HashSet;
+import java.util.NavigableSet;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.blindrelay.format.ClusterMap;
 import org.blindrelay.format.FormatException;
 import org.blindrelay.format.MapCodec;
@@ -11,7 +16,8 @@ import org.blindrelay.wire.Frame;
 
 /**
  * Fetches newer maps from other nodes, so that a node depends on no authority to learn one. Every
- * frame between nodes names its sender's version. Nothing is sent while there is no sign of news.
+ * frame between nodes names its sender's version. Once a process has heard from a stranger, nothing
+ * is sent while there is no sign of news.
  */
 final class MapFollower {
   private static final int MIN_ASK_GAP_MILLIS = 100;
@@ -25,6 +31,8 @@ final class MapFollower {
   private long mayAskAt = Long.MIN_VALUE;
   private long mayAskAroundAt = Long.MIN_VALUE;
   private int lastAsked;
+  private int lastStranger;
+  private boolean heardStranger;
 
   MapFollower(
       Node.Config config,
@@ -39,6 +47,7 @@ final class MapFollower {
     this.adopted = adopted;
     this.loop = environment.gateway();
     this.lastAsked = config.self();
+    this.lastStranger = config.self();
   }
 
   /** Notes the version on a frame from a node. May be called from any thread. */
@@ -65,6 +74,41 @@ final class MapFollower {
         });
   }
 
+  /**
+   * Asks the next <em>stranger</em>, a node that shares no partition with this one, unless one has
+   * replied. Returns whether it asked. Peers that were all restored together agree on an old map,
+   * and if they have left the cluster since, nobody would ever tell them.
+   */
+  boolean askStranger() {
+    if (heardStranger) {
+      return false;
+    }
+    ClusterMap map = maps.current();
+    NavigableSet<Integer> strangers = strangers(map);
+    if (strangers.isEmpty()) {
+      return false;
+    }
+    Integer next = strangers.higher(lastStranger);
+    lastStranger = next == null ? strangers.first() : next;
+    ask(lastStranger, maps.newest().version());
+    return true;
+  }
+
+  /** A node that holds no partition vouches for nothing, and needs none. */
+  private NavigableSet<Integer> strangers(ClusterMap map) {
+    Set<Integer> circle = new HashSet<>();
+    map.partitions().stream()
+        .map(ClusterMap.Partition::members)
+        .filter(members -> members.contains(config.self()))
+        .forEach(circle::addAll);
+    NavigableSet<Integer> strangers = new TreeSet<>();
+    if (!circle.isEmpty()) {
+      IntStream.range(0, map.nodes().size()).filter(n -> !map.isGone(n)).forEach(strangers::add);
+      strangers.removeAll(circle);
+    }
+    return strangers;
+  }
+
   private void askNext(ClusterMap map) {
     for (int tried = 0; tried < map.nodes().size(); tried++) {
       lastAsked = (lastAsked + 1) % map.nodes().size();
@@ -81,6 +125,7 @@ final class MapFollower {
 
   /** Takes a node's reply. */
   void updated(int node, Frame frame) {
+    heardStranger = heardStranger || strangers(maps.current()).contains(node);
     if (frame.getMapVersion() > maps.newest().version()) {
       try {
         adopt(MapCodec.apply(maps.newest(), frame.getMapUpdate().toByteArray()));

@@ -82,6 +82,7 @@ final class Neighbours {
         () -> {
           started = true;
           seat(maps.current());
+          news.askStranger();
         });
   }
 
@@ -159,7 +160,7 @@ final class Neighbours {
     } else {
       scout.stop();
     }
-    if (!shards.isSettled() || cutOffChecks > 0) {
+    if (news.askStranger() || !shards.isSettled() || cutOffChecks > 0) {
       checkLater();
     }
   }

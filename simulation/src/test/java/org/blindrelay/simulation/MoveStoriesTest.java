@@ -140,6 +140,46 @@ class MoveStoriesTest {
   }
 
   @Test
+  void threeFormerReplicasThatAreRestoredTogetherLearnThatTheyHaveLeft() {
+    restoreFormerReplicas(() -> {});
+    await(() -> world.servers.subList(0, 3).stream().allMatch(this::knowsOrVotes));
+
+    assertThat(quay.upToDate(quay.anna).changesReceived()).isEqualTo(1);
+  }
+
+  @Test
+  void restoredFormerReplicasThatWereCutOffLearnItOnceTheyAreNot() {
+    String bystander = Server.host(3);
+    restoreFormerReplicas(
+        () -> quay.loses = (from, frame) -> from.program().host().equals(bystander));
+    quay.scheduler.sleep(60 * SECOND);
+    quay.loses = (from, frame) -> false;
+    quay.scheduler.sleep(10 * SECOND);
+
+    assertThat(quay.upToDate(quay.anna).changesReceived()).isEqualTo(1);
+  }
+
+  /** Their backups name one other node, with which they never shared a partition. */
+  private void restoreFormerReplicas(Runnable justBefore) {
+    addNode();
+    quay.scheduler.sleep(SECOND);
+    List<Server> founders = List.copyOf(world.servers.subList(0, 3));
+    var backups = founders.stream().map(server -> server.disk().backUp()).toList();
+    List.of(0, 1, 2).forEach(this::replace);
+    quay.edit(quay.ben, space, 1);
+    quay.upToDate(quay.ben);
+    List.of(0, 1, 2).forEach(node -> decide(edit -> edit.setState(node, ClusterMap.State.RETIRED)));
+    justBefore.run();
+    founders.forEach(one -> one.replaceDisk(backups.get(one.node()), quay.scheduler.now()));
+    quay.scheduler.sleep(SECOND / 10);
+  }
+
+  private boolean knowsOrVotes(Server server) {
+    return server.map().equals(world.map)
+        || List.of(new PartitionReport(0, 1, Phase.VOTING, List.of())).equals(server.report());
+  }
+
+  @Test
   void aWipedNodeGetsEachSmallSpaceWithOneRequestToOnePeer() {
     int inboxes = 600;
     Random random = new Random(1);
@@ -185,6 +225,12 @@ class MoveStoriesTest {
       world.nodeKeys.set(node, key);
     }
     world.decided(edit.build());
+    // Nor does it hear them call as they start. Only an answer to its own search gets through.
+    quay.loses =
+        (from, frame) ->
+            from.other().program().host().equals(Server.host(3))
+                && replicas.stream().anyMatch(replica -> replica.program().equals(from.program()))
+                && !frame.hasMapUpdate();
     for (Server replica : replicas) {
       replica.configure();
       replica.kill(quay.scheduler.now());
@@ -196,6 +242,7 @@ class MoveStoriesTest {
     quay.scheduler.sleep(30 * SECOND);
 
     assertThat(world.servers.get(3).map()).isEqualTo(world.map);
+    quay.loses = (from, frame) -> false;
     quay.upToDate(quay.anna);
   }
 
