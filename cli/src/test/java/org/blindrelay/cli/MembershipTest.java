@@ -10,13 +10,41 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** The operator's commands on real processes, with Ratis, as one story so as to share a cluster. */
+/** The operator's commands on real processes, with Ratis, in long stories that share a cluster. */
 class MembershipTest {
   @TempDir Path dir;
 
   @AfterEach
   void stopTheCluster() {
     Harbour.stop(dir);
+  }
+
+  @Test
+  void twoReplicasOfAPartitionAreGivenUpOnlyIfTheLossIsAccepted() throws IOException {
+    Shell shell = new Shell(dir);
+    shell.ok(Harbour.example() + "\nblindrelay --home t1 sync");
+    String lost = "blindrelay cluster lost --dir c --node ";
+    shell.fails(Exit.FAILED, lost + "0 --accept-data-loss", "node 0 still runs");
+    shell.ok("for n in 0 1; do blindrelay cluster stop --dir c --node $n; done");
+
+    shell.fails(Exit.FAILED, lost + "0,1", "66 partitions would lose two", "--accept-data-loss");
+    assertThat(mapVersion(shell)).isOne();
+
+    shell.ok("blindrelay cluster start --dir c --node 1; " + lost + "0");
+    shell.ok("blindrelay cluster stop --dir c --node 1");
+    int version = mapVersion(shell);
+    shell.fails(Exit.FAILED, lost + "1", "66 partitions would lose two", "--accept-data-loss");
+    assertThat(mapVersion(shell)).isEqualTo(version);
+
+    shell.ok(lost + "1 --accept-data-loss; blindrelay cluster add --dir c --nodes 2");
+    assertThat(
+            shell.ok(
+                "blindrelay --home admin sync >&2; blindrelay --home admin doc get aurora survey-2027"))
+        .contains("pitted");
+  }
+
+  private static int mapVersion(Shell shell) {
+    return shell.json("blindrelay cluster status --dir c --json").get("map_version").getAsInt();
   }
 
   @Test
