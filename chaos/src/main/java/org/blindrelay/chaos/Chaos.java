@@ -157,11 +157,15 @@ public final class Chaos {
   }
 
   private ClusterMap map() throws IOException {
-    return ClusterMapJson.parse(Files.readString(clusterDir().resolve("cluster.json")));
+    return ClusterMapJson.parse(Files.readString(clusterFile()));
+  }
+
+  private Path clusterFile() {
+    return clusterDir().resolve("cluster.json");
   }
 
   private Homes homes() throws IOException {
-    return new Homes(devicesDir());
+    return new Homes(devicesDir(), clusterFile());
   }
 
   private Path devicesDir() {

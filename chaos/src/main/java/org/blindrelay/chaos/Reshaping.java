@@ -6,11 +6,13 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.blindrelay.chaos.load.Waiting;
 import org.blindrelay.chaos.record.Event.Failed;
 import org.blindrelay.chaos.record.Event.Fault;
 import org.blindrelay.chaos.record.Event.Founded;
+import org.blindrelay.chaos.record.Event.Ordered;
 import org.blindrelay.chaos.record.RecordFile;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.Hash;
@@ -27,6 +29,12 @@ import org.blindrelay.wire.control.Order;
 final class Reshaping {
   /** Short enough for a long fault to set it off too. */
   private static final int REPLACE_AFTER_SECONDS = 6;
+
+  /** The order of the split, which must set off no moves. */
+  private static final int LONG_REPLACE_AFTER_SECONDS = 3600;
+
+  /** Long enough for voters to give up a sitting that has no leader, and to convene another. */
+  private static final Duration SPLIT = Duration.ofSeconds(20);
 
   private static final int FEWEST_NODES = 4;
   private static final int MAX_EXTRA_NODES = 2;
@@ -102,12 +110,37 @@ final class Reshaping {
     }
   }
 
-  /** Sees the last change through. */
+  /** Sees the last change through, and then splits the voters. */
   void finish() {
     attempt(() -> Waiting.until(Audit.RECOVERY_LIMIT, this::hasLeft));
+    attempt(this::splitVoters);
     for (Fault death : deaths) {
       record.add(new Fault(record.now(), death.since(), death.kind(), death.nodes(), true));
     }
+  }
+
+  /**
+   * Gives an order while no majority of the voters can meet, and all still hear the operator. Drawn
+   * faults are too short for that: a minority that decides alone takes longer to try.
+   */
+  private void splitVoters() {
+    admin.order(Order.newBuilder().setReplaceAfterSeconds(0));
+    List<Integer> voters = operator.charter().voters();
+    List<Integer> cutOff = voters.subList(0, voters.size() / 2 + 1);
+    progress.accept("splitting the voters " + voters);
+    cutOff.forEach(cluster::isolate);
+    long since = record.now();
+    CompletableFuture<Void> decided = Waiting.inBackground(() -> attempt(this::giveOrder));
+    Waiting.until(SPLIT, decided::isDone);
+    record.add(new Fault(record.now(), since, "split", cutOff, false));
+    cutOff.forEach(cluster::rejoin);
+    decided.join();
+  }
+
+  private void giveOrder() {
+    long since = record.now();
+    operator.order(Order.newBuilder().setReplaceAfterSeconds(LONG_REPLACE_AFTER_SECONDS));
+    record.add(new Ordered(record.now(), since, operator.charter().voters()));
   }
 
   /** Retires the node that is leaving, if it is empty by now. */

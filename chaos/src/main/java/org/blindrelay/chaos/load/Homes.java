@@ -1,15 +1,22 @@
 package org.blindrelay.chaos.load;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.blindrelay.client.Device;
 import org.blindrelay.client.DeviceOptions;
 import org.blindrelay.client.Unlock;
+import org.blindrelay.format.ClusterMap;
+import org.blindrelay.server.Disk;
+import org.blindrelay.transport.ClusterMapJson;
 
 /** The directories of the load's devices. Their key lies beside them: they hold only test data. */
 public final class Homes {
@@ -32,10 +39,13 @@ public final class Homes {
   private static final Duration SLOW_LINK = Duration.ofMillis(30);
 
   private final Path dir;
+  private final Path clusterFile;
   private final Unlock unlock;
 
-  public Homes(Path dir) throws IOException {
+  /** Takes the file in which the operator keeps the cluster's current map. */
+  public Homes(Path dir, Path clusterFile) throws IOException {
     this.dir = dir;
+    this.clusterFile = clusterFile;
     this.unlock = Unlock.key(Files.readAllBytes(dir.resolve(KEY_FILE)));
   }
 
@@ -49,18 +59,23 @@ public final class Homes {
     byte[] key = new byte[32];
     new SecureRandom().nextBytes(key);
     Files.write(Files.createDirectories(dir).resolve(KEY_FILE), key);
-    Homes homes = new Homes(dir);
+    Unlock unlock = Unlock.key(key);
     DeviceOptions options = DeviceOptions.defaults();
-    try (Device admin =
-        Device.createOrganization(dir.resolve(ADMIN), homes.unlock, "Chaos", options)) {
+    try (Device admin = Device.createOrganization(dir.resolve(ADMIN), unlock, "Chaos", options)) {
       admin.connect(host.apply(admin.organizationJson()));
-      for (List<String> names :
-          List.of(CREW, GUESTS, List.of(AUDITOR), extras ? EXTRAS : List.<String>of())) {
+      List<List<String>> groups = new ArrayList<>(List.of(CREW, GUESTS, List.of(AUDITOR)));
+      if (extras) {
+        groups.addAll(List.of(EXTRAS, Logbook.WRITERS, List.of(Logbook.READER)));
+      }
+      for (List<String> names : groups) {
         for (String name : names) {
-          try (Device device = Device.request(dir.resolve(name), homes.unlock, name, options)) {
+          try (Device device = Device.request(dir.resolve(name), unlock, name, options)) {
             device.join(admin.enroll(device.enrolmentRequest()));
           }
         }
+      }
+      if (extras) {
+        Logbook.found(admin);
       }
     }
   }
@@ -78,7 +93,38 @@ public final class Homes {
     DeviceOptions options = DeviceOptions.defaults();
     if (name.startsWith("slow")) {
       options = options.withSocketFactory(new SlowSockets(SLOW_LINK));
+    } else if (Logbook.WRITERS.contains(name)) {
+      options = options.withoutFsync();
     }
     return Device.open(dir.resolve(name), unlock, options);
+  }
+
+  /** Opens a new copy of a device that is itself never opened, in place of the last copy. */
+  Device openCopy(String name) {
+    Path copy = dir.resolve(name + "-copy");
+    Disk.deleteTree(copy);
+    try (Stream<Path> files = Files.list(dir.resolve(name))) {
+      Files.createDirectory(copy);
+      for (Path file : files.toList()) {
+        Files.copy(file, copy.resolve(file.getFileName()));
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    Device device = open(name + "-copy");
+    connectIfStranded(device);
+    return device;
+  }
+
+  /**
+   * Does what the user of a device that has never synced is told to, if every node in its invite
+   * has left the cluster. While one remains, the device must find its own way.
+   */
+  void connectIfStranded(Device device) {
+    String json = Disk.read(clusterFile);
+    ClusterMap current = ClusterMapJson.parse(json);
+    if (IntStream.range(0, device.core().map().nodes().size()).allMatch(current::isGone)) {
+      device.connect(json);
+    }
   }
 }

@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -19,6 +20,7 @@ public final class Load implements AutoCloseable {
   private static final Duration SETTLE_LIMIT = Duration.ofSeconds(60);
   private static final int TRACE_FRAMES = 6;
 
+  private final Homes homes;
   private final RecordFile record;
   private final Observer observer;
   private final Reports reports;
@@ -26,9 +28,12 @@ public final class Load implements AutoCloseable {
   private final List<Tablet> working;
   private final Tablet auditor;
   private final List<Extra> extras;
+  private final Optional<Logbook> logbook;
 
   public Load(Homes homes, RecordFile record) {
+    this.homes = homes;
     this.record = record;
+    this.logbook = homes.hasExtras() ? Optional.of(new Logbook(homes, record)) : Optional.empty();
     this.observer = new Observer(record);
     this.reports = new Reports(record);
     this.working =
@@ -65,6 +70,7 @@ public final class Load implements AutoCloseable {
       steps.add(new Worker(tablet, working, office, reports, new Random(seeds.nextLong()))::step);
     }
     extras.forEach(extra -> steps.add(extra.begin(new Random(seeds.nextLong()))));
+    logbook.ifPresent(book -> steps.addAll(book.begin(seeds)));
     for (Runnable step : steps) {
       threads.add(
           Waiting.inBackground(
@@ -95,10 +101,12 @@ public final class Load implements AutoCloseable {
     office.admin.sync(SETTLE_LIMIT);
     office.admitHeldEdits();
     office.admin.sync(SETTLE_LIMIT);
+    homes.connectIfStranded(auditor.device());
     Stream.concat(all.stream(), Stream.of(auditor))
         .map(tablet -> Waiting.inBackground(() -> settle(tablet)))
         .toList()
         .forEach(CompletableFuture::join);
+    logbook.ifPresent(book -> book.settle(SETTLE_LIMIT));
   }
 
   private void settle(Tablet tablet) {
@@ -127,5 +135,6 @@ public final class Load implements AutoCloseable {
     working.forEach(Tablet::close);
     extras.forEach(extra -> extra.tablet().close());
     auditor.close();
+    logbook.ifPresent(Logbook::close);
   }
 }

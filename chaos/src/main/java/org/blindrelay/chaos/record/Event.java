@@ -149,6 +149,9 @@ public sealed interface Event {
   /** A node's disk held this as a decided version of the map, with its voters and settings. */
   record Decided(long at, int node, long version, String digest) implements Event {}
 
+  /** These voters said that they had decided a new order, which was given at {@code since}. */
+  record Ordered(long at, long since, List<Integer> voters) implements Event {}
+
   /** With every fault lifted, a device synced for the last time. */
   record Settled(long at, String device, boolean upToDate, long unackedChanges) implements Event {}
 

@@ -20,6 +20,7 @@ import org.blindrelay.chaos.record.Event.Described;
 import org.blindrelay.chaos.record.Event.Failed;
 import org.blindrelay.chaos.record.Event.Fault;
 import org.blindrelay.chaos.record.Event.Moved;
+import org.blindrelay.chaos.record.Event.Ordered;
 import org.blindrelay.chaos.record.Event.Settled;
 import org.blindrelay.chaos.record.Event.Warned;
 import org.junit.jupiter.api.Test;
@@ -185,6 +186,17 @@ class VerdictTest {
     assertThat(story.add(at -> new Decided(at, 1, 3, "other")).broken()).isEmpty();
     assertThat(story.add(at -> new Decided(at, 2, 2, "other")).broken())
         .containsExactly(Promise.MAP);
+  }
+
+  @Test
+  void catchesAnOrderThatAMinorityOfVotersDecided() {
+    long since = story.now() - 1;
+    story.add(at -> new Ordered(at, at, List.of(0, 1, 2)));
+    story.add(at -> new Fault(at, since, "isolate", List.of(0, 3), false));
+    story.add(at -> new Fault(at, at - 1, "isolate", List.of(1), false));
+    assertThat(story.broken()).isEmpty();
+    story.add(at -> new Fault(at, since, "isolate", List.of(2), false));
+    assertThat(story.broken()).containsExactly(Promise.MAP);
   }
 
   @Test
