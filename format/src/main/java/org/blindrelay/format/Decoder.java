@@ -15,6 +15,8 @@ import java.util.List;
  * {@link FormatException}, and no length can cause an allocation larger than the input.
  */
 public final class Decoder {
+  private static final int REPLACEMENT_CHARACTER = 0xfffd;
+
   private final byte[] buffer;
   private final int end;
   private int position;
@@ -79,8 +81,14 @@ public final class Decoder {
 
   public String string() {
     int length = count();
+    int start = skip(length);
+    // The lenient decoder is much the quicker, and marks whatever it could not read.
+    String text = new String(buffer, start, length, UTF_8);
+    if (text.indexOf(REPLACEMENT_CHARACTER) < 0) {
+      return text;
+    }
     try {
-      return UTF_8.newDecoder().decode(ByteBuffer.wrap(buffer, skip(length), length)).toString();
+      return UTF_8.newDecoder().decode(ByteBuffer.wrap(buffer, start, length)).toString();
     } catch (CharacterCodingException e) {
       throw new FormatException("text is not valid UTF-8", e);
     }

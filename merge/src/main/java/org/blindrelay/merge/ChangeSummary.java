@@ -25,11 +25,19 @@ public final class ChangeSummary {
     List<String> phrases = new ArrayList<>(distinct);
     int shown = Math.min(phrases.size(), MAX_PHRASES);
     // Keys come from other devices, and this goes to a terminal.
-    String line = String.join(", ", phrases.subList(0, shown)).replaceAll("\\p{Cc}", "?");
+    String line = withoutControls(String.join(", ", phrases.subList(0, shown)));
     if (shown < phrases.size()) {
       return line + " and " + (phrases.size() - shown) + " more";
     }
     return line.isEmpty() ? "no edit" : line;
+  }
+
+  private static String withoutControls(String text) {
+    char[] characters = text.toCharArray();
+    for (int i = 0; i < characters.length; i++) {
+      characters[i] = Character.isISOControl(characters[i]) ? '?' : characters[i];
+    }
+    return new String(characters);
   }
 
   /** Whether a change does nothing, as one that only joins heads. */
