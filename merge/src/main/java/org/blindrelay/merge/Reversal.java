@@ -11,6 +11,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.blindrelay.format.Hash;
 import org.jspecify.annotations.Nullable;
 
@@ -34,15 +35,17 @@ public final class Reversal implements Consumer<Transaction> {
   /**
    * Returns an edit of the document that the whole history makes.
    *
-   * @param history every change, each after its dependencies
+   * @param start makes an empty document, or a copy of one that has none of the history
+   * @param history all the other changes
    * @param cancelled later changes that together have no effect: edits and their reversals
    */
-  public static Reversal of(List<Change> history, Set<Hash> reversed, Set<Hash> cancelled) {
+  public static Reversal of(
+      Supplier<Document> start, List<Change> history, Set<Hash> reversed, Set<Hash> cancelled) {
     Set<Hash> both = new HashSet<>(reversed);
     both.addAll(cancelled);
-    Document with = merge(history, cancelled);
-    Document now = cancelled.isEmpty() ? with : merge(history, Set.of());
-    Document without = merge(history, both);
+    Document with = merge(start.get(), history, cancelled);
+    Document now = cancelled.isEmpty() ? with : merge(start.get(), history, Set.of());
+    Document without = merge(start.get(), history, both);
     Reversal reversal = new Reversal();
     if (!without.exists() || (without.isDeleted() && !with.isDeleted())) {
       reversal.add(Transaction::delete);
@@ -56,8 +59,7 @@ public final class Reversal implements Consumer<Transaction> {
     return reversal;
   }
 
-  private static Document merge(List<Change> history, Set<Hash> held) {
-    Document document = new Document();
+  private static Document merge(Document document, List<Change> history, Set<Hash> held) {
     for (Change change : history) {
       document.apply(
           held.contains(change.id())

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 
 /** The part of a {@link Reversal} that lies in one text. */
 final class TextReversal {
@@ -52,7 +53,10 @@ final class TextReversal {
     }
     Text with = new Text(place.with());
     Text without = new Text(place.without());
-    int[] standIns = standIns(with, new Text(place.now()));
+    int[] standIns =
+        place.now() == place.with()
+            ? IntStream.range(0, with.ids.size()).toArray()
+            : standIns(with, new Text(place.now()));
     BitSet erased = new BitSet();
     NavigableMap<Integer, StringBuilder> typed = new TreeMap<>();
     int after = 0;

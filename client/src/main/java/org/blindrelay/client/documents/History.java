@@ -29,16 +29,23 @@ final class History {
   private final Map<Hash, Change> changes = new LinkedHashMap<>();
 
   static History of(DocumentSource source) {
+    return after(new SnapshotNote(0, null, Map.of()), source);
+  }
+
+  /** The changes that a snapshot does not cover, and perhaps some that it does. */
+  static History after(SnapshotNote snapshot, DocumentSource source) {
     History history = new History();
     source.visit(
-        0,
+        snapshot.position(),
         (bundle, slice) -> {
           if (slice != null) {
-            history.add(source.keys, slice.changes(), source.isHeld(slice));
+            boolean held = source.isHeld(slice);
+            history.add(
+                source.keys, held ? slice.changes() : snapshot.beyond(slice.changes()), held);
           }
           return true;
         });
-    history.add(source.keys, source.unsealed(), false);
+    history.add(source.keys, snapshot.beyond(source.unsealed()), false);
     return history;
   }
 

@@ -7,7 +7,6 @@ import java.util.List;
 import java.util.Map;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.Change;
-import org.blindrelay.format.Decoder;
 import org.blindrelay.format.Encoder;
 import org.blindrelay.format.Hash;
 import org.blindrelay.merge.Document;
@@ -60,17 +59,10 @@ final class LoadedDocument {
     replay = saved.replay();
     snapshotBytes = Math.max(snapshotBytes, saved.bytes());
     workAtSnapshot = replay.work();
-    Decoder note = saved.note();
-    position = positionOf(note);
-    lastUnsealed = note.u8() == 0 ? null : note.hash();
-    while (note.remaining() > 0) {
-      unread.put(note.hash(), note.hash());
-    }
-  }
-
-  /** Reads the start of a snapshot's note: how much of the log it covers. */
-  static long positionOf(Decoder note) {
-    return note.varint();
+    SnapshotNote note = SnapshotNote.decode(saved.note());
+    position = note.position();
+    lastUnsealed = note.lastUnsealed();
+    unread.putAll(note.unread());
   }
 
   Replay replay() {
@@ -198,9 +190,7 @@ final class LoadedDocument {
   private void saveIfDue() {
     long due = Math.max(MIN_WORK_PER_SNAPSHOT, snapshotBytes / SNAPSHOT_BYTES_PER_WORK);
     if (replay.work() - workAtSnapshot >= due) {
-      Encoder note = new Encoder().varint(position);
-      note.ids(lastUnsealed == null ? List.<Hash>of() : List.of(lastUnsealed));
-      unread.forEach((bundle, epoch) -> note.id(bundle).id(epoch));
+      Encoder note = new SnapshotNote(position, lastUnsealed, unread).encode();
       snapshotBytes = shelf.save(replay, merged().snapshot(), note);
       workAtSnapshot = replay.work();
       if (snapshotBytes > 0) {

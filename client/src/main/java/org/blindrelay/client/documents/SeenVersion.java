@@ -61,7 +61,7 @@ final class SeenVersion {
     for (Hash head : merged.heads()) {
       replay.bundlesOf(List.of(head)).forEach(bundle -> bundleOf.put(head, bundle));
     }
-    read(source, LoadedDocument.positionOf(saved.note()));
+    read(source, SnapshotNote.decode(saved.note()).position());
     Set<Hash> past = history.pastOf(changes);
     history.all().stream().filter(change -> past.contains(change.id())).forEach(replay::apply);
   }

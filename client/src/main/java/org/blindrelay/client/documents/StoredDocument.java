@@ -141,12 +141,12 @@ final class StoredDocument implements Document {
 
   @Override
   public boolean canUndo() {
-    return locked(() -> endsWithEdit() || !undoLog().nextUndo().isEmpty());
+    return locked(() -> endsWithEdit() || has(UndoLog::nextUndo));
   }
 
   @Override
   public boolean canRedo() {
-    return locked(() -> !endsWithEdit() && !undoLog().nextRedo().isEmpty());
+    return locked(() -> !endsWithEdit() && has(UndoLog::nextRedo));
   }
 
   @Override
@@ -168,23 +168,33 @@ final class StoredDocument implements Document {
     return locked(
         () -> {
           viewWhole(merged -> merged);
-          UndoLog log = undoLog();
-          Collection<Hash> changes = choice.apply(log);
-          if (changes.isEmpty()) {
-            throw new BlindrelayException(ifNone);
-          }
-          Hash reversal = commit(log.reverse(changes), List.of(), true);
-          log.record(reversal, changes);
+          UndoLog.Step step =
+              askUndoLog(
+                  choice,
+                  log -> {
+                    Collection<Hash> changes = choice.apply(log);
+                    if (changes.isEmpty()) {
+                      throw new BlindrelayException(ifNone);
+                    }
+                    return log.reverse(changes);
+                  });
+          Hash reversal = commit(step.edit(), List.of(), true);
+          step.record(source(), reversal);
           return reversal;
         });
+  }
+
+  private boolean has(Function<UndoLog, Collection<Hash>> choice) {
+    return askUndoLog(choice, log -> !choice.apply(log).isEmpty());
   }
 
   private boolean endsWithEdit() {
     return UndoLog.endsWithEdit(source(), host.signer().publicKey(), heads());
   }
 
-  private UndoLog undoLog() {
-    return new UndoLog(source(), host.signer().publicKey());
+  private <T> T askUndoLog(
+      Function<UndoLog, Collection<Hash>> choice, Function<UndoLog, T> question) {
+    return UndoLog.ask(source(), host.signer().publicKey(), heads(), choice, question);
   }
 
   @Override

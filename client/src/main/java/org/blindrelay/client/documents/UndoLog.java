@@ -10,6 +10,8 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Function;
+import java.util.function.Supplier;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.Decoder;
 import org.blindrelay.format.Encoder;
@@ -17,9 +19,12 @@ import org.blindrelay.format.Hash;
 import org.blindrelay.format.PublicKey;
 import org.blindrelay.merge.Change;
 import org.blindrelay.merge.ChangeSummary;
+import org.blindrelay.merge.Document;
 import org.blindrelay.merge.Reversal;
+import org.blindrelay.merge.SnapshotException;
 import org.blindrelay.store.Batch;
 import org.blindrelay.store.Engine;
+import org.blindrelay.store.StoreException;
 
 /**
  * This device's edits to one document, as stacks to undo and to redo.
@@ -30,9 +35,18 @@ import org.blindrelay.store.Engine;
 final class UndoLog {
   private static final int RECENT_BUNDLES = 64;
 
-  private final Engine engine;
-  private final Address address;
-  private final History history;
+  /** An edit, and the changes that it takes back. */
+  record Step(Reversal edit, Set<Hash> reversed) {
+    /** Call it in the transaction that commits the edit. */
+    void record(DocumentSource source, Hash change) {
+      byte[] key = Rows.REVERSAL.key(source.address).id(change).toBytes();
+      Batch batch = new Batch().put(PRIVATE, key, new Encoder().ids(reversed).toBytes());
+      source.shared.holdings().store().engine().write(batch);
+    }
+  }
+
+  private final Supplier<Document> start;
+  private final List<Change> history;
   private final Map<Hash, List<Hash>> reversals;
 
   /** This device's edits and reversals, oldest first. */
@@ -44,16 +58,46 @@ final class UndoLog {
   private final Set<Hash> toUndo = new LinkedHashSet<>();
   private final Set<Hash> toRedo = new LinkedHashSet<>();
 
-  UndoLog(DocumentSource source, PublicKey self) {
-    engine = source.shared.holdings().store().engine();
-    address = source.address;
-    history = History.of(source);
+  /** Whether a reversal took back something from before {@link #history}. */
+  private boolean reachesBack;
+
+  private UndoLog(
+      DocumentSource source, PublicKey self, Supplier<Document> start, List<Change> history) {
+    this.start = start;
+    this.history = history;
     reversals = reversalsOf(source);
-    for (Change change : history.all()) {
+    for (Change change : history) {
       if (change.author().equals(self) && !change.held()) {
         take(change);
       }
     }
+  }
+
+  /**
+   * Asks the log of the changes since the local snapshot, if they include all that the choice
+   * takes, and otherwise the whole log. Their stacks have the same tops.
+   */
+  static <T> T ask(
+      DocumentSource source,
+      PublicKey self,
+      List<Hash> heads,
+      Function<UndoLog, Collection<Hash>> choice,
+      Function<UndoLog, T> question) {
+    try {
+      RecentPast past = RecentPast.of(source, heads);
+      if (past != null) {
+        UndoLog recent = new UndoLog(source, self, past::start, past.changes());
+        Collection<Hash> chosen = choice.apply(recent);
+        if (!recent.reachesBack && !chosen.isEmpty() && recent.standing.containsAll(chosen)) {
+          return question.apply(recent);
+        }
+      }
+    } catch (SnapshotException e) {
+      if (e.getCause() instanceof StoreException diskFailure) {
+        throw diskFailure;
+      }
+    }
+    return question.apply(new UndoLog(source, self, Document::new, History.of(source).all()));
   }
 
   private static Map<Hash, List<Hash>> reversalsOf(DocumentSource source) {
@@ -109,6 +153,7 @@ final class UndoLog {
   private void take(Change change) {
     List<Hash> reversed = reversals.get(change.id());
     if (reversed != null) {
+      reachesBack |= !standing.containsAll(reversed);
       boolean isUndo = toUndo.containsAll(reversed);
       reversed.forEach(standing::remove);
       reversed.forEach(toUndo::remove);
@@ -138,10 +183,10 @@ final class UndoLog {
   }
 
   /** The edit that takes back some of this device's changes. */
-  Reversal reverse(Collection<Hash> changes) {
+  Step reverse(Collection<Hash> changes) {
     Set<Hash> reversed = new HashSet<>(changes);
     Set<Hash> empty = new HashSet<>();
-    history.all().stream()
+    history.stream()
         .filter(change -> reversed.contains(change.id()))
         .filter(change -> ChangeSummary.isEmpty(change.plaintext()))
         .forEach(change -> empty.add(change.id()));
@@ -152,7 +197,9 @@ final class UndoLog {
                 + " or already undone; see the document's history");
       }
     }
-    return Reversal.of(history.inOrder(), reversed, cancelledAfter(reversed));
+    Set<Hash> taken = new LinkedHashSet<>(changes);
+    taken.retainAll(standing);
+    return new Step(Reversal.of(start, history, reversed, cancelledAfter(reversed)), taken);
   }
 
   /** The edits after the first of these that were taken back, with their reversals. */
@@ -174,13 +221,5 @@ final class UndoLog {
       }
     }
     return cancelled;
-  }
-
-  /** Call it in the transaction that commits the reversal. */
-  void record(Hash reversal, Collection<Hash> changes) {
-    Set<Hash> reversed = new LinkedHashSet<>(changes);
-    reversed.retainAll(standing);
-    byte[] key = Rows.REVERSAL.key(address).id(reversal).toBytes();
-    engine.write(new Batch().put(PRIVATE, key, new Encoder().ids(reversed).toBytes()));
   }
 }

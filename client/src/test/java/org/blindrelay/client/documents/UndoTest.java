@@ -3,6 +3,7 @@ package org.blindrelay.client.documents;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.blindrelay.store.Engine.Table.PRIVATE;
 
 import com.google.gson.JsonElement;
 import com.google.gson.JsonPrimitive;
@@ -12,12 +13,14 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Random;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.blindrelay.client.Document;
 import org.blindrelay.client.internal.Office;
 import org.blindrelay.format.Hash;
 import org.blindrelay.merge.Json;
 import org.blindrelay.merge.Transaction;
+import org.blindrelay.store.Batch;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -191,16 +194,43 @@ class UndoTest {
     }
   }
 
+  @Test
+  void aRecentEditOfALongDocumentIsUndoneFromItsSnapshotAndAnOldOneFromItsHistory() {
+    start();
+    Hash old = me.report().edit(edit -> edit.splice("/text", 0, 4, ""));
+    me.count(2000);
+    me.core.seal();
+    me.count(100);
+    me.crash();
+    me.report().read();
+    long before = me.decrypted();
+    me.report().undo();
+    me.report().undo();
+    me.report().redo();
+    assertThat(me.decrypted() - before).isLessThan(400);
+    assertBothShow("/n", "2104");
+    me.report().undo(List.of(old));
+    assertBothShow("/text", "'the 🚢 is sound'");
+  }
+
   static IntStream seeds() {
     return IntStream.range(0, Integer.getInteger("undo.seeds", 25));
   }
 
-  /** A shipmate meanwhile types into a text and a list that this device edits too. */
+  /**
+   * A shipmate meanwhile types into a text and a list that this device edits too. A copy of the
+   * device that has lost its snapshots must make each step alike, from the whole history.
+   */
   @ParameterizedTest
   @MethodSource("seeds")
   void anyMixOfEditsUndosAndRedosRetracesItsStepsAndLosesNoShipmatesWork(int seed) {
     Random random = new Random(seed);
     start();
+    // A thousand changes bring a snapshot: never, before the steps, or among them.
+    for (int i = seed % 3 == 0 ? 0 : 940 + random.nextInt(60); i > 0; i--) {
+      mate.report().edit(edit -> edit.increment("/n", 1));
+    }
+    meet();
     Deque<String> before = new ArrayDeque<>();
     Deque<String> undone = new ArrayDeque<>();
     int marks = 0;
@@ -209,11 +239,11 @@ class UndoTest {
       String now = withoutMarks(report);
       int choice = random.nextInt(10);
       if (choice < 3 && !before.isEmpty()) {
-        report.undo();
+        asWithoutSnapshots(Document::undo);
         undone.push(now);
         assertThat(withoutMarks(report)).isEqualTo(before.pop());
       } else if (choice < 5 && !undone.isEmpty()) {
-        report.redo();
+        asWithoutSnapshots(Document::redo);
         before.push(now);
         assertThat(withoutMarks(report)).isEqualTo(undone.pop());
       } else if (choice == 5 && seed % 2 == 0) {
@@ -231,6 +261,17 @@ class UndoTest {
       }
       assertThat(report.json().chars().filter(c -> c == '#').count()).isEqualTo(marks);
     }
+  }
+
+  private void asWithoutSnapshots(Consumer<Document> step) {
+    Tablet copy = me.backup();
+    copy.report().read();
+    Batch batch = new Batch();
+    batch.deleteAll(copy.disk, PRIVATE, Rows.SNAPSHOT.key().toBytes());
+    copy.disk.write(batch);
+    step.accept(copy.report());
+    step.accept(me.report());
+    assertThat(me.report().json()).isEqualTo(copy.report().json());
   }
 
   private static String withoutMarks(Document report) {
