@@ -44,15 +44,18 @@ final class Home {
 
   /** Opens the device for one question. */
   <T> T get(Function<Device, T> question) {
-    try (Device device = open()) {
+    try (Device device = open();
+        IndexingNotes unused = new IndexingNotes(device)) {
       return question.apply(device);
     }
   }
 
   /** Opens the device for one action. */
   void run(Consumer<Device> action) {
-    try (Device device = open()) {
-      action.accept(device);
-    }
+    get(
+        device -> {
+          action.accept(device);
+          return device;
+        });
   }
 }

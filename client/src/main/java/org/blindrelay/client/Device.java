@@ -317,6 +317,14 @@ public final class Device implements AutoCloseable {
     return core.status();
   }
 
+  /**
+   * The spaces that are being indexed now, if that takes more than a moment. It waits for nothing,
+   * so a screen can ask while another thread's query runs.
+   */
+  public List<IndexProgress> indexing() {
+    return queries.progress();
+  }
+
   /** The device's insides, for this project's own tools. They may change in any release. */
   public Core core() {
     return core;

@@ -3,6 +3,7 @@ package org.blindrelay.secrets;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.concurrent.atomic.LongAdder;
 import org.blindrelay.format.Change;
 import org.blindrelay.format.ChangeContext;
 import org.blindrelay.format.Hash;
@@ -25,11 +26,21 @@ public final class ChangeCipher {
   private final Gcm gcm = new Gcm();
   private final Random random;
   private final Map<Hash, byte[]> lastNonces = new LruMap<>(MAX_COUNTED_CONTEXTS);
-  private long decryptions;
+  private final LongAdder decryptions;
 
   /** Outside simulations, {@code random} must be a {@code SecureRandom}. */
   public ChangeCipher(Random random) {
+    this(random, new LongAdder());
+  }
+
+  private ChangeCipher(Random random, LongAdder decryptions) {
     this.random = random;
+    this.decryptions = decryptions;
+  }
+
+  /** A cipher for another thread, whose decryptions count as this one's. Any thread may ask. */
+  public ChangeCipher fork() {
+    return new ChangeCipher(random, decryptions);
   }
 
   public Change encrypt(
@@ -46,7 +57,7 @@ public final class ChangeCipher {
 
   /** Returns the plaintext, or null if the change was not encrypted with this key. */
   public byte @Nullable [] decrypt(DocumentKey key, Change change) {
-    decryptions++;
+    decryptions.increment();
     byte[] associatedData =
         Change.associatedData(change.context(), change.document(), change.dependencies());
     return gcm.decrypt(key.secret, change.nonce(), associatedData, change.ciphertext());
@@ -54,7 +65,7 @@ public final class ChangeCipher {
 
   /** How many changes this cipher has been asked to decrypt. */
   public long decryptions() {
-    return decryptions;
+    return decryptions.sum();
   }
 
   private byte[] nextNonce(ChangeContext context) {

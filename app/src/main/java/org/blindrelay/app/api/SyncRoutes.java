@@ -12,6 +12,7 @@ import org.blindrelay.app.http.Routes;
 import org.blindrelay.client.BackgroundSync;
 import org.blindrelay.client.Device;
 import org.blindrelay.client.DeviceStatus;
+import org.blindrelay.client.IndexProgress;
 import org.blindrelay.client.SyncOptions;
 import org.blindrelay.client.SyncResult;
 import org.blindrelay.client.SyncState;
@@ -30,7 +31,8 @@ final class SyncRoutes {
       long heldChanges,
       List<String> notices,
       List<String> warnings,
-      SyncState sync) {}
+      SyncState sync,
+      List<IndexProgress> indexing) {}
 
   private record Outcome(
       boolean upToDate,
@@ -65,7 +67,8 @@ final class SyncRoutes {
         status.heldChanges(),
         status.notices(),
         watcher.warnings(),
-        sync.state());
+        sync.state(),
+        device.indexing());
   }
 
   private Status setOnline(Call call) throws IOException {

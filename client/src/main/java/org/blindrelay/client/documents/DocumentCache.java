@@ -49,6 +49,10 @@ final class DocumentCache {
     new SnapshotShelf(new DocumentSource(shared, address), SnapshotShelf.Use.LOADING).discard();
   }
 
+  boolean has(Address address) {
+    return loaded.get(address) != null;
+  }
+
   void clear() {
     loaded.clear();
   }

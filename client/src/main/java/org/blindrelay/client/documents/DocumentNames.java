@@ -2,8 +2,10 @@ package org.blindrelay.client.documents;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.util.function.Function;
 import org.blindrelay.client.Document;
 import org.blindrelay.format.FormatException;
+import org.blindrelay.format.Topic;
 
 /** What a document or an attachment may be called. */
 final class DocumentNames {
@@ -25,5 +27,10 @@ final class DocumentNames {
               + " bytes of valid text, without control characters");
     }
     return name;
+  }
+
+  /** Whether a name that a change gives is that of its document. */
+  static boolean isOf(Topic document, String name, Function<String, Topic> topics) {
+    return isFit(name) && topics.apply(name).equals(document);
   }
 }

@@ -116,7 +116,6 @@ final class DocumentSource {
   }
 
   boolean isName(String name) {
-    return DocumentNames.isFit(name)
-        && shared.keyring().topic(address.space(), name).equals(address.topic());
+    return DocumentNames.isOf(address.topic(), name, shared.keyring().topics(address.space()));
   }
 }

@@ -8,6 +8,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Supplier;
 import org.blindrelay.client.DocumentStatus;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.Bundle;
@@ -43,6 +44,14 @@ public final class SpaceReader {
       DocumentStatus status,
       boolean hasConflicts,
       Hash digest) {}
+
+  /**
+   * A document that has been read from the store.
+   *
+   * @param size about how many bytes its value has
+   * @param shown needs no lock, and may run on any thread
+   */
+  public record Reading(int size, Supplier<Shown> shown) {}
 
   private final Documents documents;
   private final DocumentSource.Shared shared;
@@ -148,31 +157,43 @@ public final class SpaceReader {
     return topics;
   }
 
-  /** Loads a document. The view must be the present one. */
-  public Shown show(Topic document, LogView view) {
+  /**
+   * Reads a document. The view must be the present one. Merging a short one is left to the result,
+   * so that many can be merged at once.
+   */
+  public Reading read(Topic document, LogView view) {
+    Address address = new Address(space, document);
     DocumentStatus status = status(document, view);
-    return documents.show(
-        new Address(space, document),
-        false,
-        merged -> {
-          String name = merged.name().orElse(null);
-          boolean exists = name != null && merged.exists() && !merged.isDeleted();
-          JsonObject value = exists ? merged.value() : null;
-          String json = value == null ? "" : Json.print(value);
-          List<Conflict> conflicts = value == null ? List.of() : conflicts(document, view, merged);
-          Encoder seen = new Encoder().string(json).u8(name == null ? 0 : 1).ids(merged.heads());
-          seen.string(status.name()).string(conflicts.toString());
-          merged.attachments().forEach((file, content) -> seen.string(file).bytes(content));
-          return new Shown(name, value, json, status, !conflicts.isEmpty(), seen.hash());
-        });
+    boolean isPreview = view.previews().containsKey(document);
+    ShortDocument brief =
+        isPreview || documents.cache.has(address)
+            ? null
+            : ShortDocument.read(new DocumentSource(shared, address));
+    if (brief != null) {
+      return new Reading(brief.bytes(), () -> show(brief.merge(), status, false));
+    }
+    Shown shown = documents.show(address, false, merged -> show(merged, status, isPreview));
+    return new Reading(shown.json().length(), () -> shown);
+  }
+
+  private static Shown show(Document merged, DocumentStatus status, boolean isPreview) {
+    String name = merged.name().orElse(null);
+    boolean exists = name != null && merged.exists() && !merged.isDeleted();
+    JsonObject value = exists ? merged.value() : null;
+    String json = value == null ? "" : Json.print(value);
+    List<Conflict> conflicts = value == null ? List.of() : conflicts(merged, isPreview);
+    Encoder seen = new Encoder().string(json).u8(name == null ? 0 : 1).ids(merged.heads());
+    seen.string(status.name()).string(conflicts.toString());
+    merged.attachments().forEach((file, content) -> seen.string(file).bytes(content));
+    return new Shown(name, value, json, status, !conflicts.isEmpty(), seen.hash());
   }
 
   /** A preview that lacks the authors of a conflict has one, and shows it as an empty one. */
-  private static List<Conflict> conflicts(Topic document, LogView view, Document merged) {
+  private static List<Conflict> conflicts(Document merged, boolean isPreview) {
     try {
       return merged.conflicts();
     } catch (SnapshotException e) {
-      if (view.previews().containsKey(document)) {
+      if (isPreview) {
         return List.of(new Conflict("", List.of()));
       }
       throw e;

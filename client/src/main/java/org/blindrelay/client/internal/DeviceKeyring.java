@@ -2,6 +2,7 @@ package org.blindrelay.client.internal;
 
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import org.blindrelay.access.AccessRecord;
 import org.blindrelay.access.Role;
 import org.blindrelay.access.SpaceAccess;
@@ -105,12 +106,12 @@ public final class DeviceKeyring implements Keyring {
 
   /** Document ids are blinded with the key of the first epoch, whose id is the space's. */
   @Override
-  public Topic topic(Hash space, String name) {
+  public Function<String, Topic> topics(Hash space) {
     ContentKey first = key(space, space);
     if (first == null) {
       throw Recorder.noKey();
     }
-    return first.blind(name);
+    return first::blind;
   }
 
   @Override

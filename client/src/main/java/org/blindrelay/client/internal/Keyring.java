@@ -1,6 +1,7 @@
 package org.blindrelay.client.internal;
 
 import java.util.List;
+import java.util.function.Function;
 import org.blindrelay.format.BundleHeader;
 import org.blindrelay.format.ChangeContext;
 import org.blindrelay.format.Hash;
@@ -21,7 +22,12 @@ public interface Keyring {
   @Nullable ContentKey key(Hash space, Hash epoch);
 
   /** A document's id, which is the same in all epochs. */
-  Topic topic(Hash space, String name);
+  default Topic topic(Hash space, String name) {
+    return topics(space).apply(name);
+  }
+
+  /** The same for any name. The result needs no lock. */
+  Function<String, Topic> topics(Hash space);
 
   /** Whether a stored bundle is without effect, because its author lost the right to write. */
   boolean isHeld(Hash bundleId, BundleHeader header);

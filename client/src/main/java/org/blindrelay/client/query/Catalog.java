@@ -8,8 +8,10 @@ import java.util.Random;
 import java.util.Set;
 import org.blindrelay.client.DocumentChange;
 import org.blindrelay.client.documents.LogView;
+import org.blindrelay.client.documents.SharedWork;
 import org.blindrelay.client.documents.SizedCache;
 import org.blindrelay.client.documents.SpaceReader;
+import org.blindrelay.client.documents.SpaceReader.Reading;
 import org.blindrelay.client.documents.SpaceReader.Shown;
 import org.blindrelay.client.query.CatalogRows.Kind;
 import org.blindrelay.format.BlindrelayException;
@@ -18,6 +20,7 @@ import org.blindrelay.format.Encoder;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.Topic;
 import org.blindrelay.store.Engine;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What one space's documents show: their entries, postings and feed.
@@ -32,7 +35,10 @@ final class Catalog {
   private static final int STEP_DOCUMENTS = 512;
 
   /** Bounds a step's memory. */
-  private static final int STEP_CHARACTERS = 1 << 20;
+  private static final int STEP_BYTES = 1 << 20;
+
+  /** A step's rows lie all over the file, so an fsync for each would rewrite most of it. */
+  private static final int STEPS_PER_SYNC = 16;
 
   /** A longer value is read from its document when a query returns it. */
   private static final int MAX_KEPT_JSON_CHARACTERS = 16 << 10;
@@ -46,6 +52,11 @@ final class Catalog {
   private Schema schema = new Schema(List.of());
   private byte[] savedProgress;
   private boolean durable;
+
+  /** How many steps the present catching up has taken, and the most work that it had left. */
+  private int steps;
+
+  private long mostLeft;
 
   Catalog(Engine engine, Hash space, SizedCache<Tree.PageId, Page> pages, Random random) {
     this.engine = engine;
@@ -78,8 +89,10 @@ final class Catalog {
     if (progress.view.lackedKeys().contains(rows.space)) {
       progress.items.clear();
       progress.documents.clear();
+      progress.outdated = 0;
     }
     if (!progress.isDone()) {
+      mostLeft = Math.max(steps == 0 ? 0 : mostLeft, workLeft());
       work(reader);
       if (!reader.damaged().equals(progress.view.damaged())) {
         observe(reader);
@@ -89,10 +102,23 @@ final class Catalog {
       throw new BlindrelayException(
           "the disk is too full to index the latest changes; free some space and ask again");
     }
+    steps = progress.isDone() ? 0 : steps + 1;
     if (!Arrays.equals(savedProgress, progress.encode())) {
-      commit(!progress.isDone());
+      commit(!progress.isDone() && steps % STEPS_PER_SYNC == 0);
     }
     return progress.isDone();
+  }
+
+  /** How much of the present catching up is done. */
+  int percentDone() {
+    return (int) (100 * Math.max(mostLeft - workLeft(), 0) / Math.max(mostLeft, 1));
+  }
+
+  /** A bundle is taken to hold a step's worth of documents. */
+  private long workLeft() {
+    return (long) STEP_DOCUMENTS * progress.items.cardinality()
+        + progress.documents.size()
+        + progress.outdated;
   }
 
   /** Call it before giving out a token, which must not outlive the places that it has passed. */
@@ -113,11 +139,11 @@ final class Catalog {
 
   private void observe(SpaceReader reader) {
     LogView now = reader.view();
-    LogView earlier = schema.digest().equals(progress.indexes) ? progress.view : LogView.empty();
-    BitSet items = now.changedSince(earlier);
-    Set<Topic> documents = reader.changedOutsideLog(earlier, now);
+    BitSet items = now.changedSince(progress.view);
+    Set<Topic> documents = reader.changedOutsideLog(progress.view, now);
     if (!schema.digest().equals(progress.indexes)) {
-      documents.addAll(listed());
+      progress.outdated = progress.documentCount;
+      progress.round++;
     }
     if (!items.isEmpty() || !documents.isEmpty()) {
       progress.items.or(items);
@@ -128,54 +154,82 @@ final class Catalog {
     progress.indexes = schema.digest();
   }
 
-  /** The documents that the log may not lead to: previews, and all of them if it is damaged. */
-  private Set<Topic> listed() {
-    Set<Topic> documents = new HashSet<>(progress.view.previews().keySet());
-    for (int i = 0; !progress.view.damaged().isEmpty() && i < progress.documentCount; i++) {
-      documents.add(entry(i).topic());
-    }
-    return documents;
-  }
+  /**
+   * What a document shows now, and its terms.
+   *
+   * @param old its entry under that number, if it has one
+   * @param wasRead false if what it shows was taken from that entry
+   */
+  private record Examined(
+      Topic topic,
+      int number,
+      @Nullable Entry old,
+      Shown shown,
+      boolean wasRead,
+      Set<Term> terms) {}
 
+  /** Only this thread touches the store. Other cores merge, and find the terms. */
   private void work(SpaceReader reader) {
-    int characters = 0;
-    for (int i = 0; i < STEP_DOCUMENTS && characters < STEP_CHARACTERS && !progress.isDone(); i++) {
-      if (progress.documents.isEmpty()) {
+    Set<Topic> seen = new HashSet<>();
+    SharedWork<Examined> examined = new SharedWork<>();
+    int size = 0;
+    for (int i = 0; i < STEP_DOCUMENTS && size < STEP_BYTES && !progress.isDone(); i++) {
+      if (!progress.documents.isEmpty()) {
+        Topic document = progress.documents.iterator().next();
+        size += seen.add(document) ? examine(reader, document, examined) : 0;
+        progress.documents.remove(document);
+      } else if (!progress.items.isEmpty()) {
         int position = progress.items.nextSetBit(0);
         progress.documents.addAll(reader.documentsAt(position));
         progress.items.clear(position);
       } else {
-        Topic document = progress.documents.iterator().next();
-        characters += examine(reader, document);
-        progress.documents.remove(document);
+        int number = --progress.outdated;
+        Entry old = entry(number);
+        if (old.json().isEmpty()) {
+          size += seen.add(old.topic()) ? examine(reader, old.topic(), examined) : 0;
+        } else if (seen.add(old.topic())) {
+          examined.add(() -> withTerms(old.topic(), number, old, old.shown(), false));
+          size += old.json().length();
+        }
       }
     }
+    examined.results().forEach(this::enter);
   }
 
-  /** Brings one document's entry up to date, and returns the length of its value. */
-  private int examine(SpaceReader reader, Topic topic) {
-    Encoder numberKey = rows.key(Kind.NUMBER).id(topic);
-    byte[] known = rows.get(numberKey);
-    int number = progress.documentCount;
-    Entry old = null;
-    if (known != null) {
-      Decoder in = new Decoder(known);
-      number = in.varint(Integer.MAX_VALUE);
-      if (in.varint() == progress.round) {
-        return 0;
-      }
-      old = entry(number);
-    }
-    Shown shown = reader.show(topic, progress.view);
-    String name = old == null ? shown.name() : old.name();
-    if (name == null) {
+  /** Reads a document unless that was done in this round, and returns about how large it is. */
+  private int examine(SpaceReader reader, Topic topic, SharedWork<Examined> examined) {
+    byte[] known = rows.get(numberKey(topic));
+    Decoder in = known == null ? null : new Decoder(known);
+    int number = in == null ? -1 : in.varint(Integer.MAX_VALUE);
+    if (in != null && in.varint() == progress.round) {
       return 0;
     }
+    Entry old = in == null ? null : entry(number);
+    Reading reading = reader.read(topic, progress.view);
+    examined.add(() -> withTerms(topic, number, old, reading.shown().get(), true));
+    return reading.size();
+  }
+
+  private Examined withTerms(
+      Topic topic, int number, @Nullable Entry old, Shown shown, boolean wasRead) {
+    return new Examined(topic, number, old, shown, wasRead, schema.terms(shown));
+  }
+
+  /** Brings one document's entry up to date. */
+  private void enter(Examined examined) {
+    Topic topic = examined.topic;
+    Entry old = examined.old;
+    Shown shown = examined.shown;
+    Set<Term> terms = examined.terms;
+    String name = old == null ? shown.name() : old.name();
+    if (name == null) {
+      return;
+    }
+    int number = old == null ? progress.documentCount++ : examined.number;
     long place = old == null ? 0 : old.feedPlace();
     if (old == null || !old.digest().equals(shown.digest())) {
       place = feed.append(place, new DocumentChange(name, shown.value() != null, shown.status()));
     }
-    Set<Term> terms = schema.terms(shown);
     relist(number, old == null ? Set.of() : new HashSet<>(old.terms()), terms);
     boolean keep =
         !schema.declared().isEmpty() && shown.json().length() <= MAX_KEPT_JSON_CHARACTERS;
@@ -184,9 +238,13 @@ final class Catalog {
         new Entry(
             topic, name, shown.status(), shown.hasConflicts(), shown.digest(), place, json, terms);
     rows.put(rows.key(Kind.ENTRY, number), entry.encode());
-    rows.put(numberKey, new Encoder().varint(number).varint(progress.round).toBytes());
-    progress.documentCount += old == null ? 1 : 0;
-    return shown.json().length();
+    if (examined.wasRead) {
+      rows.put(numberKey(topic), new Encoder().varint(number).varint(progress.round).toBytes());
+    }
+  }
+
+  private Encoder numberKey(Topic document) {
+    return rows.key(Kind.NUMBER).id(document);
   }
 
   private void relist(int document, Set<Term> before, Set<Term> after) {

@@ -5,10 +5,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
+import org.blindrelay.client.IndexProgress;
 import org.blindrelay.client.documents.SizedCache;
 import org.blindrelay.client.documents.SpaceReader;
 import org.blindrelay.client.internal.Core;
@@ -32,6 +35,9 @@ final class Catalogs {
   /** The spaces whose catalogs were found right after the store's last write. */
   private final Set<Hash> right = new HashSet<>();
 
+  /** What each thread that is catching up found at its last step. */
+  private final Map<Thread, IndexProgress> underWay = new ConcurrentHashMap<>();
+
   private long reloads;
 
   Catalogs(Core core) {
@@ -47,6 +53,24 @@ final class Catalogs {
    * Gives up, keeping the work done so far, if the condition holds under the lock before a step.
    */
   <T> Optional<T> answerUnless(BooleanSupplier stop, Hash space, Function<Catalog, T> question) {
+    try {
+      return catchUpAndAnswer(stop, space, question);
+    } finally {
+      underWay.remove(Thread.currentThread());
+    }
+  }
+
+  /** It takes no lock. */
+  List<IndexProgress> progress() {
+    Map<String, IndexProgress> bySpace = new TreeMap<>();
+    for (IndexProgress each : underWay.values()) {
+      bySpace.merge(each.space(), each, (a, b) -> a.percent() > b.percent() ? a : b);
+    }
+    return List.copyOf(bySpace.values());
+  }
+
+  private <T> Optional<T> catchUpAndAnswer(
+      BooleanSupplier stop, Hash space, Function<Catalog, T> question) {
     boolean remade = false;
     AtomicBoolean stopped = new AtomicBoolean();
     while (!stopped.get()) {
@@ -117,6 +141,10 @@ final class Catalogs {
       open.put(space, catalog);
       boolean done = catalog.step(reader);
       spent = false;
+      if (!done) {
+        underWay.put(
+            Thread.currentThread(), new IndexProgress(core.describe(space), catalog.percentDone()));
+      }
       return done && right.add(space) ? Optional.of(catalog) : Optional.empty();
     } finally {
       if (spent) {

@@ -4,10 +4,12 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import org.blindrelay.client.DocumentStatus;
+import org.blindrelay.client.documents.SpaceReader.Shown;
 import org.blindrelay.format.Decoder;
 import org.blindrelay.format.Encoder;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.Topic;
+import org.blindrelay.merge.Json;
 
 /**
  * What a catalog knows of one document.
@@ -27,6 +29,11 @@ record Entry(
     long feedPlace,
     String json,
     Collection<Term> terms) {
+
+  /** What the document showed. Its value must have been kept. */
+  Shown shown() {
+    return new Shown(name, Json.parsePrinted(json), json, status, hasConflicts, digest);
+  }
 
   Bytes sortKey(int index) {
     return terms.stream()

@@ -12,7 +12,7 @@ import org.blindrelay.format.Topic;
 /**
  * How far a catalog has got. It is written with every step, and holds this invariant: each entry is
  * right for {@link #view} and {@link #indexes}, unless its document is among {@link #documents} or
- * is changed by one of {@link #items}.
+ * is changed by one of {@link #items}. The first {@link #outdated} may have other indexes' terms.
  */
 final class Progress {
   LogView view = LogView.empty();
@@ -28,6 +28,7 @@ final class Progress {
   /** Rises with each new view, so that no document is examined twice for one. */
   long round;
 
+  int outdated;
   int documentCount;
   long feedEnd;
 
@@ -37,14 +38,14 @@ final class Progress {
   int lastPage;
 
   boolean isDone() {
-    return items.isEmpty() && documents.isEmpty();
+    return items.isEmpty() && documents.isEmpty() && outdated == 0;
   }
 
   byte[] encode() {
     Encoder out = view.encode(new Encoder()).id(indexes);
     LogView.writeRuns(out, items);
     out.ids(documents).varint(round).varint(documentCount).varint(feedEnd);
-    return out.varint(root).varint(lastPage).toBytes();
+    return out.varint(root).varint(lastPage).varint(outdated).toBytes();
   }
 
   static Progress decode(byte[] encoded) {
@@ -61,6 +62,7 @@ final class Progress {
     progress.feedEnd = in.varint();
     progress.root = in.varint(Integer.MAX_VALUE);
     progress.lastPage = in.varint(Integer.MAX_VALUE);
+    progress.outdated = in.remaining() == 0 ? 0 : in.varint(progress.documentCount);
     return progress;
   }
 }

@@ -8,6 +8,7 @@ import org.blindrelay.client.Changes;
 import org.blindrelay.client.Filter;
 import org.blindrelay.client.Group;
 import org.blindrelay.client.Index;
+import org.blindrelay.client.IndexProgress;
 import org.blindrelay.client.Listener;
 import org.blindrelay.client.Query;
 import org.blindrelay.client.QueryResult;
@@ -38,6 +39,10 @@ public final class Queries implements AutoCloseable {
   /** Brings every declared index up to date in the background, now and after each sync. */
   public void indexSoon() {
     notifier.indexSoon();
+  }
+
+  public List<IndexProgress> progress() {
+    return catalogs.progress();
   }
 
   public void drop(Hash space, String index) {

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import org.blindrelay.access.Role;
 import org.blindrelay.client.Document;
@@ -61,14 +62,12 @@ class QueryModelTest {
     start(1);
     List<String> names = names(9000);
     names.forEach(name -> inspector.document(name).put(Model.document(random)));
-    for (int steps = 1; steps < 4; steps++) {
-      int[] left = {steps};
-      assertThat(
-              new Catalogs(inspector.core).answerUnless(() -> left[0]-- == 0, office.space, c -> 1))
-          .isEmpty();
-      inspector.crash(random);
-    }
+    interruptThrice();
     check(names, 12, 700);
+    inspector.queries.drop(office.space, Model.INDEXES.get(0).name());
+    inspector.queries.declare(office.space, Model.INDEXES.get(0));
+    interruptThrice();
+    check(names, 4, 700);
     names.subList(2000, 8500).forEach(name -> inspector.document(name).delete());
     check(names, 6, 300);
   }
@@ -88,6 +87,24 @@ class QueryModelTest {
     office.settle(office.admin, deputy, inspector.core);
     assertThat(inspector.queries.names(office.space)).isNotEmpty();
     check(NAMES, 2, 10);
+  }
+
+  /** Indexes a little, with rising progress, and crashes. */
+  private void interruptThrice() {
+    for (int round = 1; round < 4; round++) {
+      int steps = 1 + round;
+      Catalogs catalogs = new Catalogs(inspector.core);
+      List<Integer> percents = new ArrayList<>();
+      BooleanSupplier stop =
+          () -> {
+            catalogs.progress().forEach(progress -> percents.add(progress.percent()));
+            return percents.size() == steps;
+          };
+      assertThat(catalogs.answerUnless(stop, office.space, catalog -> 1)).isEmpty();
+      assertThat(percents).isSorted().doesNotHaveDuplicates().allMatch(p -> p > 0 && p < 100);
+      assertThat(catalogs.progress()).isEmpty();
+      inspector.crash(random);
+    }
   }
 
   private void start(int seed) {

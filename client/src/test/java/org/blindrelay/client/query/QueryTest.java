@@ -144,6 +144,19 @@ class QueryTest {
   }
 
   @Test
+  void aFurtherIndexIsBuiltWithoutReadingDocuments() {
+    for (int i = 0; i < 300; i++) {
+      note("report " + i, "hull " + i);
+    }
+    assertThat(search("hull 299")).hasSize(1);
+    reopen();
+    space.declare(Index.field("text", "/text"));
+    assertThat(names(space.query(Query.all().where(Filter.equal("text", "hull 7")))))
+        .containsExactly("report 7");
+    assertThat(device.core().documents().changesDecrypted()).isZero();
+  }
+
+  @Test
   void noFileShowsAValueATermOrAnIndex() throws IOException {
     space.declare(Index.field("markerindex", "/markerfield"));
     for (int i = 0; i < 500; i++) {

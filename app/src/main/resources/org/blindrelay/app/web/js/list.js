@@ -134,7 +134,7 @@ export function reportList({ onOpen, onNew }) {
   }
 
   const showsUnsaved = () => rows.some((row) => row.status === 'on_device');
-  return { element, select, refresh, showsUnsaved };
+  return { element, select, refresh, showsUnsaved, isLoading: () => loading };
 }
 
 function summary({ name, value, status, has_conflicts: disputed }) {

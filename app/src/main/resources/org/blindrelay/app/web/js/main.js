@@ -5,6 +5,7 @@ import { listen } from './api.js';
 import { fill, h, icon, redraw } from './dom.js';
 import { resumeDrafts } from './drafts.js';
 import { Editor } from './editor.js';
+import { indexingNotice } from './indexing.js';
 import { blankReport } from './layout.js';
 import { reportList } from './list.js';
 import { reportView } from './report.js';
@@ -20,6 +21,7 @@ let editors = [];
 let status = null;
 let space = null;
 let view = null;
+let connecting = false;
 
 const sync = syncStatus();
 const unsent = unsentWarnings(() => editors);
@@ -128,19 +130,20 @@ async function follow() {
   for (;;) {
     const hidden = new AbortController();
     document.onvisibilitychange = () => document.hidden && hidden.abort();
-    let first = true;
+    connecting = !document.hidden;
     const onEvent = (event, data) => {
       if (event === 'status') showStatus(data);
       // Without storage there are no drafts, and the warning about unsent edits then says so.
-      if (first) resumeDrafts(newEditor).catch(() => {});
-      if (first) refresh();
+      if (connecting) resumeDrafts(newEditor).catch(() => {});
+      if (connecting) refresh();
       else if (event === 'changes' && data.space === space) refresh(data.documents);
-      sync.element.hidden = first = false;
+      sync.element.hidden = connecting = false;
     };
     if (!document.hidden)
       await listen(onEvent, hidden.signal).catch(
         (error) => hidden.signal.aborted || showFailure(error),
       );
+    connecting = false;
     await new Promise((resume) => setTimeout(resume, RECONNECT_MS));
   }
 }
@@ -150,6 +153,7 @@ const brand = h('span.brand', {}, h('img', { src: '/icon.svg', alt: '' }), devic
 document.body.append(
   h('header.top', {}, brand, spaces, sync.element),
   unsent.element,
+  indexingNotice(() => connecting || list.isLoading()),
   h('div.panes', {}, list.element, pane),
 );
 addEventListener('hashchange', acceptLink);

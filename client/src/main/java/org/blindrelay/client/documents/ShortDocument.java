@@ -1,0 +1,80 @@
+package org.blindrelay.client.documents;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Function;
+import org.blindrelay.format.Change;
+import org.blindrelay.format.Hash;
+import org.blindrelay.format.Topic;
+import org.blindrelay.merge.Document;
+import org.blindrelay.secrets.ChangeCipher;
+import org.blindrelay.secrets.ContentKey;
+import org.blindrelay.secrets.DocumentKey;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The encrypted changes of a document that is too short for a snapshot, taken out of the store so
+ * that any thread can merge them.
+ */
+final class ShortDocument {
+  private static final int MAX_BUNDLES = 32;
+  private static final int MAX_CHANGES = 256;
+
+  private final Topic topic;
+  private final ChangeCipher cipher;
+  private final Function<String, Topic> topics;
+  private final Map<Hash, ContentKey> epochKeys = new HashMap<>();
+  private final List<Change> changes = new ArrayList<>();
+
+  private ShortDocument(DocumentSource source) {
+    topic = source.address.topic();
+    cipher = source.shared.cipher();
+    topics = source.shared.keyring().topics(source.address.space());
+  }
+
+  /** Null unless it is short, and all of it is sealed, readable and in effect. Needs the lock. */
+  static @Nullable ShortDocument read(DocumentSource source) {
+    if (!source.unsealed().isEmpty()) {
+      return null;
+    }
+    List<Long> positions = source.store().positions(source.address.topic(), 0, MAX_BUNDLES + 1);
+    if (positions.size() > MAX_BUNDLES) {
+      return null;
+    }
+    ShortDocument document = new ShortDocument(source);
+    for (long position : positions) {
+      Slice slice = source.slice(position, source.store().entry(position).id());
+      if (slice == null
+          || document.changes.size() + slice.changes().size() > MAX_CHANGES
+          || source.isHeld(slice)) {
+        return null;
+      }
+      ContentKey key = source.shared.keyring().key(source.address.space(), slice.epoch());
+      if (key == null) {
+        return null;
+      }
+      document.epochKeys.put(slice.epoch(), key);
+      document.changes.addAll(slice.changes());
+    }
+    return document;
+  }
+
+  int bytes() {
+    return changes.stream().mapToInt(change -> change.ciphertext().length).sum();
+  }
+
+  Document merge() {
+    Map<Hash, DocumentKey> own = new HashMap<>();
+    epochKeys.forEach((epoch, key) -> own.put(epoch, DocumentKey.of(key, topic)));
+    DocumentKeys keys = new DocumentKeys(cipher.fork(), own::get);
+    Document merged = new Document(name -> DocumentNames.isOf(topic, name, topics));
+    for (Change change : changes) {
+      DocumentKey key = Objects.requireNonNull(own.get(change.context().epoch()));
+      merged.apply(keys.decrypt(key, change, false));
+    }
+    return merged;
+  }
+}
