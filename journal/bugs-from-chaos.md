@@ -126,7 +126,8 @@ work stayed unsaved. The device now leaves out that node's receipts and counts t
   changed what each seed does, so the five in `seedsThatOnceFailedPass` no longer replay their failures.
 - A long run with `--moves` can replace all the founding nodes, as seed 7107 did on a second run. The
   last device, which has only the founding map and no seed, then finds no cluster and says so. That is
-  the documented limit, but it fails `PROGRESS`, and is not mended.
+  the documented limit, and the load now follows the advice, `org connect`, in that case alone. A seed would
+  not have helped it: a cluster gets its seeds after the first invites are made. `SeedTest` has both ways.
 
 ### A false alarm between `load` and `check`
 
@@ -154,3 +155,14 @@ The answer was right, but an application can neither avoid that race nor could i
 chunk, except by its wording. It now has a type, `NoSuchAttachmentException`. A read of a whole document at one moment
 was the other way; it would hold back what a removal is meant to hide, for a failure that costs one `catch`. The load
 drops that one type, and only when the store grew during the reading. `TabletTest` has the case and both near misses.
+
+## Two blind spots
+
+**Voters that decide alone passed `MAP`.** The check waited for two nodes to hold different maps of one version. But
+a cut-off voter first waits 6 s to leave its sitting and then 2 s for each roll call, and a drawn fault seldom lasts that
+long. Longer faults would have changed every seed, and a fork needs two sides with different business. So the check now
+looks for the cause: one long split at the end of a run, with an order waiting. The planted fault is caught in 60 s.
+
+**No run had published a snapshot,** which takes 10,000 changes. In one of the load's spaces, a removal each second
+would outdate every snapshot before it was fetched, and the record would grow tenfold. The long document has its own
+space and a value that checks itself. So snapshots still do not meet removals under faults.
