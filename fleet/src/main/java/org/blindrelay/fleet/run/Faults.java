@@ -110,7 +110,8 @@ final class Faults {
     if (fault.kind() == Fault.Kind.WIPE) {
       servers.cluster().wipe(node);
     }
-    Clock.sleepUntil(due + Workload.nanos(fault.forSeconds()));
+    // Choosing among many servers may have made it late, which must not make it shorter.
+    Clock.sleepUntil(began + Workload.nanos(fault.forSeconds()));
     switch (fault.kind()) {
       case KILL, WIPE -> background.start(() -> servers.start(node, fault.kind().key()));
       case PAUSE -> servers.cluster().resume(node);
