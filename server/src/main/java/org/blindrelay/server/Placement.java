@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.Queue;
+import java.util.function.Predicate;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.ClusterMap;
 import org.blindrelay.membership.Orders;
@@ -21,6 +22,9 @@ import org.blindrelay.membership.Orders;
  * partition. The shares are laid end to end, zone by zone, and cut into three rows; each column is
  * a partition. No zone is longer than a row, so none appears twice in a column, and the triple
  * changes only where some node's share ends, so there are no more triples than nodes.
+ *
+ * <p>If the shares end together in all rows, each node would have just two partners to take over
+ * its load. The rows are then shifted against each other, which gives it six.
  */
 public final class Placement {
   public static final int MAX_NODES = Orders.MAX_NODES;
@@ -36,19 +40,35 @@ public final class Placement {
     int count = nodes * Math.max(PARTITIONS_PER_NODE, (MIN_PARTITIONS + nodes - 1) / nodes);
     Map<Object, List<Integer>> byZone = new LinkedHashMap<>();
     for (int node = 0; node < nodes; node++) {
-      Object zone = zones.get(node).isEmpty() ? node : zones.get(node);
-      byZone.computeIfAbsent(zone, unused -> new ArrayList<>()).add(node);
+      byZone.computeIfAbsent(zoneOf(zones, node), unused -> new ArrayList<>()).add(node);
     }
     if (byZone.size() < REPLICAS) {
       throw new BlindrelayException(
           "three replicas need three zones; name at least three, or none");
     }
     List<Integer> slots = slots(List.copyOf(byZone.values()), count);
+    List<ClusterMap.Partition> shifted = columns(slots, slots.size() / nodes);
+    Predicate<ClusterMap.Partition> inThreeZones =
+        each ->
+            each.replicas().stream().map(node -> zoneOf(zones, node)).distinct().count()
+                == REPLICAS;
+    return nodes % REPLICAS == 0 && shifted.stream().allMatch(inThreeZones)
+        ? shifted
+        : columns(slots, 0);
+  }
+
+  private static Object zoneOf(List<String> zones, int node) {
+    return zones.get(node).isEmpty() ? node : zones.get(node);
+  }
+
+  /** Columns take turns at three alignments of the rows, which are 0, 1 or 2 steps apart. */
+  private static List<ClusterMap.Partition> columns(List<Integer> slots, int step) {
+    int count = slots.size() / REPLICAS;
     List<ClusterMap.Partition> partitions = new ArrayList<>();
     for (int column = 0; column < count; column++) {
       List<Integer> replicas = new ArrayList<>();
       for (int row = 0; row < REPLICAS; row++) {
-        replicas.add(slots.get(row * count + column));
+        replicas.add(slots.get(row * count + (column + (row * column % REPLICAS) * step) % count));
       }
       Collections.rotate(replicas, column);
       partitions.add(new ClusterMap.Partition(1, List.copyOf(replicas)));

@@ -37,6 +37,18 @@ class PlacementTest {
         .allMatch(triple -> triple.size() == 3);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {9, 12, 1200})
+  void aNodesPartitionsAreSharedEquallyWithSixOthers(int nodes) {
+    List<Partition> partitions =
+        Placement.place(IntStream.range(0, nodes).mapToObj(node -> "z" + node % 3).toList());
+    for (int node : List.of(0, 1, 2, nodes - 1)) {
+      List<Partition> own =
+          partitions.stream().filter(one -> one.replicas().contains(node)).toList();
+      assertThat(shares(own)).containsExactlyInAnyOrder(24L, 8L, 8L, 8L, 8L, 8L, 8L);
+    }
+  }
+
   @Test
   void replicasLieInThreeZonesHoweverUnevenTheZones() {
     Random random = new Random(1);
