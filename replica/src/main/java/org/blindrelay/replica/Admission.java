@@ -1,37 +1,68 @@
 package org.blindrelay.replica;
 
-import java.util.LinkedHashSet;
-import java.util.Set;
+import java.util.EnumMap;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import org.blindrelay.wire.Read;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Lets new syncs in, first come first served, while few of the admitted ones are waiting for
- * replicas. So the replicas' queues stay short under any load, and a sync that has begun finishes
- * within its leases. A device that is busy with its own slow link takes no place. One that lost its
- * link after being admitted goes ahead of those who are new.
+ * Lets new syncs in while few of the admitted ones are waiting for replicas. So the replicas'
+ * queues stay short under any load, and a sync that has begun finishes within its leases. A device
+ * that is busy with its own slow link takes no place.
+ *
+ * <p>Devices go in order of arrival, with a handicap for the line that they stand in.
  */
 final class Admission {
   static final int MAX_WAITING = 4096;
   private static final int MAX_BUSY = 32;
 
-  private final Set<Runnable> waiting = new LinkedHashSet<>();
-  private final Set<Runnable> resuming = new LinkedHashSet<>();
+  enum Line {
+    /** It was being served on a link that broke, so it has had its wait. */
+    RESUMING(-3_600_000),
+    /** It holds work that may exist nowhere else, or has never read anything. */
+    NEEDY(0),
+    /** It has nothing to save, and only looks for news. */
+    REFRESHING(30_000);
+
+    private final int handicapMillis;
+
+    Line(int handicapMillis) {
+      this.handicapMillis = handicapMillis;
+    }
+
+    /** By a connection's first read, which takes a lease only if there is nothing to upload. */
+    static Line of(Read first) {
+      if (first.getResumes()) {
+        return RESUMING;
+      }
+      boolean hasRead =
+          first.getAsksList().stream()
+              .flatMap(ask -> ask.getPlacesList().stream())
+              .anyMatch(place -> place.getPosition() > 0);
+      return first.getLeaseMs() > 0 && hasRead ? REFRESHING : NEEDY;
+    }
+  }
+
+  /** In each line, when each device's turn is due. */
+  private final Map<Line, Map<Runnable, Long>> lines = new EnumMap<>(Line.class);
+
   private int busy;
   private boolean admitting;
 
   /** Runs {@code admit} when its turn comes. Returns false if the line is too long to join. */
-  boolean join(Runnable admit, boolean resumes) {
-    Set<Runnable> line = resumes ? resuming : waiting;
-    if (line.size() == MAX_WAITING) {
+  boolean join(Runnable admit, Line line, long nowMillis) {
+    Map<Runnable, Long> waiting = lines.computeIfAbsent(line, unused -> new LinkedHashMap<>());
+    if (waiting.size() == MAX_WAITING) {
       return false;
     }
-    line.add(admit);
+    waiting.put(admit, nowMillis + line.handicapMillis);
     admitNext();
     return true;
   }
 
   void leave(Runnable admit) {
-    waiting.remove(admit);
-    resuming.remove(admit);
+    lines.values().forEach(waiting -> waiting.remove(admit));
   }
 
   /** A sync has begun, or ceased, to wait for replicas. */
@@ -43,12 +74,26 @@ final class Admission {
   private void admitNext() {
     if (!admitting) {
       admitting = true;
-      while (busy < MAX_BUSY && !(resuming.isEmpty() && waiting.isEmpty())) {
-        Runnable first = (resuming.isEmpty() ? waiting : resuming).iterator().next();
-        leave(first);
-        first.run();
+      for (Runnable next; busy < MAX_BUSY && (next = earliest()) != null; ) {
+        leave(next);
+        next.run();
       }
       admitting = false;
     }
+  }
+
+  private @Nullable Runnable earliest() {
+    Runnable earliest = null;
+    long due = Long.MAX_VALUE;
+    for (Map<Runnable, Long> waiting : lines.values()) {
+      if (!waiting.isEmpty()) {
+        Map.Entry<Runnable, Long> first = waiting.entrySet().iterator().next();
+        if (first.getValue() < due) {
+          earliest = first.getKey();
+          due = first.getValue();
+        }
+      }
+    }
+    return earliest;
   }
 }

@@ -3,6 +3,7 @@ package org.blindrelay.replica;
 import com.google.protobuf.ByteString;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
@@ -16,28 +17,26 @@ import org.blindrelay.reconcile.Link;
 import org.blindrelay.reconcile.Loop;
 import org.blindrelay.reconcile.Refused;
 import org.blindrelay.reconcile.Wire;
+import org.blindrelay.wire.Ask;
 import org.blindrelay.wire.Frame;
 import org.blindrelay.wire.Pulse;
 import org.blindrelay.wire.Refusal;
 import org.blindrelay.wire.Release;
-import org.jspecify.annotations.Nullable;
 
 /**
  * One device's connection to its gateway. Its requests go on in order, once it is admitted and
- * while it is within its allowance. Meanwhile it gets pulses, so that it can tell a frozen or
- * cut-off gateway from a busy one.
+ * while it is within its allowance.
  */
 final class DeviceSession implements Link.Listener {
-  private static final int PULSE_MILLIS = 100;
-  private static final int IDLE_PULSE_MILLIS = 1000;
-  private static final int LINE_PULSE_FRACTION = 4;
-
   /** Far above the windows that a client keeps to. */
   private static final int MAX_HELD_BYTES = 8 * 1024 * 1024;
 
   private static final int REMEMBERED_PUSHES = 64;
+  private static final int MAX_RELEASED_SPACES = 8;
   private static final int MAX_HELD_FRAMES = 8192;
   private static final int LINE_FULL_RETRY_MILLIS = 5000;
+
+  private record Sent(long request, long atMillis) {}
 
   final PublicKey device;
 
@@ -52,12 +51,14 @@ final class DeviceSession implements Link.Listener {
   private final Set<Integer> asked = new TreeSet<>();
 
   /** By node, the last request that it was sent, until it has got as far as that. */
-  private final Map<Integer, Long> awaited = new TreeMap<>();
+  private final Map<Integer, Sent> awaited = new TreeMap<>();
 
-  private final Set<Integer> leasing = new TreeSet<>();
+  /** By node, the spaces on which the device may hold a lease. */
+  private final Map<Integer, Set<Hash>> leased = new TreeMap<>();
+
   private final Set<Integer> pushing = new TreeSet<>();
   private final Map<ByteString, Integer> pushed = new LruMap<>(REMEMBERED_PUSHES);
-  private Loop.@Nullable Timer pulseTimer;
+  private final Pulses pulses;
   private long number;
 
   /** The newest version of the map that the device has, or has been sent. */
@@ -70,9 +71,7 @@ final class DeviceSession implements Link.Listener {
   private boolean throttled;
   private boolean busy;
   private boolean idle = true;
-  private boolean sentSincePulse;
   private boolean sentOn;
-  private boolean closed;
 
   DeviceSession(Gateway gateway, PublicKey device, PublicKey account, long mapVersion, Link link) {
     this.gateway = gateway;
@@ -81,6 +80,11 @@ final class DeviceSession implements Link.Listener {
     this.device = device;
     this.account = account;
     this.link = link;
+    this.pulses =
+        new Pulses(
+            loop,
+            pulse -> send(Frame.newBuilder().setPulse(pulse.setHolding(!held.isEmpty()))),
+            () -> asked.forEach(gateway::watch));
   }
 
   @Override
@@ -101,8 +105,8 @@ final class DeviceSession implements Link.Listener {
   @Override
   public void closed(Link ended, String reason) {
     // Its leases stay until they expire: the device may still be about to complete.
-    closed = true;
     setIdle(true);
+    pulses.stop();
     held.clear();
     gateway.unregister(number, this);
     gateway.admission.leave(admit);
@@ -119,7 +123,7 @@ final class DeviceSession implements Link.Listener {
     }
     setIdle(frame.getRelease().getIdle());
     if (!admitted && !inLine) {
-      inLine = gateway.admission.join(admit, frame.getRead().getResumes());
+      inLine = gateway.admission.join(admit, Admission.Line.of(frame.getRead()), loop.nowMillis());
       if (!inLine) {
         gateway.events.measured(Measure.DEVICES_DEFERRED, 1);
         send(Wire.busy("too many devices are waiting", LINE_FULL_RETRY_MILLIS));
@@ -139,7 +143,7 @@ final class DeviceSession implements Link.Listener {
 
   private void admit() {
     admitted = true;
-    pulseLater(PULSE_MILLIS);
+    pulses.enter(idle ? Pulses.State.IDLE : Pulses.State.SYNCING);
     gateway.events.took(Measure.ADMISSION_WAIT, loop.nowMillis() - syncingSince);
     drain();
   }
@@ -174,8 +178,7 @@ final class DeviceSession implements Link.Listener {
   private void route(Frame frame) {
     Frame request = onBehalf(frame.toBuilder());
     if (request.hasRelease()) {
-      leasing.forEach(node -> gateway.forward(node, request));
-      leasing.clear();
+      release(request);
       return;
     }
     ClusterMap map = gateway.maps.current();
@@ -198,13 +201,14 @@ final class DeviceSession implements Link.Listener {
       return;
     }
     if (request.getRead().getLeaseMs() > 0) {
-      leasing.addAll(routes.keySet());
+      routes.forEach(this::noteLease);
     }
     if (request.getRead().getWatch()) {
       pushing.addAll(routes.keySet());
     }
     asked.addAll(routes.keySet());
-    routes.keySet().forEach(node -> awaited.put(node, frame.getRequest()));
+    Sent sent = new Sent(frame.getRequest(), loop.nowMillis());
+    routes.keySet().forEach(node -> awaited.put(node, sent));
     routes.forEach(
         (node, share) -> {
           if (!gateway.forward(node, share)) {
@@ -212,6 +216,25 @@ final class DeviceSession implements Link.Listener {
           }
         });
     updateBusy();
+  }
+
+  private void noteLease(int node, Frame request) {
+    Set<Hash> spaces = leased.computeIfAbsent(node, unused -> new LinkedHashSet<>());
+    for (Ask ask : request.getRead().getAsksList()) {
+      if (spaces.size() < MAX_RELEASED_SPACES) {
+        spaces.add(Wire.hash(ask.getSpace()));
+      }
+    }
+  }
+
+  private void release(Frame request) {
+    leased.forEach(
+        (node, spaces) -> {
+          Release.Builder release = request.getRelease().toBuilder();
+          release.setSpaces(Wire.bytes(spaces.size() < MAX_RELEASED_SPACES ? spaces : Set.of()));
+          gateway.forward(node, request.toBuilder().setRelease(release).build());
+        });
+    leased.clear();
   }
 
   private void sendMap(long since) {
@@ -231,8 +254,13 @@ final class DeviceSession implements Link.Listener {
     }
     gateway.allowance(account).spend(RequestCost.ofBytes(frame), loop.nowMillis());
     send(frame.toBuilder().clearSession().clearMapVersion().setNode(node));
-    awaited.remove(node, frame.getRequest());
-    updateBusy();
+    Sent sent = awaited.get(node);
+    if (sent != null && sent.request == frame.getRequest()) {
+      awaited.remove(node);
+      long now = loop.nowMillis();
+      gateway.lag.replied(node == gateway.self, now - sent.atMillis, now);
+      updateBusy();
+    }
   }
 
   /** Requests to the node may have been lost. */
@@ -252,45 +280,17 @@ final class DeviceSession implements Link.Listener {
   }
 
   private void setIdle(boolean now) {
-    boolean wakes = idle && !now;
-    if (!idle && now && admitted) {
+    if (idle && !now) {
+      syncingSince = loop.nowMillis();
+    } else if (!idle && now && admitted) {
       gateway.events.took(Measure.SYNC, loop.nowMillis() - syncingSince);
     }
     idle = now;
-    if (wakes) {
-      syncingSince = loop.nowMillis();
-      pulseLater(PULSE_MILLIS);
-    }
-  }
-
-  private void pulseLater(int millis) {
-    if (pulseTimer != null) {
-      pulseTimer.cancel();
-    }
-    sentSincePulse = false;
-    pulseTimer = loop.after(millis, this::pulse);
-  }
-
-  private void pulse() {
-    if (!closed) {
-      Pulse.Builder pulse = Pulse.newBuilder().setHolding(!held.isEmpty());
-      int next = idle ? IDLE_PULSE_MILLIS : PULSE_MILLIS;
-      if (!admitted) {
-        // A long line would otherwise take the node's time and network from those it serves.
-        long waited = loop.nowMillis() - syncingSince;
-        next = (int) Math.max(next, Math.min(waited / LINE_PULSE_FRACTION, IDLE_PULSE_MILLIS));
-        pulse.setNextMs(next);
-      }
-      if (!sentSincePulse) {
-        send(Frame.newBuilder().setPulse(pulse));
-      }
-      asked.forEach(gateway::watch);
-      pulseLater(next);
-    }
+    pulses.enter(idle ? Pulses.State.IDLE : admitted ? Pulses.State.SYNCING : Pulses.State.IN_LINE);
   }
 
   private void send(Frame.Builder frame) {
-    sentSincePulse = true;
+    pulses.spoke();
     link.send(frame.build());
   }
 }

@@ -25,6 +25,7 @@ final class Gateway {
   final int self;
   final Loop loop;
   final Admission admission = new Admission();
+  final Lag lag = new Lag();
   final Reception reception;
   final Node.Events events;
   private final Shards shards;
@@ -40,7 +41,8 @@ final class Gateway {
     this.loop = environment.gateway();
     this.shards = shards;
     this.events = environment.events();
-    this.reception = new Reception(loop, shards.standing::votesEverywhere);
+    this.reception =
+        new Reception(loop, shards.standing::votesEverywhere, () -> lag.isBehind(loop.nowMillis()));
     this.neighbours =
         new Neighbours(config, environment, maps, shards, this::fromReplica, this::lost);
   }

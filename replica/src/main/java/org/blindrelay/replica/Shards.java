@@ -33,6 +33,7 @@ import org.blindrelay.wire.Frame;
 import org.blindrelay.wire.NodeStatus;
 import org.blindrelay.wire.Read;
 import org.blindrelay.wire.Refusal;
+import org.blindrelay.wire.Release;
 
 /**
  * Hands each frame to the shard that owns its partition. A partition keeps its shard for as long as
@@ -140,7 +141,7 @@ final class Shards {
         splitRead(frame.getRead())
             .forEach((shard, read) -> shard.offer(frame.toBuilder().setRead(read).build(), reply));
       } else if (frame.hasRelease()) {
-        shards.forEach(shard -> shard.offer(frame, unused -> {}));
+        concerned(frame.getRelease()).forEach(shard -> shard.offer(frame, unused -> {}));
       } else if (frame.hasInspect() && frame.getInspect().getSpace().isEmpty()) {
         reply.accept(Frame.newBuilder().setNodeStatus(status(frame)));
       } else if (frame.hasInspect()) {
@@ -153,6 +154,11 @@ final class Shards {
     } catch (FormatException e) {
       reply.accept(Wire.refusal(Refusal.Reason.MALFORMED, String.valueOf(e.getMessage())));
     }
+  }
+
+  private List<Shard> concerned(Release release) {
+    List<Hash> spaces = Wire.hashes(release.getSpaces());
+    return spaces.isEmpty() ? shards : spaces.stream().map(this::owner).distinct().toList();
   }
 
   private NodeStatus status(Frame request) {

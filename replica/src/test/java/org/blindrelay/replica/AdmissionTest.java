@@ -4,27 +4,66 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
+import org.blindrelay.replica.Admission.Line;
+import org.blindrelay.wire.Ask;
+import org.blindrelay.wire.Place;
+import org.blindrelay.wire.Read;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 class AdmissionTest {
-  @Test
-  void aSyncThatLostItsLinkGoesAheadOfThoseThatHaveNotBegun() {
-    Admission admission = new Admission();
-    List<String> admitted = new ArrayList<>();
-    for (int i = 0; i < 100; i++) {
-      admission.join(() -> admit(admission, admitted, "new"), false);
-    }
-    admission.join(() -> admit(admission, admitted, "resumed"), true);
-    assertThat(admitted).hasSizeLessThan(100).containsOnly("new");
+  private final Admission admission = new Admission();
+  private final List<String> admitted = new ArrayList<>();
 
+  @BeforeEach
+  void takeEveryPlace() {
+    for (int i = 0; admitted.size() == i; i++) {
+      join("early", Line.NEEDY, 0);
+    }
+    admission.setBusy(false);
     admitted.clear();
-    admission.setBusy(false);
-    admission.setBusy(false);
-    assertThat(admitted).containsExactly("resumed", "new");
   }
 
-  private static void admit(Admission admission, List<String> admitted, String name) {
-    admitted.add(name);
-    admission.setBusy(true);
+  @Test
+  void aSyncThatLostItsLinkGoesAheadOfThoseThatHaveNotBegun() {
+    join("new", Line.NEEDY, 0);
+    join("resumed", Line.RESUMING, 60_000);
+    assertThat(admit(2)).containsExactly("resumed", "new");
+  }
+
+  @Test
+  void unsavedWorkOvertakesARefreshButNotForEver() {
+    join("refresh", Line.REFRESHING, 0);
+    join("soon after", Line.NEEDY, 29_000);
+    join("long after", Line.NEEDY, 31_000);
+    assertThat(admit(3)).containsExactly("soon after", "refresh", "long after");
+  }
+
+  @Test
+  void onlyADeviceThatHasReadBeforeAndHasNothingToUploadIsRefreshing() {
+    Ask fromStart = Ask.newBuilder().addPlaces(Place.getDefaultInstance()).build();
+    Ask fromCursor = Ask.newBuilder().addPlaces(Place.newBuilder().setPosition(1)).build();
+    Read leased = Read.newBuilder().setLeaseMs(250).addAsks(fromStart).build();
+    Read refresh = leased.toBuilder().addAsks(fromCursor).build();
+    assertThat(Line.of(leased)).isEqualTo(Line.NEEDY);
+    assertThat(Line.of(refresh)).isEqualTo(Line.REFRESHING);
+    assertThat(Line.of(refresh.toBuilder().setLeaseMs(0).build())).isEqualTo(Line.NEEDY);
+    assertThat(Line.of(refresh.toBuilder().setResumes(true).build())).isEqualTo(Line.RESUMING);
+  }
+
+  private void join(String name, Line line, long atMillis) {
+    Runnable admit =
+        () -> {
+          admitted.add(name);
+          admission.setBusy(true);
+        };
+    assertThat(admission.join(admit, line, atMillis)).isTrue();
+  }
+
+  private List<String> admit(int count) {
+    for (int i = 0; i < count; i++) {
+      admission.setBusy(false);
+    }
+    return admitted;
   }
 }

@@ -28,6 +28,8 @@ final class Download {
   private static final int NONCE_BYTES = 16;
   private static final int MAX_ASKS_PER_READ = 256;
   private static final int MAX_SPACES_FETCHING = 24;
+  private static final int GATEWAY_WAIT_MILLIS = 300;
+  private static final int GATEWAY_WAITS_PER_LEASE = 3;
 
   interface Events {
     /** A request goes out, whose reply may be this large. */
@@ -42,6 +44,7 @@ final class Download {
   private final ByteString nonce;
   private final List<SpaceDownload> spaces = new ArrayList<>();
   private final Deque<SpaceDownload> ready = new ArrayDeque<>();
+  private int leaseMillis;
   private int running;
   private int unfinished;
 
@@ -75,7 +78,15 @@ final class Download {
     return spaces;
   }
 
+  /** How long a quorum may wait for the gateway's own answer, and still leave time to fetch. */
+  int gatewayWaitMillis() {
+    return leaseMillis == 0
+        ? GATEWAY_WAIT_MILLIS
+        : Math.min(GATEWAY_WAIT_MILLIS, leaseMillis / GATEWAY_WAITS_PER_LEASE);
+  }
+
   void start(int leaseMillis, boolean watch) {
+    this.leaseMillis = leaseMillis;
     round.onUnreachable(node -> spaces.forEach(space -> space.unreachable(node)));
     for (int from = 0; from < spaces.size(); from += MAX_ASKS_PER_READ) {
       List<SpaceDownload> batch =

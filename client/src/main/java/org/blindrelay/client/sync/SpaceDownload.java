@@ -10,6 +10,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.Notice;
 import org.blindrelay.format.Part;
@@ -37,8 +38,6 @@ final class SpaceDownload {
 
   /** The gateway's own answer is worth a short wait if this much would cross a second link. */
   private static final int BULK_BYTES = 64 * 1024;
-
-  private static final int GATEWAY_WAIT_MILLIS = 300;
 
   private record Heard(int slot, Listing listing) {
     Vote vote() {
@@ -239,7 +238,7 @@ final class SpaceDownload {
       chosen = List.copyOf(heard);
     } else if (!waitedForGateway && isGatewayWorthWaitingFor()) {
       waitedForGateway = true;
-      round.after(GATEWAY_WAIT_MILLIS, this::decide);
+      round.after(download.gatewayWaitMillis(), this::decide);
       return;
     }
     decided = true;
@@ -252,20 +251,24 @@ final class SpaceDownload {
   }
 
   private boolean isGatewayWorthWaitingFor() {
-    Listing listing = chosen.get(0).listing;
     int slot = slotOf(round.gateway);
-    if (slot < 0
-        || !isAwaited(slot)
-        || listing.getIds().size() != listing.getWeightsCount() * Hash.BYTES) {
+    if (slot < 0 || !isAwaited(slot)) {
       return false;
     }
     SpaceStore stored = intake.holdings().store().space(space);
-    List<Hash> listed = Wire.hashes(listing.getIds());
+    return weigh(chosen.get(0).listing, id -> !stored.knows(id)) >= BULK_BYTES;
+  }
+
+  /** Adds up the weights of some of a listing's items. A malformed one fails when it is pulled. */
+  private static long weigh(Listing listing, Predicate<Hash> counts) {
     long bytes = 0;
-    for (int i = 0; i < listed.size() && bytes < BULK_BYTES; i++) {
-      bytes += stored.knows(listed.get(i)) ? 0 : Integer.toUnsignedLong(listing.getWeights(i));
+    if (listing.getIds().size() == listing.getWeightsCount() * Hash.BYTES) {
+      List<Hash> listed = Wire.hashes(listing.getIds());
+      for (int i = 0; i < listed.size(); i++) {
+        bytes += counts.test(listed.get(i)) ? Integer.toUnsignedLong(listing.getWeights(i)) : 0;
+      }
     }
-    return bytes >= BULK_BYTES;
+    return bytes;
   }
 
   void pullNext() {
@@ -304,10 +307,7 @@ final class SpaceDownload {
   private static long replyBytes(Frame.Builder request, Listing signed) {
     Set<Hash> items = new HashSet<>(Wire.hashes(request.getGet().getItems()));
     long bytes = (long) Wire.hashes(request.getGet().getParts()).size() * Part.MAX_BYTES;
-    List<Hash> listed = items.isEmpty() ? List.of() : Wire.hashes(signed.getIds());
-    for (int i = 0; i < listed.size(); i++) {
-      bytes += items.remove(listed.get(i)) ? Integer.toUnsignedLong(signed.getWeights(i)) : 0;
-    }
+    bytes += items.isEmpty() ? 0 : weigh(signed, items::remove);
     return request.hasGet() && items.isEmpty() ? bytes : Integer.MAX_VALUE;
   }
 

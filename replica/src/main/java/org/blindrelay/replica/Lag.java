@@ -1,0 +1,35 @@
+package org.blindrelay.replica;
+
+/**
+ * Whether this node answers its gateway much more slowly than other nodes do. Every sync waits for
+ * some replica of every node sooner or later, so the slowest machine would set the whole cluster's
+ * pace. Its work as a gateway is the part that others can take over.
+ */
+final class Lag {
+  private static final double NEWEST_WEIGHT = 1.0 / 32;
+  private static final int TOLERATED_MILLIS = 40;
+  private static final double TOLERATED_RATIO = 1.25;
+
+  /** A node that takes no devices measures nothing, so its verdict must lapse. */
+  private static final int VERDICT_MILLIS = 200;
+
+  private double ownMillis;
+  private double othersMillis;
+  private volatile long behindUntil = Long.MIN_VALUE;
+
+  /** A replica, on this node or another, took this long to reply. */
+  void replied(boolean own, long millis, long nowMillis) {
+    if (!own) {
+      othersMillis += NEWEST_WEIGHT * (millis - othersMillis);
+      return;
+    }
+    ownMillis += NEWEST_WEIGHT * (millis - ownMillis);
+    boolean behind = ownMillis > Math.max(TOLERATED_MILLIS, TOLERATED_RATIO * othersMillis);
+    behindUntil = behind ? nowMillis + VERDICT_MILLIS : Long.MIN_VALUE;
+  }
+
+  /** May be called from any thread. */
+  boolean isBehind(long nowMillis) {
+    return nowMillis < behindUntil;
+  }
+}
