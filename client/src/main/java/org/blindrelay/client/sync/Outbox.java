@@ -91,7 +91,6 @@ public final class Outbox {
       Item item = holdings.item(space, position);
       if (item != null && !item.isCache()) {
         addNotices(item);
-        notices(item).forEach(notice -> doubt(notice.space(), notice.id()));
         engine().write(put(new Batch(), Entry.of(item, true)));
       }
     }
@@ -121,9 +120,15 @@ public final class Outbox {
     return engine().get(PRIVATE, key(space, id)) != null;
   }
 
-  /** Call it before queueing the item, so that no crash leaves a grant without its notices. */
+  /**
+   * Call it before queueing the item, so that no crash leaves a grant without its notices. One that
+   * is here already is queued too: it may have come from the only replica that has it.
+   */
   private void addNotices(Item item) {
-    notices(item).forEach(notice -> holdings.admit(notice, queue(notice, new Batch())));
+    for (Notice notice : notices(item)) {
+      holdings.admit(notice, queue(notice, new Batch()));
+      doubt(notice.space(), notice.id());
+    }
   }
 
   /** The notices that must be acked before an item's grants. */
