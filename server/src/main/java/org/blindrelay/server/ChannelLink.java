@@ -167,6 +167,7 @@ final class ChannelLink extends FramedLink {
       read();
     }
     if ((operations & SelectionKey.OP_WRITE) != 0) {
+      want(SelectionKey.OP_WRITE, false);
       reactor.atEndOfTurn(writer);
     }
   }
@@ -242,10 +243,8 @@ final class ChannelLink extends FramedLink {
   private void writeSome() throws IOException {
     if (unsent.hasRemaining()) {
       countSent(requireNonNull(channel).write(unsent));
-      if (!unsent.hasRemaining()) {
-        unsent = NOTHING;
-        want(SelectionKey.OP_WRITE, false);
-      }
+      unsent = unsent.hasRemaining() ? unsent : NOTHING;
+      want(SelectionKey.OP_WRITE, unsent.hasRemaining());
     }
     for (int i = 0; opened && !unsent.hasRemaining(); i++) {
       if (i == WRITES_PER_TURN) {
@@ -258,6 +257,7 @@ final class ChannelLink extends FramedLink {
       }
       ByteBuffer plain = reactor.plain.clear();
       records.writeTo(plain);
+      reactor.wrote();
       ByteBuffer out = reactor.outgoing.clear();
       for (plain.flip(); plain.hasRemaining(); ) {
         encrypt(plain, out);

@@ -36,6 +36,8 @@ final class Reactor extends ThreadLoop {
   private final Consumer<SelectionKey> noteReady = ready::add;
   private final Queue<Runnable> greetings = new ArrayDeque<>();
   private final List<Runnable> writers = new ArrayList<>();
+  private final WritePace pace = new WritePace();
+  private boolean holdsWrites;
 
   Reactor(String name, Consumer<Throwable> onFailure) {
     super(name, onFailure);
@@ -52,7 +54,12 @@ final class Reactor extends ThreadLoop {
     return channel.configureBlocking(false).register(selector, operations, handler);
   }
 
-  /** Runs a writer at the end of this turn. Call this from the loop's own tasks. */
+  /** Counts a link's write toward the {@link WritePace}. */
+  void wrote() {
+    pace.wrote(nowMillis());
+  }
+
+  /** Runs a writer at the end of this turn, or under load a later one. Call this from the loop. */
   void atEndOfTurn(Runnable writer) {
     writers.add(writer);
   }
@@ -100,6 +107,15 @@ final class Reactor extends ThreadLoop {
   @Override
   void endTurn() {
     wakeOthers();
+    if (writers.isEmpty() || holdsWrites) {
+      return;
+    }
+    long wait = pace.waitMillis(nowMillis());
+    if (wait > 0) {
+      holdsWrites = true;
+      after(wait, () -> holdsWrites = false);
+      return;
+    }
     for (int i = 0; i < writers.size(); i++) {
       writers.get(i).run();
     }
