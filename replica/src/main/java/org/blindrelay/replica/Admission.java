@@ -3,6 +3,8 @@ package org.blindrelay.replica;
 import java.util.EnumMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
+import org.blindrelay.reconcile.Loop;
 import org.blindrelay.wire.Read;
 import org.jspecify.annotations.Nullable;
 
@@ -11,11 +13,14 @@ import org.jspecify.annotations.Nullable;
  * queues stay short under any load, and a sync that has begun finishes within its leases. A device
  * that is busy with its own slow link takes no place.
  *
- * <p>Devices go in order of arrival, with a handicap for the line that they stand in.
+ * <p>Devices go in order of arrival, with a handicap for the line that they stand in. While the
+ * replicas are slow, few places go to one whose turn is not yet due: a gateway with nobody needier
+ * would otherwise spend the replicas that other gateways are waiting for.
  */
 final class Admission {
   static final int MAX_WAITING = 4096;
   private static final int MAX_BUSY = 32;
+  private static final int MAX_BUSY_FOR_EARLY = 4;
 
   enum Line {
     /** It was being served on a link that broke, so it has had its wait. */
@@ -47,16 +52,23 @@ final class Admission {
   /** In each line, when each device's turn is due. */
   private final Map<Line, Map<Runnable, Long>> lines = new EnumMap<>(Line.class);
 
+  private final Loop loop;
+  private final BooleanSupplier replicasAreSlow;
   private int busy;
   private boolean admitting;
 
+  Admission(Loop loop, BooleanSupplier replicasAreSlow) {
+    this.loop = loop;
+    this.replicasAreSlow = replicasAreSlow;
+  }
+
   /** Runs {@code admit} when its turn comes. Returns false if the line is too long to join. */
-  boolean join(Runnable admit, Line line, long nowMillis) {
+  boolean join(Runnable admit, Line line) {
     Map<Runnable, Long> waiting = lines.computeIfAbsent(line, unused -> new LinkedHashMap<>());
     if (waiting.size() == MAX_WAITING) {
       return false;
     }
-    waiting.put(admit, nowMillis + line.handicapMillis);
+    waiting.put(admit, loop.nowMillis() + line.handicapMillis);
     admitNext();
     return true;
   }
@@ -74,7 +86,7 @@ final class Admission {
   private void admitNext() {
     if (!admitting) {
       admitting = true;
-      for (Runnable next; busy < MAX_BUSY && (next = earliest()) != null; ) {
+      for (Runnable next; busy < MAX_BUSY && (next = next()) != null; ) {
         leave(next);
         next.run();
       }
@@ -82,7 +94,7 @@ final class Admission {
     }
   }
 
-  private @Nullable Runnable earliest() {
+  private @Nullable Runnable next() {
     Runnable earliest = null;
     long due = Long.MAX_VALUE;
     for (Map<Runnable, Long> waiting : lines.values()) {
@@ -94,6 +106,7 @@ final class Admission {
         }
       }
     }
-    return earliest;
+    boolean early = due > loop.nowMillis();
+    return early && busy >= MAX_BUSY_FOR_EARLY && replicasAreSlow.getAsBoolean() ? null : earliest;
   }
 }

@@ -123,7 +123,7 @@ final class DeviceSession implements Link.Listener {
     }
     setIdle(frame.getRelease().getIdle());
     if (!admitted && !inLine) {
-      inLine = gateway.admission.join(admit, Admission.Line.of(frame.getRead()), loop.nowMillis());
+      inLine = gateway.admission.join(admit, Admission.Line.of(frame.getRead()));
       if (!inLine) {
         gateway.events.measured(Measure.DEVICES_DEFERRED, 1);
         send(Wire.busy("too many devices are waiting", LINE_FULL_RETRY_MILLIS));

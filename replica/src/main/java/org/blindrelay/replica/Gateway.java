@@ -24,7 +24,7 @@ final class Gateway {
   final Neighbours neighbours;
   final int self;
   final Loop loop;
-  final Admission admission = new Admission();
+  final Admission admission;
   final Lag lag = new Lag();
   final Reception reception;
   final Node.Events events;
@@ -41,6 +41,7 @@ final class Gateway {
     this.loop = environment.gateway();
     this.shards = shards;
     this.events = environment.events();
+    this.admission = new Admission(loop, lag::isAnySlow);
     this.reception =
         new Reception(loop, shards.standing::votesEverywhere, () -> lag.isBehind(loop.nowMillis()));
     this.neighbours =

@@ -1,8 +1,9 @@
 package org.blindrelay.replica;
 
 /**
- * Whether this node answers its gateway much more slowly than other nodes do. Every sync waits for
- * some replica of every node sooner or later, so the slowest machine would set the whole cluster's
+ * How long replicas take to reply to this gateway: its own node's, and the others'.
+ *
+ * <p>A sync waits for replicas on many nodes, so the slowest machine would set the whole cluster's
  * pace. Its work as a gateway is the part that others can take over.
  */
 final class Lag {
@@ -28,7 +29,11 @@ final class Lag {
     behindUntil = behind ? nowMillis + VERDICT_MILLIS : Long.MIN_VALUE;
   }
 
-  /** May be called from any thread. */
+  boolean isAnySlow() {
+    return Math.max(ownMillis, othersMillis) > TOLERATED_MILLIS;
+  }
+
+  /** Whether this node is slow, and slower than the others. May be called from any thread. */
   boolean isBehind(long nowMillis) {
     return nowMillis < behindUntil;
   }

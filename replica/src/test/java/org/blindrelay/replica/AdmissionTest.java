@@ -12,7 +12,9 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 class AdmissionTest {
-  private final Admission admission = new Admission();
+  private final ManualLoop loop = new ManualLoop();
+  private boolean slow;
+  private final Admission admission = new Admission(loop, () -> slow);
   private final List<String> admitted = new ArrayList<>();
 
   @BeforeEach
@@ -40,6 +42,17 @@ class AdmissionTest {
   }
 
   @Test
+  void whileReplicasAreSlowARefreshWaitsForQuietOrUntilItIsDue() {
+    slow = true;
+    join("due", Line.REFRESHING, 0);
+    join("early", Line.REFRESHING, 10_000);
+    assertThat(admit(10)).isEmpty();
+    loop.advance(20_000);
+    assertThat(admit(10)).containsExactly("due");
+    assertThat(admit(10)).containsExactly("due", "early");
+  }
+
+  @Test
   void onlyADeviceThatHasReadBeforeAndHasNothingToUploadIsRefreshing() {
     Ask fromStart = Ask.newBuilder().addPlaces(Place.getDefaultInstance()).build();
     Ask fromCursor = Ask.newBuilder().addPlaces(Place.newBuilder().setPosition(1)).build();
@@ -57,7 +70,8 @@ class AdmissionTest {
           admitted.add(name);
           admission.setBusy(true);
         };
-    assertThat(admission.join(admit, line, atMillis)).isTrue();
+    loop.advance(atMillis - loop.nowMillis());
+    assertThat(admission.join(admit, line)).isTrue();
   }
 
   private List<String> admit(int count) {
