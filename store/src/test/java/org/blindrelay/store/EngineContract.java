@@ -72,6 +72,28 @@ public abstract class EngineContract {
   }
 
   @Test
+  public void aLongBatchTakesEffectInOrder() {
+    Random random = new Random(1);
+    Engine model = new MemoryEngine();
+    Batch batch = new Batch();
+    for (int i = 0; i < 2000; i++) {
+      byte[] key = key(random.nextInt(100));
+      switch (random.nextInt(50)) {
+        case 0 -> batch.delete(INDEX, key);
+        case 1 -> batch.put(BODIES, key, key(i));
+        default -> batch.put(INDEX, key, value(i, i % 3));
+      }
+    }
+    model.write(batch);
+    try (Engine engine = open(dir)) {
+      engine.write(batch);
+      for (Table table : Table.values()) {
+        assertThat(rows(engine, table, FIRST, LAST)).isEqualTo(rows(model, table, FIRST, LAST));
+      }
+    }
+  }
+
+  @Test
   public void aScanExcludesItsEndStopsWhenToldAndMayNest() {
     try (Engine engine = open(dir)) {
       IntStream.range(0, 9).forEach(i -> engine.write(new Batch().put(INDEX, key(i), key(i))));

@@ -9,6 +9,7 @@ import org.blindrelay.client.Platform;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.secrets.ContentKey;
 import org.blindrelay.secrets.KeyLock;
+import org.blindrelay.store.BufferedEngine;
 import org.blindrelay.store.Engine;
 import org.blindrelay.store.StoreException;
 import org.blindrelay.store.sqlite.SqliteEngine;
@@ -48,7 +49,7 @@ public final class DeviceHome implements AutoCloseable {
           mode.platform == null
               ? SqliteEngine.open(path, mode.fsync)
               : mode.platform.openStore(path, mode.fsync);
-      this.engine = new EncryptedEngine(file, storeKey, random);
+      this.engine = new BufferedEngine(new EncryptedEngine(file, storeKey, random));
     } catch (IOException | RuntimeException e) {
       lock.close();
       throw e;

@@ -1,0 +1,138 @@
+package org.blindrelay.store;
+
+import java.nio.ByteBuffer;
+import java.util.EnumMap;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Gathers writes, and passes on the last one of each row, table by table, in one batch. It also
+ * answers repeated lookups in the index. Storing an item looks up the same few rows many times, and
+ * rewrites its space's head.
+ *
+ * <p>What is passed on is always a run of whole batches, so a crash still keeps a prefix. A write
+ * may fail in a later call, which then drops all that is gathered. Not thread-safe.
+ */
+public final class BufferedEngine extends ForwardingEngine {
+  private static final int MAX_UNWRITTEN_BYTES = 1 << 20;
+  private static final int MAX_KNOWN_BYTES = 1 << 20;
+  private static final int ROW_OVERHEAD_BYTES = 128;
+
+  private final Map<Table, Map<ByteBuffer, Batch.Write>> unwritten = new EnumMap<>(Table.class);
+
+  /** Rows of the index, as the writes that would make them what they are. */
+  private final Map<ByteBuffer, Batch.Write> known = new HashMap<>();
+
+  private long unwrittenBytes;
+  private long knownBytes;
+
+  public BufferedEngine(Engine engine) {
+    super(engine);
+  }
+
+  @Override
+  public byte @Nullable [] get(Table table, byte[] key) {
+    ByteBuffer name = ByteBuffer.wrap(key);
+    Batch.Write row = unwritten.getOrDefault(table, Map.of()).get(name);
+    if (row == null && table == Table.INDEX) {
+      row = known.get(name);
+    }
+    if (row == null) {
+      try {
+        row = new Batch.Write(table, key, super.get(table, key));
+      } catch (StoreException e) {
+        throw failed(e);
+      }
+      remember(name, row);
+    }
+    return row.value();
+  }
+
+  @Override
+  public void scan(Table table, byte[] from, byte[] to, Visitor visitor) {
+    flushThen(() -> super.scan(table, from, to, visitor));
+  }
+
+  @Override
+  public void scanKeys(Table table, byte[] from, byte[] to, Predicate<byte[]> visitor) {
+    flushThen(() -> super.scanKeys(table, from, to, visitor));
+  }
+
+  @Override
+  public void write(Batch batch) {
+    for (Batch.Write row : batch.writes()) {
+      ByteBuffer name = ByteBuffer.wrap(row.key());
+      unwritten.computeIfAbsent(row.table(), unused -> new LinkedHashMap<>()).put(name, row);
+      unwrittenBytes += bytes(row);
+      remember(name, row);
+    }
+    if (unwrittenBytes > MAX_UNWRITTEN_BYTES) {
+      flushThen(() -> {});
+    }
+  }
+
+  @Override
+  public void sync() {
+    flushThen(super::sync);
+  }
+
+  @Override
+  public void shrink() {
+    flushThen(super::shrink);
+  }
+
+  @Override
+  public void close() {
+    try {
+      flushThen(() -> {});
+    } finally {
+      known.clear();
+      super.close();
+    }
+  }
+
+  private void flushThen(Runnable call) {
+    Batch batch = new Batch();
+    unwritten.values().forEach(rows -> batch.writes().addAll(rows.values()));
+    unwritten.clear();
+    unwrittenBytes = 0;
+    try {
+      if (!batch.writes().isEmpty()) {
+        super.write(batch);
+      }
+      call.run();
+    } catch (StoreException e) {
+      throw failed(e);
+    }
+  }
+
+  /** The engine may have dropped earlier batches, and later ones must not outlive them. */
+  private StoreException failed(StoreException cause) {
+    known.clear();
+    knownBytes = 0;
+    if (!(cause instanceof DamagedException)) {
+      unwritten.clear();
+      unwrittenBytes = 0;
+    }
+    return cause;
+  }
+
+  private void remember(ByteBuffer name, Batch.Write row) {
+    if (row.table() == Table.INDEX) {
+      if (knownBytes > MAX_KNOWN_BYTES) {
+        known.clear();
+        knownBytes = 0;
+      }
+      known.put(name, row);
+      knownBytes += bytes(row);
+    }
+  }
+
+  private static int bytes(Batch.Write row) {
+    byte[] value = row.value();
+    return ROW_OVERHEAD_BYTES + row.key().length + (value == null ? 0 : value.length);
+  }
+}
