@@ -3,7 +3,6 @@ package org.blindrelay.client.internal;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
-import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.blindrelay.access.Credential;
@@ -13,6 +12,7 @@ import org.blindrelay.access.Role;
 import org.blindrelay.client.DeviceStatus;
 import org.blindrelay.client.Platform;
 import org.blindrelay.client.documents.Documents;
+import org.blindrelay.client.sync.DeviceLock;
 import org.blindrelay.client.sync.Following;
 import org.blindrelay.client.sync.Outbox;
 import org.blindrelay.client.sync.SyncActivity;
@@ -40,7 +40,7 @@ import org.jspecify.annotations.Nullable;
 public final class Core implements SyncHost {
   private static final String FOUNDER_NAME = "admin";
 
-  private final ReentrantLock lock = new ReentrantLock(true);
+  private final DeviceLock lock = new DeviceLock();
   private final LazySyncEngine engine;
   private final SyncActivity syncActivity = new SyncActivity();
   private final Identity identity;
@@ -338,13 +338,23 @@ public final class Core implements SyncHost {
   public <T> T transact(Supplier<T> work) {
     lock.lock();
     try {
-      return lock.getHoldCount() > 1 ? work.get() : outermost(work);
+      return lock.isNested() ? work.get() : outermost(work);
     } catch (StoreException e) {
       stale = true;
       throw e;
     } finally {
       lock.unlock();
     }
+  }
+
+  @Override
+  public DeviceLock lock() {
+    return lock;
+  }
+
+  @Override
+  public boolean owesSync() {
+    return engine.isDirty();
   }
 
   private <T> T outermost(Supplier<T> work) {

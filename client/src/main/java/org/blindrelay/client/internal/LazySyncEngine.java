@@ -20,6 +20,10 @@ final class LazySyncEngine extends ForwardingEngine {
     super(engine);
   }
 
+  boolean isDirty() {
+    return dirty;
+  }
+
   @Override
   public void write(Batch batch) {
     dirty |= !batch.isRecomputable() && !batch.writes().isEmpty();

@@ -13,12 +13,16 @@ import org.blindrelay.reconcile.Loop;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Runs a sync on its caller's thread. Tasks that are ready share one transaction, so the device is
- * unlocked, and nothing is left unsynced, whenever the loop waits.
+ * Runs a sync on its caller's thread, in turns that are one transaction each. A turn that has
+ * written something waits for more frames, so that they share its fsync, but only while no other
+ * thread wants the device. Nothing is left unsynced while the device is unlocked.
  */
 final class DeviceLoop implements Loop {
-  /** The longest that an edit waits for the lock, give or take one task. */
-  private static final long MAX_TURN_MILLIS = 50;
+  /** The longest that an edit waits for the lock, give or take one task and the fsync. */
+  private static final long WANTED_TURN_MILLIS = 50;
+
+  /** The most progress that a crash undoes. */
+  private static final long MAX_TURN_MILLIS = 500;
 
   private static final class Scheduled implements Timer {
     final long dueMillis;
@@ -99,25 +103,57 @@ final class DeviceLoop implements Loop {
       Runnable first = await();
       host.transact(
           () -> {
-            if (coverageVersion != coverage.version()) {
-              coverageVersion = coverage.version();
-              restart.run();
-            }
-            long end = nowMillis() + MAX_TURN_MILLIS;
-            for (Runnable task = first; task != null; ) {
-              task.run();
-              task = done.getAsBoolean() || nowMillis() >= end ? null : tasks.poll();
-            }
+            turn(first, done);
             return true;
           });
     }
   }
 
+  private void turn(Runnable first, BooleanSupplier done) {
+    if (coverageVersion != coverage.version()) {
+      coverageVersion = coverage.version();
+      restart.run();
+    }
+    long began = nowMillis();
+    host.lock().whenWanted(() -> tasks.add(() -> {}));
+    for (Runnable task = first; task != null; ) {
+      task.run();
+      task = done.getAsBoolean() ? null : nextInTurn(began);
+    }
+  }
+
+  private @Nullable Runnable nextInTurn(long began) {
+    while (true) {
+      boolean wanted = host.lock().isWanted();
+      long left = began + (wanted ? WANTED_TURN_MILLIS : MAX_TURN_MILLIS) - nowMillis();
+      if (left <= 0) {
+        return null;
+      }
+      queueDueTimers();
+      if (wanted || !host.owesSync()) {
+        return tasks.poll();
+      }
+      try {
+        Runnable task = poll(left);
+        if (task != null) {
+          return task;
+        }
+      } catch (InterruptedException e) {
+        Thread.currentThread().interrupt(); // The next wait throws, once this turn is on disk.
+        return null;
+      }
+    }
+  }
+
   private Runnable await() {
     Runnable task = null;
-    while (task == null) {
-      queueDueTimers();
-      task = poll(timers.isEmpty() ? Long.MAX_VALUE : timers.element().dueMillis - nowMillis());
+    try {
+      while (task == null) {
+        queueDueTimers();
+        task = poll(Long.MAX_VALUE);
+      }
+    } catch (InterruptedException e) {
+      throw interrupted(e);
     }
     return task;
   }
@@ -133,12 +169,10 @@ final class DeviceLoop implements Loop {
     }
   }
 
-  private @Nullable Runnable poll(long millis) {
-    try {
-      return tasks.poll(millis, TimeUnit.MILLISECONDS);
-    } catch (InterruptedException e) {
-      throw interrupted(e);
-    }
+  /** Waits for a task, but not past the next timer. */
+  private @Nullable Runnable poll(long millis) throws InterruptedException {
+    long untilTimer = timers.isEmpty() ? millis : timers.element().dueMillis - nowMillis();
+    return tasks.poll(Math.min(millis, untilTimer), TimeUnit.MILLISECONDS);
   }
 
   static BlindrelayException interrupted(InterruptedException e) {

@@ -39,6 +39,7 @@ public final class LiveSync {
   private final SyncListener listener;
   private final Connector connector;
   private final Pushes pushes = new Pushes();
+  private final Tally pushed;
   private final Deque<Request> requests = new ArrayDeque<>();
   private @Nullable ClusterSync running;
   private Loop.@Nullable Timer next;
@@ -50,6 +51,7 @@ public final class LiveSync {
     this.host = host;
     this.environment = environment;
     this.listener = listener;
+    this.pushed = new Tally(host.holdings().store().engine(), listener);
     this.connector = new Connector(host, environment.loop(), environment.dialer());
     connector.start(new LinkEvents());
   }
@@ -96,6 +98,7 @@ public final class LiveSync {
   private void ended(Request request, SyncResult result) {
     running = null;
     pushes.keptUp = result.upToDate() && !request.options.accessOnly() && !behind;
+    pushed.makeDurable();
     request.done.accept(result);
     if (!requests.isEmpty()) {
       environment.loop().execute(this::startNext);
@@ -177,9 +180,9 @@ public final class LiveSync {
       fellBehind();
       return;
     }
-    holdings.store().engine().sync();
     pushes.stored(item.space(), item.id());
-    listener.stored(item);
+    pushed.stored(item);
+    environment.loop().execute(pushed::makeDurable); // Pushes that have arrived share an fsync.
   }
 
   private SyncListener both(SyncListener other) {

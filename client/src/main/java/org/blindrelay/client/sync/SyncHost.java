@@ -18,6 +18,12 @@ public interface SyncHost {
    */
   <T> T transact(Supplier<T> work);
 
+  /** The lock that {@link #transact} takes. */
+  DeviceLock lock();
+
+  /** Whether ending the transaction now would take an fsync. */
+  boolean owesSync();
+
   Holdings holdings();
 
   Outbox outbox();
