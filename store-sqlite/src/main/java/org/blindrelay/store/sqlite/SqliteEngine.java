@@ -1,7 +1,5 @@
 package org.blindrelay.store.sqlite;
 
-import static org.blindrelay.store.sqlite.TableStatements.MANY_ROWS;
-
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
@@ -9,7 +7,6 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.EnumMap;
-import java.util.List;
 import java.util.Map;
 import org.blindrelay.store.Batch;
 import org.blindrelay.store.DamagedException;
@@ -99,41 +96,20 @@ public final class SqliteEngine implements Engine {
   @Override
   public synchronized void write(Batch batch) {
     try {
-      List<Batch.Write> writes = batch.writes();
-      for (int done = 0; done < writes.size(); ) {
-        done += writeSome(writes.subList(done, writes.size()));
+      for (Batch.Write write : batch.writes()) {
+        TableStatements table = statements(write.table());
+        byte[] value = write.value();
+        PreparedStatement update = value == null ? table.delete() : table.put();
+        update.setBytes(1, write.key());
+        if (value != null) {
+          update.setBytes(2, value);
+        }
+        dirty = true;
+        update.executeUpdate();
       }
     } catch (SQLException e) {
       throw failed(e);
     }
-  }
-
-  /** Writes the first rows in one statement, and returns how many they were. */
-  private int writeSome(List<Batch.Write> writes) throws SQLException {
-    Batch.Write first = writes.get(0);
-    TableStatements table = statements(first.table());
-    int rows = startsWithManyIndexRows(writes) ? MANY_ROWS : 1;
-    PreparedStatement update =
-        first.value() == null ? table.delete() : rows == 1 ? table.put() : table.putMany();
-    for (int row = 0; row < rows; row++) {
-      update.setBytes(2 * row + 1, writes.get(row).key());
-      if (first.value() != null) {
-        update.setBytes(2 * row + 2, writes.get(row).value());
-      }
-    }
-    dirty = true;
-    update.executeUpdate();
-    return rows;
-  }
-
-  private static boolean startsWithManyIndexRows(List<Batch.Write> writes) {
-    int rows = 0;
-    while (rows < Math.min(MANY_ROWS, writes.size())
-        && writes.get(rows).table() == Table.INDEX
-        && writes.get(rows).value() != null) {
-      rows++;
-    }
-    return rows == MANY_ROWS;
   }
 
   @Override

@@ -5,7 +5,6 @@ import java.sql.PreparedStatement;
 import java.sql.SQLException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.Deque;
 import java.util.List;
 import org.blindrelay.store.Engine.Table;
@@ -13,8 +12,6 @@ import org.jspecify.annotations.Nullable;
 
 /** One table's statements, each prepared when first needed. */
 final class TableStatements {
-  static final int MANY_ROWS = 16;
-
   private final Connection connection;
   private final String name;
   private final List<PreparedStatement> all = new ArrayList<>();
@@ -24,7 +21,6 @@ final class TableStatements {
 
   private @Nullable PreparedStatement get;
   private @Nullable PreparedStatement put;
-  private @Nullable PreparedStatement putMany;
   private @Nullable PreparedStatement delete;
 
   TableStatements(Connection connection, Table table) {
@@ -41,24 +37,11 @@ final class TableStatements {
 
   PreparedStatement put() throws SQLException {
     if (put == null) {
-      put = preparePut(1);
+      put =
+          prepare(
+              "INSERT INTO " + name + " VALUES (?, ?) ON CONFLICT DO UPDATE SET v = excluded.v");
     }
     return put;
-  }
-
-  /** Takes the keys and values of {@link #MANY_ROWS} rows. */
-  PreparedStatement putMany() throws SQLException {
-    if (putMany == null) {
-      putMany = preparePut(MANY_ROWS);
-    }
-    return putMany;
-  }
-
-  private PreparedStatement preparePut(int rows) throws SQLException {
-    String values = String.join(", ", Collections.nCopies(rows, "(?, ?)"));
-    return prepare(
-        ("INSERT OR FAIL INTO " + name + " VALUES " + values)
-            + " ON CONFLICT DO UPDATE SET v = excluded.v");
   }
 
   PreparedStatement delete() throws SQLException {
