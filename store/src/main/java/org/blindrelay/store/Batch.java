@@ -9,7 +9,12 @@ import org.jspecify.annotations.Nullable;
 public final class Batch {
   /** One write. A null value deletes the row. */
   @SuppressWarnings("ArrayRecordComponent") // Passed to an engine and never compared.
-  public record Write(Table table, byte[] key, byte @Nullable [] value) {}
+  public record Write(Table table, byte[] key, byte @Nullable [] value) {
+    /** About what it adds to a log. Never zero. */
+    public int bytes() {
+      return 1 + key.length + (value == null ? 0 : value.length);
+    }
+  }
 
   private final List<Write> writes = new ArrayList<>();
   private boolean recomputable;

@@ -66,7 +66,7 @@ public final class BufferedEngine extends ForwardingEngine {
     for (Batch.Write row : batch.writes()) {
       ByteBuffer name = ByteBuffer.wrap(row.key());
       unwritten.computeIfAbsent(row.table(), unused -> new LinkedHashMap<>()).put(name, row);
-      unwrittenBytes += bytes(row);
+      unwrittenBytes += ROW_OVERHEAD_BYTES + row.bytes();
       remember(name, row);
     }
     if (unwrittenBytes > MAX_UNWRITTEN_BYTES) {
@@ -127,12 +127,7 @@ public final class BufferedEngine extends ForwardingEngine {
         knownBytes = 0;
       }
       known.put(name, row);
-      knownBytes += bytes(row);
+      knownBytes += ROW_OVERHEAD_BYTES + row.bytes();
     }
-  }
-
-  private static int bytes(Batch.Write row) {
-    byte[] value = row.value();
-    return ROW_OVERHEAD_BYTES + row.key().length + (value == null ? 0 : value.length);
   }
 }

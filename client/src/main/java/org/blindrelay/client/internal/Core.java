@@ -353,8 +353,8 @@ public final class Core implements SyncHost {
   }
 
   @Override
-  public boolean owesSync() {
-    return engine.isDirty();
+  public long unsyncedBytes() {
+    return engine.unsyncedBytes();
   }
 
   private <T> T outermost(Supplier<T> work) {

@@ -14,28 +14,31 @@ final class LazySyncEngine extends ForwardingEngine {
   /** Run at each write, durable or not. Thread-safe. */
   final List<Runnable> writeObservers = new CopyOnWriteArrayList<>();
 
-  private boolean dirty;
+  private long unsyncedBytes;
 
   LazySyncEngine(Engine engine) {
     super(engine);
   }
 
-  boolean isDirty() {
-    return dirty;
+  /** The size of the rows that must become durable. */
+  long unsyncedBytes() {
+    return unsyncedBytes;
   }
 
   @Override
   public void write(Batch batch) {
-    dirty |= !batch.isRecomputable() && !batch.writes().isEmpty();
+    if (!batch.isRecomputable()) {
+      batch.writes().forEach(row -> unsyncedBytes += row.bytes());
+    }
     writeObservers.forEach(Runnable::run);
     super.write(batch);
   }
 
   @Override
   public void sync() {
-    if (dirty) {
+    if (unsyncedBytes > 0) {
       super.sync();
-      dirty = false;
+      unsyncedBytes = 0;
       listeners.forEach(Runnable::run);
     }
   }

@@ -24,6 +24,9 @@ final class DeviceLoop implements Loop {
   /** The most progress that a crash undoes. */
   private static final long MAX_TURN_MILLIS = 500;
 
+  /** Keeps the store's log short. */
+  private static final long MAX_TURN_BYTES = 4 << 20;
+
   private static final class Scheduled implements Timer {
     final long dueMillis;
     final long order;
@@ -126,11 +129,11 @@ final class DeviceLoop implements Loop {
     while (true) {
       boolean wanted = host.lock().isWanted();
       long left = began + (wanted ? WANTED_TURN_MILLIS : MAX_TURN_MILLIS) - nowMillis();
-      if (left <= 0) {
+      if (left <= 0 || host.unsyncedBytes() >= MAX_TURN_BYTES) {
         return null;
       }
       queueDueTimers();
-      if (wanted || !host.owesSync()) {
+      if (wanted || host.unsyncedBytes() == 0) {
         return tasks.poll();
       }
       try {

@@ -21,8 +21,8 @@ public interface SyncHost {
   /** The lock that {@link #transact} takes. */
   DeviceLock lock();
 
-  /** Whether ending the transaction now would take an fsync. */
-  boolean owesSync();
+  /** About how much the transaction has written that its end must fsync. */
+  long unsyncedBytes();
 
   Holdings holdings();
 

@@ -55,12 +55,12 @@ class DeviceLoopTest implements Platform {
     running.join();
   }
 
-  private void writeOnTheLoop() {
+  private void writeOnTheLoop(int bytes) {
     Semaphore written = new Semaphore(0);
     loop.execute(
         () -> {
           Store store = core.holdings().store();
-          store.engine().write(store.putMeta(new Batch(), "frame", new byte[1]));
+          store.engine().write(store.putMeta(new Batch(), "frame", new byte[bytes]));
           written.release();
         });
     written.acquireUninterruptibly();
@@ -69,7 +69,7 @@ class DeviceLoopTest implements Platform {
   @Test
   void framesThatComeOneByOneShareAnFsync() {
     for (int i = 0; i < 20; i++) {
-      writeOnTheLoop();
+      writeOnTheLoop(1);
     }
     stop();
     assertThat(fsyncs).hasValue(1);
@@ -77,9 +77,18 @@ class DeviceLoopTest implements Platform {
   }
 
   @Test
+  void aTurnHoldsOnlySoManyBytes() {
+    for (int i = 0; i < 20; i++) {
+      writeOnTheLoop(1 << 20);
+    }
+    stop();
+    assertThat(fsyncs).hasValue(5);
+  }
+
+  @Test
   void anotherThreadGetsTheDeviceFromAWaitingTurnAndFindsItAllOnDisk() {
     for (int i = 0; i < 200; i++) {
-      writeOnTheLoop();
+      writeOnTheLoop(1);
       assertThat(core.transact(disk::unsyncedBatches)).isZero();
     }
   }
@@ -88,7 +97,7 @@ class DeviceLoopTest implements Platform {
   void aTurnEndsInTimeThoughNobodyWantsTheDevice() {
     Semaphore synced = new Semaphore(0);
     core.writeListeners().add(synced::release);
-    writeOnTheLoop();
+    writeOnTheLoop(1);
     loop.execute(() -> millis.addAndGet(500));
     synced.acquireUninterruptibly();
     assertThat(disk.unsyncedBatches()).isZero();
