@@ -25,10 +25,17 @@ import org.sqlite.SQLiteErrorCode;
 public final class SqliteEngine implements Engine {
   private static final long RESERVE_BYTES = 32L << 20;
 
+  /** A commit this large is taken as a sign that more like it follow. */
+  private static final long BULK_BYTES = 4L << 20;
+
+  private static final long SMALL_BYTES = 256L << 10;
+
   private final Path file;
   private final Connection connection;
   private final DiskRoom room;
   private final Map<Table, TableStatements> statements = new EnumMap<>(Table.class);
+  private long unsyncedBytes;
+  private boolean bulk;
   private boolean dirty;
   private boolean closed;
 
@@ -105,6 +112,7 @@ public final class SqliteEngine implements Engine {
           update.setBytes(2, value);
         }
         dirty = true;
+        unsyncedBytes += write.bytes();
         update.executeUpdate();
       }
     } catch (SQLException e) {
@@ -118,6 +126,11 @@ public final class SqliteEngine implements Engine {
       try {
         connection.commit();
         dirty = false;
+        if (bulk ? unsyncedBytes < SMALL_BYTES : unsyncedBytes >= BULK_BYTES) {
+          SqliteFile.setBulk(connection, !bulk);
+          bulk = !bulk;
+        }
+        unsyncedBytes = 0;
       } catch (SQLException e) {
         throw failed(e);
       }
