@@ -25,17 +25,10 @@ import org.sqlite.SQLiteErrorCode;
 public final class SqliteEngine implements Engine {
   private static final long RESERVE_BYTES = 32L << 20;
 
-  /** A commit this large is taken as a sign that more like it follow. */
-  private static final long BULK_BYTES = 4L << 20;
-
-  private static final long SMALL_BYTES = 256L << 10;
-
   private final Path file;
   private final Connection connection;
   private final DiskRoom room;
   private final Map<Table, TableStatements> statements = new EnumMap<>(Table.class);
-  private long unsyncedBytes;
-  private boolean bulk;
   private boolean dirty;
   private boolean closed;
 
@@ -112,7 +105,6 @@ public final class SqliteEngine implements Engine {
           update.setBytes(2, value);
         }
         dirty = true;
-        unsyncedBytes += write.bytes();
         update.executeUpdate();
       }
     } catch (SQLException e) {
@@ -126,11 +118,6 @@ public final class SqliteEngine implements Engine {
       try {
         connection.commit();
         dirty = false;
-        if (bulk ? unsyncedBytes < SMALL_BYTES : unsyncedBytes >= BULK_BYTES) {
-          SqliteFile.setBulk(connection, !bulk);
-          bulk = !bulk;
-        }
-        unsyncedBytes = 0;
       } catch (SQLException e) {
         throw failed(e);
       }

@@ -84,16 +84,6 @@ final class SqliteFile {
     }
   }
 
-  /** A rollback journal writes new pages once, where the log writes them twice. */
-  static void setBulk(Connection connection, boolean bulk) throws SQLException {
-    connection.setAutoCommit(true);
-    try (Statement sql = connection.createStatement()) {
-      sql.executeUpdate("PRAGMA journal_mode = " + (bulk ? "TRUNCATE" : "WAL"));
-    } finally {
-      connection.setAutoCommit(false);
-    }
-  }
-
   private static long number(Statement sql, String pragma) throws SQLException {
     try (ResultSet row = sql.executeQuery("PRAGMA " + pragma)) {
       return row.getLong(1);
