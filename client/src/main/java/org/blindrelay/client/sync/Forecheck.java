@@ -1,7 +1,9 @@
 package org.blindrelay.client.sync;
 
 import com.google.protobuf.ByteString;
+import java.util.ArrayList;
 import java.util.IdentityHashMap;
+import java.util.List;
 import org.blindrelay.format.FormatException;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.Item;
@@ -12,10 +14,12 @@ import org.blindrelay.reconcile.Mailbox;
 import org.blindrelay.reconcile.Wire;
 import org.blindrelay.wire.Frame;
 import org.blindrelay.wire.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Passes links' events to the loop, and first verifies fetched items on the link's own thread. So
- * one core checks signatures, without the device's lock, while another stores.
+ * Passes links' events to the loop, and verifies fetched items on the link's own thread. So one
+ * core checks signatures, without the device's lock, while another stores. The link's thread starts
+ * from a frame's last item, and a loop that has nothing to store starts from its first.
  */
 final class Forecheck implements Link.Listener {
   private final Loop loop;
@@ -23,8 +27,8 @@ final class Forecheck implements Link.Listener {
   private final Link.Listener listener;
   private final Mailbox mailbox;
 
-  /** The sound items of the frame that the loop is handling, by their bytes in that frame. */
-  private IdentityHashMap<ByteString, Item> verified = new IdentityHashMap<>();
+  /** The checks of the frame that the loop is handling, by their bytes in that frame. */
+  private IdentityHashMap<ByteString, Check> checks = new IdentityHashMap<>();
 
   Forecheck(Loop loop, Verifier verifier, Link.Listener listener) {
     this.loop = loop;
@@ -35,7 +39,8 @@ final class Forecheck implements Link.Listener {
 
   /** As {@link Verifier#verify}. Call it from the loop. */
   Item verify(Hash space, ByteString encoded) {
-    Item item = verified.remove(encoded);
+    Check check = checks.remove(encoded);
+    Item item = check == null ? null : check.soundItem();
     return item != null && item.space().equals(space)
         ? item
         : verifier.verify(space, encoded.toByteArray());
@@ -48,29 +53,54 @@ final class Forecheck implements Link.Listener {
 
   @Override
   public void received(Link link, Frame frame) {
-    IdentityHashMap<ByteString, Item> sound = soundItems(frame.getObjects());
+    List<Check> due = checksOf(frame.getObjects());
     Runnable task =
         () -> {
-          verified = sound;
+          checks = new IdentityHashMap<>(due.size());
+          due.forEach(check -> checks.put(check.encoded, check));
           listener.received(link, frame);
         };
     if (!mailbox.offer(frame, task)) {
       link.abort();
+      return;
+    }
+    for (int i = due.size() - 1; i >= 0; i--) {
+      due.get(i).soundItem();
     }
   }
 
-  private IdentityHashMap<ByteString, Item> soundItems(Objects objects) {
-    IdentityHashMap<ByteString, Item> sound = new IdentityHashMap<>(objects.getBodiesCount());
-    try {
-      Hash space = objects.getItemsOf().isEmpty() ? null : Wire.hash(objects.getItemsOf());
-      for (int i = 0; space != null && i < objects.getBodiesCount(); i++) {
-        ByteString encoded = objects.getBodies(i).getEncoded();
-        sound.put(encoded, verifier.verify(space, encoded.toByteArray()));
-      }
-    } catch (FormatException e) {
-      // Whoever asked for it checks it again, and knows what to do.
+  private List<Check> checksOf(Objects objects) {
+    List<Check> due = new ArrayList<>();
+    if (objects.getItemsOf().size() == Hash.BYTES) {
+      Hash space = Wire.hash(objects.getItemsOf());
+      objects.getBodiesList().forEach(body -> due.add(new Check(space, body.getEncoded())));
     }
-    return sound;
+    return due;
+  }
+
+  /** One item's check, which is made once, by the first thread to ask. */
+  private final class Check {
+    final Hash space;
+    final ByteString encoded;
+    private @Nullable Item item;
+    private boolean made;
+
+    Check(Hash space, ByteString encoded) {
+      this.space = space;
+      this.encoded = encoded;
+    }
+
+    synchronized @Nullable Item soundItem() {
+      if (!made) {
+        made = true;
+        try {
+          item = verifier.verify(space, encoded.toByteArray());
+        } catch (FormatException e) {
+          // Whoever asked for it checks it again, and knows what to do.
+        }
+      }
+      return item;
+    }
   }
 
   @Override
