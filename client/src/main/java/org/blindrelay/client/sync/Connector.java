@@ -69,6 +69,7 @@ final class Connector implements Link.Listener {
   private @Nullable Link link;
   private Loop.@Nullable Timer timer;
   private int gateway = -1;
+  private int avoided = -1;
   private int dialled;
   private int unopened;
   private int failuresInARow;
@@ -160,6 +161,11 @@ final class Connector implements Link.Listener {
     connect();
   }
 
+  /** Dials any gateway but this one. -1 is none. */
+  void avoid(int node) {
+    avoided = node;
+  }
+
   boolean isConnected() {
     return link != null;
   }
@@ -229,7 +235,7 @@ final class Connector implements Link.Listener {
       referrals.forget();
     }
     int insistOn = referrals.nextInsistence();
-    int node = insistOn >= 0 ? insistOn : candidates.get(dialled++ % candidates.size());
+    int node = insistOn >= 0 ? insistOn : nextCandidate();
     ClusterMap.Node target = map.nodes().get(node);
     Link attempt = dialer.dial(target.address(), target.tlsPin(), forecheck);
     attempts.put(attempt, new Attempt(node, loop.nowMillis()));
@@ -243,6 +249,11 @@ final class Connector implements Link.Listener {
           hedges++;
           connect();
         });
+  }
+
+  private int nextCandidate() {
+    int node = candidates.get(dialled++ % candidates.size());
+    return node != avoided ? node : candidates.get(dialled++ % candidates.size());
   }
 
   /** Gives up on this gateway, and moves to the next. */

@@ -37,10 +37,15 @@ public final class LiveSync {
   private final SyncHost host;
   private final ClusterSync.Environment environment;
   private final SyncListener listener;
-  private final Connector connector;
   private final Pushes pushes = new Pushes();
   private final Tally pushed;
   private final Deque<Request> requests = new ArrayDeque<>();
+  private Connector connector;
+  private @Nullable Connector second;
+  private @Nullable Request current;
+  private Loop.@Nullable Timer doubt;
+  private long bytesAtStart;
+  private int doublings;
   private @Nullable ClusterSync running;
   private Loop.@Nullable Timer next;
   private boolean runningUnasked;
@@ -53,7 +58,7 @@ public final class LiveSync {
     this.listener = listener;
     this.pushed = new Tally(host.holdings().store().engine(), listener);
     this.connector = new Connector(host, environment.loop(), environment.dialer());
-    connector.start(new LinkEvents());
+    connector.start(new LinkEvents(connector));
   }
 
   /** Runs a whole sync that starts after this call. */
@@ -77,6 +82,7 @@ public final class LiveSync {
       running.abandon();
     }
     connector.stop();
+    stopSecond();
   }
 
   private void startNext() {
@@ -86,6 +92,49 @@ public final class LiveSync {
     Request request = requests.poll();
     runningUnasked = request == null;
     Request started = request != null ? request : new Request(SyncOptions.defaults(), result -> {});
+    run(started);
+    long patience = Math.max(40, 4 * connector.roundTripMillis()) << doublings;
+    doubt = environment.loop().after(patience, this::dialIfSilent);
+  }
+
+  private boolean isSilent() {
+    return running != null && connector.isConnected() && connector.bytesReceived() == bytesAtStart;
+  }
+
+  private void dialIfSilent() {
+    if (isSilent() && second == null) {
+      doublings = Math.min(doublings + 1, 4);
+      second = new Connector(host, environment.loop(), environment.dialer());
+      second.avoid(connector.gateway());
+      second.start(new LinkEvents(second));
+    }
+  }
+
+  private void stopSecond() {
+    if (second != null) {
+      second.stop();
+      second = null;
+    }
+  }
+
+  private void secondConnected(Connector other) {
+    if (!isSilent() || running == null || current == null) {
+      stopSecond();
+      return;
+    }
+    running.interrupt();
+    connector.stop();
+    connector = other;
+    connector.avoid(-1);
+    second = null;
+    doublings = 0;
+    pushes.keptUp = false;
+    run(current);
+  }
+
+  private void run(Request started) {
+    current = started;
+    bytesAtStart = connector.bytesReceived();
     behind = false;
     cancelNext();
     connector.setIdle(false);
@@ -97,6 +146,10 @@ public final class LiveSync {
 
   private void ended(Request request, SyncResult result) {
     running = null;
+    stopSecond();
+    if (doubt != null) {
+      doubt.cancel();
+    }
     pushes.keptUp = result.upToDate() && !request.options.accessOnly() && !behind;
     pushed.makeDurable();
     request.done.accept(result);
@@ -129,8 +182,18 @@ public final class LiveSync {
   }
 
   private final class LinkEvents implements Connector.Events {
+    private final Connector of;
+
+    LinkEvents(Connector of) {
+      this.of = of;
+    }
+
     @Override
     public void connected() {
+      if (!of.equals(connector)) {
+        secondConnected(of);
+        return;
+      }
       listener.connected();
       pushes.keptUp = false;
       if (running != null) {
@@ -153,6 +216,9 @@ public final class LiveSync {
 
     @Override
     public void lost(String reason, boolean notEnrolled) {
+      if (!of.equals(connector)) {
+        return;
+      }
       listener.disconnected(reason);
       if (running != null) {
         running.events().lost(reason, notEnrolled);
