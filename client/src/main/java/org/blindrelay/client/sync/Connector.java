@@ -18,6 +18,7 @@ import org.blindrelay.reconcile.Scout;
 import org.blindrelay.reconcile.Wire;
 import org.blindrelay.wire.Frame;
 import org.blindrelay.wire.Refusal;
+import org.blindrelay.wire.Release;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -170,8 +171,18 @@ final class Connector implements Link.Listener {
     return link != null;
   }
 
-  /** An idle connection gets fewer pulses, and is checked less often. */
-  void setIdle(boolean now) {
+  /** Tells the gateway that the sync is over. It then pulses less, and is checked less often. */
+  void rest() {
+    send(Frame.newBuilder().setRelease(Release.newBuilder().setIdle(true)));
+    setIdle(true);
+  }
+
+  /** A sync is about to start. */
+  void wake() {
+    setIdle(false);
+  }
+
+  private void setIdle(boolean now) {
     idle = now;
     if (link != null) {
       silentChecks = 0;

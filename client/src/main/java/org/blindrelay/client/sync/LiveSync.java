@@ -16,12 +16,11 @@ import org.blindrelay.reconcile.Wire;
 import org.blindrelay.store.Batch;
 import org.blindrelay.wire.Frame;
 import org.blindrelay.wire.Push;
-import org.blindrelay.wire.Release;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A device that stays online. It keeps one connection, runs its syncs over it one at a time, and
- * stores what the replicas push. A push that it cannot use as it is starts a sync, and so does a
+ * A device that stays online. It runs its syncs one at a time over one connection, keeps a {@link
+ * Standby}, and stores what the replicas push over either. A push that it cannot use as it is starts a sync, and so does a
  * new connection or a quiet half minute. Only a sync ever says "up to date".
  *
  * <p>Every call and every task of the loop must run inside {@link SyncHost#transact}.
@@ -32,20 +31,19 @@ public final class LiveSync {
   /** Lets a burst of pushes, and the three copies of each, share one sync. */
   private static final int GATHER_MILLIS = 10;
 
+  /** A gateway says nothing until it has a whole frame, and a longer one may take its time. */
+  private static final int MAX_DOUBTED_BYTES = 16 << 10;
+
   private record Request(SyncOptions options, Consumer<SyncResult> done) {}
 
   private final SyncHost host;
   private final ClusterSync.Environment environment;
   private final SyncListener listener;
+  private final Standby standby;
   private final Pushes pushes = new Pushes();
   private final Tally pushed;
   private final Deque<Request> requests = new ArrayDeque<>();
   private Connector connector;
-  private @Nullable Connector second;
-  private @Nullable Request current;
-  private Loop.@Nullable Timer doubt;
-  private long bytesAtStart;
-  private int doublings;
   private @Nullable ClusterSync running;
   private Loop.@Nullable Timer next;
   private boolean runningUnasked;
@@ -57,8 +55,15 @@ public final class LiveSync {
     this.environment = environment;
     this.listener = listener;
     this.pushed = new Tally(host.holdings().store().engine(), listener);
-    this.connector = new Connector(host, environment.loop(), environment.dialer());
-    connector.start(new LinkEvents(connector));
+    this.standby = new Standby(host, environment.loop(), this::connect);
+    this.connector = connect(-1);
+  }
+
+  private Connector connect(int avoided) {
+    Connector started = new Connector(host, environment.loop(), environment.dialer());
+    started.avoid(avoided);
+    started.start(new LinkEvents(started));
+    return started;
   }
 
   /** Runs a whole sync that starts after this call. */
@@ -82,7 +87,7 @@ public final class LiveSync {
       running.abandon();
     }
     connector.stop();
-    stopSecond();
+    standby.stop();
   }
 
   private void startNext() {
@@ -91,74 +96,51 @@ public final class LiveSync {
     }
     Request request = requests.poll();
     runningUnasked = request == null;
-    Request started = request != null ? request : new Request(SyncOptions.defaults(), result -> {});
-    run(started);
-    long patience = Math.max(40, 4 * connector.roundTripMillis()) << doublings;
-    doubt = environment.loop().after(patience, this::dialIfSilent);
+    run(request != null ? request : new Request(SyncOptions.defaults(), result -> {}));
   }
 
-  private boolean isSilent() {
-    return running != null && connector.isConnected() && connector.bytesReceived() == bytesAtStart;
-  }
-
-  private void dialIfSilent() {
-    if (isSilent() && second == null) {
-      doublings = Math.min(doublings + 1, 4);
-      second = new Connector(host, environment.loop(), environment.dialer());
-      second.avoid(connector.gateway());
-      second.start(new LinkEvents(second));
-    }
-  }
-
-  private void stopSecond() {
-    if (second != null) {
-      second.stop();
-      second = null;
-    }
-  }
-
-  private void secondConnected(Connector other) {
-    if (!isSilent() || running == null || current == null) {
-      stopSecond();
-      return;
-    }
-    running.interrupt();
-    connector.stop();
-    connector = other;
-    connector.avoid(-1);
-    second = null;
-    doublings = 0;
-    pushes.keptUp = false;
-    run(current);
-  }
-
-  private void run(Request started) {
-    current = started;
-    bytesAtStart = connector.bytesReceived();
+  private void run(Request request) {
     behind = false;
     cancelNext();
-    connector.setIdle(false);
-    SyncOptions options = started.options.withListener(both(started.options.listener()));
+    connector.wake();
+    long sent = connector.bytesSent();
+    long received = connector.bytesReceived();
+    SyncOptions options = request.options.withListener(both(request.options.listener()));
     pushes.syncStarts();
     running =
-        ClusterSync.over(connector, pushes, host, environment, options, r -> ended(started, r));
+        ClusterSync.over(connector, pushes, host, environment, options, r -> ended(request, r));
+    next =
+        environment
+            .loop()
+            .after(standby.patienceMillis(connector), () -> swapIfSilent(request, sent, received));
+  }
+
+  /** A sync that has heard nothing yet has nothing to lose by starting again. */
+  private void swapIfSilent(Request request, long sentBefore, long receivedBefore) {
+    if (running != null
+        && connector.isConnected()
+        && connector.bytesReceived() == receivedBefore
+        && connector.bytesSent() + connector.unsentBytes() - sentBefore <= MAX_DOUBTED_BYTES
+        && standby.isReady()) {
+      running.interrupt();
+      connector = standby.swap(connector);
+      run(request);
+    }
   }
 
   private void ended(Request request, SyncResult result) {
     running = null;
-    stopSecond();
-    if (doubt != null) {
-      doubt.cancel();
-    }
     pushes.keptUp = result.upToDate() && !request.options.accessOnly() && !behind;
     pushed.makeDurable();
     request.done.accept(result);
+    if (result.upToDate()) {
+      standby.tend(connector.gateway());
+    }
     if (!requests.isEmpty()) {
       environment.loop().execute(this::startNext);
       return;
     }
-    connector.send(Frame.newBuilder().setRelease(Release.newBuilder().setIdle(true)));
-    connector.setIdle(true);
+    connector.rest();
     startAfter(behind ? GATHER_MILLIS : RENEW_MILLIS);
   }
 
@@ -181,17 +163,22 @@ public final class LiveSync {
     }
   }
 
+  /** Hears one connector, which may be the standby at one time and the first at another. */
   private final class LinkEvents implements Connector.Events {
-    private final Connector of;
+    private final Connector source;
 
-    LinkEvents(Connector of) {
-      this.of = of;
+    LinkEvents(Connector source) {
+      this.source = source;
+    }
+
+    private boolean isStandby() {
+      return !source.equals(connector);
     }
 
     @Override
     public void connected() {
-      if (!of.equals(connector)) {
-        secondConnected(of);
+      if (isStandby()) {
+        standby.connected(source);
         return;
       }
       listener.connected();
@@ -207,6 +194,8 @@ public final class LiveSync {
     public void received(Frame frame) {
       if (frame.hasPush()) {
         pushed(frame.getPush());
+      } else if (isStandby()) {
+        return;
       } else if (running != null) {
         running.events().received(frame);
       } else if (frame.getPulse().getUnreachableCount() > 0) {
@@ -216,7 +205,8 @@ public final class LiveSync {
 
     @Override
     public void lost(String reason, boolean notEnrolled) {
-      if (!of.equals(connector)) {
+      if (isStandby()) {
+        standby.lost();
         return;
       }
       listener.disconnected(reason);
