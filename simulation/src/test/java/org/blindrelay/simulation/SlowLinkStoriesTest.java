@@ -132,19 +132,20 @@ class SlowLinkStoriesTest {
   }
 
   @Test
-  void aSubscriberGetsOnePushForAnEditThatThreeReplicasStore() {
+  void eachOfASubscribersLinksGetsOnePushForAnEditThatThreeReplicasStore() {
     Hash space = quay.found(quay.anna, quay.ben);
     syncAll();
     Uplink.subscribe(quay.ben.run());
     quay.upToDate(quay.ben);
-    List<Frame> pushes = new ArrayList<>();
+    quay.scheduler.sleep(2 * SECOND);
+    List<Socket> pushes = new ArrayList<>();
     quay.loses =
-        (from, frame) -> sends(quay.ben, from.other()) && frame.hasPush() && !pushes.add(frame);
+        (from, frame) -> sends(quay.ben, from.other()) && frame.hasPush() && !pushes.add(from);
 
     quay.edit(quay.anna, space, 1);
     quay.upToDate(quay.anna);
 
-    assertThat(pushes).hasSize(1);
+    assertThat(pushes).hasSize(2).doesNotHaveDuplicates();
   }
 
   private void syncAll() {

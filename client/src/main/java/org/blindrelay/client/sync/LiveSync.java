@@ -20,8 +20,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A device that stays online. It runs its syncs one at a time over one connection, keeps a {@link
- * Standby}, and stores what the replicas push over either. A push that it cannot use as it is starts a sync, and so does a
- * new connection or a quiet half minute. Only a sync ever says "up to date".
+ * Standby}, and stores what the replicas push over either. A push that it cannot use as it is
+ * starts a sync, and so does a new connection or a quiet half minute. Only a sync ever says "up to
+ * date".
  *
  * <p>Every call and every task of the loop must run inside {@link SyncHost#transact}.
  */
@@ -178,7 +179,7 @@ public final class LiveSync {
     @Override
     public void connected() {
       if (isStandby()) {
-        standby.connected(source);
+        standby.connected(source, running != null);
         return;
       }
       listener.connected();

@@ -72,9 +72,15 @@ final class Standby {
     }
   }
 
-  void connected(Connector opened) {
+  /** While a sync runs, the cursors are about to move, so the watch waits for {@link #tend}. */
+  void connected(Connector opened, boolean syncing) {
     bytesAtSwap = -1;
-    watch(opened);
+    if (syncing) {
+      watched = Set.of();
+      opened.rest();
+    } else {
+      watch(opened);
+    }
   }
 
   void lost() {
