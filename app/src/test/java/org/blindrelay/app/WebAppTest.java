@@ -79,6 +79,30 @@ class WebAppTest {
         .isEmpty();
   }
 
+  /** Real indexing is too quick to catch, so the page's query is held up and its status made up. */
+  @Test
+  void aListThatWaitsForIndexingSaysHowFarThatHasGot() {
+    browser.driver.executeScript(
+        """
+        const real = fetch;
+        const held = new Promise((resume) => (window.resume = resume));
+        window.fetch = async (target, options) => {
+          if (target.endsWith('/query')) await held;
+          return target === '/v1/status'
+            ? Response.json({ indexing: [{ space: 'aurora', percent: 40 }] })
+            : real(target, options);
+        };""");
+    browser.find("[type=search]").sendKeys("keel");
+    browser.awaitText(".indexing", "aurora: 40%");
+    browser.screenshot("indexing");
+    browser.driver.executeScript("resume()");
+    browser.awaitText(".list", "No report matches.");
+    eventually(
+        () ->
+            assertThat(browser.driver.findElement(By.className("indexing")).isDisplayed())
+                .isFalse());
+  }
+
   @Test
   void anInspectorWritesAReportAndFindsItAgain() throws IOException {
     browser.press("New report");

@@ -1,7 +1,7 @@
 // Puts the page together, and feeds it the device's events.
 // Which report is open is kept out of the address, since browsers record addresses unencrypted.
 
-import { listen } from './api.js';
+import { call, listen } from './api.js';
 import { fill, h, icon, redraw } from './dom.js';
 import { resumeDrafts } from './drafts.js';
 import { Editor } from './editor.js';
@@ -125,6 +125,13 @@ function showFailure(error) {
   }
 }
 
+/** The first event waits for all indexing, which the list's own indexes should be part of. */
+async function showFirstStatus() {
+  if (status !== null) return;
+  showStatus(await call('GET', '/v1/status'));
+  sync.element.hidden = false;
+}
+
 /** A browser allows a server six connections, so a tab that is out of sight gives up its stream. */
 async function follow() {
   for (;;) {
@@ -140,9 +147,9 @@ async function follow() {
       sync.element.hidden = connecting = false;
     };
     if (!document.hidden)
-      await listen(onEvent, hidden.signal).catch(
-        (error) => hidden.signal.aborted || showFailure(error),
-      );
+      await showFirstStatus()
+        .then(() => listen(onEvent, hidden.signal))
+        .catch((error) => hidden.signal.aborted || showFailure(error));
     connecting = false;
     await new Promise((resume) => setTimeout(resume, RECONNECT_MS));
   }
