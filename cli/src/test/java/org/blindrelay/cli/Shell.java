@@ -71,6 +71,8 @@ final class Shell {
       environment.put("JAVA_HOME", System.getProperty("java.home"));
       environment.put("LC_ALL", "C");
       environment.put(Passphrase.VARIABLE, "correct horse battery staple");
+      // These commands end before the optimizing compiler pays, and it takes a third of their CPU.
+      environment.put("BLINDRELAY_JAVA_OPTS", "-XX:TieredStopAtLevel=1");
       bash.directory(dir.toFile()).redirectOutput(out.toFile()).redirectError(err.toFile());
       return new Job(bash.redirectInput(new File("/dev/null")).start(), out, err);
     } catch (IOException e) {
