@@ -233,16 +233,14 @@ final class DocCommand {
     try {
       for (String line = input.line(); line != null; number++, line = input.line()) {
         if (!line.isBlank()) {
-          document.patch(line);
+          document.patch(Json.parseLine(line));
           applied++;
         }
       }
     } catch (BlindrelayException e) {
       String kept = applied == 0 ? "Nothing was changed" : "The lines before it were applied";
-      // The parser saw only this line, so its own line number would mislead.
-      String cause = String.valueOf(e.getMessage()).replace("at line 1 column", "at column");
       throw new BlindrelayException(
-          "line " + number + " of " + input.name() + ": " + cause + "\n" + kept + ".", e);
+          "line " + number + " of " + input.name() + ": " + e.getMessage() + "\n" + kept + ".", e);
     }
   }
 }

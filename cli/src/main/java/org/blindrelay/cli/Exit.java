@@ -89,7 +89,8 @@ final class Exit {
     return e instanceof UsageException ? USAGE : FAILED;
   }
 
+  /** A message may quote someone else's file, which must not steer the terminal. */
   static void complain(@Nullable String message) {
-    Output.note("blindrelay: " + message);
+    Output.note(("blindrelay: " + message).replaceAll("[\\p{Cc}&&[^\\n\\t]]", "?"));
   }
 }

@@ -11,6 +11,7 @@ import com.google.gson.JsonPrimitive;
 import com.google.gson.Strictness;
 import com.google.gson.stream.JsonReader;
 import com.google.gson.stream.JsonToken;
+import java.io.EOFException;
 import java.io.IOException;
 import java.io.StringReader;
 import java.util.Map;
@@ -34,12 +35,33 @@ public final class Json {
 
   /** Parses one RFC 8259 value. Repeated keys and lone surrogates are refused. */
   public static JsonElement parse(String text) {
-    return parse(text, 0);
+    FormatException.check(!text.trim().isEmpty(), "it is empty, where JSON was expected");
+    try {
+      return read(text, 0);
+    } catch (IOException e) {
+      throw new FormatException(trouble(e) + "; correct it and try again", e);
+    }
+  }
+
+  /** The same for one line of a file, whose number the caller knows. */
+  public static JsonElement parseLine(String line) {
+    return parseLine(line, 0);
   }
 
   /** The same for an object around a document, which may therefore nest one level deeper. */
-  public static JsonElement parseWrapped(String text) {
-    return parse(text, -1);
+  public static JsonElement parseWrappedLine(String line) {
+    return parseLine(line, -1);
+  }
+
+  private static JsonElement parseLine(String line, int depth) {
+    try {
+      return read(line, depth);
+    } catch (IOException e) {
+      throw new FormatException(
+          trouble(e).replace("at line 1 column", "at column")
+              + "; put one whole JSON value on each line, as 'jq -c' does",
+          e);
+    }
   }
 
   /** Refuses an object that nests too deep to be a document. */
@@ -57,21 +79,20 @@ public final class Json {
     }
   }
 
-  private static JsonElement parse(String text, int depth) {
+  private static JsonElement read(String text, int depth) throws IOException {
     JsonReader in = new JsonReader(new StringReader(text));
     in.setStrictness(Strictness.STRICT);
-    try {
-      JsonElement value = read(in, depth);
-      FormatException.check(in.peek() == JsonToken.END_DOCUMENT, "give only one JSON value");
-      return value;
-    } catch (IOException e) {
-      Matcher place = PLACE.matcher(String.valueOf(e.getMessage()));
-      throw new FormatException(
-          "the JSON is malformed or cut short"
-              + (place.find() ? " " + place.group() : "")
-              + "; correct it and try again",
-          e);
-    }
+    JsonElement value = read(in, depth);
+    FormatException.check(in.peek() == JsonToken.END_DOCUMENT, "give only one JSON value");
+    return value;
+  }
+
+  private static String trouble(IOException e) {
+    Matcher found = PLACE.matcher(String.valueOf(e.getMessage()));
+    String place = found.find() ? " " + found.group() : "";
+    return e instanceof EOFException
+        ? "the JSON is cut short" + place
+        : "the JSON is malformed" + place + " (it allows no comments, trailing commas or NaN)";
   }
 
   public static JsonObject parseObject(String text) {

@@ -46,6 +46,14 @@ class JsonTest {
   }
 
   @Test
+  void anErrorNamesTheUsualMistakes() {
+    assertThatThrownBy(() -> Json.parse(" \n")).hasMessageContaining("empty");
+    assertThatThrownBy(() -> Json.parse("{\"a\": 1,}")).hasMessageContaining("trailing commas");
+    assertThatThrownBy(() -> Json.parseLine("["))
+        .hasMessageContainingAll("cut short at column 2", "on each line");
+  }
+
+  @Test
   void nestingIsBounded() {
     String deepest = "[".repeat(Json.MAX_DEPTH) + "]".repeat(Json.MAX_DEPTH);
     assertThat(Json.print(Json.parse(deepest))).isEqualTo(deepest);

@@ -74,12 +74,12 @@ public final class Names {
     } else if (name.length() > 4 * MAX_BYTES
         || normalized(name).getBytes(UTF_8).length > MAX_BYTES) {
       return "is longer than " + MAX_BYTES + " bytes";
-    } else if (!name.equals(name.trim())) {
-      return "starts or ends with white space";
     } else if (name.indexOf(QUALIFIER) >= 0) {
       return "contains '" + QUALIFIER + "'";
     } else if (name.codePoints().anyMatch(Names::isUnprintable)) {
       return "contains a control character or broken text";
+    } else if (!name.equals(name.trim())) {
+      return "starts or ends with white space";
     }
     return null;
   }

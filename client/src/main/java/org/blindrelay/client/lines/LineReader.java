@@ -62,17 +62,7 @@ final class LineReader {
   }
 
   private static JsonObject parse(String text) {
-    JsonElement value;
-    try {
-      value = Json.parseWrapped(text);
-    } catch (FormatException e) {
-      // The parser saw only this line, so its own line number would mislead.
-      throw new FormatException(
-          String.valueOf(e.getMessage())
-              .replace("at line 1 column", "at column")
-              .replace("correct it and try again", "put one whole object on each line"),
-          e);
-    }
+    JsonElement value = Json.parseWrappedLine(text);
     FormatException.check(
         value.isJsonObject(), "it is no JSON object; put one whole object on each line");
     return value.getAsJsonObject();
