@@ -1,5 +1,6 @@
 package org.blindrelay.cli;
 
+import java.net.InetAddress;
 import java.util.List;
 import java.util.concurrent.Callable;
 import org.blindrelay.app.App;
@@ -26,8 +27,16 @@ final class AppCommand implements Callable<Integer> {
       description = "The port. Default: the same as last time if that is free, or any other.")
   @Nullable Integer port;
 
-  @Option(names = "--offline", description = "Start without syncing.")
+  @Option(names = "--offline", description = "Start without syncing with the cluster.")
   boolean offline;
+
+  @Option(
+      names = "--nearby",
+      paramLabel = "ADDRESS",
+      description =
+          "Also keep syncing with shipmates, on the network where this machine has that IPv4"
+              + " address.")
+  @Nullable InetAddress nearby;
 
   @Mixin Invitation invitation;
 
@@ -41,6 +50,7 @@ final class AppCommand implements Callable<Integer> {
   public Integer call() throws InterruptedException {
     App.Options options = new App.Options(port, !offline, List.of());
     try (Device device = home.open();
+        NearbySync unused = nearby == null ? null : NearbySync.start(device, nearby);
         App app = new App(device, home.dir().resolve("app"), options)) {
       Runtime.getRuntime().addShutdownHook(new Thread(app::close));
       invitation.showAndWait(app.server(), app.folder());

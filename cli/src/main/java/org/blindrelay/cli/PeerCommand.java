@@ -17,7 +17,7 @@ import picocli.CommandLine.Parameters;
 /** The listening side of a sync between two devices. */
 @Command(name = "peer", description = "Let other devices sync with this one.")
 final class PeerCommand {
-  private static final Duration SEARCH_TIME = Duration.ofSeconds(3);
+  static final Duration SEARCH_TIME = Duration.ofSeconds(3);
 
   private final Home home;
 

@@ -10,6 +10,7 @@ import org.blindrelay.access.Role;
 import org.blindrelay.client.Device;
 import org.blindrelay.client.DeviceOptions;
 import org.blindrelay.client.Unlock;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -17,9 +18,12 @@ import org.junit.jupiter.api.io.TempDir;
 class NearbyTest {
   private static final String ISOLATED = "unshare --net --map-root-user ";
 
-  @Test
-  void aTabletFindsItsShipmateAndSyncsWithIt(@TempDir Path dir) throws IOException {
-    Shell shell = new Shell(dir);
+  @TempDir Path dir;
+  private Shell shell;
+
+  @BeforeEach
+  void enrol() {
+    shell = new Shell(dir);
     assumeTrue(shell.run(ISOLATED + "ip link set lo up").status() == 0, "no network namespaces");
     Unlock lock = Unlock.passphrase("correct horse battery staple".toCharArray());
     DeviceOptions options = DeviceOptions.defaults().withoutFsync();
@@ -29,6 +33,29 @@ class NearbyTest {
       admin.createSpace("aurora").add("tablet", Role.WRITER);
       admin.space("aurora").document("survey").put("{}");
     }
+  }
+
+  @Test
+  void twoAppsWithNoClusterSeeEachOthersEdits() throws IOException {
+    Files.writeString(
+        dir.resolve("ship"),
+        """
+        ip link set lo up multicast on
+        trap 'kill $(jobs -p)' EXIT
+        api() { curl -sf -H @$1/app/header "$(<$1/app/url)/v1/spaces/aurora/documents/survey" "${@:2}"; }
+        for home in admin tablet; do
+          blindrelay --home $home app --nearby 127.0.0.1 > $home.out &
+          until grep -qs open.html $home.out; do kill -0 $!; sleep 0.1; done
+        done
+        until api tablet > /dev/null; do sleep 0.2; done
+        api tablet -X PUT -d '{"keel": "straight"}' > /dev/null
+        until api admin | grep straight; do sleep 0.2; done
+        """);
+    assertThat(shell.ok(ISOLATED + "bash -eu ship")).contains("\"status\":\"on_device\"");
+  }
+
+  @Test
+  void aTabletFindsItsShipmateAndSyncsWithIt() throws IOException {
     Files.writeString(
         dir.resolve("ship"),
         """
