@@ -113,9 +113,14 @@ final class Reactor extends ThreadLoop {
     long wait = pace.waitMillis(nowMillis());
     if (wait > 0) {
       holdsWrites = true;
-      after(wait, () -> holdsWrites = false);
-      return;
+      after(wait, this::write); // Bulk that is written meanwhile must not prolong the wait.
+    } else {
+      write();
     }
+  }
+
+  private void write() {
+    holdsWrites = false;
     for (int i = 0; i < writers.size(); i++) {
       writers.get(i).run();
     }

@@ -28,4 +28,29 @@ class ReactorTest {
     assertThat(await(greetedInAll)).isEqualTo(1000);
     reactor.stop();
   }
+
+  @Test
+  void aLinkThatNeverRunsOutOfBulkDoesNotHoldTheOthersWritesForEver() throws Exception {
+    CompletableFuture<Boolean> written = new CompletableFuture<>();
+    Reactor reactor = new Reactor("test", written::completeExceptionally);
+    reactor.start();
+    reactor.execute(
+        () -> {
+          writeBulkInEveryTurn(reactor);
+          reactor.atEndOfTurn(() -> written.complete(true));
+        });
+
+    try {
+      assertThat(await(written)).isTrue();
+    } finally {
+      reactor.stop();
+    }
+  }
+
+  private static void writeBulkInEveryTurn(Reactor reactor) {
+    for (int i = 0; i < 1000; i++) {
+      reactor.wrote();
+    }
+    reactor.execute(() -> writeBulkInEveryTurn(reactor));
+  }
 }
