@@ -14,6 +14,7 @@ import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.blindrelay.format.ClusterMap.Partition;
+import org.blindrelay.membership.Planner;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -46,6 +47,23 @@ class PlacementTest {
       List<Partition> own =
           partitions.stream().filter(one -> one.replicas().contains(node)).toList();
       assertThat(shares(own)).containsExactlyInAnyOrder(24L, 8L, 8L, 8L, 8L, 8L, 8L);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {6, 9, 12, 13, 1200})
+  void thePlannerLeavesANewClusterAsItIs(int nodes) {
+    for (int zoneCount : List.of(0, 3, 4, 5, 6)) {
+      List<String> zones =
+          IntStream.range(0, nodes)
+              .mapToObj(n -> zoneCount == 0 ? "" : "z" + n % zoneCount)
+              .toList();
+      List<List<Integer>> placed =
+          Placement.place(zones).stream()
+              .map(one -> one.replicas().stream().sorted().toList())
+              .toList();
+      List<Planner.Site> sites = zones.stream().map(zone -> new Planner.Site(zone, true)).toList();
+      assertThat(Planner.plan(sites, placed)).as("%d zones", zoneCount).isEqualTo(placed);
     }
   }
 
