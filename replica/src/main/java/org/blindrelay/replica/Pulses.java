@@ -44,6 +44,8 @@ final class Pulses {
       if (next != State.IDLE) {
         beatIn(SYNCING_MILLIS);
       }
+    } else if (timer == null) {
+      beatIn(SLOWEST_MILLIS); // A standby link may be idle from its first frame.
     }
   }
 
