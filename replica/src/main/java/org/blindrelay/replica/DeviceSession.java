@@ -257,9 +257,16 @@ final class DeviceSession implements Link.Listener {
     Sent sent = awaited.get(node);
     if (sent != null && sent.request == frame.getRequest()) {
       awaited.remove(node);
-      long now = loop.nowMillis();
-      gateway.lag.replied(node == gateway.self, now - sent.atMillis, now);
+      noteLag(node, loop.nowMillis() - sent.atMillis);
       updateBusy();
+    }
+  }
+
+  private void noteLag(int node, long millis) {
+    if (node == gateway.self) {
+      gateway.lag.ownReplied(millis, loop.nowMillis());
+    } else {
+      gateway.lag.otherReplied(gateway.maps.current().nodes().get(node).zone(), millis);
     }
   }
 

@@ -54,8 +54,8 @@ class ReceptionTest {
 
   private void replies(int ownMillis, int othersMillis) {
     for (int i = 0; i < 200; i++) {
-      lag.replied(false, othersMillis, loop.nowMillis());
-      lag.replied(true, ownMillis, loop.nowMillis());
+      lag.otherReplied("", othersMillis);
+      lag.ownReplied(ownMillis, loop.nowMillis());
     }
   }
 

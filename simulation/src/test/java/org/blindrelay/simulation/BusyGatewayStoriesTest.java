@@ -55,6 +55,31 @@ class BusyGatewayStoriesTest {
   }
 
   @Test
+  void replicasThatAreOnlyFarApartHoldNoRefreshBack() {
+    Quay quay = new Quay(HONEST, 40, 2 * MILLI);
+    Hash space = quay.found(quay.anna);
+    quay.world.tablets.forEach(quay::upToDate);
+    quay.edit(quay.anna, space, 1);
+    quay.upToDate(quay.anna);
+    quay.world.servers.forEach(
+        one -> quay.world.network.place(Server.host(one.node()), 15 * MILLI));
+    quay.backUp().run(); // The new processes have never known a shorter way.
+    for (Tablet tablet : quay.world.tablets.subList(2, 40)) {
+      Uplink.subscribe(tablet.run());
+      keepSyncing(tablet);
+    }
+    quay.scheduler.sleep(3 * SECOND);
+
+    long start = quay.scheduler.now();
+    quay.upToDate(quay.anna);
+    assertThat(quay.scheduler.now() - start).isLessThan(SECOND);
+  }
+
+  private static void keepSyncing(Tablet tablet) {
+    Uplink.sync(tablet.run(), SyncOptions.defaults(), result -> keepSyncing(tablet));
+  }
+
+  @Test
   void bulkComesFromTheGatewayThoughItsOwnAnswerIsLast() {
     assertThat(sourcesOfBulk(50 * MILLI)).isNotEmpty().containsOnly(true);
   }
