@@ -28,6 +28,7 @@ import org.blindrelay.client.SyncOptions;
 import org.blindrelay.client.SyncResult;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.Item;
+import org.blindrelay.format.Topic;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -98,7 +99,8 @@ final class Tablet implements AutoCloseable {
 
   /**
    * Records an observation of the store, if there is one, unless something was pushed into the
-   * store meanwhile. Only such a push excuses a listed attachment that is then not there.
+   * store meanwhile. The load detaches nothing, so only a pushed access record excuses a listed
+   * attachment that is then not there.
    */
   void observe(Supplier<Optional<Event>> observation) {
     takeStock();
@@ -106,7 +108,7 @@ final class Tablet implements AutoCloseable {
     try {
       seen = observation.get();
     } catch (NoSuchAttachmentException e) {
-      if (takeStock().isEmpty()) {
+      if (takeStock().stream().noneMatch(item -> item.topics().contains(Topic.ACCESS))) {
         throw e;
       }
       return;

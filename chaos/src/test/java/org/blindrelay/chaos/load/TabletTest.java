@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Path;
 import java.util.Optional;
+import org.blindrelay.access.Role;
 import org.blindrelay.chaos.record.Event;
 import org.blindrelay.chaos.record.Event.Settled;
 import org.blindrelay.chaos.record.RecordFile;
@@ -26,6 +27,7 @@ class TabletTest {
   private final RecordFile record;
   private final Tablet tablet;
   private final Document report;
+  private final String request;
 
   TabletTest(@TempDir Path dir) throws IOException {
     record = new RecordFile(dir.resolve("record"));
@@ -33,6 +35,11 @@ class TabletTest {
     Device device =
         Device.createOrganization(
             dir.resolve("ann"), Unlock.key(new byte[32]), "Tests", DeviceOptions.defaults());
+    try (Device bob =
+        Device.request(
+            dir.resolve("bob"), Unlock.key(new byte[32]), "bob", DeviceOptions.defaults())) {
+      request = bob.enrolmentRequest();
+    }
     tablet = new Tablet("ann", observer, () -> device);
     Space space = device.createSpace("aurora");
     observer.name(space.id(), "aurora");
@@ -54,14 +61,27 @@ class TabletTest {
   }
 
   @Test
-  void anAttachmentThatWentAsTheStoreGrewIsNoFailure() {
+  void anAttachmentThatWentAsAnAccessRecordCameIsNoFailure() {
     tablet.observe(
         () -> {
           String listed = report.attachments().get(0);
           detachPhoto();
+          changeAccess();
           return read(listed);
         });
     assertThat(record.events(Settled.class)).isEmpty();
+  }
+
+  @Test
+  void anAttachmentThatWentAsOnlyEditsCameIsAFailure() {
+    assertThatThrownBy(
+            () ->
+                tablet.observe(
+                    () -> {
+                      detachPhoto();
+                      return read("photo");
+                    }))
+        .isInstanceOf(NoSuchAttachmentException.class);
   }
 
   @Test
@@ -78,10 +98,15 @@ class TabletTest {
             () ->
                 tablet.observe(
                     () -> {
-                      detachPhoto();
+                      changeAccess();
                       throw damage;
                     }))
         .isSameAs(damage);
+  }
+
+  private void changeAccess() {
+    tablet.device().enroll(request);
+    tablet.device().space("aurora").add("bob", Role.READER);
   }
 
   private void detachPhoto() {
