@@ -147,7 +147,7 @@ That seed then ran clean, which proves little, since a seed does not fix the tim
 
 ### The load reads attachments in two calls
 
-`--extras --faults 96 --seed 168487` broke `PROGRESS` once at 922c8a6. A removal reached the background device
+`--extras --faults 96 --seed 168487` broke `PROGRESS` once at 922c8a6, in 20,674 changes. A removal reached the background device
 between `attachments()` and `attachment(name)`, and made that attachment held. `Tablet.observe` dropped a reading
 that a push raced with, but not an exception.
 
@@ -163,6 +163,6 @@ a cut-off voter first waits 6 s to leave its sitting and then 2 s for each roll 
 long. Longer faults would have changed every seed, and a fork needs two sides with different business. So the check now
 looks for the cause: one long split at the end of a run, with an order waiting. The planted fault is caught in 60 s.
 
-**No run had published a snapshot,** which takes 10,000 changes. In one of the load's spaces, a removal each second
-would outdate every snapshot before it was fetched, and the record would grow tenfold. The long document has its own
+**No run had published a snapshot,** which takes 10,000 changes. In one of the load's spaces, each removal would
+outdate every snapshot, and each change would be checked on every device. The long document has its own
 space and a value that checks itself. So snapshots still do not meet removals under faults.

@@ -8,7 +8,8 @@ present replica has lost a disk, so this is within the assumption of P1 and P4 a
 
 The docs said that it takes a cut in the network too. It did not. With 6, 9 or 12 nodes, the first placement makes
 triples that share all their partitions and no other. A node asked around only while a peer was silent, and the voters
-survey no node that has left. In the simulation, three such nodes gave the wrong answer on a whole network.
+survey no node that has left. In the simulation, three such nodes gave the wrong answer on a whole network. (A real
+process also asks if it is a voter, or is not yet serving at a check that comes every 5 s. The simulation leaves that out.)
 
 ## What cannot be done
 
@@ -32,6 +33,6 @@ Only the last was built. The others were argued.
 Each rule that waits narrows a case that takes three wrong restores and a cut network, leaves its likeliest form open,
 and adds a way to lose service after a disaster. Asking closes the case that needed no cut. A restarted replica waits
 4 s for old leases anyway, so a reply nearly always comes first; three empty disks do not wait, and have one round trip
-in which to err. If the network was cut, the wrong answers now end when it heals. Before, they never did.
+in which to err. If the network was cut, the wrong answers now end when it heals.
 
 `MoveStoriesTest` has both stories, and each failed with a breach of P4 before the change.

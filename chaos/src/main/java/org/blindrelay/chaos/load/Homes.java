@@ -84,6 +84,10 @@ public final class Homes {
     return Files.exists(dir.resolve(EXTRAS.get(0)));
   }
 
+  boolean hasLogbook() {
+    return Files.exists(dir.resolve(Logbook.READER));
+  }
+
   /** A place for files that are carried by hand. */
   Path stick() {
     return dir.resolve("stick");

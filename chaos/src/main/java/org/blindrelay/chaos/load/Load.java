@@ -33,7 +33,7 @@ public final class Load implements AutoCloseable {
   public Load(Homes homes, RecordFile record) {
     this.homes = homes;
     this.record = record;
-    this.logbook = homes.hasExtras() ? Optional.of(new Logbook(homes, record)) : Optional.empty();
+    this.logbook = homes.hasLogbook() ? Optional.of(new Logbook(homes, record)) : Optional.empty();
     this.observer = new Observer(record);
     this.reports = new Reports(record);
     this.working =
