@@ -154,7 +154,7 @@ that a push raced with, but not an exception.
 The answer was right, but an application can neither avoid that race nor could it tell this exception from a damaged
 chunk, except by its wording. It now has a type, `NoSuchAttachmentException`. A read of a whole document at one moment
 was the other way; it would hold back what a removal is meant to hide, for a failure that costs one `catch`. The load
-drops that one type, and only when the store grew during the reading. `TabletTest` has the case and both near misses.
+drops that one type, and only when an access record arrived during the reading. `TabletTest` has the case and both near misses.
 
 ## Two blind spots
 

@@ -87,6 +87,16 @@ At 991ed57, 100,000 seeds and 17,250 with moves had three failures.
 
 Both corrections were reviewed independently.
 
+## A notice that was held was taken for acked
+
+Seed 3000072 broke P4. A device read its own notice from the only replica that had it, and then got the grant from a
+shipmate. Holding the notice already, it did not queue it, and so had the grant acked first. A clone of that device was
+then up to date without the space. Since 7cb9e31 a grant's notices are always queued with it. `GrantStoriesTest` has
+the story, also with the notice rotten, and both fail without that commit.
+
+The other ways in were read for the same gap, and none was found. A sync file's items enter by the same call, a courier's
+file carries every queued notice ahead of the grants, and salvage queues an unreadable entry again under its own key.
+
 ## The sweeps
 
 | Commit | Seeds | Failed | Why |

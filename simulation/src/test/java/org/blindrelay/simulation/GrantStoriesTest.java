@@ -17,6 +17,8 @@ import org.blindrelay.format.Hash;
 import org.blindrelay.format.Notice;
 import org.blindrelay.reconcile.Wire;
 import org.blindrelay.simulation.machine.Disk;
+import org.blindrelay.store.Batch;
+import org.blindrelay.store.SpaceStore;
 import org.blindrelay.wire.Frame;
 import org.blindrelay.wire.Put;
 import org.blindrelay.wire.Refusal;
@@ -121,6 +123,51 @@ class GrantStoriesTest {
     quay.upToDate(quay.admin);
     quay.upToDate(quay.anna);
     assertThat(isMember(quay.anna, space)).isTrue();
+  }
+
+  @Test
+  void aRelayedGrantWaitsForANoticeThatItsDeviceAlreadyHeld() {
+    relayGrantAfterReadingItsNotice(false);
+  }
+
+  @Test
+  void aRelayedGrantWaitsForAHeldNoticeThatHasRotted() {
+    relayGrantAfterReadingItsNotice(true);
+  }
+
+  /** Were the grant acked first, a clone of Anna could be up to date without the space. */
+  private static void relayGrantAfterReadingItsNotice(boolean rots) {
+    Quay quay = new Quay(HONEST);
+    Hash space = quay.found();
+    quay.upToDate(quay.admin);
+    quay.grant(space, quay.anna);
+    SpaceStore log = core(quay.admin).holdings().store().space(space);
+    Notice notice = new Notice(quay.anna.id, space, log.entry(log.end().position()).id());
+    Disk disk = quay.anna.image().disk();
+    Set<ByteString> before = new HashSet<>(disk.bodies());
+    // As if she had read it from the one replica that it had reached, which then lost its disk.
+    quay.anna
+        .run()
+        .act(run -> core(quay.anna).run(() -> run.core.holdings().admit(notice, new Batch())));
+    List.copyOf(disk.bodies()).stream()
+        .filter(body -> rots && !before.contains(body))
+        .forEach(body -> disk.rot(body, Disk.Rot.FAILS_CHECKSUM));
+    quay.meet(quay.admin, quay.anna);
+    assertThat(isMember(quay.anna, space)).isTrue();
+
+    List<Frame> grants = new ArrayList<>();
+    quay.loses =
+        (from, frame) -> {
+          if (sends(quay.anna, from) && isPut(frame, space)) {
+            grants.add(frame);
+          }
+          return isPut(frame, notice.space());
+        };
+    assertThat(quay.sync(quay.anna).upToDate()).isFalse();
+    assertThat(grants.size()).as("uploads to the space before the notice's ack").isZero();
+
+    quay.loses = (from, frame) -> false;
+    assertThat(quay.upToDate(quay.anna).warnings()).isEmpty();
   }
 
   @Test
