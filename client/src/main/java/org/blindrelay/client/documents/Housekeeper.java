@@ -7,6 +7,7 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -30,11 +31,18 @@ public final class Housekeeper implements AutoCloseable {
   /** A first sync that ends sooner than this gains nothing from previews. */
   private static final int PREVIEW_DELAY_MILLIS = 200;
 
+  /**
+   * Calls come in runs, and each would wait for a step. So upkeep pauses after a sync or a call.
+   */
+  private static final int PAUSE_MILLIS = 250;
+
   private static final Duration NETWORK_TIMEOUT = Duration.ofSeconds(20);
 
   private final Core core;
   private final Supplier<Syncer> syncers;
   private final AtomicInteger runningSyncs = new AtomicInteger();
+  private final AtomicBoolean upkeepQueued = new AtomicBoolean();
+  private final CountDownLatch closing = new CountDownLatch(1);
   private volatile boolean wasUpToDate;
   private final ThreadPoolExecutor worker =
       new ThreadPoolExecutor(
@@ -79,7 +87,7 @@ public final class Housekeeper implements AutoCloseable {
 
   /** Starts any upkeep that is due. Only a device whose last sync completed publishes snapshots. */
   public void resume() {
-    if (core.transact(() -> core.documents().upkeep.hasWork())) {
+    if (core.transact(() -> core.documents().upkeep.hasWork()) && !upkeepQueued.getAndSet(true)) {
       later(this::keepUp);
     }
   }
@@ -109,6 +117,7 @@ public final class Housekeeper implements AutoCloseable {
   /** Waits for the work that is due, since a short-lived process would otherwise never do it. */
   @Override
   public void close() {
+    closing.countDown();
     if (!worker.isShutdown()) {
       quietly(this::resume);
       worker.shutdown();
@@ -122,10 +131,22 @@ public final class Housekeeper implements AutoCloseable {
 
   /** Gives way to a sync, which resumes it. */
   private void keepUp() {
+    await(closing, PAUSE_MILLIS);
+    upkeepQueued.set(false);
     Upkeep upkeep = core.documents().upkeep;
+    AtomicBoolean wanted = new AtomicBoolean();
     boolean more = true;
     while (more && runningSyncs.get() == 0) {
-      more = core.transact(() -> upkeep.step(wasUpToDate));
+      more =
+          core.transact(
+              () -> {
+                boolean left = upkeep.step(wasUpToDate);
+                wanted.set(core.lock().isWanted());
+                return left;
+              });
+      if (more && wanted.get()) {
+        await(closing, PAUSE_MILLIS);
+      }
     }
     if (core.transact(upkeep::takePublished)) {
       syncers.get().sendSnapshots(NETWORK_TIMEOUT);
@@ -133,12 +154,7 @@ public final class Housekeeper implements AutoCloseable {
   }
 
   private void previewUnlessEnded(Hash space, SyncOptions options, CountDownLatch ended) {
-    try {
-      if (ended.await(PREVIEW_DELAY_MILLIS, TimeUnit.MILLISECONDS)) {
-        return;
-      }
-    } catch (InterruptedException e) {
-      Thread.currentThread().interrupt();
+    if (await(ended, PREVIEW_DELAY_MILLIS)) {
       return;
     }
     // In the log, a newcomer's grant and keys come after the history.
@@ -146,6 +162,16 @@ public final class Housekeeper implements AutoCloseable {
     completed(syncer.sync(options.withAccessOnly(true).withTimeout(NETWORK_TIMEOUT)));
     try (Lookups cluster = syncer.lookUp(space, NETWORK_TIMEOUT)) {
       new DocumentFetch(core, core.documents(), cluster, space).fetchLongDocuments();
+    }
+  }
+
+  /** Returns false if the time ran out. */
+  private static boolean await(CountDownLatch latch, int millis) {
+    try {
+      return latch.await(millis, TimeUnit.MILLISECONDS);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      return true;
     }
   }
 

@@ -51,11 +51,10 @@ final class Acks {
     this.listener = listener;
   }
 
-  /** Seals, durably, and remembers which bundles nobody else can have. */
+  /** Seals, and remembers which bundles nobody else can have. Sync before sending any. */
   void seal() {
     List<Entry> before = host.outbox().entries();
     host.seal();
-    engine().sync();
     host.outbox().entries().forEach(entry -> neverSent.add(entry.id()));
     before.forEach(entry -> neverSent.remove(entry.id()));
   }

@@ -58,6 +58,7 @@ public final class ClusterSync {
       SyncHost host, Environment environment, SyncOptions options, Consumer<SyncResult> done) {
     ClusterSync sync = new ClusterSync(null, new Pushes(), host, environment, options, done);
     sync.connector.start(sync.rounds);
+    sync.tally.makeDurable(); // While the link opens.
     return sync;
   }
 
@@ -70,6 +71,7 @@ public final class ClusterSync {
       SyncOptions options,
       Consumer<SyncResult> done) {
     ClusterSync sync = new ClusterSync(connector, pushes, host, environment, options, done);
+    sync.tally.makeDurable();
     if (connector.isConnected()) {
       sync.rounds.connected();
     }

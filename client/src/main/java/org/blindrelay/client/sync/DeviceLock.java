@@ -40,7 +40,8 @@ public final class DeviceLock {
     whenWanted = wake;
   }
 
-  boolean isWanted() {
+  /** Whether a thread is waiting for it. */
+  public boolean isWanted() {
     return waiting.get() > 0;
   }
 }
