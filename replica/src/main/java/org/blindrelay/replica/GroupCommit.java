@@ -10,35 +10,64 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A shard's view of the disk. Writes go through at once, and every reply made after one waits for
- * an fsync, so nothing is shown that a power cut could take back. The fsync queues behind the
- * requests that have already arrived, and they share it.
+ * an fsync, so nothing is shown that a power cut could take back. The shard works on during the
+ * fsync, so a task that waited may find later writes: what it then shows must wait again.
  */
 final class GroupCommit extends ForwardingEngine {
   /** With eight shards, at most an eighth of what the JVM allows outside its heap. */
   private static final long BODY_CACHE_BYTES =
       Math.min(48L << 20, Runtime.getRuntime().maxMemory() / 64);
 
-  private final RecentRows rows;
-  private final Loop loop;
-  private final Deque<Runnable> waiting = new ArrayDeque<>();
-  private boolean dirty;
+  private record Waiting(long writes, Runnable task) {}
 
-  GroupCommit(Engine engine, Loop loop) {
-    this(new RecentRows(engine, BODY_CACHE_BYTES), loop);
+  private final RecentRows rows;
+  private final DiskSyncer syncer;
+  private final Loop loop;
+  private final Deque<Waiting> waiting = new ArrayDeque<>();
+
+  /** Counts of this shard's writes: those made, those handed to the syncer, and those fsynced. */
+  private long written;
+
+  private long handedOver;
+  private volatile long durable;
+
+  /** What {@link #durable} was when the waiting tasks were last looked at. */
+  private long released;
+
+  GroupCommit(Engine engine, DiskSyncer syncer, Loop loop) {
+    this(new RecentRows(engine, BODY_CACHE_BYTES), syncer, loop);
   }
 
-  private GroupCommit(RecentRows rows, Loop loop) {
+  private GroupCommit(RecentRows rows, DiskSyncer syncer, Loop loop) {
     super(rows);
     this.rows = rows;
+    this.syncer = syncer;
     this.loop = loop;
   }
 
   /** Runs a task once all that this shard has written is fsynced. Tasks keep their order. */
   void whenDurable(Runnable task) {
-    if (dirty) {
-      waiting.add(task);
+    if (written > released) {
+      waiting.add(new Waiting(written, task));
     } else {
       task.run();
+    }
+  }
+
+  /** Runs the tasks whose wait is over, and asks for the next fsync. Call it between requests. */
+  void advance() {
+    released = durable;
+    while (!waiting.isEmpty() && waiting.element().writes <= released) {
+      waiting.remove().task.run();
+    }
+    if (handedOver == released && written > handedOver) {
+      long covered = written;
+      handedOver = covered;
+      syncer.sync(
+          () -> {
+            durable = covered;
+            loop.execute(this::advance);
+          });
     }
   }
 
@@ -50,18 +79,8 @@ final class GroupCommit extends ForwardingEngine {
   @Override
   public void write(Batch batch) {
     super.write(batch);
-    if (!dirty && !batch.isRecomputable()) {
-      dirty = true;
-      loop.execute(this::sync);
-    }
-  }
-
-  @Override
-  public void sync() {
-    super.sync();
-    dirty = false;
-    while (!dirty && !waiting.isEmpty()) {
-      waiting.remove().run();
+    if (!batch.isRecomputable() && written++ == released) {
+      loop.execute(this::advance);
     }
   }
 

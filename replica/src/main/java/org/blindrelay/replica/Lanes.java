@@ -8,15 +8,13 @@ import org.blindrelay.wire.Frame;
 
 /**
  * The two ways into a shard. A live edit, and the leased round that ends a sync, overtake the bulk
- * that is queued, and have an fsync of their own. The bulk runs in between, so neither starves.
+ * that is queued, and so do replies that have become durable. The bulk runs in between, so neither
+ * starves.
  */
 final class Lanes {
   private static final int MAX_BULK_BYTES = 64 * 1024 * 1024;
   private static final int MAX_URGENT_BYTES = 16 * 1024 * 1024;
   private static final int MAX_URGENT_PUT_BYTES = 16 * 1024;
-
-  /** Bounds what the extra fsyncs can take from the bulk. */
-  private static final int BULK_TURN_MILLIS = 8;
 
   private static final int MAX_OVERTAKING = 64;
 
@@ -25,7 +23,6 @@ final class Lanes {
   private final Mailbox bulk;
   private final Mailbox urgent;
   private final Queue<Runnable> urgentTasks = new ConcurrentLinkedQueue<>();
-  private long nextTurnAt = Long.MIN_VALUE;
 
   Lanes(Loop loop, GroupCommit disk) {
     this.loop = loop;
@@ -69,16 +66,10 @@ final class Lanes {
   }
 
   private void giveWay() {
-    if (loop.nowMillis() < nextTurnAt) {
-      return;
-    }
     int ran = 0;
     while (ran < MAX_OVERTAKING && runUrgent()) {
       ran++;
     }
-    if (ran > 0) {
-      disk.sync();
-      nextTurnAt = loop.nowMillis() + BULK_TURN_MILLIS;
-    }
+    disk.advance();
   }
 }

@@ -35,9 +35,9 @@ public final class Node {
     }
   }
 
-  /** What the node runs on. Partitions are dealt to the shards' loops. */
+  /** What the node runs on. Partitions are dealt to the shards' loops; {@code disk} fsyncs. */
   public record Environment(
-      Loop gateway, List<Loop> shards, Dialer dialer, Random random, Events events) {}
+      Loop gateway, List<Loop> shards, Loop disk, Dialer dialer, Random random, Events events) {}
 
   /** What the node tells its owner, from any loop. */
   public interface Events {

@@ -55,10 +55,10 @@ final class Shard {
   private long deviceRequests;
   private final Lanes lanes;
 
-  Shard(Host host, Loop loop, Engine engine) {
+  Shard(Host host, Loop loop, Engine engine, DiskSyncer syncer) {
     this.host = host;
     this.loop = loop;
-    this.disk = new GroupCommit(engine, loop);
+    this.disk = new GroupCommit(engine, syncer, loop);
     this.leases = new Leases(loop, host.events);
     this.watchers = new Watchers(loop);
     this.slowLane = new SlowLane(loop);

@@ -64,7 +64,8 @@ final class Shards {
     long process = environment.random().nextLong();
     Shard.Host host =
         new Shard.Host(config, process, environment.events(), sendToPeer, standing, verifier);
-    environment.shards().forEach(loop -> shards.add(new Shard(host, loop, engine)));
+    DiskSyncer syncer = new DiskSyncer(engine, environment.disk());
+    environment.shards().forEach(loop -> shards.add(new Shard(host, loop, engine, syncer)));
     leftOver = new HashSet<>(Erasure.partitionsOn(engine));
     standing.adopt(maps.current());
   }

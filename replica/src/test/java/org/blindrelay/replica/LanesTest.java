@@ -22,7 +22,9 @@ class LanesTest {
   private final Deque<Runnable> tasks = new ArrayDeque<>();
   private final List<String> replies = new ArrayList<>();
   private final Loop loop = new StoppedClock();
-  private final GroupCommit disk = new GroupCommit(new MemoryEngine(), loop);
+  private final Engine engine = new MemoryEngine();
+  private final ManualLoop diskLoop = new ManualLoop();
+  private final GroupCommit disk = new GroupCommit(engine, new DiskSyncer(engine, diskLoop), loop);
   private final Lanes lanes = new Lanes(loop, disk);
 
   private final class StoppedClock implements Loop {
@@ -44,12 +46,13 @@ class LanesTest {
   }
 
   @Test
-  void aLiveEditIsDurableBeforeTheBulkThatWasQueuedAheadOfItIsHandled() {
+  void aLiveEditIsAnsweredAheadOfTheBulkThatWasQueuedBeforeIt() {
     offer(BULK, "first");
     offer(BULK, "second");
     offer(LIVE, "live");
 
-    tasks.remove().run();
+    runOne();
+    runOne();
     assertThat(replies).containsExactly("live");
     runAll();
     assertThat(replies).containsExactly("live", "first", "second");
@@ -78,7 +81,12 @@ class LanesTest {
 
   private void runAll() {
     while (!tasks.isEmpty()) {
-      tasks.remove().run();
+      runOne();
     }
+  }
+
+  private void runOne() {
+    tasks.remove().run();
+    diskLoop.advance(0);
   }
 }

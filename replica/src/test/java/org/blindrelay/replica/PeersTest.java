@@ -46,6 +46,7 @@ class PeersTest {
         new Node.Environment(
             loop,
             List.of(loop),
+            loop,
             (address, pin, dialling) -> {
               listener = dialling;
               return link;

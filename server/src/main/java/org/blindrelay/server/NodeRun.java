@@ -44,7 +44,8 @@ final class NodeRun {
           new Node(
               config,
               engine,
-              new Node.Environment(gateway, shards, tracked, new SecureRandom(), events));
+              new Node.Environment(
+                  gateway, shards, loops.add("disk"), tracked, new SecureRandom(), events));
     } catch (RuntimeException e) {
       stop(); // It may have queued tasks, which must not outlive the engine.
       throw e;

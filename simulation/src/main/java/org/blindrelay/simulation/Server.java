@@ -248,6 +248,7 @@ final class Server implements Durability.Replica {
           new Node.Environment(
               new TaskLoop(program, this::guard),
               shards,
+              new TaskLoop(program, this::guard),
               world.network.dialer(program),
               world.newRandom(),
               this);

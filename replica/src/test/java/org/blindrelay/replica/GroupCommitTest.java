@@ -1,0 +1,66 @@
+package org.blindrelay.replica;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.blindrelay.store.Batch;
+import org.blindrelay.store.Engine;
+import org.blindrelay.store.ForwardingEngine;
+import org.blindrelay.store.MemoryEngine;
+import org.junit.jupiter.api.Test;
+
+class GroupCommitTest {
+  private final ManualLoop shard = new ManualLoop();
+  private final ManualLoop disk = new ManualLoop();
+  private final List<String> events = new ArrayList<>();
+  private Runnable duringFsync = () -> {};
+  private final Engine engine =
+      new ForwardingEngine(new MemoryEngine()) {
+        @Override
+        public void sync() {
+          duringFsync.run();
+          duringFsync = () -> {};
+          events.add("fsync");
+        }
+      };
+  private final DiskSyncer syncer = new DiskSyncer(engine, disk);
+  private final GroupCommit commit = new GroupCommit(engine, syncer, shard);
+
+  @Test
+  void aWriteDuringAnFsyncWaitsForTheNext() {
+    write(commit, "before");
+    duringFsync = () -> write(commit, "during");
+    settle();
+    assertThat(events).containsExactly("fsync", "before", "fsync", "during");
+  }
+
+  @Test
+  void whatAWaitingTaskShowsWaitsForLaterWritesToo() {
+    write(commit, "before");
+    commit.whenDurable(() -> commit.whenDurable(() -> events.add("shown")));
+    duringFsync = () -> write(commit, "during");
+    settle();
+    assertThat(events).containsExactly("fsync", "before", "fsync", "during", "shown");
+  }
+
+  @Test
+  void shardsShareAnFsync() {
+    write(commit, "one");
+    write(new GroupCommit(engine, syncer, shard), "other");
+    settle();
+    assertThat(events).containsExactly("fsync", "one", "other");
+  }
+
+  private void write(GroupCommit through, String reply) {
+    through.write(new Batch().put(Engine.Table.INDEX, new byte[1], new byte[1]));
+    through.whenDurable(() -> events.add(reply));
+  }
+
+  private void settle() {
+    for (int i = 0; i < 5; i++) {
+      shard.advance(0);
+      disk.advance(0);
+    }
+  }
+}
