@@ -18,6 +18,12 @@ final class GroupCommit extends ForwardingEngine {
   private static final long BODY_CACHE_BYTES =
       Math.min(48L << 20, Runtime.getRuntime().maxMemory() / 64);
 
+  /**
+   * How long the shard works ahead of one fsync. Then it waits too, so that a disk that hangs fills
+   * the bounded {@link Lanes}, and not the heap with replies.
+   */
+  private static final int MAX_AHEAD_MILLIS = 250;
+
   private record Waiting(long writes, Runnable task) {}
 
   private final RecentRows rows;
@@ -30,6 +36,7 @@ final class GroupCommit extends ForwardingEngine {
 
   private long handedOver;
   private volatile long durable;
+  private long handedOverAtMillis;
 
   /** What {@link #durable} was when the waiting tasks were last looked at. */
   private long released;
@@ -49,6 +56,9 @@ final class GroupCommit extends ForwardingEngine {
   void whenDurable(Runnable task) {
     if (written > released) {
       waiting.add(new Waiting(written, task));
+      if (handedOver > durable && loop.nowMillis() - handedOverAtMillis > MAX_AHEAD_MILLIS) {
+        sync();
+      }
     } else {
       task.run();
     }
@@ -63,6 +73,7 @@ final class GroupCommit extends ForwardingEngine {
     if (handedOver == released && written > handedOver) {
       long covered = written;
       handedOver = covered;
+      handedOverAtMillis = loop.nowMillis();
       syncer.sync(
           () -> {
             durable = covered;

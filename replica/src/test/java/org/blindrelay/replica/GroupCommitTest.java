@@ -52,6 +52,20 @@ class GroupCommitTest {
     assertThat(events).containsExactly("fsync", "one", "other");
   }
 
+  @Test
+  void aShardStopsPilingUpRepliesBehindAnFsyncThatHangs() {
+    write(commit, "first");
+    shard.advance(100);
+    commit.whenDurable(() -> events.add("soon"));
+    assertThat(events).isEmpty();
+
+    shard.advance(1000);
+    commit.whenDurable(() -> events.add("late"));
+    assertThat(events).as("the shard itself waits for the disk").containsExactly("fsync");
+    settle();
+    assertThat(events).containsSubsequence("first", "soon", "late");
+  }
+
   private void write(GroupCommit through, String reply) {
     through.write(new Batch().put(Engine.Table.INDEX, new byte[1], new byte[1]));
     through.whenDurable(() -> events.add(reply));
