@@ -58,7 +58,7 @@ public final class ClusterSync {
       SyncHost host, Environment environment, SyncOptions options, Consumer<SyncResult> done) {
     ClusterSync sync = new ClusterSync(null, new Pushes(), host, environment, options, done);
     sync.connector.start(sync.rounds);
-    sync.tally.makeDurable(); // While the link opens.
+    sync.saveSeal(); // While the link opens.
     return sync;
   }
 
@@ -71,7 +71,7 @@ public final class ClusterSync {
       SyncOptions options,
       Consumer<SyncResult> done) {
     ClusterSync sync = new ClusterSync(connector, pushes, host, environment, options, done);
-    sync.tally.makeDurable();
+    sync.saveSeal();
     if (connector.isConnected()) {
       sync.rounds.connected();
     }
@@ -101,6 +101,16 @@ public final class ClusterSync {
     this.bytesReceivedBefore = connector.bytesReceived();
     this.deadline = new Deadline(loop, options.timeout(), tally, this::timedOut);
     host.syncActivity().started(this);
+  }
+
+  /** If the disk fails here, the caller never gets the sync, and so cannot abandon it. */
+  private void saveSeal() {
+    try {
+      tally.makeDurable();
+    } catch (RuntimeException e) {
+      abandon();
+      throw e;
+    }
   }
 
   boolean isMoving() {
