@@ -32,6 +32,9 @@ final class RocksSettings implements AutoCloseable {
   private static final int MAX_OPEN_FILES = 1024;
   private static final long MIN_BLOB_BYTES = 128;
 
+  /** A storm flushes small tables every second or two, and each compaction rewrites a level. */
+  private static final int FLUSHES_PER_COMPACTION = 12;
+
   private final Deque<AbstractNativeReference> owned = new ArrayDeque<>();
   private final Cache cache = own(new LRUCache(BLOCK_CACHE_BYTES, 3, false, FILTER_SHARE));
 
@@ -84,6 +87,9 @@ final class RocksSettings implements AutoCloseable {
         .setTableFormatConfig(tables)
         .setWriteBufferSize(MEMTABLE_BYTES)
         .setMaxWriteBufferNumber(MAX_MEMTABLES)
+        .setLevel0FileNumCompactionTrigger(FLUSHES_PER_COMPACTION)
+        .setLevel0SlowdownWritesTrigger(4 * FLUSHES_PER_COMPACTION)
+        .setLevel0StopWritesTrigger(6 * FLUSHES_PER_COMPACTION)
         // Hashes and ciphertext do not compress.
         .setCompressionType(CompressionType.NO_COMPRESSION);
   }
