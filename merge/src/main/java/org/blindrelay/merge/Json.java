@@ -91,7 +91,7 @@ public final class Json {
     Matcher found = PLACE.matcher(String.valueOf(e.getMessage()));
     String place = found.find() ? " " + found.group() : "";
     return e instanceof EOFException
-        ? "the JSON is cut short" + place
+        ? "the JSON is malformed or cut short" + place
         : "the JSON is malformed" + place + " (it allows no comments, trailing commas or NaN)";
   }
 
