@@ -1,8 +1,8 @@
 # The slowest commands and calls
 
 `timing/run` timed the commands and calls on stores of 1,000 and 1,000,000 changes. The first run had a
-load of 55 to 120 on 32 cores, and the last, in [docs/timings.md](../docs/timings.md), 7 to 24. So only CPU
-times are compared below, and load inflates even those.
+load of 55 to 120 on 32 cores, and the next 7 to 24. So only CPU
+times are compared in this table, and load inflates even those.
 
 | On a document of 100,000 keystrokes | Before | After | Cause |
 | --- | --: | --: | --- |
@@ -33,11 +33,40 @@ wall time only on one core, and the same commands also do the long jobs, which w
 | 2 | 0.78 s | 0.78 s | 1.34 s | 1.04 s |
 | 32 | 0.61 s | 0.64 s | 1.61 s | 1.15 s |
 
+A static archive of classes, which cannot take the parser's either, and a young generation of 16 to 128 MB
+changed nothing that 5 to 15 alternating runs could show.
+
+## Indexing and undo
+
+Commit 5a1904b against 7c55776, alternating, on the large store and six shared cores at a load of 13 to 23.
+Each cell is the median of three or five runs in seconds, with CPU time in brackets.
+
+| Command | Before | After |
+| --- | --: | --: |
+| The first `doc list` | 13.0 (23.5) | 8.3 (25.5) |
+| A second `index add`, of text | 14.4 (25.0) | 4.3 (10.1) |
+| `doc undo` of the long document | 2.41 (5.7) | 0.84 (1.9) |
+| `doc history` of it | 2.23 (5.1) | 1.90 (4.6) |
+| `doc get` of it, with no snapshot | 1.91 (4.7) | 1.88 (4.6) |
+
+- **The first list** had a flat profile: half merging, and a seventh committing. Each step of 512 documents
+  wrote rows under random ids, so each fsync rewrote much of SQLite's index; now 16 steps share one. Other
+  cores merge the short documents. A parallel stream after each step's reads took 8.6 s in one profiled run, and
+  handing out the work during the reads 8.5 s. The second stayed, since a busy pool cannot hold it up.
+  It is sooner but no cheaper: about 30% of the CPU is the JVM's compiler. The caller's thread is now the limit,
+  with five SQLite statements for each document.
+- **A further index** takes its terms from the values that the catalog already keeps.
+- **The app** merged everything twice at its first start: its event stream built the catalog before the page
+  had declared its indexes. Only the progress bar showed that, by filling twice.
+- **Undo** starts from the snapshot; see [undo.md](undo.md).
+
+Decrypting one long document on several cores was built and dropped uncommitted. With the cores busy (load 40
+to 70), a first read took 1.71 s (4.6) against 1.56 s (3.8), and `doc history` 2.71 s (5.7) against 2.55 s
+(4.8). It was not tried on idle cores.
+
 ## Left as it is
 
-- **The first list of 90,000 documents.** Its profile is flat: 37% merging, 19% committing to SQLite, 13%
-  writing the catalog and 10% reading bundles. Adding an index repeats it.
-- **Undo, history and past versions** still read the whole history, in 0.3 to 0.4 s.
+- **History and past versions** read the whole history. `doc history` prints 100,000 lines for the long document.
 - **`readAt` of the present heads** could come from the loaded document. That was written and taken out,
   since several tests use it as the replay against which snapshots are checked.
 - **A status with 5,000 unacked bundles** reads the whole outbox. One scan of the log now replaces a lookup

@@ -39,7 +39,7 @@ or redo. An ordinary edit pays nothing.
 
 ## Cost
 
-It reads the whole history, and merges it two or three times. One-off runs on a text typed one change at a
+At first it read the whole history, and merged it two or three times. One-off runs on a text typed one change at a
 time, the median of seven undos in a row, twice, on a 32-core VM at load 40 to 85:
 
 | Changes | Undo, ms |
@@ -48,11 +48,14 @@ time, the median of seven undos in a row, twice, on a 32-core VM at load 40 to 8
 | 10,000 | 136, 157 |
 | 100,000 | 589, 472 |
 
-That is fine for a report and slow for a long log. Starting from a snapshot older than the target would
-bound it, but a device keeps only its newest.
+That is fine for a report and slow for a long log. A device keeps only its newest snapshot, but makes one only
+every thousand changes or more, so the edit to undo nearly always follows it. The versions are then merged from that
+snapshot, and the stacks built from the changes since, which have the same tops. Anything that reaches further
+back, or a held or waiting change, falls back to the whole history. [slow-calls.md](slow-calls.md) has the gain.
 
 ## Checks
 
 `UndoTest` mixes edits of all kinds with undos and redos, while a shipmate types into the same text and
 list. Each undo must return to the earlier value, and lose none of the shipmate's marks. 2,000 seeds passed.
-With the cancelled edits left in effect, 17 of its 32 cases fail.
+With the cancelled edits left in effect, 17 of its 32 cases failed. Two thirds of the seeds now have a snapshot before
+or among their steps, and a copy of the device without it must make each undo and redo alike.
