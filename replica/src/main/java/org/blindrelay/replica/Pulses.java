@@ -13,6 +13,9 @@ final class Pulses {
   private static final int SYNCING_MILLIS = 100;
   private static final int SLOWEST_MILLIS = 1000;
 
+  /** An online device that starts a sync turns to its other link after 40 ms of silence. */
+  private static final int WAKING_MILLIS = 20;
+
   /** A long line would otherwise take the node's time and network from those it serves. */
   private static final int LINE_FRACTION = 2;
 
@@ -39,10 +42,11 @@ final class Pulses {
 
   void enter(State next) {
     if (next != state) {
+      boolean wakes = state == State.IDLE && timer != null;
       state = next;
       since = loop.nowMillis();
       if (next != State.IDLE) {
-        beatIn(SYNCING_MILLIS);
+        beatIn(wakes ? WAKING_MILLIS : SYNCING_MILLIS);
       }
     } else if (timer == null) {
       beatIn(SLOWEST_MILLIS); // A standby link may be idle from its first frame.

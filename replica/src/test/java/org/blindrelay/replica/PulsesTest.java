@@ -17,4 +17,14 @@ class PulsesTest {
     loop.advance(3000);
     assertThat(sentAt).containsExactly(1000L, 2000L, 3000L);
   }
+
+  @Test
+  void onlyALinkThatWasIdleGetsAnEarlyPulseWhenItsSyncIsSlow() {
+    pulses.enter(Pulses.State.SYNCING);
+    loop.advance(150);
+    pulses.enter(Pulses.State.IDLE);
+    pulses.enter(Pulses.State.SYNCING);
+    loop.advance(150);
+    assertThat(sentAt).containsExactly(100L, 170L, 270L);
+  }
 }

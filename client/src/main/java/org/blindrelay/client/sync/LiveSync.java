@@ -47,6 +47,7 @@ public final class LiveSync {
   private Connector connector;
   private @Nullable ClusterSync running;
   private Loop.@Nullable Timer next;
+  private long startedAt;
   private boolean runningUnasked;
   private boolean behind;
 
@@ -104,6 +105,7 @@ public final class LiveSync {
     behind = false;
     cancelNext();
     connector.wake();
+    startedAt = environment.loop().nowMillis();
     long sent = connector.bytesSent();
     long received = connector.bytesReceived();
     SyncOptions options = request.options.withListener(both(request.options.listener()));
@@ -135,7 +137,7 @@ public final class LiveSync {
     pushed.makeDurable();
     request.done.accept(result);
     if (result.upToDate()) {
-      standby.tend(connector.gateway());
+      standby.tend(connector.gateway(), environment.loop().nowMillis() - startedAt);
     }
     if (!requests.isEmpty()) {
       environment.loop().execute(this::startNext);

@@ -27,7 +27,7 @@ final class Standby {
   private static final int RENEW_MILLIS = 30_000;
   private static final int MAX_LOSSES = 3;
   private static final int MIN_PATIENCE_MILLIS = 40;
-  private static final int PATIENCE_ROUND_TRIPS = 4;
+  private static final int PATIENCE_ROUND_TRIPS = 3;
   private static final int MAX_SWAPS = 3;
   private static final int ASKS_PER_READ = 256;
 
@@ -37,6 +37,7 @@ final class Standby {
   private @Nullable Connector connector;
   private Set<Hash> watched = Set.of();
   private long renewAt = Long.MIN_VALUE;
+  private long quickestSyncMillis = Long.MAX_VALUE;
   private long bytesAtSwap;
   private int losses;
   private int swaps;
@@ -48,9 +49,10 @@ final class Standby {
     this.connect = connect;
   }
 
-  /** Call it after each sync that completed through that gateway. */
-  void tend(int mainGateway) {
+  /** Call it after each sync that completed through that gateway, with the time that it took. */
+  void tend(int mainGateway, long syncMillis) {
     boolean due = loop.nowMillis() >= renewAt;
+    quickestSyncMillis = due ? syncMillis : Math.min(quickestSyncMillis, syncMillis);
     if (due) {
       renewAt = loop.nowMillis() + RENEW_MILLIS;
       losses = 0;
@@ -98,7 +100,9 @@ final class Standby {
 
   /** How long a sync may hear nothing before it asks to {@link #swap}. Each swap doubles it. */
   long patienceMillis(Connector main) {
-    return Math.max(MIN_PATIENCE_MILLIS, PATIENCE_ROUND_TRIPS * main.roundTripMillis()) << swaps;
+    // Both are upper bounds. A handshake with a busy node can take far longer than a later sync.
+    long roundTrip = Math.min(main.roundTripMillis(), quickestSyncMillis);
+    return Math.max(MIN_PATIENCE_MILLIS, PATIENCE_ROUND_TRIPS * roundTrip) << swaps;
   }
 
   /** Whether it has a link, which is not one that was set aside and has been silent since. */
