@@ -22,10 +22,15 @@ column holds a zone twice.
 
 ## What it costs
 
-When the number of nodes is a multiple of three and the shares are equal, the triples are disjoint:
-12 nodes are four groups of three. That is the fewest triples possible, and a gateway holds every
-partition of its group. But a dead node's load falls on just two others, and it rebuilds from just
-those two.
+When the number of nodes is a multiple of three and the shares are equal, the triples came out disjoint:
+12 nodes were four groups of three. That is the fewest triples possible. But a dead node's load fell on
+just two others, which [showed at full size](scale.md), and it rebuilt from just those two.
+
+So in that case the rows are now shifted against each other, in three alignments. A node has six partners,
+and each takes a sixth of its devices instead of half. There are three times the triples, so two failures
+at once are three times as likely to stop some partition, and stop a third as many. A gateway still holds
+its device's busiest space. Where zones straddle the rows, so that a shift would put two replicas in one,
+the rows stay as they were. The table below was made with the unshifted rows.
 
 The number of partitions is a multiple of the number of nodes, so that shares can be exactly equal.
 Three nodes therefore have 66 and not 64.

@@ -16,8 +16,8 @@ needs to see it.
 | **Write through unsynced; hold every reply until the fsync** | A read waits for at most one fsync. |
 
 The last puts the rule in one class, `GroupCommit`, which no handler can get around. At about a
-millisecond an fsync the wait is small. On a disk with 10 ms fsyncs the first option would be worth
-measuring.
+millisecond an fsync the wait is small. The shard at first made the fsync itself, which
+[limited it in a storm](surge.md#shards-that-waited-for-the-disk).
 
 One loop for the whole node would cap it at about 11,000 signature checks a second, and one cold read
 would stall everyone. So partitions are dealt to one loop for each core. Each shard signs its own

@@ -12,7 +12,7 @@ public enum Measure {
   LEASES(Kind.COUNT, "Answers given under a read lease."),
   LEASE_STALL(Kind.MICROS, "How long a lease held up receipts, for each one that did."),
   REFUSALS(Kind.COUNT, "Requests that this node's replicas refused."),
-  FSYNC(Kind.MICROS, "A shard's wait for the disk to sync."),
+  FSYNC(Kind.MICROS, "One fsync of the store's log."),
   LINKS_DIALLED(Kind.COUNT, "Links that this node opened to other nodes, for data."),
   LINKS_ACCEPTED(Kind.COUNT, "Links that devices and other nodes opened to this node, for data."),
   FRAMES_RECEIVED(Kind.COUNT, "Frames that arrived over those links."),
