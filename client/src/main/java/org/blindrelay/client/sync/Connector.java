@@ -241,18 +241,20 @@ final class Connector implements Link.Listener {
     }
     ClusterMap map = host.map();
     // The device may have been given another map since the candidates were chosen.
-    if (candidates.stream().anyMatch(node -> node >= map.nodes().size() || map.isGone(node))) {
+    if (candidates.stream().anyMatch(node -> !isIn(map, node))) {
       candidates = Gateways.inOrder(host);
       referrals.forget();
     }
     int insistOn = referrals.nextInsistence();
-    int node = insistOn >= 0 ? insistOn : nextCandidate();
+    // The node that sent this device on may have been dialled under another map.
+    boolean insists = insistOn >= 0 && isIn(map, insistOn);
+    int node = insists ? insistOn : nextCandidate();
     ClusterMap.Node target = map.nodes().get(node);
     Link attempt = dialer.dial(target.address(), target.tlsPin(), forecheck);
     attempts.put(attempt, new Attempt(node, loop.nowMillis()));
     Frame.Builder hello =
         Hellos.ofDevice(host.credential(), host.signer(), target.tlsPin()).toBuilder();
-    hello.setHello(hello.getHello().toBuilder().setInsist(insistOn >= 0));
+    hello.setHello(hello.getHello().toBuilder().setInsist(insists));
     attempt.send(hello.setMapVersion(map.version()).build());
     after(
         (long) HEDGE_MILLIS << Math.min(hedges, MAX_PATIENCE),
@@ -260,6 +262,10 @@ final class Connector implements Link.Listener {
           hedges++;
           connect();
         });
+  }
+
+  private static boolean isIn(ClusterMap map, int node) {
+    return node < map.nodes().size() && !map.isGone(node);
   }
 
   private int nextCandidate() {

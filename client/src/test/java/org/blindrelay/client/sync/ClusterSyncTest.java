@@ -3,6 +3,7 @@ package org.blindrelay.client.sync;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
@@ -15,6 +16,7 @@ import org.blindrelay.format.Hash;
 import org.blindrelay.format.Signer;
 import org.blindrelay.reconcile.Dialer;
 import org.blindrelay.reconcile.Link;
+import org.blindrelay.reconcile.Wire;
 import org.blindrelay.store.Batch;
 import org.blindrelay.store.ForwardingEngine;
 import org.blindrelay.store.MemoryEngine;
@@ -22,6 +24,7 @@ import org.blindrelay.store.Store;
 import org.blindrelay.store.StoreException;
 import org.blindrelay.transport.ClusterMapJson;
 import org.blindrelay.wire.Frame;
+import org.blindrelay.wire.Refusal;
 import org.junit.jupiter.api.Test;
 
 class ClusterSyncTest {
@@ -44,7 +47,7 @@ class ClusterSyncTest {
 
   @Test
   void aSyncWhoseFirstFsyncFailsLeavesNothingRunning() {
-    core.connect(ClusterMapJson.print(threeNodes()));
+    core.connect(ClusterMapJson.print(mapOf(3)));
     Store store = core.holdings().store();
     Dialer dialer =
         (address, pin, listener) -> {
@@ -59,9 +62,41 @@ class ClusterSyncTest {
     assertThat(core.syncActivity().isRunning()).isFalse();
   }
 
-  private ClusterMap threeNodes() {
+  @Test
+  void itDoesNotGoBackToANodeThatItsMapNoLongerHas() {
+    core.connect(ClusterMapJson.print(mapOf(6)));
+    DeviceLoop loop = new DeviceLoop(core);
+    List<String> dialled = new ArrayList<>();
+    Link first = new SilentLink();
+    Dialer dialer =
+        (address, pin, listener) -> {
+          dialled.add(address);
+          if (dialled.size() == 1) {
+            core.adopt(mapOf(3));
+            return first;
+          }
+          Link later = new SilentLink();
+          if (dialled.size() == 2) {
+            listener.opened(first, pin);
+            listener.received(first, Wire.refusal(Refusal.Reason.GO_ELSEWHERE, "busy").build());
+          } else {
+            listener.closed(later, "refused");
+          }
+          return later;
+        };
+
+    core.transact(
+        () ->
+            ClusterSync.start(
+                core, loop.environment(dialer), SyncOptions.defaults(), result -> {}));
+    loop.runUntil(() -> dialled.size() >= 5);
+    assertThat(dialled.subList(1, 5)).isSubsetOf("host:1", "host:2", "host:3");
+  }
+
+  /** Its one partition is on the last three nodes. */
+  private ClusterMap mapOf(int count) {
     List<ClusterMap.Node> nodes =
-        IntStream.rangeClosed(1, 3)
+        IntStream.rangeClosed(1, count)
             .mapToObj(
                 port ->
                     new ClusterMap.Node(
@@ -70,7 +105,7 @@ class ClusterSyncTest {
     return new ClusterMap(
         Signer.generate(random).publicKey(),
         nodes,
-        List.of(new ClusterMap.Partition(1, List.of(0, 1, 2))));
+        List.of(new ClusterMap.Partition(1, List.of(count - 3, count - 2, count - 1))));
   }
 
   private final class SilentLink implements Link {
