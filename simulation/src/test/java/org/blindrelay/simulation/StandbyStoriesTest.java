@@ -77,6 +77,19 @@ class StandbyStoriesTest {
   }
 
   @Test
+  void aMeteredSubscriberIsPushedEachEditOnce() {
+    core(quay.ben).following().coverage().setMetered(true);
+    quay.upToDate(quay.ben);
+    quay.scheduler.sleep(SECOND);
+    int[] pushes = {0};
+    quay.loses =
+        (from, frame) -> frame.hasPush() && sends(quay.ben, from.other()) && ++pushes[0] < 0;
+    delayOfAnEdit();
+    quay.scheduler.sleep(SECOND);
+    assertThat(pushes[0]).isEqualTo(1);
+  }
+
+  @Test
   void aQuietSubscriberKeepsBothLinksAndDialsNoMore() {
     int[] hellos = {0};
     quay.loses = (from, frame) -> frame.hasHello() && sends(quay.ben, from) && ++hellos[0] < 0;

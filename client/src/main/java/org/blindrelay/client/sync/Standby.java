@@ -21,7 +21,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * An online device's second link, to another gateway. It brings the same pushes, so a frozen
  * gateway delays none, and it can change places with the first. Nothing rests on it: its answers
- * are not read, and if it cannot be had the device does without for a while.
+ * are not read, and if it cannot be had the device does without for a while. A metered link does
+ * without too, since every push would cost twice.
  */
 final class Standby {
   private static final int RENEW_MILLIS = 30_000;
@@ -51,6 +52,10 @@ final class Standby {
 
   /** Call it after each sync that completed through that gateway, with the time that it took. */
   void tend(int mainGateway, long syncMillis) {
+    if (host.following().coverage().isMetered()) {
+      stop();
+      return;
+    }
     boolean due = loop.nowMillis() >= renewAt;
     quickestSyncMillis = due ? syncMillis : Math.min(quickestSyncMillis, syncMillis);
     if (due) {
