@@ -156,6 +156,15 @@ chunk, except by its wording. It now has a type, `NoSuchAttachmentException`. A 
 was the other way; it would hold back what a removal is meant to hide, for a failure that costs one `catch`. The load
 drops that one type, and only when an access record arrived during the reading. `TabletTest` has the case and both near misses.
 
+### The search for plaintext did not wait for its snapshot
+
+`SecrecyTest` failed once at b3c81b4: the administrator had no snapshot. It had always counted on the writer's background
+thread being quicker than a removal and five syncs. Since 7292c08 that thread starts 250 ms after a sync, and a fast machine
+can be done by then. Nothing promises when a snapshot goes up, only that closing waits for it, so the test now waits.
+
+The pause was also tried for starvation. A writer that edits without rest published after 0.4 s, and `BusyWriterTest` keeps
+that case. One that edits and syncs without rest took 0.3 to 6.4 s in nine runs, since upkeep has to wake between two syncs.
+
 ## Two blind spots
 
 **Voters that decide alone passed `MAP`.** The check waited for two nodes to hold different maps of one version. But

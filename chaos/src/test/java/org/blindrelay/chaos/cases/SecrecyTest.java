@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.blindrelay.access.Role;
+import org.blindrelay.chaos.load.Waiting;
 import org.blindrelay.client.Courier;
 import org.blindrelay.client.Device;
 import org.blindrelay.client.DeviceOptions;
@@ -161,6 +162,8 @@ class SecrecyTest {
     sync(admin);
     Document copy = space.document(report.name());
     assertThat(copy.json()).contains(value, typed, later);
+    // The writer publishes it in the background, some time after its sync has returned.
+    Waiting.until(Harbour.PATIENCE, () -> sync(admin).upToDate() && !copy.snapshots().isEmpty());
     assertThat(copy.snapshots()).isNotEmpty();
     return space;
   }
