@@ -19,6 +19,8 @@ import org.blindrelay.simulation.machine.Disk;
 import org.blindrelay.simulation.machine.Network;
 import org.blindrelay.simulation.machine.Program;
 import org.blindrelay.simulation.machine.TaskLoop;
+import org.blindrelay.store.BufferedEngine;
+import org.blindrelay.store.Engine;
 import org.blindrelay.store.StoreException;
 import org.jspecify.annotations.Nullable;
 
@@ -38,6 +40,12 @@ final class Tablet {
   /** Whether its clock may run so slow that P4 holds only for acks before the last round. */
   final boolean hasBrokenClock;
 
+  /**
+   * As a real device does, so that a write fails in some later call. The others give the disk more
+   * batches to fail in, and to lose power between.
+   */
+  private final boolean gathersWrites;
+
   private final String host;
   private final List<Image> backups = new ArrayList<>();
   private Image image;
@@ -48,6 +56,7 @@ final class Tablet {
     this.image = image;
     this.hasBrokenClock = hasBrokenClock;
     this.host = "tablet" + world.tablets.size();
+    this.gathersWrites = world.tablets.size() % 2 == 1;
     world.network.place(host, distance);
     this.run = new Run();
     this.name = run.core.identity().name();
@@ -112,7 +121,9 @@ final class Tablet {
       double rate = hasBrokenClock ? world.scheduler.between(2, 30) / 10.0 : world.soundClockRate();
       program = new Program(world.scheduler, host, rate);
       int bundleLimit = world.scheduler.pick(List.of(1, 2, 1000, 1000));
-      core = Core.open(image.disk.open(program), world.newRandom(), bundleLimit);
+      Engine disk = image.disk.open(program);
+      Engine engine = gathersWrites ? new BufferedEngine(disk) : disk;
+      core = Core.open(engine, world.newRandom(), bundleLimit);
       user = new TaskLoop(program, turn -> survivingDiskFailure(turn, () -> {}));
       Holdings holdings = core.holdings();
       holdings.observe(item -> stored(holdings, item));
