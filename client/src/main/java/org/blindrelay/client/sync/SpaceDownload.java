@@ -323,10 +323,15 @@ final class SpaceDownload {
     pullNext();
   }
 
-  /** Uses an answer from outside the quorum, if that takes no request. */
+  /**
+   * Uses an answer from outside the quorum, if it names nothing new. It may come after the sync's
+   * moment of completion, when nothing more may be stored.
+   */
   private void advanceCursor(Heard answer) {
     SpaceStore stored = intake.holdings().store().space(space);
-    if (answer.serves() && stored.end().position() > 0) {
+    if (answer.serves()
+        && stored.end().position() > 0
+        && weigh(answer.listing, id -> !stored.holds(id)) == 0) {
       new Pull(intake, targets.get(answer.slot), (request, replies) -> {}, unused -> {})
           .start(ask.getPlaces(answer.slot), answer.listing);
     }
