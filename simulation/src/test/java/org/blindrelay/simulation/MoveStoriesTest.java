@@ -1,6 +1,7 @@
 package org.blindrelay.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.blindrelay.simulation.machine.Scheduler.MILLI;
 import static org.blindrelay.simulation.machine.Scheduler.SECOND;
 
 import java.util.ArrayList;
@@ -9,6 +10,7 @@ import java.util.Random;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import org.blindrelay.client.SyncOptions;
 import org.blindrelay.client.SyncResult;
 import org.blindrelay.format.ClusterMap;
 import org.blindrelay.format.Hash;
@@ -19,11 +21,13 @@ import org.blindrelay.replica.PartitionReport;
 import org.blindrelay.replica.PartitionReport.Phase;
 import org.blindrelay.simulation.machine.Network;
 import org.blindrelay.simulation.machine.Program;
+import org.blindrelay.simulation.machine.Weather;
 import org.blindrelay.store.Batch;
 import org.blindrelay.store.Engine;
 import org.blindrelay.store.Store;
 import org.blindrelay.transport.ClusterMapJson;
 import org.blindrelay.wire.Frame;
+import org.blindrelay.wire.Read;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -123,6 +127,54 @@ class MoveStoriesTest {
     quay.loses = (from, frame) -> false;
 
     assertThat(quay.upToDate(quay.anna).changesReceived()).isEqualTo(1);
+  }
+
+  /** If the move could end at once, the deaf stayer and the newcomer would ack behind her back. */
+  @Test
+  void aMoveOutlastsTheLeaseOfAReadThatOneStayerMissed() {
+    int newcomer = addNode();
+    world.network.place(quay.ben.toString(), MILLI);
+    quay.scheduler.sleep(SECOND);
+    List<SyncResult> annas = new ArrayList<>();
+    int deaf = startSlowLeasedRead(annas::add);
+
+    move((deaf + 1) % 3, newcomer);
+    Quay.core(quay.ben).connect(ClusterMapJson.print(world.map));
+    quay.edit(quay.ben, space, 1);
+    quay.upToDate(quay.ben);
+
+    await(() -> !annas.isEmpty());
+    assertThat(annas.get(0).upToDate()).isTrue();
+    assertThat(annas.get(0).changesReceived()).isZero();
+    assertThat(quay.upToDate(quay.anna).changesReceived()).isEqualTo(1);
+  }
+
+  /** Returns, with Anna's answers held up on their way, the replica that never got her read. */
+  private int startSlowLeasedRead(Consumer<SyncResult> done) {
+    List<Frame> reads = new ArrayList<>();
+    List<String> gateways = new ArrayList<>();
+    quay.loses =
+        (from, frame) ->
+            Quay.sends(quay.anna, from)
+                && frame.hasRead()
+                && !(reads.add(frame) && gateways.add(from.other().program().host()));
+    Uplink.sync(quay.anna.run(), SyncOptions.defaults(), done);
+    await(() -> !reads.isEmpty());
+    int deaf = gateways.get(0).equals(Server.host(0)) ? 1 : 0;
+    Read read = reads.get(0).getRead();
+    quay.loses =
+        (from, frame) ->
+            from.other().program().host().equals(Server.host(deaf))
+                && frame.getRead().getNonce().equals(read.getNonce());
+    world.network.add(
+        new Weather(
+            Weather.Effect.HOLD,
+            (from, to) -> quay.anna.equals(world.tabletOf(to)),
+            Frame::hasAnswer,
+            1,
+            quay.scheduler.now() + read.getLeaseMs() * MILLI * 7 / 10));
+    quay.scheduler.sleep(Quay.ROUND_TRIP * 3 / 4);
+    return deaf;
   }
 
   @Test
@@ -262,7 +314,11 @@ class MoveStoriesTest {
   }
 
   private void replace(int leaver) {
-    int node = addNode();
+    move(leaver, addNode());
+    quay.scheduler.sleep(SECOND);
+  }
+
+  private void move(int leaver, int node) {
     decide(edit -> edit.startMove(0, leaver, node));
     await(
         () -> {
@@ -270,7 +326,6 @@ class MoveStoriesTest {
           return report != null && report.stream().anyMatch(r -> r.allowsFinish(node, world.map));
         });
     decide(edit -> edit.finishMove(0, world.map.partitions().get(0).epoch()));
-    quay.scheduler.sleep(SECOND);
   }
 
   private void decide(Consumer<MapEdit> step) {
