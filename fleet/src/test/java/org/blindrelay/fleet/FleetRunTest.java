@@ -28,6 +28,7 @@ class FleetRunTest {
     assertThat(count(json, "returning")).isEqualTo(12);
     assertThat(count(json, "new")).isEqualTo(1);
     assertThat(count(json, "returning_second_sync")).isEqualTo(12);
+    assertThat(count(json, "returning_core_wait")).isEqualTo(12);
     assertThat(count(json.getAsJsonObject("live"), "acked")).isPositive();
     assertThat(json.getAsJsonArray("faults")).hasSize(4);
     assertThat(json.get("server_cpu_ms_per_device").getAsDouble()).isPositive();

@@ -30,6 +30,13 @@ public final class Proc {
         .orElse(0L);
   }
 
+  /** How long this thread has been ready to run while others had the cores. */
+  public static long coreWaitNanos() {
+    return lines("/proc/thread-self/schedstat").stream()
+        .mapToLong(line -> Long.parseLong(SPACES.split(line, 3)[1]))
+        .sum();
+  }
+
   /** The most that a living process has had resident. */
   public static long peakMemoryBytes(long pid) {
     return kibibytes("/proc/" + pid + "/status", "VmHWM") * 1024;

@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param readsDone when it finished the reads that follow its first sync, or 0
  * @param cpuNanos spent in the timed phase, on the thread that called the client
+ * @param coreWaitNanos how long that thread waited for a core, from its arrival to up to date
  */
 public record DeviceRecord(
     int device,
@@ -20,7 +21,8 @@ public record DeviceRecord(
     List<Read> reads,
     long readsDone,
     DeviceNetwork.Usage usage,
-    long cpuNanos) {
+    long cpuNanos,
+    long coreWaitNanos) {
 
   /** Why a device synced. */
   public enum Purpose {

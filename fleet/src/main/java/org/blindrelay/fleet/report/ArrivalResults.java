@@ -76,6 +76,14 @@ final class ArrivalResults {
     return samples(arrival -> arrival.times.started() - arrival.times.due()).times();
   }
 
+  /**
+   * How much of the wait for "up to date" the calling thread spent ready to run, but without a
+   * core. A device with cores of its own would not have.
+   */
+  JsonObject coreWait() {
+    return samples(arrival -> arrival.device.coreWaitNanos()).times();
+  }
+
   JsonObject secondSync() {
     Samples samples = new Samples();
     for (Arrival arrival : arrivals) {

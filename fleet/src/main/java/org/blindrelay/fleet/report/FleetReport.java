@@ -108,6 +108,7 @@ public final class FleetReport {
     json.add(group + "_acked", results.acked());
     json.add(group + "_completed", results.completed());
     json.add(group + "_read", results.read());
+    json.add(group + "_core_wait", results.coreWait());
     json.add(group + "_second_sync", results.secondSync());
     json.add(group + "_costs", results.costs());
   }

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import org.blindrelay.fleet.host.Clock;
+import org.blindrelay.fleet.host.Proc;
 import org.blindrelay.fleet.host.Tasks;
 import org.blindrelay.fleet.record.DeviceRecord.Purpose;
 import org.blindrelay.fleet.workload.Draws;
@@ -91,8 +92,10 @@ final class Storm {
 
   private void arrive(Tablet tablet, long due) {
     arrived.incrementAndGet();
+    long waited = Proc.coreWaitNanos();
     tablet.openOnLink();
     if (tablet.sync(Purpose.FIRST, due)) {
+      tablet.waitedForCores(Proc.coreWaitNanos() - waited);
       upToDate.incrementAndGet();
       tablet.readAfterArrival();
       long again = due + Workload.nanos(settings.resyncSeconds());

@@ -59,6 +59,7 @@ final class Tablet implements AutoCloseable {
   private int mark = -1;
   private long readsDone;
   private long cpuNanos;
+  private long coreWaitNanos;
   private DeviceNetwork.Usage usage = new DeviceNetwork.Usage(0, 0, 0);
 
   Tablet(Kit kit, int number, Path home, DeviceNetwork network) {
@@ -172,6 +173,10 @@ final class Tablet implements AutoCloseable {
     }
   }
 
+  void waitedForCores(long nanos) {
+    coreWaitNanos = nanos;
+  }
+
   /** Ends the timed phase. */
   void account(long cpu) {
     cpuNanos = cpu;
@@ -197,7 +202,8 @@ final class Tablet implements AutoCloseable {
           }
           records.add(audit.finish());
         });
-    return new DeviceRecord(number, records, syncs, meetings, reads, readsDone, usage, cpuNanos);
+    return new DeviceRecord(
+        number, records, syncs, meetings, reads, readsDone, usage, cpuNanos, coreWaitNanos);
   }
 
   private static void audit(Item item, Map<PublicKey, Integer> authors, SpaceLog.Audit audit) {

@@ -79,7 +79,8 @@ final class Tablet {
     SpaceLog.Audit audit = log.audit(number, violations);
     store.forEach(parcel -> audit.bundle(parcel.author, parcel.id, List.of(parcel.id)));
     DeviceNetwork.Usage usage = new DeviceNetwork.Usage(0, 0, 0);
-    return new DeviceRecord(number, List.of(audit.finish()), syncs, meetings, reads, 1, usage, 0);
+    return new DeviceRecord(
+        number, List.of(audit.finish()), syncs, meetings, reads, 1, usage, 0, 0);
   }
 
   private int mark() {
