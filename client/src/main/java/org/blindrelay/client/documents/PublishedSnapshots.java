@@ -2,11 +2,14 @@ package org.blindrelay.client.documents;
 
 import static org.blindrelay.store.Engine.Table.PRIVATE;
 
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Supplier;
 import org.blindrelay.client.SnapshotInfo;
 import org.blindrelay.client.SnapshotInfo.Verdict;
 import org.blindrelay.client.documents.SnapshotBody.Setting;
@@ -51,8 +54,16 @@ final class PublishedSnapshots {
   private boolean stopped;
 
   private boolean paused;
+  private @Nullable Bookmark earlier;
+  private @Nullable Bookmark bookmark;
 
   PublishedSnapshots(DocumentSource source) {
+    this(source, null);
+  }
+
+  /** Goes on from another object's {@link #bookmark}, if that still fits, and uses it up. */
+  PublishedSnapshots(DocumentSource source, @Nullable Bookmark earlier) {
+    this.earlier = earlier;
     this.source = source;
     this.engine = source.shared.holdings().store().engine();
     this.shelf = new SnapshotShelf(source, SnapshotShelf.Use.AUDITING);
@@ -104,7 +115,7 @@ final class PublishedSnapshots {
 
   /** Queues a snapshot of every stored bundle, and returns whether it could. */
   boolean publish(ChangeContext context, Signer signer) {
-    Replay replay = replayAllBut(Set.of());
+    Replay replay = replay(Hash.ZERO, List::of);
     if (replay == null || replay.frontier().size() > MAX_FRONTIER_BUNDLES) {
       return false;
     }
@@ -136,6 +147,11 @@ final class PublishedSnapshots {
     return paused;
   }
 
+  /** Where a paused replay stands. */
+  @Nullable Bookmark bookmark() {
+    return bookmark;
+  }
+
   /** Forgets the kept result, after it proved damaged. */
   void discardKept() {
     shelf.discard();
@@ -147,9 +163,10 @@ final class PublishedSnapshots {
       return Verdict.FALSE;
     }
     Setting setting = setting(header.epoch());
-    List<Long> uncovered = uncovered(header.frontier(), header.bundleCount());
     Replay replay =
-        setting == null || uncovered == null ? null : replayAllBut(new HashSet<>(uncovered));
+        setting == null
+            ? null
+            : replay(statement.id(), () -> uncovered(header.frontier(), header.bundleCount()));
     if (setting == null || replay == null) {
       return Verdict.UNCHECKED;
     }
@@ -161,34 +178,58 @@ final class PublishedSnapshots {
         : Verdict.FALSE;
   }
 
-  /** Replays the document's other bundles, or returns null if it must wait or pause. */
-  private @Nullable Replay replayAllBut(Set<Long> leftOut) {
+  /**
+   * Replays the document's bundles, or returns null if it must wait or pause.
+   *
+   * @param purpose as for a {@link Bookmark}
+   * @param leftOut gives the positions to pass over, or null if it cannot tell
+   */
+  private @Nullable Replay replay(Hash purpose, Supplier<@Nullable List<Long>> leftOut) {
     if (stopped || !source.isAccessSettled()) {
       return null;
     }
     SnapshotShelf.Saved kept = shelf.load();
     Replay replay = kept == null ? null : kept.replay();
+    if (replay != null && earlier != null && earlier.fits(source, purpose, replay)) {
+      Bookmark resumed = earlier;
+      earlier = null;
+      resumed.catchUp(source.store());
+      return goOn(purpose, replay, resumed.rest, resumed.leftOut);
+    }
+    List<Long> unwanted = leftOut.get();
+    if (unwanted == null) {
+      return null;
+    }
     List<Long> rest = replay == null ? null : uncovered(replay.frontier(), replay.bundleCount());
-    if (replay == null || rest == null || !new HashSet<>(rest).containsAll(leftOut)) {
+    if (replay == null || rest == null || !new HashSet<>(rest).containsAll(unwanted)) {
       replay = new Replay(new Document(source::isName), source.keys);
       rest = allPositions();
     }
+    return goOn(purpose, replay, new ArrayDeque<>(rest), new HashSet<>(unwanted));
+  }
+
+  private @Nullable Replay goOn(Hash purpose, Replay replay, Deque<Long> rest, Set<Long> leftOut) {
     long pauseAt = replay.work() + Upkeep.STEP_WORK;
     while (addAll(replay, rest, leftOut, pauseAt)) {
       if (!replay.isSpoiled()) {
         return replay;
       }
       replay = replay.restart(new Document(source::isName));
-      rest = allPositions();
+      rest = new ArrayDeque<>(allPositions());
       pauseAt = Long.MAX_VALUE;
     }
     stopped = true;
+    // Mending a bundle can add a position before the end of the log.
+    if (paused && source.shared.holdings().store().damageCount() == 0) {
+      bookmark = new Bookmark(source, purpose, replay, rest, leftOut);
+    }
     return null;
   }
 
-  private boolean addAll(Replay replay, List<Long> positions, Set<Long> leftOut, long pauseAt) {
+  private boolean addAll(Replay replay, Deque<Long> rest, Set<Long> leftOut, long pauseAt) {
     SpaceStore store = source.store();
-    for (long position : positions) {
+    for (; !rest.isEmpty(); rest.remove()) {
+      long position = rest.element();
       if (!leftOut.contains(position)) {
         if (replay.work() >= pauseAt && !replay.isSpoiled()) {
           paused = shelf.save(replay, replay.merged().snapshot(), new Encoder()) > 0;

@@ -34,6 +34,7 @@ final class Upkeep {
   private final Growth growth;
   private final Set<Address> pending = new LinkedHashSet<>();
   private final Set<Hash> withNewRecords = new LinkedHashSet<>();
+  private @Nullable Bookmark bookmark;
   private boolean published;
 
   Upkeep(DocumentSource.Shared shared, DocumentCache cache, Signer signer) {
@@ -103,6 +104,7 @@ final class Upkeep {
     pending.removeIf(document -> document.space().equals(space));
     withNewRecords.remove(space);
     growth.forget(space);
+    bookmark = null;
   }
 
   /** Notes that a document may need a new published snapshot. */
@@ -125,7 +127,9 @@ final class Upkeep {
   /** Audits and publishes, and returns false if that takes another step. */
   private boolean tend(Address document, boolean mayPublish) {
     int changeCount = cache.with(document, loaded -> loaded.merged().changeCount());
-    PublishedSnapshots snapshots = new PublishedSnapshots(new DocumentSource(shared, document));
+    PublishedSnapshots snapshots =
+        new PublishedSnapshots(new DocumentSource(shared, document), bookmark);
+    bookmark = null;
     // Uploading a snapshot would take along unacked items that it needs, out of their order.
     boolean canPublish = mayPublish && shared.outbox().unackedItems() == 0;
     boolean wanted;
@@ -145,6 +149,7 @@ final class Upkeep {
     } else {
       engine.write(Batch.recomputable().delete(PRIVATE, Rows.DUE.key(document).toBytes()));
     }
+    bookmark = snapshots.bookmark();
     return !snapshots.isPaused();
   }
 
