@@ -36,6 +36,11 @@ final class Audits {
     return due.containsKey(space);
   }
 
+  /** Has a space compared until its next {@link #review}, whatever the logs' lengths. */
+  void demand(Hash space) {
+    due.putIfAbsent(space, new HashSet<>());
+  }
+
   /** A cache cannot be uploaded again, so it must not set off every later sync's audit. */
   void foundStrayCache(Hash space, Hash item) {
     due.getOrDefault(space, new HashSet<>()).add(item);

@@ -56,6 +56,7 @@ final class Pass implements Download.Events {
   private final Upload upload;
   private final ReadAhead readAhead;
   private final int leaseMillis;
+  private final boolean readsAll;
   private long sentAt;
   private long fetchedBytes;
   private boolean leased;
@@ -69,6 +70,7 @@ final class Pass implements Download.Events {
     this.findings = findings;
     this.acks = findings.acks;
     this.events = events;
+    this.readsAll = topic == null;
     this.spaces = followed();
     this.damage = findings.damageIn(spaces);
     this.intake = new ClusterIntake(round, findings, rounds.linkHasDropped());
@@ -150,6 +152,10 @@ final class Pass implements Download.Events {
       tryToComplete();
     } else {
       release();
+      if (readsAll && !upload.allAcked()) {
+        // Refusals alone would lead back through a lost history by one bundle a round.
+        acks.spacesWithLosses.forEach(intake.audits::demand);
+      }
       round.tally.makeDurable();
       List<String> problems = settled ? lastingDamage() : List.of();
       if (problems.isEmpty()) {
