@@ -97,6 +97,22 @@ the story, also with the notice rotten, and both fail without that commit.
 The other ways in were read for the same gap, and none was found. A sync file's items enter by the same call, a courier's
 file carries every queued notice ahead of the grants, and salvage queues an unreadable entry again under its own key.
 
+## A lost history, found one bundle at a time
+
+Seed 9005625 at 24f8b5d rolled every server back, and left a tablet with new work and with cursors that still held. Only the
+logs' lengths could show the loss, and they are looked at once the upload has ended. But the upload needed the lost bundles.
+Each refusal named one more ancestor, a round took half a second, and after 60 the sync ran out of time. Nothing was lost, and
+later syncs would have gone on from there.
+
+Queueing all of a refused item's past would cost its whole history whenever one replica lags. Instead, a round whose upload
+fails has trees compared in each space where a quorum has lacked a saved item. `LostHistoryStoriesTest` has the case.
+
+## Planted faults that few seeds catch
+
+At fedd77d and 24f8b5d, two faults of moves took 2,512 and 4,258 seeds to catch, where 232 had been enough. The counts of faults and moves in 400
+seeds were much as before. At 5a1904b, finishing before the lease cap failed 2 of 1,224 seeds, so the early catches were partly luck.
+Whether the rate has also fallen was not settled. That fault now has a story in `MoveStoriesTest`, which catches it every time.
+
 ## The sweeps
 
 | Commit | Seeds | Failed | Why |
@@ -107,6 +123,8 @@ file carries every queued notice ahead of the grants, and salvage queues an unre
 | 60b6d76, fd5cf9c | 4,500 with moves | 2 | Mistakes in the checker |
 | 991ed57 | 1 to 100,000, and 17,250 with moves | 3 | Above |
 | 9f96093 | 1 to 100,000, and 20,000 with moves | 0 | |
+| b3c81b4 | 7,000,000 to 7,019,999, and 4,000 with moves | 0 | |
+| 24f8b5d | 9,000,000 to 9,015,999, and 4,000 with moves | 1 | A lost history, above |
 
 A change to the product reshuffles most seeds, so a clean sweep bounds how common the remaining bugs are, and
 does not show that an old seed's bug is gone. The scripted stories do that.
