@@ -74,3 +74,18 @@ Considered, and not built:
 - **Not checking the third replica's answer.** It only moves a cursor. That would save at most a third
   of the answers' checks, and the rule that every answer is checked is worth more.
 - **Keeping the lease through a small fetch** was refused here, and [built later](slow-links.md).
+
+## Storing a download
+
+The measurements of this step were lost. The outcomes are those that its commits give.
+
+| Tried | Why, or the result | Kept |
+| --- | --- | --- |
+| Gather writes, and remember index lookups (fbdd7e7) | Storing one bundle looked up the same few rows about ten times through JDBC. | Yes |
+| Sixteen index rows to a statement (fbdd7e7) | It saved nothing that could be measured. | No (f8c5b3a) |
+| Wait for the next frame before committing, until another thread wants the device (6670e4c) or 4 MiB are written (94f2ce7) | A turn used to commit whenever the next frame had not yet arrived. | Yes |
+| A rollback journal for bulk downloads (9af3602) | The write-ahead log puts a photo on disk twice. The journal wrote a third less, but the sync took no less time. | No (d28f8aa) |
+| An idle syncing thread shares a frame's signature checks (9425be6) | No result was recorded. | Yes |
+| Snapshot upkeep pauses after a sync or a call (7292c08) | It took the lock before `sync()` had returned, and each later call waited for a step: an eighth of a plain sync. | Yes |
+
+[heavy-knobs.md](heavy-knobs.md) has the profile after all of these.
