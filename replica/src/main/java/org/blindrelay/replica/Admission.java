@@ -3,7 +3,6 @@ package org.blindrelay.replica;
 import java.util.EnumMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
-import java.util.function.BooleanSupplier;
 import org.blindrelay.reconcile.Loop;
 import org.blindrelay.wire.Read;
 import org.jspecify.annotations.Nullable;
@@ -19,7 +18,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class Admission {
   static final int MAX_WAITING = 4096;
-  private static final int MAX_BUSY = 32;
   private static final int MAX_BUSY_FOR_EARLY = 4;
 
   enum Line {
@@ -52,14 +50,15 @@ final class Admission {
   /** In each line, when each device's turn is due. */
   private final Map<Line, Map<Runnable, Long>> lines = new EnumMap<>(Line.class);
 
+  private final Places places = new Places();
   private final Loop loop;
-  private final BooleanSupplier replicasAreSlow;
+  private final Lag lag;
   private int busy;
   private boolean admitting;
 
-  Admission(Loop loop, BooleanSupplier replicasAreSlow) {
+  Admission(Loop loop, Lag lag) {
     this.loop = loop;
-    this.replicasAreSlow = replicasAreSlow;
+    this.lag = lag;
   }
 
   /** Runs {@code admit} when its turn comes. Returns false if the line is too long to join. */
@@ -83,10 +82,36 @@ final class Admission {
     admitNext();
   }
 
+  /** How long the first in line is overdue. One that resumes goes first, and so shows nothing. */
+  int waitMillis() {
+    long now = loop.nowMillis();
+    long due = Math.min(dueOfFirst(Line.NEEDY), dueOfFirst(Line.REFRESHING));
+    return due < now ? (int) Math.min(now - due, Integer.MAX_VALUE) : 0;
+  }
+
+  /** Takes another gateway's {@link #waitMillis}. May be called from any thread. */
+  void heardOfWait(int millis) {
+    places.heard(millis, loop.nowMillis());
+  }
+
+  private long dueOfFirst(Line line) {
+    Map<Runnable, Long> waiting = lines.getOrDefault(line, Map.of());
+    return waiting.isEmpty() ? Long.MAX_VALUE : waiting.values().iterator().next();
+  }
+
+  /** Quick replicas need no yielding, and a node that is behind could not use more places. */
+  private boolean hasPlace() {
+    long now = loop.nowMillis();
+    int share = places.share(waitMillis(), now);
+    return busy < Places.USUAL
+        ? busy < share || !lag.isAnySlow()
+        : busy < share && !lag.isBehind(now);
+  }
+
   private void admitNext() {
     if (!admitting) {
       admitting = true;
-      for (Runnable next; busy < MAX_BUSY && (next = next()) != null; ) {
+      for (Runnable next; (next = next()) != null && hasPlace(); ) {
         leave(next);
         next.run();
       }
@@ -107,6 +132,6 @@ final class Admission {
       }
     }
     boolean early = due > loop.nowMillis();
-    return early && busy >= MAX_BUSY_FOR_EARLY && replicasAreSlow.getAsBoolean() ? null : earliest;
+    return early && busy >= MAX_BUSY_FOR_EARLY && lag.isAnySlow() ? null : earliest;
   }
 }

@@ -172,6 +172,7 @@ final class DeviceSession implements Link.Listener {
   private Frame onBehalf(Frame.Builder request) {
     request.clearReplica().setNode(gateway.self).setSession(number);
     request.setMapVersion(gateway.maps.current().version());
+    request.setLineWaitMs(gateway.admission.waitMillis());
     return request.setDevice(Wire.bytes(device)).build();
   }
 

@@ -41,7 +41,7 @@ final class Gateway {
     this.loop = environment.gateway();
     this.shards = shards;
     this.events = environment.events();
-    this.admission = new Admission(loop, lag::isAnySlow);
+    this.admission = new Admission(loop, lag);
     this.reception =
         new Reception(loop, shards.standing::votesEverywhere, () -> lag.isBehind(loop.nowMillis()));
     this.neighbours =

@@ -87,6 +87,9 @@ final class Inbound implements Link.Listener {
       link.send(Frame.newBuilder().setRequest(frame.getRequest()).setNodeStatus(totals).build());
     } else if (!map.isGone(node)) {
       gateway.neighbours.news.heard(node, frame.getMapVersion());
+      if (!frame.getDevice().isEmpty()) {
+        gateway.admission.heardOfWait(frame.getLineWaitMs());
+      }
       shards.dispatch(frame, link::send);
     } else if (frame.hasInspect() && frame.getInspect().getSpace().isEmpty()) {
       shards.dispatch(frame, link::send);

@@ -13,8 +13,8 @@ import org.junit.jupiter.api.Test;
 
 class AdmissionTest {
   private final ManualLoop loop = new ManualLoop();
-  private boolean slow;
-  private final Admission admission = new Admission(loop, () -> slow);
+  private final Lag lag = new Lag();
+  private final Admission admission = new Admission(loop, lag);
   private final List<String> admitted = new ArrayList<>();
 
   @BeforeEach
@@ -43,7 +43,7 @@ class AdmissionTest {
 
   @Test
   void whileReplicasAreSlowARefreshWaitsForQuietOrUntilItIsDue() {
-    slow = true;
+    slowDownTheOtherReplicas();
     join("due", Line.REFRESHING, 0);
     join("early", Line.REFRESHING, 10_000);
     assertThat(admit(10)).isEmpty();
@@ -62,6 +62,66 @@ class AdmissionTest {
     assertThat(Line.of(refresh)).isEqualTo(Line.REFRESHING);
     assertThat(Line.of(refresh.toBuilder().setLeaseMs(0).build())).isEqualTo(Line.NEEDY);
     assertThat(Line.of(refresh.toBuilder().setResumes(true).build())).isEqualTo(Line.RESUMING);
+  }
+
+  @Test
+  void aLineThatIsOlderThanTheOtherGatewaysGetsMorePlacesUpToALimit() {
+    joinMany(200);
+    loop.advance(5000);
+    assertThat(admission.waitMillis()).isEqualTo(5000);
+    admission.heardOfWait(4000);
+    assertThat(admit(1)).hasSize(1 + 32);
+    loop.advance(60_000);
+    admission.heardOfWait(0);
+    assertThat(admit(1)).hasSize(2 + 96);
+  }
+
+  @Test
+  void aNodeThatIsBehindTakesNoMorePlaces() {
+    joinMany(200);
+    loop.advance(5000);
+    admission.heardOfWait(0);
+    lag.ownReplied(10_000, loop.nowMillis());
+    assertThat(admit(1)).hasSize(1);
+  }
+
+  @Test
+  void aYoungerLineYieldsMostPlacesButOnlyWhileReplicasAreSlow() {
+    joinMany(200);
+    admission.heardOfWait(60_000);
+    assertThat(admit(1)).hasSize(1);
+    slowDownTheOtherReplicas();
+    assertThat(admit(24)).hasSize(1);
+    assertThat(admit(1)).hasSize(2);
+  }
+
+  @Test
+  void newsOfOtherLinesLapses() {
+    slowDownTheOtherReplicas();
+    joinMany(200);
+    admission.heardOfWait(60_000);
+    loop.advance(1000);
+    assertThat(admit(1)).hasSize(1);
+  }
+
+  @Test
+  void neitherAResumedSyncNorAnEarlyRefreshMakesTheLineLookOld() {
+    join("refresh", Line.REFRESHING, 0);
+    join("resumed", Line.RESUMING, 20_000);
+    assertThat(admission.waitMillis()).isZero();
+    loop.advance(12_000);
+    assertThat(admission.waitMillis()).isEqualTo(2000);
+  }
+
+  private void slowDownTheOtherReplicas() {
+    lag.otherReplied("zone", 0);
+    lag.otherReplied("zone", 10_000);
+  }
+
+  private void joinMany(int count) {
+    for (int i = 0; i < count; i++) {
+      join("device " + i, Line.NEEDY, 0);
+    }
   }
 
   private void join(String name, Line line, long atMillis) {
