@@ -2,6 +2,7 @@ package org.blindrelay.replica;
 
 import java.util.EnumMap;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import org.blindrelay.reconcile.Loop;
 import org.blindrelay.wire.Read;
@@ -19,9 +20,15 @@ import org.jspecify.annotations.Nullable;
 final class Admission {
   static final int MAX_WAITING = 4096;
   private static final int MAX_BUSY_FOR_EARLY = 4;
+  private static final int MAX_MILLIS_BEHIND_OTHER_LINES = 1500;
+  private static final int SWAMPED_MILLIS = 1000;
+  private static final List<Line> ALL = List.of(Line.values());
+  private static final List<Line> IN_TURN = List.of(Line.NEEDY, Line.REFRESHING);
 
   enum Line {
-    /** It was being served on a link that broke, so it has had its wait. */
+    /**
+     * It was being served on a link that broke, or was sent on from a line, so it has had its wait.
+     */
     RESUMING(-3_600_000),
     /** It holds work that may exist nowhere else, or has never read anything. */
     NEEDY(0),
@@ -47,33 +54,42 @@ final class Admission {
     }
   }
 
-  /** In each line, when each device's turn is due. */
-  private final Map<Line, Map<Runnable, Long>> lines = new EnumMap<>(Line.class);
+  /** A device in line. Just one of these is called, unless it leaves first. */
+  interface Waiter {
+    void admit();
 
+    /** Its turn would have come at another gateway, where it will now go first. */
+    void sendOn();
+  }
+
+  private record Turn(Waiter waiter, long dueMillis) {}
+
+  private final Map<Line, Map<Waiter, Turn>> lines = new EnumMap<>(Line.class);
   private final Places places = new Places();
   private final Loop loop;
   private final Lag lag;
   private int busy;
   private boolean admitting;
+  private volatile long swampedUntil = Long.MIN_VALUE;
 
   Admission(Loop loop, Lag lag) {
     this.loop = loop;
     this.lag = lag;
   }
 
-  /** Runs {@code admit} when its turn comes. Returns false if the line is too long to join. */
-  boolean join(Runnable admit, Line line) {
-    Map<Runnable, Long> waiting = lines.computeIfAbsent(line, unused -> new LinkedHashMap<>());
+  /** Returns false if the line is too long to join. */
+  boolean join(Waiter waiter, Line line) {
+    Map<Waiter, Turn> waiting = lines.computeIfAbsent(line, unused -> new LinkedHashMap<>());
     if (waiting.size() == MAX_WAITING) {
       return false;
     }
-    waiting.put(admit, loop.nowMillis() + line.handicapMillis);
+    waiting.put(waiter, new Turn(waiter, loop.nowMillis() + line.handicapMillis));
     admitNext();
     return true;
   }
 
-  void leave(Runnable admit) {
-    lines.values().forEach(waiting -> waiting.remove(admit));
+  void leave(Waiter waiter) {
+    lines.values().forEach(waiting -> waiting.remove(waiter));
   }
 
   /** A sync has begun, or ceased, to wait for replicas. */
@@ -84,9 +100,9 @@ final class Admission {
 
   /** How long the first in line is overdue. One that resumes goes first, and so shows nothing. */
   int waitMillis() {
-    long now = loop.nowMillis();
-    long due = Math.min(dueOfFirst(Line.NEEDY), dueOfFirst(Line.REFRESHING));
-    return due < now ? (int) Math.min(now - due, Integer.MAX_VALUE) : 0;
+    Turn first = firstOf(IN_TURN);
+    long overdue = first == null ? 0 : loop.nowMillis() - first.dueMillis;
+    return (int) Math.max(0, Math.min(overdue, Integer.MAX_VALUE));
   }
 
   /** Takes another gateway's {@link #waitMillis}. May be called from any thread. */
@@ -94,44 +110,52 @@ final class Admission {
     places.heard(millis, loop.nowMillis());
   }
 
-  private long dueOfFirst(Line line) {
-    Map<Runnable, Long> waiting = lines.getOrDefault(line, Map.of());
-    return waiting.isEmpty() ? Long.MAX_VALUE : waiting.values().iterator().next();
-  }
-
-  /** Quick replicas need no yielding, and a node that is behind could not use more places. */
-  private boolean hasPlace() {
-    long now = loop.nowMillis();
-    int share = places.share(waitMillis(), now);
-    return busy < Places.USUAL
-        ? busy < share || !lag.isAnySlow()
-        : busy < share && !lag.isBehind(now);
+  /** Whether it has just had to send a device on from its line. May be called from any thread. */
+  boolean isSwamped() {
+    return loop.nowMillis() < swampedUntil;
   }
 
   private void admitNext() {
     if (!admitting) {
       admitting = true;
-      for (Runnable next; (next = next()) != null && hasPlace(); ) {
-        leave(next);
-        next.run();
+      for (Turn next; (next = firstOf(ALL)) != null && hasPlaceFor(next); ) {
+        leave(next.waiter);
+        next.waiter.admit();
+      }
+      for (Turn next; (next = firstOf(IN_TURN)) != null && isFarBehindOtherLines(); ) {
+        swampedUntil = loop.nowMillis() + SWAMPED_MILLIS;
+        leave(next.waiter);
+        next.waiter.sendOn();
       }
       admitting = false;
     }
   }
 
-  private @Nullable Runnable next() {
-    Runnable earliest = null;
-    long due = Long.MAX_VALUE;
-    for (Map<Runnable, Long> waiting : lines.values()) {
+  private boolean isFarBehindOtherLines() {
+    return places.olderBy(waitMillis(), loop.nowMillis()) > MAX_MILLIS_BEHIND_OTHER_LINES;
+  }
+
+  /** Quick replicas need no yielding, and a node that is behind could not use more places. */
+  private boolean hasPlaceFor(Turn turn) {
+    long now = loop.nowMillis();
+    int share = places.share(waitMillis(), now);
+    if (turn.dueMillis > now && lag.isAnySlow()) {
+      return busy < MAX_BUSY_FOR_EARLY;
+    }
+    return busy < Places.USUAL
+        ? busy < share || !lag.isAnySlow()
+        : busy < share && !lag.isBehind(now);
+  }
+
+  private @Nullable Turn firstOf(List<Line> some) {
+    Turn earliest = null;
+    for (Line line : some) {
+      Map<Waiter, Turn> waiting = lines.getOrDefault(line, Map.of());
       if (!waiting.isEmpty()) {
-        Map.Entry<Runnable, Long> first = waiting.entrySet().iterator().next();
-        if (first.getValue() < due) {
-          earliest = first.getKey();
-          due = first.getValue();
-        }
+        Turn first = waiting.values().iterator().next();
+        earliest = earliest == null || first.dueMillis < earliest.dueMillis ? first : earliest;
       }
     }
-    boolean early = due > loop.nowMillis();
-    return early && busy >= MAX_BUSY_FOR_EARLY && lag.isAnySlow() ? null : earliest;
+    return earliest;
   }
 }

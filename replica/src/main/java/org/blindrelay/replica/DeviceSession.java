@@ -27,7 +27,7 @@ import org.blindrelay.wire.Release;
  * One device's connection to its gateway. Its requests go on in order, once it is admitted and
  * while it is within its allowance.
  */
-final class DeviceSession implements Link.Listener {
+final class DeviceSession implements Link.Listener, Admission.Waiter {
   /** Far above the windows that a client keeps to. */
   private static final int MAX_HELD_BYTES = 8 * 1024 * 1024;
 
@@ -46,7 +46,6 @@ final class DeviceSession implements Link.Listener {
   final Link link;
   private final Gateway gateway;
   private final Loop loop;
-  private final Runnable admit = this::admit;
   private final Deque<Frame> held = new ArrayDeque<>();
   private final Set<Integer> asked = new TreeSet<>();
 
@@ -96,10 +95,15 @@ final class DeviceSession implements Link.Listener {
   /** If the node is stopping, sends the device on, unless that would break off its sync. */
   void leaveUnlessSyncing() {
     if (gateway.reception.isLeaving() && !sentOn && (idle || !admitted)) {
-      sentOn = true;
-      gateway.admission.leave(admit);
-      gateway.sendOn(link);
+      gateway.admission.leave(this);
+      sendOn();
     }
+  }
+
+  @Override
+  public void sendOn() {
+    sentOn = true;
+    gateway.sendOn(link);
   }
 
   @Override
@@ -109,7 +113,7 @@ final class DeviceSession implements Link.Listener {
     pulses.stop();
     held.clear();
     gateway.unregister(number, this);
-    gateway.admission.leave(admit);
+    gateway.admission.leave(this);
     awaited.clear();
     updateBusy();
     Frame.Builder unwatch = Frame.newBuilder().setRelease(Release.newBuilder().setUnwatch(true));
@@ -123,7 +127,7 @@ final class DeviceSession implements Link.Listener {
     }
     setIdle(frame.getRelease().getIdle());
     if (!admitted && !inLine) {
-      inLine = gateway.admission.join(admit, Admission.Line.of(frame.getRead()));
+      inLine = gateway.admission.join(this, Admission.Line.of(frame.getRead()));
       if (!inLine) {
         gateway.events.measured(Measure.DEVICES_DEFERRED, 1);
         send(Wire.busy("too many devices are waiting", LINE_FULL_RETRY_MILLIS));
@@ -141,7 +145,8 @@ final class DeviceSession implements Link.Listener {
     }
   }
 
-  private void admit() {
+  @Override
+  public void admit() {
     admitted = true;
     pulses.enter(idle ? Pulses.State.IDLE : Pulses.State.SYNCING);
     gateway.events.took(Measure.ADMISSION_WAIT, loop.nowMillis() - syncingSince);

@@ -43,7 +43,10 @@ final class Gateway {
     this.events = environment.events();
     this.admission = new Admission(loop, lag);
     this.reception =
-        new Reception(loop, shards.standing::votesEverywhere, () -> lag.isBehind(loop.nowMillis()));
+        new Reception(
+            loop,
+            shards.standing::votesEverywhere,
+            () -> lag.isBehind(loop.nowMillis()) || admission.isSwamped());
     this.neighbours =
         new Neighbours(config, environment, maps, shards, this::fromReplica, this::lost);
   }

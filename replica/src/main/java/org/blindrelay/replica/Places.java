@@ -10,7 +10,7 @@ package org.blindrelay.replica;
 final class Places {
   static final int USUAL = 32;
   private static final int FEWEST = 8;
-  private static final int MOST = 128;
+  private static final int MOST = 64;
 
   /** A line that is this much older than the others gets twice the places. */
   private static final double DOUBLING_MILLIS = 1000;
@@ -30,8 +30,12 @@ final class Places {
 
   /** The share of a gateway at which the first in line has waited this long. */
   synchronized int share(int waitMillis, long nowMillis) {
-    double older = nowMillis < newsUntil ? waitMillis - othersMillis : 0;
-    double places = USUAL * StrictMath.pow(2, older / DOUBLING_MILLIS);
+    double places = USUAL * StrictMath.pow(2, olderBy(waitMillis, nowMillis) / DOUBLING_MILLIS);
     return (int) Math.round(Math.max(FEWEST, Math.min(places, MOST)));
+  }
+
+  /** How much longer this wait is than those at other gateways; 0 without news of any. */
+  synchronized double olderBy(int waitMillis, long nowMillis) {
+    return nowMillis < newsUntil ? waitMillis - othersMillis : 0;
   }
 }

@@ -16,6 +16,7 @@ class AdmissionTest {
   private final Lag lag = new Lag();
   private final Admission admission = new Admission(loop, lag);
   private final List<String> admitted = new ArrayList<>();
+  private final List<String> sentOn = new ArrayList<>();
 
   @BeforeEach
   void takeEveryPlace() {
@@ -69,18 +70,35 @@ class AdmissionTest {
     joinMany(200);
     loop.advance(5000);
     assertThat(admission.waitMillis()).isEqualTo(5000);
-    admission.heardOfWait(4000);
-    assertThat(admit(1)).hasSize(1 + 32);
-    loop.advance(60_000);
-    admission.heardOfWait(0);
-    assertThat(admit(1)).hasSize(2 + 96);
+    admission.heardOfWait(4500);
+    assertThat(admit(1)).hasSize(1 + 13);
+    loop.advance(900);
+    assertThat(admit(1)).hasSize(2 + 32);
+    assertThat(sentOn).isEmpty();
+  }
+
+  @Test
+  void thoseWhoHaveWaitedFarLongerThanAtOtherGatewaysAreSentOnButOnlyOnce() {
+    lag.ownReplied(10_000, 10_000);
+    join("resumed", Line.RESUMING, 0);
+    join("old", Line.NEEDY, 0);
+    join("recent", Line.NEEDY, 1000);
+    loop.advance(4000);
+    admission.heardOfWait(3000);
+    assertThat(admission.isSwamped()).isFalse();
+    join("new", Line.NEEDY, 5000);
+    assertThat(sentOn).containsExactly("old");
+    assertThat(admission.isSwamped()).isTrue();
+    loop.advance(1000);
+    assertThat(admission.isSwamped()).isFalse();
+    assertThat(admit(4)).containsExactly("resumed", "recent", "new");
   }
 
   @Test
   void aNodeThatIsBehindTakesNoMorePlaces() {
     joinMany(200);
     loop.advance(5000);
-    admission.heardOfWait(0);
+    admission.heardOfWait(4000);
     lag.ownReplied(10_000, loop.nowMillis());
     assertThat(admit(1)).hasSize(1);
   }
@@ -125,13 +143,21 @@ class AdmissionTest {
   }
 
   private void join(String name, Line line, long atMillis) {
-    Runnable admit =
-        () -> {
-          admitted.add(name);
-          admission.setBusy(true);
+    Admission.Waiter waiter =
+        new Admission.Waiter() {
+          @Override
+          public void admit() {
+            admitted.add(name);
+            admission.setBusy(true);
+          }
+
+          @Override
+          public void sendOn() {
+            sentOn.add(name);
+          }
         };
     loop.advance(atMillis - loop.nowMillis());
-    assertThat(admission.join(admit, line)).isTrue();
+    assertThat(admission.join(waiter, line)).isTrue();
   }
 
   private List<String> admit(int count) {

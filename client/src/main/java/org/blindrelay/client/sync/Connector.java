@@ -85,7 +85,8 @@ final class Connector implements Link.Listener {
   private long earlierBytesSent;
   private long earlierBytesReceived;
   private boolean idle;
-  private boolean wasServed;
+  private boolean hasHadItsWait;
+  private boolean isHeld;
   private boolean resumes;
   private boolean stopped;
 
@@ -203,7 +204,7 @@ final class Connector implements Link.Listener {
     earlierBytesReceived += ended.bytesReceived();
   }
 
-  /** Whether a link that was lost just now had been admitted. */
+  /** Whether a link that was lost just now had been admitted, or was sent on from a line. */
   boolean resumes() {
     return resumes;
   }
@@ -322,7 +323,8 @@ final class Connector implements Link.Listener {
       abortAttempts();
       link = opened;
       sentOnceDrained = 0;
-      resumes = wasServed && loop.nowMillis() - offlineSince < MAX_RESUMED_OUTAGE_MILLIS;
+      isHeld = false;
+      resumes = hasHadItsWait && loop.nowMillis() - offlineSince < MAX_RESUMED_OUTAGE_MILLIS;
       gateway = attempt.node;
       dialled = candidates.indexOf(gateway) + 1;
       hedges = 0;
@@ -346,6 +348,7 @@ final class Connector implements Link.Listener {
     if (frame.hasRefusal() && frame.getRefusal().getReason() == Refusal.Reason.UNAUTHENTICATED) {
       drop(Wire.detail(frame.getRefusal()), true);
     } else if (frame.getRefusal().getReason() == Refusal.Reason.GO_ELSEWHERE) {
+      hasHadItsWait |= isHeld;
       referrals.sentOnBy(gateway);
       drop(Wire.detail(frame.getRefusal()));
     } else if (frame.hasRefusal() && frame.getRequest() == 0) {
@@ -358,7 +361,8 @@ final class Connector implements Link.Listener {
         news.refused(frame.getMapVersion());
       }
     } else {
-      wasServed |= frame.hasAnswer();
+      hasHadItsWait |= frame.hasAnswer();
+      isHeld = frame.getPulse().getHolding();
       requireNonNull(events).received(frame);
     }
   }
