@@ -5,15 +5,19 @@ import static org.blindrelay.simulation.Quay.sends;
 import static org.blindrelay.simulation.Scenario.Host.HONEST;
 import static org.blindrelay.simulation.machine.Scheduler.MILLI;
 import static org.blindrelay.simulation.machine.Scheduler.SECOND;
+import static org.blindrelay.wire.Refusal.Reason.GO_ELSEWHERE;
 
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.blindrelay.client.SyncOptions;
 import org.blindrelay.client.SyncResult;
 import org.blindrelay.format.Hash;
 import org.blindrelay.simulation.check.Edits;
+import org.blindrelay.simulation.machine.Program;
 import org.blindrelay.simulation.machine.Socket;
 import org.blindrelay.wire.Frame;
 import org.junit.jupiter.api.Test;
@@ -52,6 +56,37 @@ class BusyGatewayStoriesTest {
     quay.loses = (from, frame) -> false;
     quay.scheduler.await(60 * SECOND, () -> results.size() == CROWD);
     assertThat(results).hasSize(CROWD).allMatch(SyncResult::upToDate);
+  }
+
+  @Test
+  void devicesAreSentOnFromTheOneLineThatStandsStillAndGoFirstElsewhere() {
+    Quay quay = new Quay(HONEST, 3 * CROWD, 10 * MILLI);
+    Set<Program> sentOn = new HashSet<>();
+    Set<Program> resumed = new HashSet<>();
+    Set<Program> done = new HashSet<>();
+    Set<Program> inLine = new HashSet<>();
+    quay.loses =
+        (from, frame) -> {
+          Program to = from.other().program();
+          if (frame.getPulse().getNextMs() > 100) {
+            inLine.add(to);
+          } else if (frame.getRefusal().getReason() == GO_ELSEWHERE && inLine.contains(to)) {
+            sentOn.add(to);
+          } else if (frame.getRead().getResumes()) {
+            resumed.add(from.program());
+          }
+          return frame.hasRead() && frame.getSession() != 0 && frame.getNode() == 0;
+        };
+    for (Tablet tablet : quay.world.tablets.subList(0, 5 * CROWD / 2)) {
+      Uplink.sync(tablet.run(), SyncOptions.defaults(), result -> done.add(tablet.run().program));
+    }
+    for (Tablet late : quay.world.tablets.subList(5 * CROWD / 2, 3 * CROWD)) {
+      quay.scheduler.sleep(40 * MILLI);
+      Uplink.sync(late.run(), SyncOptions.defaults(), result -> done.add(late.run().program));
+    }
+    quay.scheduler.sleep(400 * MILLI);
+
+    assertThat(sentOn).hasSizeGreaterThan(10).isSubsetOf(resumed).isSubsetOf(done);
   }
 
   @Test
