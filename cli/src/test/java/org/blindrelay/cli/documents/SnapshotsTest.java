@@ -6,7 +6,9 @@ import static org.blindrelay.cli.port.Port.SYNC;
 
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.UnaryOperator;
 import org.blindrelay.access.Role;
 import org.blindrelay.cli.port.Port;
@@ -16,6 +18,7 @@ import org.blindrelay.client.Document;
 import org.blindrelay.client.FetchResult;
 import org.blindrelay.client.SnapshotInfo;
 import org.blindrelay.client.SnapshotInfo.Verdict;
+import org.blindrelay.client.SyncListener;
 import org.blindrelay.client.SyncResult;
 import org.blindrelay.client.documents.DocumentKeys;
 import org.blindrelay.client.documents.Edit;
@@ -27,6 +30,7 @@ import org.blindrelay.client.sync.Syncer;
 import org.blindrelay.format.Bundle;
 import org.blindrelay.format.ChangeContext;
 import org.blindrelay.format.Hash;
+import org.blindrelay.format.Item;
 import org.blindrelay.format.Topic;
 import org.blindrelay.merge.Json;
 import org.blindrelay.secrets.ChangeCipher;
@@ -128,6 +132,38 @@ class SnapshotsTest extends WithPort {
     assertThat(sync.get().upToDate()).isTrue();
     assertThat(showsASnapshot(newcomer, space)).isFalse();
     assertThat(document(newcomer, space).json()).isEqualTo(value);
+  }
+
+  @Test
+  void theFetchBesideAFirstSyncTellsItsListenerNothing() throws Exception {
+    String space = "beside";
+    publisher(space);
+    BadLink link = new BadLink(350_000, 100_000);
+    Device joined = port.newcomer(space, Role.READER);
+    joined.close();
+    Device newcomer = port.open(joined.name(), options -> options.withSocketFactory(link));
+    Set<Thread> callers = ConcurrentHashMap.newKeySet();
+    SyncListener listener =
+        new SyncListener() {
+          @Override
+          public void stored(Item item) {
+            callers.add(Thread.currentThread());
+          }
+        };
+
+    CompletableFuture<Thread> sync =
+        CompletableFuture.supplyAsync(
+            () -> {
+              assertThat(newcomer.sync(SYNC.withListener(listener)).upToDate()).isTrue();
+              return Thread.currentThread();
+            });
+    while (!sync.isDone() && !showsASnapshot(newcomer, space)) {
+      Thread.sleep(20);
+    }
+    assertThat(sync).isNotDone();
+    link.mend();
+    Thread syncing = sync.get();
+    assertThat(callers).containsExactly(syncing);
   }
 
   private static boolean showsASnapshot(Device device, String space) {

@@ -63,7 +63,7 @@ public final class Housekeeper implements AutoCloseable {
   public SyncResult sync(SyncOptions options, Function<SyncOptions, SyncResult> clusterSync) {
     Documents documents = core.documents();
     CountDownLatch ended = new CountDownLatch(1);
-    Consumer<Hash> preview = space -> later(() -> previewUnlessEnded(space, options, ended));
+    Consumer<Hash> preview = space -> later(() -> previewUnlessEnded(space, ended));
     documents.firstBundleListeners.add(preview);
     runningSyncs.incrementAndGet();
     SyncResult result;
@@ -153,13 +153,20 @@ public final class Housekeeper implements AutoCloseable {
     }
   }
 
-  private void previewUnlessEnded(Hash space, SyncOptions options, CountDownLatch ended) {
-    if (await(ended, PREVIEW_DELAY_MILLIS)) {
-      return;
-    }
+  /**
+   * This may outlast the sync, so its listener must hear none of it. Unsent work is therefore left
+   * to that sync, which reports the acks.
+   */
+  private void previewUnlessEnded(Hash space, CountDownLatch ended) {
+    do {
+      if (await(ended, PREVIEW_DELAY_MILLIS)) {
+        return;
+      }
+    } while (core.with(parts -> parts.standing().hasUnsent()));
     // In the log, a newcomer's grant and keys come after the history.
     Syncer syncer = syncers.get();
-    completed(syncer.sync(options.withAccessOnly(true).withTimeout(NETWORK_TIMEOUT)));
+    completed(
+        syncer.sync(SyncOptions.defaults().withAccessOnly(true).withTimeout(NETWORK_TIMEOUT)));
     try (Lookups cluster = syncer.lookUp(space, NETWORK_TIMEOUT)) {
       new DocumentFetch(core, core.documents(), cluster, space).fetchLongDocuments();
     }
