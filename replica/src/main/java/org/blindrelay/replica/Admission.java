@@ -15,7 +15,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Devices go in order of arrival, with a handicap for the line that they stand in. While the
  * replicas are slow, few places go to one whose turn is not yet due: a gateway with nobody needier
- * would otherwise spend the replicas that other gateways are waiting for.
+ * would otherwise spend the replicas that other gateways are waiting for. A device that has waited
+ * far longer than those at other gateways is sent on to one of them.
  */
 final class Admission {
   static final int MAX_WAITING = 4096;
