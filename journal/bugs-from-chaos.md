@@ -175,3 +175,16 @@ looks for the cause: one long split at the end of a run, with an order waiting. 
 **No run had published a snapshot,** which takes 10,000 changes. In one of the load's spaces, each removal would
 outdate every snapshot, and each change would be checked on every device. The long document has its own
 space and a value that checks itself. So snapshots still do not meet removals under faults.
+
+## Two completions that looked backdated
+
+The fleet's check fails a sync whose listener hears of a stored item after its moment of completion. That happened in two
+runs, from two causes. Neither missed an acked change.
+
+- **Under overload, twice.** A complete sync waits a little for the third replica, to move its cursor there. That answer could
+  carry a new bundle along, which was stored. Since 206d7c5 such an answer is left unused.
+- **Once in 20,100 devices, by 0.8 ms,** on a new device in `rehearsals/short-history.json`. We first suspected the same path, and then
+  the clock. But the sync had returned 1.1 ms after completing, and that wait is at least 20 ms. A slow first sync starts a second one
+  beside it, to fetch long documents early, and passed it the caller's listener. So an application could be called from
+  another thread, even after `sync` had returned. That second sync is now silent (1706cf4), and waits until the first has its acks, so
+  that none goes unreported. The record does not name the thread, so this cause is inferred; `SnapshotsTest` shows the stray call without the fix.

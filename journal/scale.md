@@ -59,7 +59,7 @@ since compiling would be spread over 80 times the devices. But the quick compile
 cost, and what remains is per message. We also took admission control to bound the cost of overload. It
 bounded the replicas' queues, and we had not counted what the line itself costs.
 
-## What limits it now
+## What limited it then
 
 A profile of one server at e43b1a8, from second 18 to 28, by share of 3,841 samples:
 
@@ -81,7 +81,7 @@ of it presumably for offers and needs. Bodies are read from RocksDB once for eac
 The peak needs a device to cost a server's machine 73 ms in all: 44 cores for 600 a second. The tunnels
 and the kernel add two thirds to what the node takes, about 55 ms, and nearly all the bytes are ciphertext and
 photos that must be sent. So on these machines the goal needs the node near 20 ms, or fewer packets as well.
-No single row above gives that. Not yet tried:
+No single row above gives that. These were the ideas, and [surge.md](surge.md) has what came of them:
 
 - A cache of recent bodies and of each busy space's ids, since a crew reads and offers the same ones.
 - One answer for each node instead of each shard.
@@ -89,6 +89,31 @@ No single row above gives that. Not yet tried:
 - Sharing a dead server's load more widely. Twelve nodes form four separate triples, so its two partners
   take all of it. The busiest server used 195 s of CPU, against 131 to 161 s for the other ten that stayed
   up.
+
+## On 1,000 machines
+
+The steps between e43b1a8 and b3c81b4 are in [surge.md](surge.md), and the preparation in
+[a-thousand-machines.md](a-thousand-machines.md). Both workloads then ran at the first try, with no violation.
+
+| Step | `port-surge.json` | `wide.json` |
+| --- | --: | --: |
+| Building the history | While the other 987 machines started, which took about 11 minutes | 26 s |
+| Syncing it to the devices | 3.1 minutes | 75 s |
+| Shore edits, voyages and two restarts of the servers | 68 s | 74 s |
+| The timed phase | 72 s | 131 s |
+| The checks after it | 84 s | 45 s |
+
+We had projected 9 minutes for the surge, and it took 7. Starting the machines cost about as much as both runs.
+
+**What broke** was the balance between gateways: see [even-lines.md](even-lines.md). More device machines
+changed nothing, as expected. The p99 was 18.8 s, and short rehearsals on 66 machines had given 17 to 20.
+
+**`wide.json` went better than on few machines.** At 53a25e9, with 20 servers on each of 60 machines of 4 cores beside the
+devices, and no power cut, it had no violation but a p99 of 22.4 s and a maximum of 72.8 s. Those machines were saturated. We
+feared that on 1,000 the network's delay for cold routes would be worse, as most of a gateway's links are first ones. The p99 was 1.4 s.
+
+We also expected CPU for each device to stay level with the number of servers, since the requests do. It tripled from 12
+servers, and [the counters](../docs/scale.md#many-servers) show handshakes and lost batching. How much is cold JVMs was not separated.
 
 ## The hour
 
