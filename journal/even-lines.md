@@ -44,7 +44,7 @@ has waited 1.5 s longer than those elsewhere is sent on, and goes first where it
 3.6 to 6.2 s.
 
 The price is the median, since the waiting is shared out, and 2% more server CPU, which is within what runs differ by. The gain rests
-on one pair of runs. The five earlier runs on such 4-core servers with the three lines had p99s of 14.8 to 19.9 s.
+on one pair of runs. The four earlier runs on such 4-core servers with the three lines had p99s of 14.8 to 19.9 s.
 
 `quarter.json` misled. A one-core server with 32 places already queues four times as long, and it was further over
 its capacity. **A rehearsal has to shrink the limits with the servers.**
@@ -55,7 +55,7 @@ older bug in the client. None of the others had any.
 ## What is left
 
 The lines are now about as short as these servers' capacity allows. With one dead they finish 390 to 440 devices a second,
-and a p99 of 3 s needs about 500. Eight of the eleven machines were saturated, so better balance has at most a tenth left to give.
+and a p99 of 3 s needs about 500. On 1,000 machines seven of the eleven were saturated and the rest not far off, so better balance has at most a tenth left to give.
 
 Not built:
 
