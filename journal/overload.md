@@ -18,6 +18,47 @@ Every device finished, with no violation. At 56 to 65 ms a device, three cores c
 At 30 a second the tail came from one episode of 4 s, whose cause was not found. The VM waited 64 s of
 CPU time for its host during that run and the one before it.
 
+## Measuring the peak
+
+The figures above leave the peak computed. **The wrong guess** was that a core for each server makes the servers the
+limit on any machine. A simulated device costs about four times its server CPU. With 9 cores for the devices, a
+run at 400 a second kept those 87% busy, and the servers' about two thirds. So `workloads/overload/run` puts all
+three servers on one core.
+
+Throughput is the 482 arriving devices over the time until the last was up to date. A first sweep had one run
+for each rate, at 0118cc3 or with the fix below, with 11 cores for the devices, which were at most 35% busy. Other
+work on the machine came and went, and the CPU figure shows it.
+
+| Arrivals a second | 20 | 25 | 30 | 35 | 40 | 60 | 300 | 400 |
+| --- | --: | --: | --: | --: | --: | --: | --: | --: |
+| Up to date a second | 20.5 | 22.4 | **29.3** | 25.5 | 24.1 | 27.2 | 26.1 | 28.9 |
+| Server CPU a device, ms | 34 | 40 | 28 | 38 | 40 | 36 | 37 | 34 |
+| Returning p99, s | 2.4 | 7.6 | 3.7 | 8.7 | 11.4 | 12.9 | 17.1 | 15.7 |
+| KB sent by a device | 426 | 492 | 455 | 581 | 570 | 555 | 576 | 617 |
+
+The machine's speed moved more than the rate's effect, so later runs went in pairs, at the same time on separate
+cores. These three were at 91dab51, on an otherwise idle 32-core VM with slower cores. It could take none of the
+lower rates either.
+
+| The lower rate | Up to date a second at that rate | At 300 a second |
+| --: | --: | --: |
+| 20 | 13.8 | 14.6 |
+| 25 | 16.2 | 19.7 |
+| 30 | 14.3 | 16.9 |
+
+Two more pairs there, 15 with 40 and 10 with 60, were cut off after 155 s with no result, while the VM's cores waited
+492 s and 171 s for their host. [docs/port-sync.md](../docs/port-sync.md#overload) has the runs that followed.
+
+Throughput does not fall under overload, so nothing was changed for it. A device sends up to 45% more, probably because shipmates
+who arrive together upload the same bundles, but it needs fewer fsyncs: 8 to 9, against 11.
+
+### A bundle stored after completion
+
+The run at 25 a second had two violations: a sync claimed completion 25 ms and 297 ms before its last step. A complete
+sync waits a little for a third replica's answer, to move its cursor there. That answer may bring short tails along, and the
+device stored them. Nothing acked was missing, but the moment of completion must follow the last fsync. Such an answer is now used
+only if it names nothing new (206d7c5). `LateAnswerStoriesTest` fails without that. The simulation has no check for it.
+
 ## Live edits behind bulk
 
 In `knobs/surge.json` a live edit took 4.6 s at p99. We guessed that it queued behind bulk requests in the
@@ -36,8 +77,7 @@ from 6.4 s to 3.8 s, with other changes between the runs. **It still misses 100 
 
 `knobs/pause.json` had a live p99 of 1,121 ms, and has 231 ms in one busy run at 0986a5d. Much of that is
 chance: it depends on how many of 16 live devices use the frozen node. Each of them loses 500 ms before it
-gives the node up, so 100 ms is out of reach with one link. A second, standing link would double the
-connections and pushes, and was not built.
+gives the node up, so 100 ms is out of reach with one link. A [standby link](standby-link.md) came later.
 
 ## Other knobs
 
