@@ -185,6 +185,11 @@ runs, from two causes. Neither missed an acked change.
   carry a new bundle along, which was stored. Since 206d7c5 such an answer is left unused.
 - **Once in 20,100 devices, by 0.8 ms,** on a new device in `rehearsals/short-history.json`. We first suspected the same path, and then
   the clock. But the sync had returned 1.1 ms after completing, and that wait is at least 20 ms. A slow first sync starts a second one
-  beside it, to fetch long documents early, and passed it the caller's listener. So an application could be called from
-  another thread, even after `sync` had returned. That second sync is now silent (1706cf4), and waits until the first has its acks, so
-  that none goes unreported. The record does not name the thread, so this cause is inferred; `SnapshotsTest` shows the stray call without the fix.
+  beside it, to fetch long documents early, and passed it the caller's listener. It reported its items only
+  as its own round ended, which could be after the first had completed, or returned. The record does not name the thread, so this cause is
+  inferred.
+
+**Our first fix for that was wrong.** 1706cf4 made the second sync silent, and so items reached the store that the listener never heard of.
+`chaos --extras --moves --faults 40 --nodes 5 --seed 856615939` then gave 629 `P4` violations, all access records that were on disk
+in time, but that the record could date only afterwards. The checker was left as it was. The second sync now reports each item before it
+unlocks the device, and ends with the first.

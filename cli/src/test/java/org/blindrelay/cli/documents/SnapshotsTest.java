@@ -9,6 +9,7 @@ import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.LongSupplier;
 import java.util.function.UnaryOperator;
 import org.blindrelay.access.Role;
 import org.blindrelay.cli.port.Port;
@@ -135,35 +136,51 @@ class SnapshotsTest extends WithPort {
   }
 
   @Test
-  void theFetchBesideAFirstSyncTellsItsListenerNothing() throws Exception {
+  void aFirstSyncsListenerHearsOfWhatTheFetchBesideItStored() throws Exception {
     String space = "beside";
     publisher(space);
     BadLink link = new BadLink(350_000, 100_000);
     Device joined = port.newcomer(space, Role.READER);
     joined.close();
     Device newcomer = port.open(joined.name(), options -> options.withSocketFactory(link));
-    Set<Thread> callers = ConcurrentHashMap.newKeySet();
-    SyncListener listener =
-        new SyncListener() {
-          @Override
-          public void stored(Item item) {
-            callers.add(Thread.currentThread());
-          }
-        };
+    Heard heard = new Heard();
 
-    CompletableFuture<Thread> sync =
-        CompletableFuture.supplyAsync(
-            () -> {
-              assertThat(newcomer.sync(SYNC.withListener(listener)).upToDate()).isTrue();
-              return Thread.currentThread();
-            });
+    CompletableFuture<SyncResult> sync =
+        CompletableFuture.supplyAsync(() -> newcomer.sync(SYNC.withListener(heard)));
     while (!sync.isDone() && !showsASnapshot(newcomer, space)) {
       Thread.sleep(20);
     }
     assertThat(sync).isNotDone();
     link.mend();
-    Thread syncing = sync.get();
-    assertThat(callers).containsExactly(syncing);
+    assertThat(sync.get().completedNanos()).isGreaterThanOrEqualTo(heard.lastNanos);
+    newcomer.space(space).inventory(item -> assertThat(heard.ids).contains(item.id()));
+  }
+
+  @Test
+  void aSyncBesideAnotherHasReportedAllThatItStoredWhenTheOtherEnds() {
+    Device newcomer = port.newcomer("ended", Role.READER);
+    Core core = newcomer.core();
+    LongSupplier stored = () -> core.transact(() -> core.holdings().store().feedEnd());
+    long before = stored.getAsLong();
+    Heard heard = new Heard();
+
+    SyncResult result =
+        new Syncer(core, new TlsDialer(null))
+            .syncBeside(SYNC.withListener(heard), () -> stored.getAsLong() > before);
+
+    assertThat(result).isNull();
+    assertThat(heard.ids).isNotEmpty();
+  }
+
+  private static final class Heard implements SyncListener {
+    final Set<Hash> ids = ConcurrentHashMap.newKeySet();
+    volatile long lastNanos;
+
+    @Override
+    public void stored(Item item) {
+      ids.add(item.id());
+      lastNanos = System.nanoTime();
+    }
   }
 
   private static boolean showsASnapshot(Device device, String space) {

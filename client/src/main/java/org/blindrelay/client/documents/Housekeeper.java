@@ -63,7 +63,7 @@ public final class Housekeeper implements AutoCloseable {
   public SyncResult sync(SyncOptions options, Function<SyncOptions, SyncResult> clusterSync) {
     Documents documents = core.documents();
     CountDownLatch ended = new CountDownLatch(1);
-    Consumer<Hash> preview = space -> later(() -> previewUnlessEnded(space, ended));
+    Consumer<Hash> preview = space -> later(() -> previewUnlessEnded(space, options, ended));
     documents.firstBundleListeners.add(preview);
     runningSyncs.incrementAndGet();
     SyncResult result;
@@ -153,20 +153,21 @@ public final class Housekeeper implements AutoCloseable {
     }
   }
 
-  /**
-   * This may outlast the sync, so its listener must hear none of it. Unsent work is therefore left
-   * to that sync, which reports the acks.
-   */
-  private void previewUnlessEnded(Hash space, CountDownLatch ended) {
+  /** Unsent work is left to the sync, or it would go up twice and be reported twice. */
+  private void previewUnlessEnded(Hash space, SyncOptions options, CountDownLatch ended) {
     do {
-      if (await(ended, PREVIEW_DELAY_MILLIS)) {
+      if (await(ended, PREVIEW_DELAY_MILLIS) || closing.getCount() == 0) {
         return;
       }
     } while (core.with(parts -> parts.standing().hasUnsent()));
     // In the log, a newcomer's grant and keys come after the history.
     Syncer syncer = syncers.get();
-    completed(
-        syncer.sync(SyncOptions.defaults().withAccessOnly(true).withTimeout(NETWORK_TIMEOUT)));
+    SyncResult access =
+        syncer.syncBeside(
+            options.withAccessOnly(true).withTimeout(NETWORK_TIMEOUT), () -> ended.getCount() == 0);
+    if (access == null || !access.upToDate()) {
+      return;
+    }
     try (Lookups cluster = syncer.lookUp(space, NETWORK_TIMEOUT)) {
       new DocumentFetch(core, core.documents(), cluster, space).fetchLongDocuments();
     }

@@ -137,10 +137,15 @@ public final class ClusterSync {
     }
   }
 
+  /** Tells the listener of what has been stored so far. */
+  void report() {
+    tally.makeDurable();
+  }
+
   /** Ends the sync with no result, but tells the listener of what has been stored. */
   void interrupt() {
     abandon();
-    tally.makeDurable();
+    report();
   }
 
   private final class LinkEvents implements Rounds.Events {

@@ -62,6 +62,7 @@ final class DeviceLoop implements Loop {
   private final Coverage coverage;
   private int coverageVersion;
   private Runnable restart = DeviceLoop::refuseToGoOn;
+  private Runnable endOfTurn = () -> {};
   private long scheduled;
 
   DeviceLoop(SyncHost host) {
@@ -74,6 +75,11 @@ final class DeviceLoop implements Loop {
   /** Sets what starts the work anew when a space is followed or freed. Otherwise it fails. */
   void whenOutdated(Runnable restart) {
     this.restart = restart;
+  }
+
+  /** Sets the last thing that each turn does while it has the device. */
+  void atEndOfTurn(Runnable task) {
+    endOfTurn = task;
   }
 
   private static void refuseToGoOn() {
@@ -119,10 +125,11 @@ final class DeviceLoop implements Loop {
     }
     long began = nowMillis();
     host.lock().whenWanted(() -> tasks.add(() -> {}));
-    for (Runnable task = first; task != null; ) {
+    for (Runnable task = done.getAsBoolean() ? null : first; task != null; ) {
       task.run();
       task = done.getAsBoolean() ? null : nextInTurn(began);
     }
+    endOfTurn.run();
   }
 
   private @Nullable Runnable nextInTurn(long began) {

@@ -5,7 +5,8 @@ import static java.util.Objects.requireNonNull;
 import java.time.Duration;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
-import java.util.function.Consumer;
+import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
 import org.blindrelay.client.PeerSyncResult;
 import org.blindrelay.client.SyncListener;
 import org.blindrelay.client.SyncOptions;
@@ -34,22 +35,32 @@ public final class Syncer {
 
   /** Syncs with the cluster, retrying until it is up to date or has to give up. */
   public SyncResult sync(SyncOptions options) {
-    return run(options, unused -> {});
+    return requireNonNull(run(options, (loop, sync) -> {}, () -> false));
   }
 
-  private SyncResult run(SyncOptions options, Consumer<ClusterSync> adjust) {
+  /**
+   * Syncs beside another sync whose listener it shares. So that the other's moment of completion
+   * comes after all that is reported, this one reports each item before it unlocks the device. Once
+   * the other has ended, it stores nothing more, and returns null.
+   */
+  public @Nullable SyncResult syncBeside(SyncOptions options, BooleanSupplier otherHasEnded) {
+    return run(options, (loop, sync) -> loop.atEndOfTurn(sync::report), otherHasEnded);
+  }
+
+  private @Nullable SyncResult run(
+      SyncOptions options, BiConsumer<DeviceLoop, ClusterSync> adjust, BooleanSupplier unwanted) {
     DeviceLoop loop = new DeviceLoop(host);
     ClusterSync.Environment environment = loop.environment(dialer);
     AtomicReference<@Nullable SyncResult> result = new AtomicReference<>();
     ClusterSync sync =
         host.transact(() -> ClusterSync.start(host, environment, options, result::set));
-    adjust.accept(sync);
+    adjust.accept(loop, sync);
     try {
-      loop.runUntil(() -> result.get() != null);
+      loop.runUntil(() -> result.get() != null || unwanted.getAsBoolean());
     } finally {
       sync.abandon();
     }
-    return requireNonNull(result.get());
+    return result.get();
   }
 
   /** Stays online, on a thread of its own, until the result is closed. */
@@ -59,7 +70,10 @@ public final class Syncer {
 
   /** Uploads queued snapshots, and nothing else. Those that fail go with the next sync. */
   public void sendSnapshots(Duration timeout) {
-    run(SyncOptions.defaults().withTimeout(timeout), ClusterSync::sendOnlyCaches);
+    run(
+        SyncOptions.defaults().withTimeout(timeout),
+        (loop, sync) -> sync.sendOnlyCaches(),
+        () -> false);
   }
 
   /** Connects, to ask about single documents of a space. */
