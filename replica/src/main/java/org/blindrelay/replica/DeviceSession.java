@@ -193,6 +193,12 @@ final class DeviceSession implements Link.Listener, Admission.Waiter {
       return;
     } else if (mapVersion < map.version()) {
       sendMap(mapVersion);
+    } else if (map.isGone(gateway.self)) {
+      // It has no map to teach, and its peers would refuse whatever it forwarded.
+      sentOn = true;
+      held.clear();
+      Reception.sendOn(link, "it has left the cluster");
+      return;
     } else if (mapVersion > map.version()) {
       gateway.neighbours.news.askAround();
     }

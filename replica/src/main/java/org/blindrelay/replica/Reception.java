@@ -52,6 +52,10 @@ final class Reception {
         leaving
             ? "it is stopping"
             : starting ? "it has just started, and is catching up" : "it is busy";
+    sendOn(link, why);
+  }
+
+  static void sendOn(Link link, String why) {
     link.send(Wire.refusal(Refusal.Reason.GO_ELSEWHERE, why).build());
     link.finish();
   }
