@@ -107,6 +107,15 @@ later syncs would have gone on from there.
 Queueing all of a refused item's past would cost its whole history whenever one replica lags. Instead, a round whose upload
 fails has trees compared in each space where a quorum has lacked a saved item. `LostHistoryStoriesTest` has the case.
 
+## A subscriber stuck on a node that had left
+
+In seed 131009547, at 1678a8b, a lying gateway gave a subscriber a forged map of a later version. It was then declared lost, and
+ran on. Its peers refused all that it forwarded, and the device ignored the true map as older, so it failed every sync and never
+changed gateway. A real node exits soon after it learns that it has left, which would have ended that.
+
+Such a node now sends devices on (1ef4ac9). The first try did so at once, and broke two stories, in which former replicas are
+a returning device's only source of the new map. So it first gives its map to a device whose own is older.
+
 ## Planted faults that few seeds catch
 
 At fedd77d and 24f8b5d, two faults of moves took 2,512 and 4,258 seeds to catch, where 232 had been enough. The counts of faults and moves in 400

@@ -113,6 +113,28 @@ class MoveStoriesTest {
   }
 
   @Test
+  void aNodeThatIsDeclaredLostAndRunsOnKeepsNoSubscriber() {
+    int spare = addNode();
+    quay.scheduler.sleep(5 * SECOND);
+    quay.upToDate(quay.anna);
+    Program gateway = world.servers.get(spare).program();
+    quay.loses =
+        (from, frame) -> Quay.sends(quay.anna, from.other()) && !from.program().equals(gateway);
+    Quay.core(quay.anna).following().coverage().setMetered(true); // So that she has one link.
+    Uplink.subscribe(quay.anna.run());
+    quay.upToDate(quay.anna);
+
+    quay.scheduler.sleep(SECOND);
+    // A forged map of a later version would make her ignore the true one.
+    quay.loses = (from, frame) -> frame.hasMapUpdate() && from.program().equals(gateway);
+    decide(edit -> edit.setState(spare, ClusterMap.State.LOST));
+    quay.scheduler.sleep(5 * SECOND);
+
+    quay.edit(quay.anna, space, 1);
+    assertThat(quay.upToDate(quay.anna).changesSent()).isEqualTo(1);
+  }
+
+  @Test
   void whatOnlyTheLeaverAndALostStayerHadSurvivesTheMove() {
     quay.loses =
         (from, frame) ->
