@@ -25,16 +25,8 @@ limit on any machine. A simulated device costs about four times its server CPU. 
 run at 400 a second kept those 87% busy, and the servers' about two thirds. So `workloads/overload/run` puts all
 three servers on one core.
 
-Throughput is the 482 arriving devices over the time until the last was up to date. A first sweep had one run
-for each rate, at 0118cc3 or with the fix below, with 11 cores for the devices, which were at most 35% busy. Other
-work on the machine came and went, and the CPU figure shows it.
-
-| Arrivals a second | 20 | 25 | 30 | 35 | 40 | 60 | 300 | 400 |
-| --- | --: | --: | --: | --: | --: | --: | --: | --: |
-| Up to date a second | 20.5 | 22.4 | **29.3** | 25.5 | 24.1 | 27.2 | 26.1 | 28.9 |
-| Server CPU a device, ms | 34 | 40 | 28 | 38 | 40 | 36 | 37 | 34 |
-| Returning p99, s | 2.4 | 7.6 | 3.7 | 8.7 | 11.4 | 12.9 | 17.1 | 15.7 |
-| KB sent by a device | 426 | 492 | 455 | 581 | 570 | 555 | 576 | 617 |
+Throughput is the 482 arriving devices over the time until the last was up to date. A first sweep, one run for each rate,
+is in [docs/port-sync.md](../docs/port-sync.md#overload). Other work on the machine came and went, and its CPU figures show that.
 
 The machine's speed moved more than the rate's effect, so later runs went in pairs, at the same time on separate
 cores. These three were at 91dab51, on an otherwise idle 32-core VM with slower cores. It could take none of the
@@ -47,9 +39,18 @@ lower rates either.
 | 30 | 14.3 | 16.9 |
 
 Two more pairs there, 15 with 40 and 10 with 60, were cut off after 155 s with no result, while the VM's cores waited
-492 s and 171 s for their host. [docs/port-sync.md](../docs/port-sync.md#overload) has the runs that followed.
+492 s and 171 s for their host.
 
-Throughput does not fall under overload, so nothing was changed for it. A device sends up to 45% more, probably because shipmates
+The gateways' [lines changed](even-lines.md) after that, so three more pairs ran at 1678a8b. They say little: other programs
+shared the cores, for certain in the last pair, and the devices' five were 51% to 86% busy. Every device finished, with no violation.
+
+| Pair | Up to date a second | Returning p99, s |
+| --- | --- | --- |
+| 30 and 300 | 10.2 and 11.0 | 35 and 42 |
+| 10 and 15 | 10.3 and 13.3 | 2.1 and 10.4 |
+| 20 and 300 | 16.4 and **10.0** | 8.1 and 47 |
+
+In the runs that had their cores to themselves, throughput did not fall by 20% under overload, so nothing was changed for it. A device sends 576 to 617 KB, against 426 at 20 a second, probably because shipmates
 who arrive together upload the same bundles, but it needs fewer fsyncs: 8 to 9, against 11.
 
 ### A bundle stored after completion

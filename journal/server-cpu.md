@@ -166,3 +166,44 @@ devices; the earlier figures are of 4d2a600, from a separate set of runs. A cold
 goal. It is one handshake, two rounds of reads at three replicas and one fetch, and its profile is as
 flat as the storm's. Sharing one thread, above, took it from 13.7 ms to 13.2. What a cold node has yet
 to compile is probably the rest, since the same download costs half as much later.
+
+### A second try at the download
+
+| Attempt | Result |
+| --- | --- |
+| Keep the ends of logs and bodies lately sent in memory (98a78be), share a frame's signature checks between two of the device's threads (9425be6), keep snapshot upkeep out of a sync's return (7292c08) | Kept. Their separate figures on this benchmark were not recorded. |
+| Compile after a hundredth of the usual calls (48d4b8d) | Kept. A quarter less CPU when cold, and a node answers 0.2 s later. |
+| After a five-hundredth | 9.4, **118**, 10.9 and 10.7 ms of CPU for a cold download, against 15.1, 11.8, 13.1 and 10.4. Not kept, for the one run that was ten times worse, whose cause was not found. |
+| One shard for a node's two cores | 12.0, 10.6, 11.8 and 15.6 ms, against the same four. No gain. |
+
+The last two alternated with 77521b1 on a busy machine. That commit's 15 measured cold downloads were sampled every 200 µs,
+which doubled their cost:
+
+| The three servers | Share | The device's syncing and link threads | Share |
+| --- | --: | --- | --: |
+| The compiler | 21% | Opening and reading the 100 documents | 27% |
+| Sleeping and waking | 19% | Signatures | 10% |
+| TLS | 11% | Access records and keys | 7% |
+| Signatures | 9% | Parsing the bundle | 7% |
+| Protobuf | 8% | SQLite | 7% |
+| Socket calls | 8% | The TLS handshake | 5% |
+| RocksDB | 1% | The rest | 37% |
+| The rest | 23% | | |
+
+The data costs the servers almost nothing. They pay for a handshake, and for signed rounds at three replicas, which
+the peers do not have. Even with no compiling the CPU would miss, as the warm figure shows. Meeting the goal would
+take fewer rounds for a device's first sync, which is a change of protocol.
+
+A download over Jazz's, in every set of alternating runs. The sets ran on different VMs or under different loads, and the
+ratio moves with that.
+
+| Commit | Machine | Time, warm | CPU, warm | Time, cold | CPU, cold |
+| --- | --- | --- | --- | --- | --- |
+| fbc7011, medians | Idle | 0.33 | 0.38 | 0.64 | 0.80 |
+| 77521b1 | Other cores busy | 0.56, 0.38 | 0.62, 0.56 | 0.78, 0.54 | 0.88, 0.57 |
+| ace895f | Other cores busy | 0.57, 0.46 | 0.80, 0.66 | 0.84, 0.67 | 1.02, 0.82 |
+| 1678a8b | The same cores busy | 0.48, 0.51, 0.49 | 0.68, 0.65, 0.58 | 0.65, 0.96, 0.61 | 0.74, 0.78, 0.69 |
+
+We feared that the fsync's own thread (b5ec46c) had slowed a lone upload, by two more wake-ups. It had not. In four alternating
+pairs with its parent, an upload took 16.0 to 19.6 ms against 17.9 to 19.9 after 60 devices, and 19.0 to 25.9 against 19.4 to 21.8
+after five.
