@@ -204,6 +204,9 @@ ratio moves with that.
 | ace895f | Other cores busy | 0.57, 0.46 | 0.80, 0.66 | 0.84, 0.67 | 1.02, 0.82 |
 | 1678a8b | The same cores busy | 0.48, 0.51, 0.49 | 0.68, 0.65, 0.58 | 0.65, 0.96, 0.61 | 0.74, 0.78, 0.69 |
 
+So is the warm CPU worse than at fbc7011? No. One run of each, back to back on the same busy cores, gave 9.8 ms then and 10.0 ms at
+1678a8b. Cold, the attempts took it from 16.9 ms to 12.7, and the time from 38 ms to 31. The peers' side of the ratio differs between the machines.
+
 We feared that the fsync's own thread (b5ec46c) had slowed a lone upload, by two more wake-ups. It had not. In four alternating
 pairs with its parent, an upload took 16.0 to 19.6 ms against 17.9 to 19.9 after 60 devices, and 19.0 to 25.9 against 19.4 to 21.8
 after five.
