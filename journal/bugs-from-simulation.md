@@ -113,8 +113,10 @@ In seed 131009547, at 1678a8b, a lying gateway gave a subscriber a forged map of
 ran on. Its peers refused all that it forwarded, and the device ignored the true map as older, so it failed every sync and never
 changed gateway. A real node exits soon after it learns that it has left, which would have ended that.
 
-Such a node now sends devices on (1ef4ac9). The first try did so at once, and broke two stories, in which former replicas are
-a returning device's only source of the new map. So it first gives its map to a device whose own is older.
+Such a node now sends devices on. The first try did so at once, and broke two stories, in which former replicas are
+a returning device's only source of the new map. The second did so unless the device's map was older, and seed 132003352
+then had a device with a forged map that named only such nodes. Their refusals had been what made it go back to the true one. So a device
+is now sent on only when its request fits the node's map, which shows that it knows the replicas.
 
 ## Planted faults that few seeds catch
 

@@ -193,12 +193,6 @@ final class DeviceSession implements Link.Listener, Admission.Waiter {
       return;
     } else if (mapVersion < map.version()) {
       sendMap(mapVersion);
-    } else if (map.isGone(gateway.self)) {
-      // It has no map to teach, and its peers would refuse whatever it forwarded.
-      sentOn = true;
-      held.clear();
-      Reception.sendOn(link, "it has left the cluster");
-      return;
     } else if (mapVersion > map.version()) {
       gateway.neighbours.news.askAround();
     }
@@ -210,6 +204,13 @@ final class DeviceSession implements Link.Listener, Admission.Waiter {
       return;
     } catch (FormatException e) {
       refuse(frame, Wire.refusal(Refusal.Reason.MALFORMED, String.valueOf(e.getMessage())));
+      return;
+    }
+    if (map.isGone(gateway.self)) {
+      // Its peers would refuse it. A device whose request fits the map knows nodes that would not.
+      sentOn = true;
+      held.clear();
+      Reception.sendOn(link, "it has left the cluster");
       return;
     }
     if (request.getRead().getLeaseMs() > 0) {
