@@ -25,13 +25,13 @@ final class States {
 
   private record Copy(String device, Page page) {}
 
-  /** All that may decide a state. One administrator writes the records, so a count names them. */
-  private record Holding(Page page, Set<Wrote> changes, int accessRecords) {}
+  /** All that may decide a state. */
+  private record Holding(Page page, Set<Wrote> changes, Set<String> accessRecords) {}
 
   private final History history;
   private final Findings findings;
   private final Map<Copy, Set<Wrote>> copies = new HashMap<>();
-  private final Map<Seat, Integer> accessRecords = new HashMap<>();
+  private final Map<Seat, Set<String>> accessRecords = new HashMap<>();
   private final Map<Page, Set<String>> written = new HashMap<>();
   private final Map<Holding, Read> firstReads = new HashMap<>();
 
@@ -62,7 +62,9 @@ final class States {
       return;
     }
     if (item.kind() == Described.Kind.ACCESS) {
-      accessRecords.merge(new Seat(held.device(), held.space()), 1, Integer::sum);
+      accessRecords
+          .computeIfAbsent(new Seat(held.device(), held.space()), unused -> new HashSet<>())
+          .add(held.item());
     }
     for (Event.Change change : item.changes()) {
       Wrote write = history.writes.get(change.id());
@@ -114,7 +116,8 @@ final class States {
       }
     }
     findings.require(Promise.P3, hidden.isEmpty(), "%s held but did not show %s", what, hidden);
-    int records = accessRecords.getOrDefault(new Seat(read.device(), read.space()), 0);
+    Set<String> records =
+        Set.copyOf(accessRecords.getOrDefault(new Seat(read.device(), read.space()), Set.of()));
     Read first = firstReads.putIfAbsent(new Holding(page, Set.copyOf(held), records), read);
     if (first != null) {
       findings.require(

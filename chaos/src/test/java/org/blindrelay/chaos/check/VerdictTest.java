@@ -88,6 +88,18 @@ class VerdictTest {
   }
 
   @Test
+  void comparesStatesUnderTheSameAccessRecordsAndNotJustAsMany() {
+    story.access("one", "cat", true).access("other", "dan", true);
+    story.hold("ann", "one").hold("bob", "other").hold("bob", "a");
+    story.read("ann", 1, "first", false, "a").read("bob", 1, "second", false, "a");
+    assertThat(story.brokenAsItStands()).doesNotContain(P3);
+
+    story.hold("ann", "other").hold("bob", "one");
+    story.read("ann", 1, "first", false, "a").read("bob", 1, "second", false, "a");
+    assertThat(story.broken()).containsExactly(P3);
+  }
+
+  @Test
   void catchesAChangeThatCountsTwice() {
     assertThat(story.read("ann", 2, "a", false, "a").broken()).containsExactly(P3);
   }
