@@ -193,3 +193,13 @@ runs, from two causes. Neither missed an acked change.
 `chaos --extras --moves --faults 40 --nodes 5 --seed 856615939` then gave 629 `P4` violations, all access records that were on disk
 in time, but that the record could date only afterwards. The checker was left as it was. The second sync now reports each item before it
 unlocks the device, and ends with the first.
+
+## The checker counted access records
+
+A run with power cuts at 1ef4ac9 reported one `P3` violation. The checker took two devices with as many access records to have the
+same ones, since one administrator writes them. But records form a graph: a removal needs only the removal before it, and not a key
+epoch between them. Both devices had 58, and only one had the removal that hid the six changes on which they differed. The checker now
+compares the sets, as P3 does, and the same record was judged again.
+
+That device lacked the newest bundle that the removal keeps, so it could not yet tell that those six were kept. That is
+[a limit](../docs/access.md) that the manual had not stated.
