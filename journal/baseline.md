@@ -41,3 +41,17 @@ baseline's median.
 - The VM shares its host. Its CPUs waited 16 to 27 s in all for the host's in each run of the first
   two pairs, and under 2 s in the third, which had both commits' best p50. The waits for 4d2a600
   also cover the relay benchmarks that followed each of its runs.
+
+## Against 9b31876
+
+The same method, on another such VM. [docs/port-sync.md](../docs/port-sync.md) has the later commit's figures and all the ratios.
+
+| | 4a82698 | 9b31876 |
+| --- | --- | --- |
+| Returning p50, ms | 145, 118, 118 | 64, 64, 60 |
+| Returning p99, ms | 645, 376, 302 | 174, 147, 174 |
+| Server CPU a device, ms | 372, 356, 347 | 86, 89, 83 |
+
+The tail is now shorter in every run. The baseline's own p99 was half of what it was above, so ratios from different
+days cannot be chained. Against fbc7011's runs, on yet another day, the p99 and the CPU are level. The work since then
+shows when servers are saturated, which here they are not. Memory rose by about 50 MB, probably for [the caches](shard-caches.md).

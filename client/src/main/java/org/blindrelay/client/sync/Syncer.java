@@ -39,9 +39,9 @@ public final class Syncer {
   }
 
   /**
-   * Syncs beside another sync whose listener it shares. So that the other's moment of completion
-   * comes after all that is reported, this one reports each item before it unlocks the device. Once
-   * the other has ended, it stores nothing more, and returns null.
+   * Syncs beside another sync whose listener it shares. It reports each item before it unlocks the
+   * device, so none that the other's completion covers is reported after that. Once the other has
+   * ended, it stores nothing more, and returns null.
    */
   public @Nullable SyncResult syncBeside(SyncOptions options, BooleanSupplier otherHasEnded) {
     return run(options, (loop, sync) -> loop.atEndOfTurn(sync::report), otherHasEnded);
