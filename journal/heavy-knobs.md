@@ -46,7 +46,8 @@ That unloads the servers too. For `shared-edits` they were never the limit, at 3
 `large-photos` it does not tell the disk from the devices' cores or the servers'. Three later runs without
 the profiler do: each had the disk 98% busy or more, writing 1.7 to 2.3 GB/s, while in one of them the
 devices' cores stayed at or under 81%. Their p99s were 2,230, 5,599 and 9,336. The devices take 7 GB and
-write it twice, to SQLite's log and its file, on the disk that the four servers use too.
+write it twice, to SQLite's log and its file, on the disk that the four servers use too. The disk's
+figures include the other tests' writes, which at times kept it busy under light workloads too.
 
 **Time spent without a core.** Results now give it, as `returning_core_wait` (6eaf0d7). It counts only the
 calling thread, from its first instruction, so it is a lower bound: in one `surge` run it was 79 at p50,
@@ -61,7 +62,8 @@ that we did not find. With b3c81b4 unchanged:
 | `surge` | 129 | 1,404 | 211 | 4,501 |
 | `scattered-edits` | 266 | 355 | 448 | 591 |
 
-So a row near the limit says more about the machine than about the product.
+So a row near the limit says more about the machine than about the product. The table in the docs was made
+on the slower cores.
 
 ## The gap that was the product's
 
@@ -104,6 +106,6 @@ cause: `scattered-edits` 355 and 216, then 591 and 533; `hot-document` 1,751 and
 ## Wrong guesses
 
 - We expected `many-live`, `many-spaces` and `many-new-devices`, at 10 to 13 s in the old table, to need
-  work. Without any, all three were under 300 ms. We cannot say how much of that is the
-  [earlier work](device-sync-cost.md#storing-a-download), and how much the machine.
-- `scattered-edits` was taken for a hard storm. Its storm is easy; its set-up is long.
+  work. Without any, all three were under 300 ms. But on the slower cores they took 0.6, 3.9 and 5.9 s, so we
+  cannot say how much the [earlier work](device-sync-cost.md#storing-a-download) gained.
+- `scattered-edits` was taken for a hard storm. It was the set-up that was long.
