@@ -114,7 +114,7 @@ ran on. Its peers refused all that it forwarded, and the device ignored the true
 changed gateway. A real node exits soon after it learns that it has left, which would have ended that.
 
 Such a node now sends devices on. The first try did so at once, and broke two stories, in which former replicas are
-a returning device's only source of the new map. The second did so unless the device's map was older, and seed 132003352
+a returning device's only source of the new map. The second did so unless the device's map was older, and four seeds in about 10,000, first 132003352,
 then had a device with a forged map that named only such nodes. Their refusals had been what made it go back to the true one. So a device
 is now sent on only when its request fits the node's map, which shows that it knows the replicas.
 

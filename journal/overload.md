@@ -50,6 +50,15 @@ shared the cores, for certain in the last pair, and the devices' five were 51% t
 | 10 and 15 | 10.3 and 13.3 | 2.1 and 10.4 |
 | 20 and 300 | 16.4 and **10.0** | 8.1 and 47 |
 
+That last pair could have been a regression, so both versions then ran alternately on an idle VM. It was not one. Each figure is
+devices up to date a second, at 30 arrivals and at 300, and no run had a violation.
+
+| 91dab51 | fa18e7b, with even lines |
+| --- | --- |
+| 14.3 and 13.9 | 15.4 and 14.4 |
+| 17.5 and 15.9 | 18.5 and 16.9 |
+| 16.5 and 14.6 | 18.3 and 16.3 |
+
 In the runs that had their cores to themselves, throughput did not fall by 20% under overload, so nothing was changed for it. A device sends 576 to 617 KB, against 426 at 20 a second, probably because shipmates
 who arrive together upload the same bundles, but it needs fewer fsyncs: 8 to 9, against 11.
 
