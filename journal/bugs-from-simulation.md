@@ -136,6 +136,8 @@ Whether the rate has also fallen was not settled. That fault now has a story in 
 | 9f96093 | 1 to 100,000, and 20,000 with moves | 0 | |
 | b3c81b4 | 7,000,000 to 7,019,999, and 4,000 with moves | 0 | |
 | 24f8b5d | 9,000,000 to 9,015,999, and 4,000 with moves | 1 | A lost history, above |
+| 1678a8b | 60,000, and 12,000 with moves | 1 | A subscriber on a node that had left, above |
+| 1ef4ac9 | 45,000, and 10,000 with moves | 4 | The second try at mending that |
 
 A change to the product reshuffles most seeds, so a clean sweep bounds how common the remaining bugs are, and
 does not show that an old seed's bug is gone. The scripted stories do that.
