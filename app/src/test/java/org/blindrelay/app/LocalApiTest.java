@@ -84,6 +84,35 @@ class LocalApiTest {
   }
 
   @Test
+  void goingBackRestoresTheValueAndTheAttachmentsOnceAndLeavesWhatWasNotSeen() {
+    String path = DOCS + "back";
+    JsonElement first = api.ok("PUT", path, "{'n': 1}").get("change");
+    JsonElement wanted = api.ok("PUT", path + "/attachments/bow", "old").get("change");
+    api.ok("PUT", path + "/attachments/bow", "new");
+    api.ok("PUT", path + "/attachments/keel", "new");
+    api.ok("PUT", path, "{'n': 2}");
+    JsonElement seen = api.get(path + "/history?limit=1").get("heads");
+    api.ok("PUT", path, "{'n': 2, 'unseen': true}");
+
+    String back = "{'back_to': [%s], 'seen': %s, 'repeat': true}".formatted(wanted, seen);
+    assertThat(api.ok("POST", path + "/edits", back))
+        .isEqualTo(api.ok("POST", path + "/edits", back));
+    assertThat(ship.ours("back").json()).isEqualTo("{\"n\":1,\"unseen\":true}");
+    assertThat(ship.ours("back").attachments()).containsExactly("bow");
+    assertThat(api.send("GET", path + "/attachments/bow", "").body()).isEqualTo("old");
+
+    String at = "{'at': [[], [%s], %s, [%s]]}".formatted(first, seen, wanted);
+    assertThat(api.send("POST", path + "/versions", at).body().replace('"', '\'').lines())
+        .containsExactly(
+            "{'value':{},'attachments':[],'deleted':false}",
+            "{'value':{'n':1},'attachments':[],'deleted':false}",
+            "{'value':{'n':2},'attachments':['bow','keel'],'deleted':false}",
+            "{'value':{'n':1},'attachments':['bow'],'deleted':false}");
+    api.fails(409, "POST", path + "/versions", "{'at': [['" + "0".repeat(64) + "']]}", "no change");
+    api.fails(409, "POST", path + "/edits", "{'back_to': []}", "no version");
+  }
+
+  @Test
   void aDeletedDocumentSaysSoAndCanBeRestored() {
     api.ok("PUT", DOCS + "bin", "{'n': 1}");
     api.ok("DELETE", DOCS + "bin", "");

@@ -146,6 +146,18 @@ public interface Document {
   JsonObject readAt(List<Hash> changes);
 
   /**
+   * Gives the reader several versions, each named as for {@link #readAt}, from one read of the
+   * history. It is quickest with the oldest first.
+   */
+  void readVersions(List<List<Hash>> versions, Consumer<Version> reader);
+
+  /**
+   * An edit, for {@link #edit} or {@link #editAt}, that makes the value and the attachments what
+   * they were with these changes. Like {@link #put}, it writes only what differs.
+   */
+  Consumer<Transaction> backTo(List<Hash> changes);
+
+  /**
    * Writes the whole history with its signatures, for {@link VerifiedHistory#read}. Whoever has the
    * file can read this document, its later changes under the same keys too, but no other.
    */

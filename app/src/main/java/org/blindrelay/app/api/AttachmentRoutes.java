@@ -24,7 +24,7 @@ final class AttachmentRoutes {
   }
 
   void addTo(Routes routes) {
-    routes.addStream(PATH, this::download);
+    routes.addStream("GET", PATH, this::download);
     routes.add("PUT", PATH, this::upload);
     routes.add("DELETE", PATH, this::detach);
   }

@@ -5,10 +5,7 @@ import static org.blindrelay.app.api.Targets.DOCUMENT;
 import com.google.gson.JsonElement;
 import com.google.gson.JsonObject;
 import java.io.IOException;
-import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 import org.blindrelay.app.api.Targets.Written;
@@ -20,14 +17,12 @@ import org.blindrelay.app.http.Routes;
 import org.blindrelay.client.Conflict;
 import org.blindrelay.client.Document;
 import org.blindrelay.client.DocumentStatus;
-import org.blindrelay.client.Revision;
 import org.blindrelay.format.Hash;
 import org.blindrelay.merge.Transaction;
 
-/** Reading and writing one document, and its past. */
+/** Reading and writing one document. */
 final class DocumentRoutes {
   private static final int MAX_READ_ATTEMPTS = 100;
-  private static final int MAX_REVISIONS = 10_000;
 
   /** One version of a document: {@code heads} names exactly the value and conflicts beside it. */
   private record View(
@@ -38,8 +33,6 @@ final class DocumentRoutes {
       List<Conflict> conflicts,
       List<String> attachments,
       List<String> warnings) {}
-
-  private record Past(List<Revision> revisions, int total) {}
 
   private final Targets targets;
 
@@ -56,8 +49,6 @@ final class DocumentRoutes {
         "POST", DOCUMENT + "/restore", call -> new Written(targets.document(call).restore()));
     routes.add("POST", DOCUMENT + "/undo", this::undo);
     routes.add("POST", DOCUMENT + "/redo", call -> new Written(targets.document(call).redo()));
-    routes.add("GET", DOCUMENT + "/history", this::history);
-    routes.add("GET", DOCUMENT + "/history/{changes}", this::version);
   }
 
   /** Each read takes the device's lock anew, so a change may land between two of them. */
@@ -91,10 +82,9 @@ final class DocumentRoutes {
 
   private Written edit(Call call) throws IOException {
     Document document = targets.document(call);
-    Fields body = call.fields("patch", "seen", "repeat");
-    JsonElement patch = body.required("patch");
-    Consumer<Transaction> edit = transaction -> transaction.patch(patch);
-    Optional<List<Hash>> seen = body.texts("seen").map(DocumentRoutes::changes);
+    Fields body = call.fields("patch", "back_to", "seen", "repeat");
+    Consumer<Transaction> edit = editOf(document, body);
+    Optional<List<Hash>> seen = body.texts("seen").map(Targets::changes);
     if (body.flag("repeat")) {
       List<Hash> version =
           seen.orElseThrow(() -> HttpError.badRequest("\"repeat\" needs \"seen\"; add it"));
@@ -103,31 +93,21 @@ final class DocumentRoutes {
     return new Written(seen.isEmpty() ? document.edit(edit) : document.editAt(seen.get(), edit));
   }
 
+  private static Consumer<Transaction> editOf(Document document, Fields body) {
+    Optional<List<Hash>> version = body.texts("back_to").map(Targets::changes);
+    if (version.isEmpty()) {
+      JsonElement patch = body.required("patch");
+      return transaction -> transaction.patch(patch);
+    }
+    if (body.value("patch").isPresent()) {
+      throw HttpError.badRequest("an edit is a \"patch\" or goes \"back_to\"; leave one out");
+    }
+    return document.backTo(version.get());
+  }
+
   private Written undo(Call call) throws IOException {
     Document document = targets.document(call);
-    Optional<List<Hash>> changes =
-        call.fields("changes").texts("changes").map(DocumentRoutes::changes);
+    Optional<List<Hash>> changes = call.fields("changes").texts("changes").map(Targets::changes);
     return new Written(changes.isEmpty() ? document.undo() : document.undo(changes.get()));
-  }
-
-  private Past history(Call call) {
-    Fields wanted = call.parameters("skip", "limit");
-    int skip = wanted.number("skip", 0, 999_999_999, 0);
-    int limit = wanted.number("limit", 1, MAX_REVISIONS, 100);
-    List<Revision> all = new ArrayList<>(targets.document(call).history());
-    Collections.reverse(all);
-    return new Past(all.stream().skip(skip).limit(limit).toList(), all.size());
-  }
-
-  private Object version(Call call) {
-    List<Hash> changes = changes(List.of(call.name("changes").split(",", -1)));
-    return Map.of("value", targets.document(call).readAt(changes));
-  }
-
-  private static List<Hash> changes(List<String> ids) {
-    if (!ids.stream().allMatch(id -> id.matches("[0-9a-f]{64}"))) {
-      throw HttpError.badRequest("a change's id is 64 hex digits; take it from heads or history");
-    }
-    return ids.stream().map(Hash::fromHex).toList();
   }
 }

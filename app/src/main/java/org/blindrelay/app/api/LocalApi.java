@@ -25,11 +25,12 @@ public final class LocalApi implements AutoCloseable {
     SyncRoutes syncRoutes = new SyncRoutes(device, sync, watcher);
     syncRoutes.addTo(routes);
     new DocumentRoutes(targets).addTo(routes);
+    new HistoryRoutes(targets).addTo(routes);
     new AttachmentRoutes(targets).addTo(routes);
     new QueryRoutes(targets).addTo(routes);
     byte[] draftKey = device.core().identity().secrets().draftKey();
     routes.add("GET", "/v1/draft-key", call -> Map.of("key", draftKey));
-    routes.addStream("/v1/events", call -> events.stream(call, syncRoutes::status));
+    routes.addStream("GET", "/v1/events", call -> events.stream(call, syncRoutes::status));
   }
 
   public Routes routes() {

@@ -1,5 +1,6 @@
 package org.blindrelay.app.api;
 
+import java.util.List;
 import org.blindrelay.app.http.Call;
 import org.blindrelay.app.http.HttpError;
 import org.blindrelay.app.http.HttpError.Code;
@@ -8,13 +9,20 @@ import org.blindrelay.client.Document;
 import org.blindrelay.client.Space;
 import org.blindrelay.format.Hash;
 
-/** Finds the space or document that a call's path names. */
+/** Finds the space, document or changes that a call names. */
 record Targets(Device device) {
   static final String SPACE = "/v1/spaces/{space}";
   static final String DOCUMENT = SPACE + "/documents/{document}";
 
   /** The answer to a write. */
   record Written(Hash change) {}
+
+  static List<Hash> changes(List<String> ids) {
+    if (!ids.stream().allMatch(id -> id.matches("[0-9a-f]{64}"))) {
+      throw HttpError.badRequest("a change's id is 64 hex digits; take it from heads or history");
+    }
+    return ids.stream().map(Hash::fromHex).toList();
+  }
 
   Space space(Call call) {
     String name = call.name("space");

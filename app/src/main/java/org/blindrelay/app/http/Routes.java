@@ -51,8 +51,8 @@ public final class Routes {
     routes.add(new Route(method, parts(path), action));
   }
 
-  public void addStream(String path, Streamer streamer) {
-    routes.add(new Route("GET", parts(path), (exchange, call) -> streamer.stream(call)));
+  public void addStream(String method, String path, Streamer streamer) {
+    routes.add(new Route(method, parts(path), (exchange, call) -> streamer.stream(call)));
   }
 
   void dispatch(HttpExchange exchange, String path) throws IOException {

@@ -20,12 +20,14 @@ import org.blindrelay.client.DocumentStatus;
 import org.blindrelay.client.NoSuchAttachmentException;
 import org.blindrelay.client.Revision;
 import org.blindrelay.client.SnapshotInfo;
+import org.blindrelay.client.Version;
 import org.blindrelay.client.sync.SyncHost;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.FormatException;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.Part;
 import org.blindrelay.format.PublicKey;
+import org.blindrelay.merge.Rollback;
 import org.blindrelay.merge.Transaction;
 import org.jspecify.annotations.Nullable;
 
@@ -239,6 +241,20 @@ final class StoredDocument implements Document {
   @Override
   public JsonObject readAt(List<Hash> changes) {
     return locked(() -> History.of(withHistory())).at(changes, name::equals).value();
+  }
+
+  @Override
+  public void readVersions(List<List<Hash>> versions, Consumer<Version> reader) {
+    PastVersions past = new PastVersions(locked(() -> History.of(withHistory())), name::equals);
+    versions.forEach(changes -> reader.accept(past.at(changes)));
+  }
+
+  @Override
+  public Consumer<Transaction> backTo(List<Hash> changes) {
+    if (changes.isEmpty()) {
+      throw new BlindrelayException("no version was named; take a change from the history");
+    }
+    return new Rollback(locked(() -> History.of(withHistory())).at(changes, name::equals));
   }
 
   @Override

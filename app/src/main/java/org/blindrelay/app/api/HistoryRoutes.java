@@ -1,0 +1,93 @@
+package org.blindrelay.app.api;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.blindrelay.app.api.Targets.DOCUMENT;
+
+import com.google.gson.JsonElement;
+import com.google.gson.JsonObject;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.blindrelay.app.http.Call;
+import org.blindrelay.app.http.Fields;
+import org.blindrelay.app.http.HttpError;
+import org.blindrelay.app.http.Replies;
+import org.blindrelay.app.http.Routes;
+import org.blindrelay.client.Revision;
+import org.blindrelay.client.Version;
+import org.blindrelay.format.Hash;
+
+/** Reading one document's past. */
+final class HistoryRoutes {
+  private static final int MAX_REVISIONS = 10_000;
+  private static final int MAX_VERSIONS = 100;
+
+  /** A page of a history, and the heads of that very history. */
+  private record Past(List<Revision> revisions, int total, Set<Hash> heads) {}
+
+  private final Targets targets;
+
+  HistoryRoutes(Targets targets) {
+    this.targets = targets;
+  }
+
+  void addTo(Routes routes) {
+    routes.add("GET", DOCUMENT + "/history", this::history);
+    routes.add("GET", DOCUMENT + "/history/{changes}", this::version);
+    routes.addStream("POST", DOCUMENT + "/versions", this::versions);
+  }
+
+  private Past history(Call call) {
+    Fields wanted = call.parameters("skip", "limit");
+    int skip = wanted.number("skip", 0, 999_999_999, 0);
+    int limit = wanted.number("limit", 1, MAX_REVISIONS, 100);
+    List<Revision> all = new ArrayList<>(targets.document(call).history());
+    Set<Hash> heads = new LinkedHashSet<>();
+    for (Revision revision : all) {
+      revision.dependencies().forEach(heads::remove);
+      heads.add(revision.id());
+    }
+    Collections.reverse(all);
+    return new Past(all.stream().skip(skip).limit(limit).toList(), all.size(), heads);
+  }
+
+  private Object version(Call call) {
+    List<Hash> changes = Targets.changes(List.of(call.name("changes").split(",", -1)));
+    return Map.of("value", targets.document(call).readAt(changes));
+  }
+
+  /** Streams them, so that only one is in memory. */
+  private void versions(Call call) throws IOException {
+    List<List<Hash>> versions =
+        call.fields("at").list("at", HistoryRoutes::changes).orElse(List.of());
+    if (versions.isEmpty() || versions.size() > MAX_VERSIONS) {
+      throw HttpError.badRequest("\"at\" must list 1 to " + MAX_VERSIONS + " versions");
+    }
+    OutputStream out = call.stream(Map.of("Content-Type", "application/x-ndjson"));
+    try {
+      targets.document(call).readVersions(versions, version -> write(version, out));
+    } catch (UncheckedIOException e) {
+      throw e.getCause();
+    }
+  }
+
+  private static void write(Version version, OutputStream out) {
+    try {
+      out.write((Replies.json(version) + "\n").getBytes(UTF_8));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private static List<Hash> changes(JsonElement version) {
+    JsonObject named = new JsonObject();
+    named.add("at", version);
+    return Targets.changes(new Fields(named, "at").texts("at").orElse(List.of()));
+  }
+}

@@ -1,0 +1,42 @@
+package org.blindrelay.merge;
+
+import com.google.gson.JsonObject;
+import java.util.Arrays;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+
+/**
+ * The edit that gives a document the value and the attachments of one of its past versions. It
+ * writes only what differs, so concurrent edits of everything else survive it.
+ */
+public final class Rollback implements Consumer<Transaction> {
+  private final JsonObject value;
+  private final Map<String, byte[]> attachments;
+
+  public Rollback(Document past) {
+    value = past.value();
+    attachments = past.attachments();
+  }
+
+  @Override
+  public void accept(Transaction transaction) {
+    transaction.put(value);
+    Map<String, byte[]> present = new TreeMap<>();
+    for (Map.Entry<String, Slot> entry : transaction.editor.state().attachments.entries()) {
+      entry
+          .getValue()
+          .writes()
+          .forEach(last -> present.put(entry.getKey(), last.value().toBytes()));
+    }
+    present.keySet().stream()
+        .filter(name -> !attachments.containsKey(name))
+        .forEach(transaction::detach);
+    attachments.forEach(
+        (name, reference) -> {
+          if (!Arrays.equals(reference, present.get(name))) {
+            transaction.attach(name, reference);
+          }
+        });
+  }
+}
