@@ -4,16 +4,13 @@ import com.google.gson.JsonArray;
 import com.google.gson.JsonElement;
 import com.google.gson.JsonObject;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 
 /** Makes a value equal to a given one by writing only what differs, so other edits survive. */
 final class Differ {
-  /** A run of Latin letters and digits, or any one other code point. */
-  private static final Pattern WORD = Pattern.compile("[0-9A-Za-z]+|.", Pattern.DOTALL);
-
   private final Editor editor;
 
   Differ(Editor editor) {
@@ -50,26 +47,43 @@ final class Differ {
   }
 
   private void updateList(Location list, JsonArray wanted) {
-    List<String> had = printed(list.toJson().getAsJsonArray());
-    // From the end, so that the indexes still to be visited stay valid.
-    for (Alignment.Gap gap : Alignment.gapsFromEnd(had, printed(wanted))) {
-      int paired = Math.min(gap.oldLength(), gap.newLength());
-      for (int i = gap.oldLength() - 1; i >= paired; i--) {
-        editor.remove(list, list.item(gap.oldStart() + i).path);
+    int[] oldIndexes = RowPairing.pair(list.toJson().getAsJsonArray(), wanted);
+    List<Location> had = new ArrayList<>();
+    BitSet kept = new BitSet();
+    for (int i = 0; i < list.length(); i++) {
+      had.add(list.item(i));
+    }
+    Arrays.stream(oldIndexes).filter(old -> old != RowPairing.NEW).forEach(kept::set);
+    for (int i = had.size() - 1; i >= 0; i--) {
+      if (!kept.get(i)) {
+        editor.remove(list, had.get(i).path);
       }
-      for (int i = paired; i < gap.newLength(); i++) {
-        editor.insert(list, gap.oldStart() + i, wanted.get(gap.newStart() + i));
+    }
+    int[] staying =
+        Alignment.oldIndexes(
+            Alignment.gapsAround(oldIndexes, had.size()), had.size(), oldIndexes.length);
+    SharedList items = list.slot().list();
+    int next = 0;
+    for (int i = 0; i < oldIndexes.length; i++) {
+      if (oldIndexes[i] == RowPairing.NEW) {
+        editor.insert(list, next++, wanted.get(i));
+        continue;
       }
-      for (int i = paired - 1; i >= 0; i--) {
-        update(list.item(gap.oldStart() + i), wanted.get(gap.newStart() + i));
+      Location item = had.get(oldIndexes[i]);
+      int at = items.indexOf(item.path.item);
+      if (staying[i] < 0) {
+        editor.move(list, at, at < next ? next - 1 : next);
+        at = items.indexOf(item.path.item);
       }
+      next = at + 1;
+      update(item, wanted.get(i));
     }
   }
 
   /** Compares by words: by letters, unrelated words would share some and merge into nonsense. */
   private void updateText(Location text, String wanted) {
-    List<String> had = words(text.slot().text().content());
-    List<String> words = words(wanted);
+    List<String> had = Words.split(text.slot().text().content());
+    List<String> words = Words.split(wanted);
     int[] starts = new int[had.size() + 1];
     for (int i = 0; i < had.size(); i++) {
       starts[i + 1] = starts[i] + had.get(i).codePointCount(0, had.get(i).length());
@@ -80,19 +94,5 @@ final class Differ {
       editor.splice(
           text, at, starts[gap.oldStart() + gap.oldLength()] - at, String.join("", inserted));
     }
-  }
-
-  private static List<String> printed(JsonArray array) {
-    List<String> items = new ArrayList<>(array.size());
-    array.forEach(item -> items.add(Json.print(item)));
-    return items;
-  }
-
-  private static List<String> words(String text) {
-    List<String> words = new ArrayList<>();
-    for (Matcher word = WORD.matcher(text); word.find(); ) {
-      words.add(word.group());
-    }
-    return words;
   }
 }

@@ -50,6 +50,12 @@ final class Sequence {
     return span.id + index - tree.indexOf(span);
   }
 
+  /** The number of visible elements before one that exists. */
+  int indexOf(long id) {
+    Span span = requireNonNull(find(id));
+    return tree.indexOf(span) + (span.visible ? (int) (id - span.id) : 0);
+  }
+
   /** Where to insert for the new element to get this index. This choice prevents interleaving. */
   Place placeAt(int index) {
     long left = index == 0 ? Ids.START : idAt(index - 1);

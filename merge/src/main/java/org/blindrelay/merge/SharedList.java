@@ -123,6 +123,11 @@ final class SharedList implements Container {
     return requireNonNull(body.get().byPosition().get(sequence().idAt(index)));
   }
 
+  /** The index of an item that shows. */
+  int indexOf(long id) {
+    return sequence().indexOf(requireNonNull(body.get().byId().get(id)).position);
+  }
+
   /** The visible slots in order. */
   List<Slot> slots() {
     if (!body.isRead()) {

@@ -1,0 +1,56 @@
+package org.blindrelay.merge;
+
+import com.google.gson.JsonArray;
+import com.google.gson.JsonElement;
+import com.google.gson.JsonObject;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** A list item as {@link RowPairing} compares it: printed values, by the name of their column. */
+final class Row {
+  final int index;
+  final String printed;
+
+  /** Its {@code id} member, printed. */
+  final @Nullable String id;
+
+  /** Empty for a scalar. An array's columns are its positions. */
+  final Map<String, String> fields = new HashMap<>(4);
+
+  final boolean isScalar;
+
+  /** The row of the other list that is the same item. */
+  @Nullable Row partner;
+
+  private Row(int index, JsonElement value) {
+    this.index = index;
+    this.isScalar = !value.isJsonObject() && !value.isJsonArray();
+    this.printed = Json.print(value);
+    if (value instanceof JsonArray array) {
+      for (int i = 0; i < array.size(); i++) {
+        addField("/" + i, array.get(i));
+      }
+    } else if (!isScalar) {
+      addField("", value);
+    }
+    String claimed = fields.get("/id");
+    this.id = "null".equals(claimed) || "\"\"".equals(claimed) ? null : claimed;
+  }
+
+  static List<Row> of(JsonArray list) {
+    List<Row> rows = new ArrayList<>(list.size());
+    list.forEach(value -> rows.add(new Row(rows.size(), value)));
+    return rows;
+  }
+
+  private void addField(String column, JsonElement value) {
+    if (value instanceof JsonObject object) {
+      object.asMap().forEach((key, child) -> addField(Pointer.child(column, key), child));
+    } else {
+      fields.put(column, Json.print(value));
+    }
+  }
+}

@@ -1,0 +1,154 @@
+package org.blindrelay.merge;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.gson.JsonArray;
+import com.google.gson.JsonElement;
+import com.google.gson.JsonObject;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.function.BiConsumer;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** One device saves a whole list, while another edits one of its rows. */
+class SavedRowsTest extends TwoDevices {
+  /** Ways to make row number n recognisable. */
+  private static final List<BiConsumer<JsonObject, Integer>> NAMINGS =
+      List.of(
+          (row, n) -> row.addProperty("id", n),
+          (row, n) -> row.addProperty("frame", "F" + n),
+          (row, n) -> row.addProperty("name", Character.toString('a' + n % 26).repeat(1 + n / 26)),
+          (row, n) -> {
+            row.addProperty("tank", "T" + n % 3);
+            row.addProperty("frame", "F" + n / 3);
+          });
+
+  /** The last column is where the noted row ends up, or -1 if the saved list does not have it. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+          {'frame':'F0','mm':12},{'frame':'F1','mm':12} | {'frame':'F1','mm':9} | 1 | 0
+          {'frame':'F0','mm':12},{'frame':'F1','mm':12} | {'frame':'F1','mm':9} | 0 | -1
+          {'frame':'F0','mm':12},{'frame':'F1','mm':12} | {'frame':'F9','mm':12},{'frame':'F0','mm':9},{'frame':'F1','mm':12} | 0 | 1
+          {'frame':'F0','mm':12},{'frame':'F1','mm':11} | {'frame':'F1','mm':12},{'frame':'F2','mm':11} | 1 | 0
+          {'frame':'F0','mm':12},{'frame':'F1','mm':11} | {'frame':'F1','mm':11},{'frame':'F0','mm':12} | 0 | 1
+          {'frame':'F0','mm':12} | {'frame':'F9','mm':12} | 0 | -1
+          {'id':1,'text':'dent'} | {'id':2,'text':'dent'} | 0 | -1
+          {'id':1,'text':'dent'},{'id':2,'text':'rust'} | {'id':2,'text':'dent'},{'id':1,'text':'hole'} | 0 | 1
+          {'at':1,'is':'sound'},{'at':2,'is':'pitted'} | {'at':1,'is':'pitted'},{'at':2,'is':'cracked'} | 1 | 1
+          {'at':1,'mm':12},{'at':2,'mm':11} | {'at':1,'mm':11},{'at':2,'mm':12} | 0 | 0
+          {'at':1,'mm':12},{'at':2,'mm':11} | {'at':2,'mm':12} | 0 | -1
+          {'at':1,'mm':12},{'at':2,'mm':12} | {'at':2,'mm':9} | 1 | 0
+          {'mm':12},{'mm':12},{'mm':12},{'mm':12} | {'mm':9},{'mm':12},{'mm':8},{'mm':12} | 1 | 1
+          {'mm':12},{'mm':11},{'mm':10} | {'mm':9},{'mm':11},{'mm':10} | 0 | 0
+          {'part':'bow','mm':12},{'part':'aft','mm':12} | {'part':'keel','mm':12},{'part':'aft','mm':12} | 0 | -1
+          {'text':'dent','rank':1} | {'text':'hole','rank':1} | 0 | 0
+          {'text':'dent','rank':1},{'text':'rust','rank':1} | {'text':'deep rust','rank':1} | 1 | 0
+          """)
+  void aNoteStaysOnItsRow(String before, String saved, int noted, int expected) {
+    start("{'l':[" + before + "]}");
+    a.put("{'l':[" + saved + "]}");
+    JsonArray wanted = rows(a);
+    b.edit(edit -> edit.set("/l/" + noted + "/note", "here"));
+    merged();
+    if (expected >= 0) {
+      wanted.get(expected).getAsJsonObject().addProperty("note", "here");
+    }
+    assertThat(Json.print(rows(a))).isEqualTo(Json.print(wanted));
+  }
+
+  @Test
+  void everyRowKeepsItsNoteWhenHalfOfThousandsChange() {
+    start(frames(0, 12));
+    a.put(frames(1, 9));
+    b.edit(edit -> IntStream.range(1, 3000).forEach(i -> edit.set("/l/" + i + "/note", "F" + i)));
+    merged();
+    assertThat(rows(a))
+        .hasSize(2999)
+        .allMatch(row -> row.getAsJsonObject().get("frame").equals(noteOf(row)));
+  }
+
+  @Test
+  void anEditToALongTextSurvivesASaveThatChangesThousandsOfOtherWords() {
+    start("{'t':''}");
+    a.edit(edit -> edit.splice("/t", 0, 0, readings("sound")));
+    merged();
+    a.put("{'t':'" + readings("pitted") + "'}");
+    b.put("{'t':'" + readings("sound").replace("F700 ", "F700b ") + "'}");
+    merged();
+    assertThat(a.string("/t")).isEqualTo(readings("pitted").replace("F700 ", "F700b "));
+  }
+
+  @Test
+  void anEditToARowThatASaveKeptNeverLandsOnAnotherOrVanishes() {
+    Seeds.forEach(400, this::saveWhileEveryRowIsNoted);
+  }
+
+  private void saveWhileEveryRowIsNoted(Random random) {
+    BiConsumer<JsonObject, Integer> naming = NAMINGS.get(random.nextInt(NAMINGS.size()));
+    int count = 1 + random.nextInt(random.nextBoolean() ? 4 : 40);
+    List<JsonObject> rows = new ArrayList<>();
+    for (int n = 0; n < count; n++) {
+      rows.add(row(naming, n, random));
+    }
+    start(document(rows));
+    b.edit(edit -> IntStream.range(0, count).forEach(n -> edit.set("/l/" + n + "/note", n)));
+    List<Integer> numbers = new ArrayList<>(IntStream.range(0, count).boxed().toList());
+    for (int step = random.nextInt(2 * count); step >= 0 && !numbers.isEmpty(); step--) {
+      int at = random.nextInt(numbers.size());
+      switch (random.nextInt(5)) {
+        case 0 -> numbers.remove(at);
+        case 1 -> numbers.add(random.nextInt(numbers.size()), numbers.remove(at));
+        case 2 -> {
+          numbers.add(at, rows.size());
+          rows.add(row(naming, rows.size(), random));
+        }
+        default -> rows.set(numbers.get(at), row(naming, numbers.get(at), random));
+      }
+    }
+    List<JsonObject> saved = numbers.stream().map(rows::get).toList();
+    a.put(document(saved));
+    numbers.stream().filter(n -> n < count).forEach(n -> rows.get(n).addProperty("note", n));
+    assertThat(merged()).isEqualTo(document(saved));
+  }
+
+  private static JsonObject row(BiConsumer<JsonObject, Integer> naming, int n, Random random) {
+    JsonObject row = new JsonObject();
+    naming.accept(row, n);
+    row.addProperty("mm", 9 + random.nextInt(4));
+    row.addProperty("state", random.nextBoolean() ? "sound" : "pitted");
+    return row;
+  }
+
+  private static String document(List<JsonObject> rows) {
+    return Json.print(Json.parse("{\"l\":" + rows + "}")).replace('"', '\'');
+  }
+
+  private static String frames(int first, int everyOther) {
+    return IntStream.range(first, 3000)
+        .mapToObj(i -> "{'frame':'F" + i + "','mm':" + (i % 2 == 0 ? 12 : everyOther) + "}")
+        .collect(Collectors.joining(",", "{'l':[", "]}"));
+  }
+
+  private static String readings(String state) {
+    return IntStream.range(0, 1500)
+        .mapToObj(i -> "F" + i + " is " + state + ". ")
+        .collect(Collectors.joining());
+  }
+
+  private static JsonArray rows(Device device) {
+    return device.document.value().getAsJsonArray("l");
+  }
+
+  private static JsonElement noteOf(JsonElement row) {
+    return row.getAsJsonObject().get("note");
+  }
+}
