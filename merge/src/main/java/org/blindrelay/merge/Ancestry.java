@@ -12,13 +12,15 @@ import java.util.List;
  * concurrency never pays for it.
  *
  * <p>A hostile member can shape a graph whose index is quadratic in its size. So the index has a
- * budget, and past that it gives way to a {@link PastWalk}, which gives the same answers slowly.
+ * budget, and past that, or a share of the heap, it gives way to a {@link PastWalk}, which gives
+ * the same answers slowly.
  */
 final class Ancestry {
   /** The budget, in trie nodes of about 110 bytes: this many, and some more for each line. */
   static final int BASE_BUDGET = 1 << 18;
 
   private static final int BUDGET_PER_LINE = 8;
+  private static final int TRIE_NODE_BYTES = 110;
 
   private final Graph graph;
   private final IntList chainOfLine = new IntList();
@@ -26,6 +28,7 @@ final class Ancestry {
   private final List<Reach> reachOfLine = new ArrayList<>();
   private final PastWalk walk = new PastWalk();
   private long budget;
+  private long trieNodes;
 
   Ancestry(Graph graph, int baseBudget) {
     this.graph = graph;
@@ -69,6 +72,12 @@ final class Ancestry {
     lastLineOfChain.set(chain, line);
     chainOfLine.add(chain);
     reachOfLine.add(reach);
-    budget += BUDGET_PER_LINE - reach.countNew();
+    long added = reach.countNew();
+    trieNodes += added;
+    budget = footprint() > Footprint.LIMIT / 3 ? -1 : budget + BUDGET_PER_LINE - added;
+  }
+
+  long footprint() {
+    return (budget < 0 ? 0 : TRIE_NODE_BYTES * trieNodes) + 40L * chainOfLine.size();
   }
 }

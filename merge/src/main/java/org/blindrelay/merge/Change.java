@@ -45,4 +45,9 @@ public record Change(
   public static Change unreadable(Hash id, PublicKey author, List<Hash> dependencies) {
     return of(id, author, dependencies, new byte[0]);
   }
+
+  /** About its bytes in memory, with its entries in a map or two. */
+  public long footprint() {
+    return 280 + 80L * dependencies.size() + plaintext.length;
+  }
 }

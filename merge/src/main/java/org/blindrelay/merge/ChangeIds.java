@@ -1,6 +1,8 @@
 package org.blindrelay.merge;
 
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.PublicKey;
 import org.jspecify.annotations.Nullable;
@@ -12,11 +14,18 @@ import org.jspecify.annotations.Nullable;
 final class ChangeIds {
   static final int ABSENT = -1;
 
+  /** An id, its places in a page's lists, and its entries in the table. */
+  private static final int ID_BYTES = 120;
+
   private final Graph graph;
   private final Sections sections;
   private final List<Hash> pageDigests;
   private final @Nullable Page[] pages;
   private final Page applied;
+
+  /** Each bundle brings its own copy of its author's key, of which one is kept. */
+  private final Map<PublicKey, PublicKey> authors = new HashMap<>();
+
   private int pagesRead;
   private int appliedIndexed;
 
@@ -39,7 +48,8 @@ final class ChangeIds {
   }
 
   void add(Hash id, PublicKey author) {
-    applied.add(id, author);
+    PublicKey known = authors.putIfAbsent(author, author);
+    applied.add(id, known == null ? author : known);
   }
 
   Hash id(int node) {
@@ -50,6 +60,11 @@ final class ChangeIds {
   PublicKey author(int node) {
     Page page = pageOf(node);
     return page.authors().get(node - page.firstNode());
+  }
+
+  long footprint() {
+    long ids = (long) entries + applied.ids().size() - appliedIndexed;
+    return ID_BYTES * (ids + pages.length + 2L * authors.size());
   }
 
   List<Hash> pageDigests() {
@@ -87,6 +102,9 @@ final class ChangeIds {
     if (page == null) {
       int first = graph.firstCoveredAt(number * Page.DEPTHS);
       int count = graph.firstCoveredAt((number + 1) * Page.DEPTHS) - first;
+      if (footprint() > Footprint.LIMIT) {
+        throw TooLargeException.ofDocument();
+      }
       page =
           Sections.parse(
               sections.fetch(pageDigests.get(number)), in -> Page.read(in, first, count));

@@ -19,5 +19,8 @@ interface Container {
   /** Reports the changes that wrote its visible content. */
   void forEachWriter(IntConsumer action);
 
+  /** Its bytes in memory, as if all of its merge metadata had been read. */
+  long footprint();
+
   void write(StateWriter out);
 }

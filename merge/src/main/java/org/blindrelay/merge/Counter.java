@@ -114,4 +114,15 @@ final class Counter implements Container {
   public void forEachWriter(IntConsumer action) {
     increments.get().forEach(increment -> action.accept(increment.node()));
   }
+
+  @Override
+  public long footprint() {
+    long bytes = (long) Footprint.COUNTER + sum.precision() + increments.unreadFootprint();
+    if (increments.isRead()) {
+      for (Increment increment : increments.get()) {
+        bytes += Footprint.INCREMENT + 4L * increment.amount().precision();
+      }
+    }
+    return bytes;
+  }
 }

@@ -14,6 +14,7 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.IntBinaryOperator;
 import java.util.function.Predicate;
+import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.Decoder;
 import org.blindrelay.format.Encoder;
 import org.blindrelay.format.Hash;
@@ -31,19 +32,24 @@ import org.jspecify.annotations.Nullable;
  * }</pre>
  *
  * <p>Not thread-safe, not even for reading. On a loaded document, any method but those that read
- * the whole value may fetch a section, and so may throw {@link SnapshotException}.
+ * the whole value may fetch a section, and so may throw {@link SnapshotException}. One that
+ * outgrows {@link Footprint#LIMIT} throws {@link TooLargeException}, and can then be had only as an
+ * {@link #outline}.
  */
 public final class Document {
+  private static final int EMPTY_BYTES = 2 << 10;
+
   private final History history;
   private final State state;
   private final Sections sections;
   private final IntBinaryOperator resolver;
   private final WaitingChanges waiting = new WaitingChanges();
   private final Queue<Change> released = new ArrayDeque<>();
+  private final Footprint footprint;
   private boolean editing;
 
-  /** Set when a section failed part-way through a change. */
-  private @Nullable SnapshotException failure;
+  /** Set when a section failed, or room ran out, part-way through a change. */
+  private @Nullable BlindrelayException failure;
 
   public Document() {
     this(name -> true);
@@ -51,14 +57,41 @@ public final class Document {
 
   /** Makes an empty document that ignores any name in a change which fails the test. */
   public Document(Predicate<String> isName) {
-    this(new History(), new State(isName), Sections.NONE);
+    this(isName, Footprint.LIMIT);
   }
 
-  private Document(History history, State state, Sections sections) {
+  Document(Predicate<String> isName, long limit) {
+    this(new History(), new State(isName), Sections.NONE, limit);
+  }
+
+  private Document(History history, State state, Sections sections, long limit) {
     this.history = history;
     this.state = state;
     this.sections = sections;
     this.resolver = history::resolve;
+    this.footprint =
+        new Footprint(limit, state::footprint, () -> history.footprint() + waiting.footprint());
+    footprint.check();
+  }
+
+  /**
+   * Makes an empty document, or one just loaded from an outline's snapshot, keep everything but its
+   * value: heads, name, attachments and whether it is deleted. Returns this.
+   */
+  public Document outline() {
+    state.isOutline = true;
+    return this;
+  }
+
+  public boolean isOutline() {
+    return state.isOutline;
+  }
+
+  /**
+   * At least its bytes in memory. It costs each operation a constant, however often it is asked.
+   */
+  public long footprint() {
+    return EMPTY_BYTES + footprint.bytes();
   }
 
   public static Document load(byte[] root, Snapshot.Source source) {
@@ -67,6 +100,9 @@ public final class Document {
 
   /** Opens a snapshot, reading only its root. */
   public static Document load(byte[] root, Snapshot.Source source, Predicate<String> isName) {
+    if (root.length > Footprint.LIMIT / 2) {
+      throw TooLargeException.ofDocument();
+    }
     return Sections.parse(root, in -> read(in, new Sections(source), isName));
   }
 
@@ -76,7 +112,7 @@ public final class Document {
     State state =
         new State(isName, new StateReader(in, history.size(), sections, directory.details()));
     in.finish();
-    return new Document(history, state, sections);
+    return new Document(history, state, sections, Footprint.LIMIT);
   }
 
   /** Encodes the applied changes' state. Waiting changes are not part of it. */
@@ -106,7 +142,7 @@ public final class Document {
       for (Change next = change; next != null; next = released.poll()) {
         offer(next);
       }
-    } catch (SnapshotException e) {
+    } catch (SnapshotException | TooLargeException e) {
       failure = e;
       throw e;
     }
@@ -120,20 +156,21 @@ public final class Document {
       Context context = Context.ofNewest(history, change.held());
       for (Operation operation : OperationReader.read(change.plaintext(), context.node, resolver)) {
         state.apply(operation, context);
+        footprint.applied(operation);
       }
       waiting.release(change.id(), released);
     }
+    footprint.appliedText(change.plaintext().length);
   }
 
   /** Records some edits as a draft. The document is unchanged afterwards, even if they throw. */
   public Draft edit(Consumer<Transaction> edits) {
     checkIdle();
-    Editor editor = new Editor(state, history);
+    Editor editor = new Editor(state, history, footprint);
     editing = true;
     try {
-      edits.accept(new Transaction(editor));
+      footprint.tryOut(() -> edits.accept(new Transaction(editor)), editor::close);
     } finally {
-      editor.close();
       editing = false;
     }
     return new Draft(editor.operations(), history);
@@ -141,16 +178,17 @@ public final class Document {
 
   /** A copy of the value, with its keys in order. A deleted document keeps its value. */
   public JsonObject value() {
-    return state().value.toJson();
+    return state().wholeValue().toJson();
   }
 
   public Optional<JsonElement> get(String pointer) {
-    return Optional.ofNullable(new Location(state().value).find(pointer)).map(Location::toJson);
+    return Optional.ofNullable(new Location(state().wholeValue()).find(pointer))
+        .map(Location::toJson);
   }
 
   /** The number of code points in a string, or of items in a list. */
   public int length(String pointer) {
-    return new Location(state().value).length(pointer);
+    return new Location(state().wholeValue()).length(pointer);
   }
 
   public Optional<String> name() {
@@ -179,7 +217,7 @@ public final class Document {
 
   /** The places in the value that have competing values, in document order. */
   public List<Conflict> conflicts() {
-    return ConflictFinder.find(state().value, history);
+    return ConflictFinder.find(state().wholeValue(), history);
   }
 
   /** The applied changes on which no other depends, in ascending order. */

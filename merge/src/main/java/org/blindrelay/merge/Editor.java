@@ -21,12 +21,14 @@ import org.blindrelay.merge.Operation.Kind;
 final class Editor {
   private final State state;
   private final Context context;
+  private final Footprint footprint;
   private final List<Operation> operations = new ArrayList<>();
   private Ids ids;
   private long leastBytes;
   private boolean closed;
 
-  Editor(State state, History history) {
+  Editor(State state, History history, Footprint footprint) {
+    this.footprint = footprint;
     this.state = state;
     this.context = Context.trial(history);
     this.ids = new Ids(context.node);
@@ -49,7 +51,7 @@ final class Editor {
   }
 
   Location root() {
-    return new Location(state().value);
+    return new Location(state().wholeValue());
   }
 
   List<Operation> operations() {
@@ -199,6 +201,8 @@ final class Editor {
     Operation operation = Operation.of(kind, path, place, subject, value, ids);
     state().apply(operation, context);
     operations.add(operation);
+    footprint.applied(operation);
+    footprint.appliedText(value.text().length() + (path.key == null ? 0 : path.key.length()));
     return operation.id();
   }
 }

@@ -24,6 +24,10 @@ final class Graph {
     return lines.end();
   }
 
+  long footprint() {
+    return lines.footprint();
+  }
+
   void add(int[] dependencies, int depth) {
     int count = lines.count();
     lines.add(dependencies, depth, 1);

@@ -25,6 +25,9 @@ final class History {
   /** Keeps every node and depth well inside an int. */
   private static final int MAX_COVERED_CHANGES = 1 << 30;
 
+  /** With what the caller keeps of each head, and the write that it may have made. */
+  private static final int HEAD_BYTES = 512;
+
   /** A change on which no other depends. */
   record Head(int node, int depth) {}
 
@@ -96,6 +99,12 @@ final class History {
 
   int size() {
     return graph.size();
+  }
+
+  /** Its bytes in memory now. Of a snapshot, only the sections that were read count. */
+  long footprint() {
+    long indexes = ancestry.footprint() + levels.footprint();
+    return (long) HEAD_BYTES * heads.size() + graph.footprint() + ids.footprint() + indexes;
   }
 
   SortedMap<Hash, Head> heads() {

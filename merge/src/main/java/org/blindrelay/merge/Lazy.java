@@ -7,20 +7,27 @@ import org.jspecify.annotations.Nullable;
 
 /** A part of the state that may still lie unread in a snapshot. */
 final class Lazy<T> {
+  private final int encodedBytes;
   private @Nullable Supplier<T> reader;
   private @Nullable T value;
 
-  private Lazy(@Nullable Supplier<T> reader, @Nullable T value) {
+  private Lazy(@Nullable Supplier<T> reader, @Nullable T value, int encodedBytes) {
+    this.encodedBytes = encodedBytes;
     this.reader = reader;
     this.value = value;
   }
 
   static <T> Lazy<T> of(T value) {
-    return new Lazy<>(null, value);
+    return new Lazy<>(null, value, 0);
   }
 
-  static <T> Lazy<T> from(Supplier<T> reader) {
-    return new Lazy<>(reader, null);
+  static <T> Lazy<T> from(Supplier<T> reader, int encodedBytes) {
+    return new Lazy<>(reader, null, encodedBytes);
+  }
+
+  /** About what reading it will take of the heap, or 0 once it is read. */
+  long unreadFootprint() {
+    return isRead() ? 0 : (long) Footprint.UNREAD_BYTE * encodedBytes;
   }
 
   boolean isRead() {

@@ -23,6 +23,11 @@ final class Levels {
     this.indexed = graph.covered;
   }
 
+  long footprint() {
+    long listedNodes = listed.isEmpty() ? 0 : indexed - graph.covered;
+    return 4L * Page.DEPTHS * first.size() + 120L * listed.size() + 6 * listedNodes;
+  }
+
   /** The result must not be modified. */
   IntList at(int depth) {
     for (; indexed < graph.size(); indexed++) {

@@ -44,6 +44,11 @@ final class Lines {
     return lines;
   }
 
+  /** A list may have half as much room again as it uses. */
+  long footprint() {
+    return 6 * (3L * count() + dependencies.size());
+  }
+
   byte[] write() {
     Encoder out = new Encoder();
     int depth = -1;

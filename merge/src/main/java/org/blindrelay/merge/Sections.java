@@ -50,6 +50,8 @@ final class Sections {
       byte[] section = source.section(digest);
       check(digest(section).equals(digest), "a section does not match its digest");
       return section;
+    } catch (TooLargeException e) {
+      throw e;
     } catch (RuntimeException e) {
       throw new SnapshotException(e);
     }

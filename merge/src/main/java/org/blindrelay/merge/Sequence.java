@@ -41,6 +41,10 @@ final class Sequence {
     return tree.visibleLength();
   }
 
+  long footprint() {
+    return (long) Footprint.SPAN * tree.spanCount();
+  }
+
   boolean contains(long id) {
     return find(id) != null;
   }

@@ -57,6 +57,9 @@ final class SharedList implements Container {
   /** The visible slots, for as long as the body is unread. */
   private final List<Slot> loaded = new ArrayList<>();
 
+  /** What the other slots take meanwhile. */
+  private long hiddenBytes;
+
   static SharedList read(StateReader in, int depth) {
     SharedList list = new SharedList();
     List<Slot> hidden = new ArrayList<>();
@@ -64,6 +67,7 @@ final class SharedList implements Container {
       Slot slot = Slot.read(in, depth);
       (slot.isVisible() ? list.loaded : hidden).add(slot);
     }
+    hidden.forEach(slot -> list.hiddenBytes += Footprint.ITEM + slot.footprint());
     list.body = in.detail(detail -> list.readBody(detail, in, hidden));
     return list;
   }
@@ -203,6 +207,20 @@ final class SharedList implements Container {
   @Override
   public void forEachWriter(IntConsumer action) {
     slots().forEach(slot -> slot.forEachWriter(action));
+  }
+
+  @Override
+  public long footprint() {
+    long bytes = body.isRead() ? sequence().footprint() : body.unreadFootprint() + hiddenBytes;
+    for (Slot slot : loaded) {
+      bytes += Footprint.ITEM + slot.footprint();
+    }
+    if (body.isRead()) {
+      for (Item item : body.get().byId().values()) {
+        bytes += Footprint.ITEM + item.slot.footprint();
+      }
+    }
+    return Footprint.SEQUENCE + bytes;
   }
 
   List<Item> shownItems() {

@@ -15,6 +15,7 @@ final class SharedMap implements Container {
   private final Map<String, Slot> slots = new HashMap<>();
 
   static SharedMap read(StateReader in, int depth) {
+    in.count(Footprint.MAP);
     SharedMap map = new SharedMap();
     for (int i = in.root.count(); i > 0; i--) {
       check(map.slots.put(in.root.string(), Slot.read(in, depth)) == null, "a key appears twice");
@@ -86,6 +87,15 @@ final class SharedMap implements Container {
   @Override
   public void forEachWriter(IntConsumer action) {
     slots.values().forEach(slot -> slot.forEachWriter(action));
+  }
+
+  @Override
+  public long footprint() {
+    long bytes = Footprint.MAP;
+    for (Map.Entry<String, Slot> entry : slots.entrySet()) {
+      bytes += Footprint.ENTRY + Footprint.of(entry.getKey()) + entry.getValue().footprint();
+    }
+    return bytes;
   }
 
   private List<Map.Entry<String, Slot>> sortedEntries() {

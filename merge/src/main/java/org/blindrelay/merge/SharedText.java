@@ -144,6 +144,16 @@ final class SharedText implements Container {
     }
   }
 
+  @Override
+  public long footprint() {
+    if (!body.isRead()) {
+      return Footprint.SEQUENCE + body.unreadFootprint() + Footprint.of(content());
+    }
+    long erased = (long) body.get().codePoints().size() - length();
+    long metadata = sequence().footprint() + Footprint.ENTRY * (long) body.get().heldSeeds().size();
+    return Footprint.SEQUENCE + metadata + Footprint.CHARACTER * erased + Footprint.of(content());
+  }
+
   private Body changing(Context context) {
     Body parts = body.get();
     content = null;

@@ -41,6 +41,7 @@ final class Slot {
   /** Reads a slot that {@code depth} maps and lists enclose. */
   static Slot read(StateReader in, int depth) {
     Json.checkDepth(depth);
+    in.count(Footprint.SLOT + Footprint.ITEM / 2);
     Slot slot = new Slot();
     int header = in.root.varint(Integer.MAX_VALUE);
     slot.writes = new ArrayList<>(1);
@@ -50,6 +51,7 @@ final class Slot {
       check(
           slot.writes.isEmpty() || slot.winner().node() < write.node(), "writes are not in order");
       slot.writes.add(write);
+      in.count(Footprint.WRITE);
     }
     for (int index = 0; index < CONTAINER_COUNT; index++) {
       if ((header & 1 << index) != 0) {
@@ -206,6 +208,22 @@ final class Slot {
         container.forEachWriter(action);
       }
     }
+  }
+
+  long footprint() {
+    long bytes = (long) Footprint.SLOT + (containers.length == 0 ? 0 : Footprint.CONTAINERS);
+    for (Write write : writes) {
+      ValueType type = write.value().type();
+      // Reading the value makes the container of an empty one.
+      boolean isUnmade =
+          (write.value().nests() || type == ValueType.TEXT) && at(CONTAINERS.indexOf(type)) == null;
+      bytes += Footprint.WRITE + Footprint.of(write.value().text());
+      bytes += isUnmade ? Footprint.SEQUENCE : 0;
+    }
+    for (Container container : containers) {
+      bytes += container == null ? 0 : container.footprint();
+    }
+    return bytes;
   }
 
   SharedMap map() {

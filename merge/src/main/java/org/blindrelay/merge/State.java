@@ -16,6 +16,9 @@ final class State {
   private @Nullable String name;
   private boolean exists;
 
+  /** Whether operations on the value are passed over. */
+  boolean isOutline;
+
   State(Predicate<String> isName) {
     this.isName = isName;
     this.value = new SharedMap();
@@ -46,8 +49,25 @@ final class State {
       case NAME -> offerName(operation.value().text(), context);
       case DELETE, UNDELETE -> deletions.apply(operation, 0, context);
       case ATTACH, DETACH -> descend(attachments, operation, context);
-      default -> descend(value, operation, context);
+      default -> {
+        if (!isOutline) {
+          descend(value, operation, context);
+        }
+      }
     }
+  }
+
+  /** The value, unless this is an outline. */
+  SharedMap wholeValue() {
+    if (isOutline) {
+      throw TooLargeException.ofDocument();
+    }
+    return value;
+  }
+
+  /** The deletion mark is left out, so that deleting never makes a document grow. */
+  long footprint() {
+    return value.footprint() + attachments.footprint();
   }
 
   @Nullable String name() {

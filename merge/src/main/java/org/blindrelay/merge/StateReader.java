@@ -11,15 +11,25 @@ final class StateReader {
   final int nodes;
   private final Lazy<byte[]> details;
   private int detailsEnd;
+  private long taken;
 
   StateReader(Decoder root, int nodes, Sections sections, Hash detailsDigest) {
     this.root = root;
     this.nodes = nodes;
-    this.details = Lazy.from(() -> sections.fetch(detailsDigest));
+    this.details = Lazy.from(() -> sections.fetch(detailsDigest), 0);
+  }
+
+  /** Notes memory that was just taken, so that too large a state is never read whole. */
+  void count(int bytes) {
+    taken += bytes;
+    if (taken > Footprint.LIMIT) {
+      throw TooLargeException.ofDocument();
+    }
   }
 
   /** Passes over the next container's metadata, to be parsed when first needed. */
   <T> Lazy<T> detail(Function<Decoder, T> parser) {
+    count(Footprint.COUNTER);
     int offset = detailsEnd;
     int length = root.varint(Integer.MAX_VALUE - offset);
     detailsEnd += length;
@@ -30,7 +40,7 @@ final class StateReader {
           return parsed;
         };
     Supplier<T> reader = () -> Sections.parse(details.get(), offset, length, whole);
-    return Lazy.from(reader);
+    return Lazy.from(reader, length);
   }
 
   int node(Decoder in) {

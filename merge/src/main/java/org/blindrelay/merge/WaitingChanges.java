@@ -12,11 +12,17 @@ import org.blindrelay.format.Hash;
 final class WaitingChanges {
   private final Map<Hash, Change> byId = new LinkedHashMap<>();
   private final Map<Hash, List<Change>> byMissing = new HashMap<>();
+  private long bytes;
 
   void add(Change change, Hash missing) {
     if (byId.putIfAbsent(change.id(), change) == null) {
       byMissing.computeIfAbsent(missing, unused -> new ArrayList<>(1)).add(change);
+      bytes += change.footprint();
     }
+  }
+
+  long footprint() {
+    return bytes;
   }
 
   /** Moves those that waited for this change to the queue. They may have to wait again. */
@@ -25,6 +31,7 @@ final class WaitingChanges {
     if (released != null) {
       for (Change change : released) {
         byId.remove(change.id());
+        bytes -= change.footprint();
         ready.add(change);
       }
     }
