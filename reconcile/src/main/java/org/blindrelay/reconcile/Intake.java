@@ -63,6 +63,8 @@ public interface Intake {
   /** The source's copy of a part is damaged. Returns whether to store its item all the same. */
   boolean giveUpOnPart(Item item, Hash part);
 
-  /** Comparing trees showed that the source lacks an item that is here. */
-  default void sourceLacks(Hash space, Hash item) {}
+  /** Whether to keep, with each cursor, which items its source has listed. */
+  default boolean notesListed() {
+    return false;
+  }
 }

@@ -8,6 +8,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.blindrelay.format.Domain;
 import org.blindrelay.format.FixedBytes;
@@ -18,6 +19,8 @@ import org.blindrelay.format.PublicKey;
 import org.blindrelay.format.Topic;
 import org.blindrelay.reconcile.Fetcher.Want;
 import org.blindrelay.store.Cursor;
+import org.blindrelay.store.PositionSet;
+import org.blindrelay.store.ReadMark;
 import org.blindrelay.store.SpaceStore;
 import org.blindrelay.store.Store;
 import org.blindrelay.wire.Ask;
@@ -31,7 +34,8 @@ import org.jspecify.annotations.Nullable;
  * holds, and by its Merkle tree where not.
  *
  * <p>The cursor is written after the items before it, to the same engine, so it is never durable
- * without them.
+ * without them. With it go the items that the source has listed, which tell a reader exactly what
+ * it has that the source has not.
  */
 public final class Pull {
   /** With no cursor and no more items than this, reading a whole log beats comparing trees. */
@@ -57,14 +61,21 @@ public final class Pull {
    * @param topic limits the pull to some of the space's items
    */
   public record Target(Hash space, PublicKey source, @Nullable Topic topic) {
-    /** Where to ask the source to go on from. */
-    public Place place(Store store) {
+    /** Where to go on from, or null to compare trees. */
+    public @Nullable ReadMark mark(Store store) {
       SpaceStore stored = store.space(space);
-      Cursor cursor = stored.cursor(cursorKey());
-      if (cursor == null && stored.end().position() <= NEARLY_EMPTY_ITEMS) {
-        cursor = Cursor.START;
+      ReadMark saved = stored.mark(cursorKey());
+      if (topic != null) {
+        return saved == null ? ReadMark.start() : saved;
       }
-      return cursor == null ? Place.getDefaultInstance() : Wire.place(cursor);
+      return saved == null && stored.end().position() <= NEARLY_EMPTY_ITEMS
+          ? ReadMark.start()
+          : saved;
+    }
+
+    /** Has the next pull start afresh. */
+    public void forgetMark(Store store) {
+      store.space(space).forgetMark(cursorKey());
     }
 
     /** Starts an ask, which still needs its places. */
@@ -78,6 +89,14 @@ public final class Pull {
     }
   }
 
+  /**
+   * Some of the source's items.
+   *
+   * @param held the positions here of those that need no fetching
+   * @param afresh whether what the source listed before no longer counts
+   */
+  private record Page(List<Want> wants, PositionSet held, boolean afresh) {}
+
   private final Intake intake;
   private final Target target;
   private final Source unguarded;
@@ -86,7 +105,7 @@ public final class Pull {
   private @Nullable Outcome outcome;
   private String failure = "";
   private boolean passable = true;
-  private long sourceLength;
+  private ReadMark reached = ReadMark.start();
   private int pagesFetching;
 
   /** Where the next listing starts, if it has been put off. */
@@ -111,18 +130,26 @@ public final class Pull {
     return failure;
   }
 
-  /** How far the source's log has been read. */
-  public long sourceLength() {
-    return sourceLength;
+  /** How far the source's log has been read, and what it listed up to there. */
+  public ReadMark reached() {
+    return reached;
+  }
+
+  /** What asks a source to go on from a mark. */
+  public static Place place(@Nullable ReadMark mark) {
+    return mark == null ? Place.getDefaultInstance() : Wire.place(mark.cursor());
   }
 
   public void start() {
-    list(target.place(intake.holdings().store()));
+    ReadMark from = target.mark(intake.holdings().store());
+    reached = from == null ? reached : from;
+    list(place(from));
   }
 
-  /** Starts from a listing that the caller already has. */
-  public void start(Place asked, Listing listing) {
-    guarded(() -> follow(asked, listing));
+  /** Starts from a listing that the caller already has. The pull adds to the mark. */
+  public void start(@Nullable ReadMark asked, Listing listing) {
+    reached = asked == null ? reached : asked;
+    guarded(() -> follow(place(asked), listing));
   }
 
   /** Fetches just these damaged items and parts of the space again. */
@@ -161,25 +188,30 @@ public final class Pull {
         for (Hash id : target.topic == null ? ids : List.<Hash>of()) {
           end = end.then(id);
         }
-        List<Want> wants = wants(ids, listing);
+        PositionSet held = new PositionSet();
+        List<Want> wants = wants(ids, listing, held);
         if (wants.isEmpty() && listing.getMore() && target.topic == null && hasRoot(listing)) {
-          fetchUpTo(asked, Wire.cursor(listing.getEnd()), wants, false);
+          skipTo(asked, listing);
         } else {
-          fetchUpTo(asked, end, wants, listing.getMore());
+          boolean afresh = target.topic != null && !listing.getRoot().isEmpty();
+          fetchUpTo(asked, end, new Page(wants, held, afresh), listing.getMore());
         }
       }
       case DIVERGED -> {
         check(target.topic == null, "a listing is malformed");
         Cursor end = Wire.cursor(listing.getEnd());
-        Consumer<List<Want>> fetch = wants -> fetchUpTo(asked, end, wants, false);
         if (hasRoot(listing)) {
-          fetch.accept(List.of());
+          skipTo(asked, listing);
         } else {
-          new TreeWalk(intake, target.space, this::ask, end, fetch).step();
+          BiConsumer<List<Want>, PositionSet> fetch =
+              (wants, held) -> fetchUpTo(asked, end, new Page(wants, held, true), false);
+          new TreeWalk(stored(), this::ask, end, fetch).step();
         }
       }
       case NO_GRANT, REMOVED ->
-          fetcher.withoutParts().add(wants(ids, listing), all -> end(Outcome.TURNED_AWAY));
+          fetcher
+              .withoutParts()
+              .add(wants(ids, listing, new PositionSet()), all -> end(Outcome.TURNED_AWAY));
       case UNRECOGNIZED -> throw new FormatException("a listing is of an unknown kind");
     }
   }
@@ -189,11 +221,20 @@ public final class Pull {
     return stored().tree().root().equals(Wire.hash(listing.getRoot()));
   }
 
-  private List<Want> wants(List<Hash> ids, Listing listing) {
+  private void skipTo(Place asked, Listing same) {
+    PositionSet all = PositionSet.upTo(stored().end().position(), new PositionSet());
+    fetchUpTo(asked, Wire.cursor(same.getEnd()), new Page(List.of(), all, true), false);
+  }
+
+  /** Returns what is not here, and adds the rest to {@code held}. */
+  private List<Want> wants(List<Hash> ids, Listing listing, PositionSet held) {
     Map<Hash, Want> wants = new LinkedHashMap<>();
     SpaceStore stored = stored();
     for (int i = 0; i < ids.size(); i++) {
-      if (!stored.holds(ids.get(i))) {
+      long position = stored.heldPosition(ids.get(i));
+      if (position != 0) {
+        held.add(position);
+      } else {
         wants.put(ids.get(i), Want.item(ids.get(i), listing.getWeights(i)));
       }
     }
@@ -213,17 +254,17 @@ public final class Pull {
   }
 
   /** The next page is listed while this one is fetched. */
-  private void fetchUpTo(Place asked, Cursor end, List<Want> wants, boolean more) {
-    Place reached = Wire.place(end);
+  private void fetchUpTo(Place asked, Cursor end, Page page, boolean more) {
+    Place next = Wire.place(end);
     pagesFetching++;
-    nextPage = more ? reached : null;
+    nextPage = more ? next : null;
     fetch(
-        wants,
+        page.wants,
         () -> {
           pagesFetching--;
-          sourceLength = end.position();
-          if (passable && !reached.equals(asked)) {
-            stored().saveCursor(target.cursorKey(), end);
+          reached = new ReadMark(end, listedAfter(page));
+          if (passable && !next.equals(asked)) {
+            stored().saveMark(target.cursorKey(), reached);
           }
           if (more) {
             listAhead();
@@ -232,6 +273,21 @@ public final class Pull {
           }
         });
     listAhead();
+  }
+
+  private PositionSet listedAfter(Page page) {
+    PositionSet listed = page.afresh ? new PositionSet() : reached.listed();
+    if (intake.notesListed()) {
+      listed.addAll(page.held);
+      SpaceStore stored = stored();
+      for (Want want : page.wants) {
+        long position = stored.position(want.id);
+        if (position != 0) {
+          listed.add(position);
+        }
+      }
+    }
+    return listed;
   }
 
   private void listAhead() {

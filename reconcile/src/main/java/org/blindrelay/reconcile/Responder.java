@@ -101,6 +101,9 @@ public final class Responder {
       }
       Cursor last = entries.isEmpty() ? from : entries.get(entries.size() - 1).after();
       listing.setEnd(Wire.place(listing.getMore() ? last : space.end()));
+      if (!known) {
+        listing.setRoot(Wire.bytes(space.tree().root()));
+      }
     } else if (known) {
       entries = space.log(place.getPosition(), budget.ids);
       listing.setMore(place.getPosition() + entries.size() < space.end().position());

@@ -10,10 +10,11 @@ import java.util.List;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.function.Consumer;
+import java.util.function.BiConsumer;
 import org.blindrelay.format.Hash;
 import org.blindrelay.reconcile.Fetcher.Want;
 import org.blindrelay.store.Cursor;
+import org.blindrelay.store.PositionSet;
 import org.blindrelay.store.SetTree;
 import org.blindrelay.store.SpaceStore;
 import org.blindrelay.store.TreePath;
@@ -34,19 +35,25 @@ final class TreeWalk {
   /** A reply is at most about 300 KB. */
   private static final int MAX_OPEN_REQUESTS = 8;
 
-  private final Intake intake;
-  private final Hash space;
+  private final SpaceStore stored;
+  private final long lengthAtStart;
   private final Source source;
   private final Cursor upTo;
-  private final Consumer<List<Want>> done;
+  private final BiConsumer<List<Want>, PositionSet> done;
   private final Deque<TreePath> differing = new ArrayDeque<>(List.of(TreePath.ROOT));
   private final SortedMap<Long, Want> missing = new TreeMap<>();
+  private final PositionSet onlyHere = new PositionSet();
+  private final PositionSet shared = new PositionSet();
   private int openRequests;
 
-  /** {@code done} gets the missing items in the source's order, which puts needs first. */
-  TreeWalk(Intake intake, Hash space, Source source, Cursor upTo, Consumer<List<Want>> done) {
-    this.intake = intake;
-    this.space = space;
+  /**
+   * {@code done} gets the missing items in the source's order, which puts needs first, and the
+   * positions here of those that both have.
+   */
+  TreeWalk(
+      SpaceStore stored, Source source, Cursor upTo, BiConsumer<List<Want>, PositionSet> done) {
+    this.stored = stored;
+    this.lengthAtStart = stored.end().position();
     this.source = source;
     this.upTo = upTo;
     this.done = done;
@@ -54,7 +61,8 @@ final class TreeWalk {
 
   void step() {
     if (differing.isEmpty() && openRequests == 0) {
-      done.accept(new ArrayList<>(missing.values()));
+      shared.addAll(PositionSet.upTo(lengthAtStart, onlyHere));
+      done.accept(new ArrayList<>(missing.values()), shared);
       return;
     }
     check(differing.size() + missing.size() <= MAX_DIFFERENCES, "the two stores differ too much");
@@ -65,7 +73,7 @@ final class TreeWalk {
 
   private void descend() {
     List<TreePath> paths = new ArrayList<>();
-    Descend.Builder request = Descend.newBuilder().setSpace(Wire.bytes(space));
+    Descend.Builder request = Descend.newBuilder().setSpace(Wire.bytes(stored.id()));
     while (!differing.isEmpty() && paths.size() < Responder.MAX_DESCENDED_PATHS) {
       TreePath path = differing.remove();
       paths.add(path);
@@ -79,11 +87,10 @@ final class TreeWalk {
 
   private void compare(List<TreePath> paths, List<TreeNodes.Node> nodes) {
     check(nodes.size() == paths.size(), "the reply is not the tree nodes asked for");
-    SpaceStore stored = intake.holdings().store().space(space);
     SetTree tree = stored.tree();
     for (int i = 0; i < paths.size(); i++) {
       if (nodes.get(i).getChildren().isEmpty()) {
-        compareLeaf(stored, tree.members(paths.get(i)), nodes.get(i));
+        compareLeaf(tree.members(paths.get(i)), nodes.get(i));
       } else {
         compareBranch(paths.get(i), tree, Wire.hashes(nodes.get(i).getChildren()));
       }
@@ -102,20 +109,23 @@ final class TreeWalk {
     }
   }
 
-  private void compareLeaf(SpaceStore stored, List<SetTree.Member> ours, TreeNodes.Node leaf) {
+  private void compareLeaf(List<SetTree.Member> ours, TreeNodes.Node leaf) {
     List<Hash> theirs = Wire.hashes(leaf.getIds());
     check(
         leaf.getPositionsCount() == theirs.size() && leaf.getWeightsCount() == theirs.size(),
         "a tree leaf is malformed");
     for (int i = 0; i < theirs.size(); i++) {
-      if (leaf.getPositions(i) <= upTo.position() && !stored.holds(theirs.get(i))) {
+      long here = stored.heldPosition(theirs.get(i));
+      if (here != 0) {
+        shared.add(here);
+      } else if (leaf.getPositions(i) <= upTo.position()) {
         missing.put(leaf.getPositions(i), Want.item(theirs.get(i), leaf.getWeights(i)));
       }
     }
     Set<Hash> held = new HashSet<>(theirs);
     for (SetTree.Member member : ours) {
       if (!held.contains(member.id())) {
-        intake.sourceLacks(space, member.id());
+        onlyHere.add(member.position());
       }
     }
   }

@@ -18,6 +18,8 @@ import org.blindrelay.format.PublicKey;
 import org.blindrelay.store.Batch;
 import org.blindrelay.store.Cursor;
 import org.blindrelay.store.MemoryEngine;
+import org.blindrelay.store.PositionSet;
+import org.blindrelay.store.SpaceStore;
 import org.blindrelay.store.Store;
 import org.blindrelay.wire.Frame;
 import org.blindrelay.wire.Objects;
@@ -30,7 +32,6 @@ class PullTest {
 
   private final Holdings reader = holdings();
   private final List<Hash> givenUp = new ArrayList<>();
-  private final List<Hash> sourceLacks = new ArrayList<>();
   private Holdings source = holdings();
   private UnaryOperator<Frame> tamper = frame -> frame;
   private int framesLeft = Integer.MAX_VALUE;
@@ -54,6 +55,13 @@ class PullTest {
 
   private long size() {
     return reader.store().space(SPACE).end().position();
+  }
+
+  private List<Hash> unlisted() {
+    SpaceStore stored = reader.store().space(SPACE);
+    return PositionSet.upTo(size(), stored.mark(OWNER).listed()).toList().stream()
+        .map(position -> stored.entry(position).id())
+        .toList();
   }
 
   private Pull.Outcome pull() {
@@ -108,8 +116,8 @@ class PullTest {
     }
 
     @Override
-    public void sourceLacks(Hash space, Hash item) {
-      sourceLacks.add(item);
+    public boolean notesListed() {
+      return true;
     }
   }
 
@@ -147,10 +155,24 @@ class PullTest {
     add(source, 1, 20_000);
     assertThat(pull()).isEqualTo(Pull.Outcome.COMPLETE);
     assertThat(size()).isEqualTo(20_002);
-    assertThat(sourceLacks).containsExactly(item(0).id());
+    assertThat(unlisted()).containsExactly(item(0).id());
     assertThat(bytes).isLessThan(6000);
     pull();
     assertThat(requests).as("the cursor is good again").isEqualTo(1);
+  }
+
+  @Test
+  void aLogThatIsLongerStillShowsWhatItsSourceLacks() {
+    add(reader, 0, 10);
+    add(source, 1, 30);
+    pull();
+    assertThat(unlisted()).containsExactly(item(0).id());
+    add(source, 30, 40);
+    pull();
+    assertThat(unlisted()).containsExactly(item(0).id());
+    add(source, 0, 1);
+    pull();
+    assertThat(unlisted()).isEmpty();
   }
 
   @Test

@@ -18,6 +18,8 @@ import org.blindrelay.reconcile.Vouching.Vote;
 import org.blindrelay.reconcile.Wire;
 import org.blindrelay.store.Batch;
 import org.blindrelay.store.Cursor;
+import org.blindrelay.store.PositionSet;
+import org.blindrelay.store.ReadMark;
 import org.blindrelay.store.SpaceStore;
 import org.blindrelay.store.Store;
 import org.blindrelay.wire.Feed;
@@ -215,7 +217,7 @@ final class Follower {
   /** While it waited its turn, the other peer may have supplied the space. */
   private void startUnlessHere(Grown space, Pull pull) {
     if (advance(store.space(space.id), space.end, space.tail)) {
-      pull.start(Wire.place(space.end), Listing.getDefaultInstance());
+      pull.start(new ReadMark(space.end, new PositionSet()), Listing.getDefaultInstance());
     } else {
       pull.start();
     }

@@ -36,6 +36,7 @@ final class MoveFaults {
     this.operator = operator;
     this.workload = workload;
     world.network.tap(this::moveUnderLease);
+    world.afterRollback = this::moveWhileATabletIsAway;
   }
 
   List<Runnable> all() {
@@ -213,6 +214,24 @@ final class MoveFaults {
         };
     dice.after(lease / dice.between(6, 12), world.ifStormy(move));
     return List.of(frame);
+  }
+
+  /** The tablet comes back to replicas of which it has no cursor, and to logs that have grown. */
+  private void moveWhileATabletIsAway() {
+    Tablet away = dice.pick(world.tablets);
+    world.note("replicas replaced after a rollback, behind a tablet's back", away);
+    world.network.add(
+        new Weather(
+            Weather.Effect.LOSE,
+            (from, to) -> away.equals(world.tabletOf(from)),
+            frame -> true,
+            1,
+            world.scenario.storm()));
+    for (int node : world.map.partitions().get(anyPartition()).replicas()) {
+      operator.add();
+      operator.drain(world.servers.get(node));
+    }
+    authority.hurry(world.scenario.storm());
   }
 
   /** A stayer loses its disk, and with it the second copy of what the other has missed. */

@@ -178,5 +178,7 @@ final class ServerFaults {
   void restoreAll() {
     world.note("whole cluster rolled back", "");
     world.servers.forEach(server -> server.replaceDisk(server.oldDisk(), outage()));
+    world.rolledBackAt = dice.now();
+    world.afterRollback.run();
   }
 }

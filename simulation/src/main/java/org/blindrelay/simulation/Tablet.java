@@ -116,6 +116,7 @@ final class Tablet {
     @Nullable Uplink subscription;
     boolean syncing;
     int acksBeforeLastRead;
+    long lastReadAt;
 
     Run() {
       double rate = hasBrokenClock ? world.scheduler.between(2, 30) / 10.0 : world.soundClockRate();

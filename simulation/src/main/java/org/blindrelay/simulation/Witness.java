@@ -13,6 +13,7 @@ import org.blindrelay.reconcile.Loop;
 import org.blindrelay.simulation.check.Edits;
 import org.blindrelay.simulation.check.Freshness;
 import org.blindrelay.simulation.check.Ledger;
+import org.blindrelay.simulation.machine.Disk;
 import org.blindrelay.simulation.machine.Violation;
 
 /** Records one connection's acks, and checks P4 at the very moment that a sync on it completes. */
@@ -62,8 +63,26 @@ final class Witness implements SyncListener {
   private ClusterSync.Moment completing() {
     world.note("sync completed", tablet);
     Set<Edits.Edit> due = world.scenario.host().keepsAcks() ? checkDisk() : Set.of();
+    if (world.scenario.host() == Scenario.Host.FORGETFUL && run.lastReadAt > world.rolledBackAt) {
+      checkNothingIsLost();
+    }
     run.act(unused -> Reader.readAll(run, due));
     return new ClusterSync.Moment(world.date, world.scheduler.now() * 1000);
+  }
+
+  /** After a rollback, a device that is up to date has put back all that was acked and it has. */
+  private void checkNothingIsLost() {
+    Disk disk = run.image.disk();
+    List<Ledger.Entry> held =
+        new ArrayList<>(world.ledger.acked().subList(0, run.acksBeforeLastRead));
+    held.removeIf(entry -> !disk.bodies().contains(entry.body()));
+    for (Ledger.Entry entry : Freshness.due(world.ledger, held, tablet.id, disk.everFsynced())) {
+      if (!(accessOnly && entry.item() instanceof Bundle)
+          && world.servers.stream().noneMatch(one -> one.disk().bodies().contains(entry.body()))) {
+        throw new Violation(
+            "loss unnoticed: " + tablet + " is up to date, but no server has " + entry.name());
+      }
+    }
   }
 
   /** Returns the edits that the device must now show. */

@@ -61,6 +61,12 @@ final class World {
   /** What the devices' calendars say. No duration is measured by it. */
   Instant date = Instant.EPOCH;
 
+  /** When every server last went back to a backup. */
+  long rolledBackAt = -1;
+
+  /** What else happens then. */
+  Runnable afterRollback = () -> {};
+
   /** Told of a breach of P4. Only the measurement of life without leases carries on after one. */
   Consumer<String> staleSync =
       breach -> {
@@ -138,6 +144,7 @@ final class World {
     Tablet reader = frame.hasRead() ? tabletOf(from.program()) : null;
     if (reader != null) {
       reader.run().acksBeforeLastRead = ledger.acked().size();
+      reader.run().lastReadAt = scheduler.now();
     }
     return List.of(frame);
   }

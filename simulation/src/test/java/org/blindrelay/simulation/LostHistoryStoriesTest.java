@@ -3,6 +3,9 @@ package org.blindrelay.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.blindrelay.simulation.machine.Scheduler.SECOND;
 
+import java.util.List;
+import org.blindrelay.client.SyncOptions;
+import org.blindrelay.client.SyncResult;
 import org.blindrelay.client.internal.Core;
 import org.blindrelay.format.Hash;
 import org.blindrelay.store.Cursor;
@@ -28,6 +31,42 @@ class LostHistoryStoriesTest {
 
     assertThat(quay.upToDate(quay.anna).losses()).hasSize(100);
     assertThat(quay.upToDate(quay.ben).changesReceived()).isGreaterThanOrEqualTo(101);
+  }
+
+  @Test
+  void anAccessOnlySyncPutsBackARemovalThatTheHostLost() {
+    Hash space = quay.found(quay.anna, quay.ben);
+    List.of(quay.admin, quay.ben).forEach(quay::upToDate);
+    quay.scheduler.sleep(3 * SECOND);
+    Runnable restore = quay.backUp();
+    Quay.core(quay.admin).remove(space, quay.ben.name);
+    quay.upToDate(quay.admin);
+    SyncOptions accessOnly = SyncOptions.defaults().withAccessOnly(true);
+    assertThat(quay.sync(quay.admin, accessOnly).problems()).isEmpty();
+    restore.run();
+
+    assertThat(quay.sync(quay.admin, accessOnly).losses()).isNotEmpty();
+    quay.upToDate(quay.ben);
+    assertThat(Quay.isMember(quay.ben, space)).isFalse();
+  }
+
+  /** Format 1 kept no record of what a cursor had passed. */
+  @Test
+  void bareCursorsCostOneComparisonAndNoUpload() {
+    Hash space = quay.found(quay.anna);
+    quay.edit(quay.admin, space, 200);
+    List.of(quay.admin, quay.anna).forEach(quay::upToDate);
+    quay.scheduler.sleep(3 * SECOND);
+    quay.upToDate(quay.anna);
+    Core anna = Quay.core(quay.anna);
+    SpaceStore stored = anna.holdings().store().space(space);
+    anna.run(
+        () -> anna.map().nodes().forEach(n -> stored.saveCursor(n.key(), stored.cursor(n.key()))));
+
+    SyncResult result = quay.upToDate(quay.anna);
+
+    assertThat(result.warnings()).isEmpty();
+    assertThat(result.bytesSent() + result.bytesReceived()).isLessThan(6000);
   }
 
   private static void rewindCursors(Core device, Hash space) {

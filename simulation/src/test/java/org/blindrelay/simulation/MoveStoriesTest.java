@@ -33,12 +33,18 @@ import org.junit.jupiter.api.Test;
 
 /** One partition on nodes 0, 1 and 2, moved step by step. Anna is at sea throughout. */
 class MoveStoriesTest {
-  private final Quay quay = new Quay(Scenario.Host.HONEST);
-  private final World world = quay.world;
+  private Quay quay;
+  private World world;
   private Hash space = Hash.ZERO;
 
   @BeforeEach
   void sail() {
+    sail(Scenario.Host.HONEST);
+  }
+
+  private void sail(Scenario.Host host) {
+    quay = new Quay(host);
+    world = quay.world;
     space = quay.found(quay.anna, quay.ben);
     quay.edit(quay.admin, space, 150);
     List.of(quay.admin, quay.anna, quay.ben).forEach(quay::upToDate);
@@ -211,6 +217,24 @@ class MoveStoriesTest {
 
     quay.upToDate(quay.anna);
     assertThat(Quay.core(quay.anna).map()).isEqualTo(founded);
+  }
+
+  @Test
+  void anEditLostInARollbackIsNoticedOnNewReplicasWhoseLogsHaveGrown() {
+    sail(Scenario.Host.FORGETFUL);
+    Hash small = quay.found(quay.anna, quay.ben);
+    List.of(quay.admin, quay.anna, quay.ben).forEach(quay::upToDate);
+    quay.scheduler.sleep(3 * SECOND);
+    Runnable restore = quay.backUp();
+    quay.edit(quay.anna, small, 1);
+    quay.upToDate(quay.anna);
+    restore.run();
+    List.of(0, 1, 2).forEach(this::replace);
+    quay.edit(quay.ben, small, 3);
+    quay.upToDate(quay.ben);
+
+    assertThat(quay.upToDate(quay.anna).losses()).hasSize(1);
+    assertThat(quay.upToDate(quay.ben).changesReceived()).isEqualTo(1);
   }
 
   @Test

@@ -86,9 +86,12 @@ final class Quay {
   }
 
   SyncResult sync(Tablet tablet) {
+    return sync(tablet, SyncOptions.defaults());
+  }
+
+  SyncResult sync(Tablet tablet, SyncOptions options) {
     List<SyncResult> results = new ArrayList<>();
-    Uplink.sync(
-        tablet.run(), SyncOptions.defaults().withTimeout(Duration.ofSeconds(20)), results::add);
+    Uplink.sync(tablet.run(), options.withTimeout(Duration.ofSeconds(20)), results::add);
     assertThat(scheduler.await(60 * SECOND, () -> !results.isEmpty())).isTrue();
     return results.get(0);
   }

@@ -180,8 +180,13 @@ public final class SpaceStore {
   }
 
   public boolean holds(Hash item) {
+    return heldPosition(item) != 0;
+  }
+
+  /** An item's position in the log, or 0 if it is not held. */
+  public long heldPosition(Hash item) {
     long row = idRow(item);
-    return row != 0 && (row & 1) == 0;
+    return (row & 1) == 0 ? row >> 1 : 0;
   }
 
   /** Whether an item is known, and only a cache. */
@@ -333,17 +338,30 @@ public final class SpaceStore {
   }
 
   /** How far another store's log has been read, or null if it never was. */
-  public @Nullable Cursor cursor(FixedBytes<?> source) {
+  public @Nullable ReadMark mark(FixedBytes<?> source) {
     byte[] row = number == 0 ? null : engine.get(INDEX, key(Row.CURSOR, source));
-    return row == null ? null : Cursor.decode(new Decoder(row));
+    return row == null ? null : ReadMark.decode(row);
   }
 
-  /** Records that everything before this place in another store's log has been added here. */
-  public void saveCursor(FixedBytes<?> source, Cursor cursor) {
+  public @Nullable Cursor cursor(FixedBytes<?> source) {
+    ReadMark mark = mark(source);
+    return mark == null ? null : mark.cursor();
+  }
+
+  /** Records that everything before a place in another store's log has been added here. */
+  public void saveMark(FixedBytes<?> source, ReadMark mark) {
     if (number != 0) {
-      byte[] value = cursor.encode(new Encoder()).toBytes();
-      engine.write(Batch.recomputable().put(INDEX, key(Row.CURSOR, source), value));
+      engine.write(Batch.recomputable().put(INDEX, key(Row.CURSOR, source), mark.encode()));
     }
+  }
+
+  /** The same, for a reader that does not care what the other store lacks. */
+  public void saveCursor(FixedBytes<?> source, Cursor cursor) {
+    saveMark(source, new ReadMark(cursor, new PositionSet()));
+  }
+
+  public void forgetMark(FixedBytes<?> source) {
+    engine.write(Batch.recomputable().delete(INDEX, key(Row.CURSOR, source)));
   }
 
   /** The Merkle tree over the ids of all known items, brought up to the end of the log. */

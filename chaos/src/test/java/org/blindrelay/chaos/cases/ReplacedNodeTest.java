@@ -52,4 +52,34 @@ class ReplacedNodeTest {
           .allMatch(partition -> partition.replicas().contains(3));
     }
   }
+
+  @Test
+  void anEditThatARestoreLostGoesUpAgainThoughNoReplicaIsKnown(@TempDir Path dir) {
+    try (Harbour harbour = new Harbour(dir);
+        Vessel vessel = harbour.newVessel();
+        Operator operator = new Operator(dir.resolve("cluster"))) {
+      Device ashore = vessel.board("ashore");
+      Device atSea = vessel.board("at-sea");
+      Harbour.NODES.forEach(vessel.cluster::backup);
+      vessel.cluster.up();
+      vessel.countOne(atSea);
+      sync(atSea);
+      Harbour.NODES.forEach(vessel.cluster::restore);
+      vessel.cluster.up();
+      Administration administration = new Administration(operator, line -> {}, Harbour.PATIENCE);
+      administration.add(vessel.cluster.spareHosts(3), Harbour.NODES);
+      vessel.cluster.refresh();
+      List.of(3, 4, 5).forEach(vessel.cluster::start);
+      administration.awaitEmpty(Harbour.NODES);
+      for (int edit = 0; edit < 2; edit++) {
+        vessel.countOne(ashore);
+        sync(ashore);
+      }
+
+      assertThat(sync(atSea).losses()).hasSize(1);
+
+      sync(ashore);
+      assertThat(vessel.count(ashore)).isEqualTo(3);
+    }
+  }
 }

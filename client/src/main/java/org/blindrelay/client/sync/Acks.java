@@ -35,9 +35,6 @@ final class Acks {
   /** Spaces whose replicas will not take what is left, and why. */
   final Map<Hash, String> refused = new LinkedHashMap<>();
 
-  /** Spaces in which a quorum has lacked an item that the cluster once had. */
-  final Set<Hash> spacesWithLosses = new HashSet<>();
-
   private final SyncHost host;
   private final Tally tally;
   private final SyncListener listener;
@@ -175,7 +172,6 @@ final class Acks {
 
   /** Two voting replicas lack an item that the cluster once had. Returns its new entry. */
   Entry lost(Entry entry) {
-    spacesWithLosses.add(entry.space());
     Map<Integer, Receipt> receipts = Receipts.of(engine(), entry.id());
     if (!receipts.isEmpty()) {
       losses.add(new Loss(entry.space(), entry.id(), receipts));

@@ -20,7 +20,6 @@ final class ClusterIntake extends DeviceIntake {
 
   private record Failure(Hash space, String cause) {}
 
-  final Audits audits;
   private final Tally tally;
   private final Shelf shelf;
   private final Forecheck forecheck;
@@ -32,7 +31,6 @@ final class ClusterIntake extends DeviceIntake {
   ClusterIntake(Round round, Findings findings, boolean linkHasDropped) {
     super(round.host);
     this.forecheck = round.forecheck;
-    this.audits = findings.audits;
     this.tally = findings.tally;
     this.shelf = findings.shelf;
     this.linkHasDropped = linkHasDropped;
@@ -125,10 +123,7 @@ final class ClusterIntake extends DeviceIntake {
   }
 
   @Override
-  public void sourceLacks(Hash space, Hash item) {
-    host.outbox().doubt(space, item);
-    if (!host.outbox().contains(space, item)) {
-      audits.foundStrayCache(space, item);
-    }
+  public boolean notesListed() {
+    return true;
   }
 }

@@ -11,7 +11,6 @@ import org.blindrelay.store.Store;
 final class Findings {
   final Tally tally;
   final Acks acks;
-  final Audits audits;
   final Pushes pushes;
 
   /** The spaces that turned the device away in the last round. */
@@ -26,7 +25,6 @@ final class Findings {
     this.host = host;
     this.tally = new Tally(host.holdings().store().engine(), listener);
     this.acks = new Acks(host, tally, listener);
-    this.audits = new Audits(host.holdings().store().engine());
     this.pushes = pushes;
   }
 

@@ -1,7 +1,6 @@
 package org.blindrelay.client.sync;
 
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -56,7 +55,6 @@ final class Pass implements Download.Events {
   private final Upload upload;
   private final ReadAhead readAhead;
   private final int leaseMillis;
-  private final boolean readsAll;
   private long sentAt;
   private long fetchedBytes;
   private boolean leased;
@@ -70,7 +68,6 @@ final class Pass implements Download.Events {
     this.findings = findings;
     this.acks = findings.acks;
     this.events = events;
-    this.readsAll = topic == null;
     this.spaces = followed();
     this.damage = findings.damageIn(spaces);
     this.intake = new ClusterIntake(round, findings, rounds.linkHasDropped());
@@ -137,6 +134,10 @@ final class Pass implements Download.Events {
 
   private void decide() {
     host.afterDownload();
+    boolean accounted = true;
+    for (SpaceDownload each : download.spaces()) {
+      accounted &= acks.refused.containsKey(each.space()) || each.accountForAll();
+    }
     findings.closedSpaces.clear();
     download.spaces().stream()
         .filter(SpaceDownload::isTurnedAway)
@@ -144,7 +145,7 @@ final class Pass implements Download.Events {
     boolean settled =
         upload.allAcked() && spaces.containsAll(followed()) && acks.pending(false).isEmpty();
     boolean complete = download.spaces().stream().allMatch(SpaceDownload::isComplete);
-    if (settled && complete && leaseMillis > 0 && needsAudit()) {
+    if (settled && complete && leaseMillis > 0 && !accounted) {
       acks.doubtConfirmed();
       events.unfinished(round);
     } else if (leased && settled && complete && findings.damageIn(spaces).isEmpty()) {
@@ -152,10 +153,6 @@ final class Pass implements Download.Events {
       tryToComplete();
     } else {
       release();
-      if (readsAll && !upload.allAcked()) {
-        // Refusals alone would lead back through a lost history by one bundle a round.
-        acks.spacesWithLosses.forEach(intake.audits::demand);
-      }
       round.tally.makeDurable();
       List<String> problems = settled ? lastingDamage() : List.of();
       if (problems.isEmpty()) {
@@ -164,18 +161,6 @@ final class Pass implements Download.Events {
         events.failed(problems);
       }
     }
-  }
-
-  private boolean needsAudit() {
-    Map<Hash, Long> unsent = new HashMap<>();
-    acks.pending(true).forEach(cache -> unsent.merge(cache.space(), 1L, Long::sum));
-    boolean any = false;
-    for (SpaceDownload each : download.spaces()) {
-      any |=
-          !acks.refused.containsKey(each.space())
-              && each.needsAudit(unsent.getOrDefault(each.space(), 0L));
-    }
-    return any;
   }
 
   private void tryToComplete() {

@@ -1,16 +1,22 @@
 package org.blindrelay.client.sync;
 
+import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.toList;
+
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.Notice;
 import org.blindrelay.format.Part;
@@ -21,11 +27,13 @@ import org.blindrelay.reconcile.Quorums;
 import org.blindrelay.reconcile.Source;
 import org.blindrelay.reconcile.Vouching.Vote;
 import org.blindrelay.reconcile.Wire;
+import org.blindrelay.store.PositionSet;
+import org.blindrelay.store.ReadMark;
 import org.blindrelay.store.SpaceStore;
+import org.blindrelay.store.Store;
 import org.blindrelay.wire.Ask;
 import org.blindrelay.wire.Frame;
 import org.blindrelay.wire.Listing;
-import org.blindrelay.wire.Place;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -57,6 +65,8 @@ final class SpaceDownload {
   private final Quorums quorums;
   private final List<Integer> replicas;
   private final List<Pull.Target> targets = new ArrayList<>();
+  private final List<@Nullable ReadMark> marks = new ArrayList<>();
+  private final @Nullable Topic topic;
   private final Ask ask;
   private final long lengthWhenAsked;
   private final List<Heard> heard = new ArrayList<>();
@@ -64,10 +74,12 @@ final class SpaceDownload {
   private final Set<String> refusals = new LinkedHashSet<>();
   private final Deque<Heard> toPull = new ArrayDeque<>();
   private final List<Outcome> outcomes = new ArrayList<>();
+
+  /** By slot, the ends of the logs that were read. */
+  private final Map<Integer, ReadMark> reached = new LinkedHashMap<>();
+
   private List<Heard> chosen = List.of();
   private @Nullable Pull pull;
-  private long quorumLength;
-  private long shortestLength = Long.MAX_VALUE;
   private int pullSlot = -1;
   private boolean decided;
   private boolean waitedForGateway;
@@ -86,6 +98,7 @@ final class SpaceDownload {
     this.round = round;
     this.intake = intake;
     this.space = space;
+    this.topic = topic;
     this.quorums = round.quorums(space);
     this.replicas = quorums.members();
     for (int slot = 0; slot < replicas.size(); slot++) {
@@ -93,9 +106,9 @@ final class SpaceDownload {
     }
     Ask.Builder builder = targets.get(0).ask().setEpoch(quorums.epoch());
     for (Pull.Target target : targets) {
-      boolean compareTrees = intake.audits.isDue(space);
-      builder.addPlaces(
-          compareTrees ? Place.getDefaultInstance() : target.place(intake.holdings().store()));
+      ReadMark mark = target.mark(intake.holdings().store());
+      marks.add(mark);
+      builder.addPlaces(Pull.place(mark));
     }
     this.lengthWhenAsked = length();
     held.forEach(id -> builder.addHeld(id.longAt(0)));
@@ -142,7 +155,7 @@ final class SpaceDownload {
     long end = length();
     for (int slot = 0; slot < replicas.size(); slot++) {
       if (isAwaited(slot)
-          && ask.getTopic().isEmpty()
+          && topic == null
           && ask.getPlaces(slot).getPosition() + STALE_CURSOR_ENTRIES < end) {
         return true;
       }
@@ -151,23 +164,65 @@ final class SpaceDownload {
   }
 
   /**
-   * Once it is complete, whether the logs' lengths call for a comparison of trees.
-   *
-   * @param unsent how many of the device's items the cluster is not expected to have
+   * Returns whether each item that the device had when it asked has been listed by a replica of the
+   * quorum. Any other goes back to the outbox, where only receipts can clear it.
    */
-  boolean needsAudit(long unsent) {
-    return ask.getTopic().isEmpty()
-        && !isTurnedAway()
-        && intake.audits.review(
-            space, lengthWhenAsked - unsent - quorumLength, length() < quorumLength);
+  boolean accountForAll() {
+    if (!quorumEnded(Outcome.COMPLETE)) {
+      return true;
+    }
+    Store store = intake.holdings().store();
+    PositionSet listed = new PositionSet();
+    reached.values().forEach(mark -> listed.addAll(mark.listed()));
+    List<Integer> unsound = new ArrayList<>(reached.keySet());
+    unsound.removeIf(slot -> isSound(slot, requireNonNull(reached.get(slot))));
+    unsound.forEach(slot -> targets.get(slot).forgetMark(store));
+    if (!unsound.isEmpty()) {
+      return false;
+    }
+    List<Hash> unlisted = unlisted(listed, lengthWhenAsked).collect(toList());
+    unlisted.forEach(id -> round.host.outbox().doubt(space, id));
+    return unlisted.isEmpty();
   }
 
   /**
-   * Once it is complete, whether both replicas have all that the device has. It holds all that they
-   * listed, so equal lengths mean equal sets.
+   * Whether a mark has an item for each entry that it has passed. One that a gateway cheated while
+   * trees were compared has not, and neither has a bare cursor. Trees may also show items that came
+   * later, which the next round's listing passes. A topic's mark has at least the founding record.
    */
+  private boolean isSound(int slot, ReadMark mark) {
+    long listed = mark.listed().size();
+    long passed = mark.cursor().position();
+    if (topic != null) {
+      return listed > 0 || passed == 0;
+    }
+    return listed == passed || (listed > passed && !isFollowed(slot));
+  }
+
+  private boolean isFollowed(int slot) {
+    return chosen.stream()
+        .anyMatch(one -> one.slot == slot && one.listing.getStatus() == Listing.Status.FOLLOWS);
+  }
+
+  /** Once it is complete, whether each replica of the quorum has all that the device has. */
   boolean isAllOnTwoReplicas() {
-    return ask.getTopic().isEmpty() && !isTurnedAway() && shortestLength == length();
+    return topic == null
+        && !isTurnedAway()
+        && reached.values().stream()
+            .allMatch(mark -> !unlisted(mark.listed(), length()).findAny().isPresent());
+  }
+
+  /** Caches are left out, since nothing depends on them and no device uploads another's. */
+  private Stream<Hash> unlisted(PositionSet listed, long upTo) {
+    SpaceStore stored = intake.holdings().store().space(space);
+    List<Long> positions =
+        topic == null
+            ? PositionSet.upTo(upTo, listed).toList()
+            : stored.positions(topic, 0, Integer.MAX_VALUE);
+    return positions.stream()
+        .filter(position -> position <= upTo && !listed.contains(position))
+        .map(position -> stored.entry(position).id())
+        .filter(id -> !stored.isCache(id));
   }
 
   private long length() {
@@ -274,7 +329,7 @@ final class SpaceDownload {
   void pullNext() {
     Heard next = toPull.poll();
     if (next != null) {
-      newPull(next.slot, next.listing).start(ask.getPlaces(next.slot), next.listing);
+      newPull(next.slot, next.listing).start(marks.get(next.slot), next.listing);
       return;
     }
     if (hasQuorum && outcomes.contains(Outcome.INCOMPLETE) && !triedThird) {
@@ -313,8 +368,7 @@ final class SpaceDownload {
 
   private void pulled(Pull ended) {
     Outcome outcome = ended.outcome();
-    quorumLength = Math.max(quorumLength, ended.sourceLength());
-    shortestLength = Math.min(shortestLength, ended.sourceLength());
+    reached.put(pullSlot, ended.reached());
     outcomes.add(outcome == null ? Outcome.FAILED : outcome);
     if (outcome == Outcome.FAILED) {
       String from = round.host.describe(space) + " from node " + replicas.get(pullSlot);
@@ -333,7 +387,7 @@ final class SpaceDownload {
         && stored.end().position() > 0
         && weigh(answer.listing, id -> !stored.holds(id)) == 0) {
       new Pull(intake, targets.get(answer.slot), (request, replies) -> {}, unused -> {})
-          .start(ask.getPlaces(answer.slot), answer.listing);
+          .start(marks.get(answer.slot), answer.listing);
     }
   }
 

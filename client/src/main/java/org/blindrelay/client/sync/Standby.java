@@ -157,7 +157,7 @@ final class Standby {
     Ask.Builder ask = Ask.newBuilder().setSpace(Wire.bytes(space)).setEpoch(quorums.epoch());
     for (int slot = 0; slot < quorums.members().size(); slot++) {
       Pull.Target target = new Pull.Target(space, quorums.node(slot).key(), null);
-      ask.addPlaces(target.place(host.holdings().store()));
+      ask.addPlaces(Pull.place(target.mark(host.holdings().store())));
     }
     return ask.build();
   }
