@@ -53,14 +53,45 @@ public final class Rights {
   /** The device's role, or null if it is no member. */
   public @Nullable Role role(PublicKey device) {
     Role best = null;
-    for (AccessRecord record : liveGrants(device)) {
-      Role role = record.grants().get(record.indexOf(device)).role();
+    for (AccessRecord record : currentGrants(device)) {
+      Role role = roleIn(record, device);
       best = best == null || role.includes(best) ? role : best;
     }
     return best;
   }
 
-  /** The records that give the device a role now, in order of arrival. */
+  /** The live grants that no later one has lowered, in order of arrival. */
+  public List<AccessRecord> currentGrants(PublicKey device) {
+    List<AccessRecord> live = liveGrants(device);
+    List<AccessRecord> current = new ArrayList<>(live);
+    current.removeIf(grant -> live.stream().anyMatch(other -> lowers(other, grant, device)));
+    return current;
+  }
+
+  /**
+   * The grants that have lowered the device's role while a higher one is still live. Until a
+   * removal ends that one, what the device did under it stays in effect.
+   */
+  public List<AccessRecord> openDemotions(PublicKey device) {
+    List<AccessRecord> live = liveGrants(device);
+    List<AccessRecord> open = currentGrants(device);
+    Role role = role(device);
+    open.removeIf(
+        grant ->
+            roleIn(grant, device) != role
+                || live.stream().noneMatch(other -> lowers(grant, other, device)));
+    return open;
+  }
+
+  private boolean lowers(AccessRecord later, AccessRecord earlier, PublicKey device) {
+    return !later.gives(device, roleIn(earlier, device)) && graph.follows(later.id(), earlier.id());
+  }
+
+  private static Role roleIn(AccessRecord grant, PublicKey device) {
+    return grant.grants().get(grant.indexOf(device)).role();
+  }
+
+  /** The device's grants that stand and that no removal ends, in order of arrival. */
   public List<AccessRecord> liveGrants(PublicKey device) {
     List<AccessRecord> live = new ArrayList<>(allGrants(device));
     live.removeIf(record -> !isLive(device, record.id()));

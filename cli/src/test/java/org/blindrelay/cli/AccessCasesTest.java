@@ -110,20 +110,17 @@ class AccessCasesTest {
     mate.space("at-sea").document("report").put("{\"leaver\":1,\"mate\":2}");
     leaver.space("at-sea").document("unsent").put("{\"kept\":true}");
     sync(mate, admin);
-    leaver.sync(SYNC);
+    sync(leaver);
     assertThat(List.of(report(mate, space), report(admin, space))).containsOnly("{\"mate\":2}");
     assertThat(leaver.status().notices()).anyMatch(notice -> notice.contains("was removed"));
     assertThat(leaver.status().heldChanges()).isEqualTo(2);
-    assertThat(leaver.status().unackedChanges()).isPositive();
+    assertThat(leaver.status().unackedChanges()).isZero();
 
     space.admit(space.held().stream().map(HeldEdits::bundle).toList());
     sync(admin, mate);
     assertThat(report(mate, space)).isEqualTo("{\"leaver\":1,\"mate\":2}");
-    leaver.sync(SYNC);
+    sync(leaver);
     assertThat(leaver.space("at-sea").document("report").exists()).isFalse();
-
-    space.add("leaver", Role.READER);
-    sync(admin, leaver, admin);
     assertThat(space.inspect(space.held().get(0).bundle()))
         .singleElement()
         .asString()

@@ -7,7 +7,8 @@ import java.util.List;
  *
  * @param unackedChanges edits held here, this device's or a shipmate's, that are not yet saved
  * @param unackedItems bundles and access records that wait for an ack
- * @param heldChanges edits without effect that this device wrote or could admit
+ * @param heldChanges edits without effect: all in this device's spaces, and its own in those it
+ *     left
  * @param notices what the user should know of removals, held edits and missing keys
  */
 public record DeviceStatus(

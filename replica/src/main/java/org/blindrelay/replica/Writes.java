@@ -112,7 +112,7 @@ final class Writes {
   private void answerOffers() {
     if (put.getOfferedItems().isEmpty() && put.getOfferedParts().isEmpty()) {
       return;
-    } else if (!isMember() && holdings.access(space.id()).removalEvidence(uploader).isEmpty()) {
+    } else if (!isOrWasMember()) {
       stored.setWithheld(true);
       return;
     }
@@ -165,7 +165,7 @@ final class Writes {
 
   private void takePart(Part part) {
     if (!space.holdsPart(part.id())) {
-      requireMember();
+      require(isOrWasMember());
       makeRoom(part.encoded());
       space.addPart(part);
     }
@@ -181,7 +181,7 @@ final class Writes {
     // Access records and notices are how one becomes a member, so any enrolled device may bring
     // them.
     if (!item.topics().equals(List.of(Topic.ACCESS))) {
-      requireMember();
+      require(item.isCache() ? isMember() : isOrWasMember());
     }
     holdings.verifier().checkSignature(item);
     List<Hash> needs = holdings.missingNeeds(item);
@@ -203,8 +203,13 @@ final class Writes {
     return holdings.access(space.id()).isMember(uploader);
   }
 
-  private void requireMember() {
-    if (!isMember()) {
+  /** A former member still hands in its unsent work. Devices decide whether that has effect. */
+  private boolean isOrWasMember() {
+    return !holdings.access(space.id()).rights().allGrants(uploader).isEmpty();
+  }
+
+  private void require(boolean member) {
+    if (!member) {
       replica.pullNow(space.id());
       throw new Refused(Refusal.Reason.NOT_A_MEMBER, "this device is not a member of the space");
     }

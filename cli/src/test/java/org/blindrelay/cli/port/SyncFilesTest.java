@@ -317,15 +317,16 @@ class SyncFilesTest extends WithPort {
   }
 
   @Test
-  void aRemovedDevicesFileIsRefusedAndItsWorkStaysUnsaved() {
+  void aRemovedDevicesFileIsTakenAndItsWorkIsHeld() {
     Device removed = port.writer("gone");
     removed.space("gone").document("log").put("{\"n\": 1}");
     port.admin.space("gone").remove(removed.name());
     sync(port.admin);
     Path receipts = next();
-    assertThat(deliver(written(removed), receipts).problems())
-        .anyMatch(problem -> problem.contains("not a member"));
-    assertThat(removed.files().read(receipts).changes()).isZero();
-    assertThat(removed.status().unackedChanges()).isEqualTo(1);
+    assertThat(deliver(written(removed), receipts).problems()).isEmpty();
+    assertThat(removed.files().read(receipts).changes()).isOne();
+    sync(port.admin);
+    assertThat(port.admin.space("gone").held()).hasSize(1);
+    assertThat(port.admin.space("gone").documents()).isEmpty();
   }
 }

@@ -301,6 +301,11 @@ public final class Core implements SyncHost {
   }
 
   @Override
+  public boolean caughtUp(Hash space) {
+    return with(parts -> parts.membership(space).closeDemotions());
+  }
+
+  @Override
   public List<String> missingKeys(Hash space) {
     return with(parts -> parts.standing().missingKeys(space));
   }

@@ -32,6 +32,9 @@ import org.blindrelay.store.SpaceStore;
  * <p>A bundle has effect if an administrator admitted it, or if its grant stands and every removal
  * that ends the grant keeps it. A removal keeps its named heads and their earlier bundles, which
  * are traced once and then remembered.
+ *
+ * <p>While none of the bundles that a removal names is here, the store is merely behind: those that
+ * it has come before them, and the removal holds none.
  */
 final class Holds {
   private static final int MAX_CACHED_SPACES = 256;
@@ -41,10 +44,16 @@ final class Holds {
    * What follows from one state of a space's records.
    *
    * @param awaits whether a kept bundle is missing or damaged, so that any arrival may matter
+   * @param ahead the removals that name only bundles that have yet to arrive
    */
   @SuppressWarnings("ArrayRecordComponent") // Never compared.
   private record View(
-      Object stamp, boolean awaits, byte[] version, byte[] settled, Set<Hash> admitted) {}
+      Object stamp,
+      boolean awaits,
+      byte[] version,
+      byte[] settled,
+      Set<Hash> admitted,
+      Set<Hash> ahead) {}
 
   private final Holdings holdings;
   private final Engine engine;
@@ -67,7 +76,13 @@ final class Holds {
     }
     return !rights.stands(context.grant())
         || rights.endings(context.author(), context.grant()).stream()
-            .anyMatch(removal -> !keeps(context.space(), removal.id(), bundle));
+            .anyMatch(removal -> holds(access, removal.id(), bundle));
+  }
+
+  private boolean holds(SpaceAccess access, Hash removal, Hash bundle) {
+    return view(access).ahead.contains(removal)
+        ? !holdings.store().space(access.space()).knows(bundle)
+        : !keeps(access.space(), removal, bundle);
   }
 
   byte[] version(Hash space) {
@@ -135,6 +150,7 @@ final class Holds {
     Set<Hash> inEffect = new TreeSet<>();
     Set<Hash> awaited = new TreeSet<>();
     Set<Hash> admitted = new HashSet<>();
+    Set<Hash> ahead = new HashSet<>();
     for (AccessRecord record : access.records()) {
       if (record.action() instanceof Action.Remove remove && rights.takesEffect(record.id())) {
         inEffect.add(record.id());
@@ -142,6 +158,10 @@ final class Holds {
           if (!trace(store, record.id(), head)) {
             awaited.add(head);
           }
+        }
+        if (!remove.kept().isEmpty() && remove.kept().stream().noneMatch(store::knows)) {
+          ahead.add(record.id());
+          awaited.add(record.id());
         }
       } else if (record.action() instanceof Action.Admit admit && rights.stands(record.id())) {
         inEffect.add(record.id());
@@ -156,7 +176,8 @@ final class Holds {
         !awaited.isEmpty(),
         digest(inEffect, awaited),
         digest(inEffect, Set.of()),
-        admitted);
+        admitted,
+        ahead);
   }
 
   private static byte[] digest(Set<Hash> inEffect, Set<Hash> awaited) {

@@ -6,7 +6,6 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashSet;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -33,7 +32,6 @@ import org.blindrelay.store.Batch;
  * Grants, removals and admissions in one space. Each is checked in full before anything is written.
  */
 public final class Membership {
-  private static final int MAX_KEPT_HEADS = 128;
   private static final int MAX_LISTED_IDS = 4096;
 
   private final Workspace workspace;
@@ -68,15 +66,11 @@ public final class Membership {
     grant(grantees);
   }
 
-  /** A lower role is a removal and a new grant, since a demoted device could backdate too. */
+  /** A lower role holds nothing until {@link #closeDemotions}. */
   void grant(List<Grantee> wanted) {
     SpaceAccess access = access();
     List<Grantee> grantees = Grantee.sorted(wanted);
     grantees.removeIf(each -> access.rights().role(each.keys().id()) == each.role());
-    if (grantees.isEmpty()) {
-      return;
-    }
-    List<Hash> epochs = workspace.recorder.epochsToHandOn(access);
     List<PublicKey> demoted = new ArrayList<>();
     for (Grantee grantee : grantees) {
       Role now = access.rights().role(grantee.keys().id());
@@ -84,16 +78,47 @@ public final class Membership {
         demoted.add(grantee.keys().id());
       }
     }
-    recordRemovals(demoted, (device, kept) -> new Action.Remove(device, kept, List.of(), false));
+    requireRemovable(demoted);
+    recordGrants(grantees);
+  }
+
+  /**
+   * Ends the higher grants of demoted devices, which could else go on citing them. Call it only
+   * when the whole space has been read from the cluster since this device's records were saved.
+   * Returns whether there were any.
+   */
+  boolean closeDemotions() {
+    SpaceState state = workspace.spaces.current(space);
+    if (state == null
+        || !state.closesDemotions()
+        || workspace.coverage.isBehind(space)
+        || workspace.holdings.isAccessDamaged(space)
+        || !new KeyGaps(workspace, access()).needed().isEmpty()) {
+      return false;
+    }
+    List<Grantee> demoted = Grantee.sorted(Demotions.dueHere(workspace, access()));
+    if (demoted.isEmpty()) {
+      return false;
+    }
+    List<PublicKey> devices = new ArrayList<>();
+    demoted.forEach(each -> devices.add(each.keys().id()));
+    recordRemovals(devices, (device, kept) -> new Action.Remove(device, kept, List.of(), false));
+    recordGrants(demoted);
+    workspace.recorder.rotate(space);
+    return true;
+  }
+
+  private void recordGrants(List<Grantee> grantees) {
+    if (grantees.isEmpty()) {
+      return;
+    }
+    List<Hash> epochs = workspace.recorder.epochsToHandOn(access());
     List<ContentKey> keys = workspace.keys.keys(space, epochs);
     for (List<Grantee> some : Chunks.of(grantees, Action.MAX_GRANTS)) {
       byte[] names = Grantee.sealNames(some, keys.get(0), workspace.random);
       Wraps wraps = workspace.recorder.wrap(space, keys, Grantee.devices(some));
       Action add = new Action.Add(epochs, Grantee.grants(some), names);
       workspace.recorder.record(space, add, wraps, new Batch());
-    }
-    if (!demoted.isEmpty()) {
-      workspace.recorder.rotate(space);
     }
   }
 
@@ -161,6 +186,16 @@ public final class Membership {
 
   private void recordRemovals(
       Collection<PublicKey> devices, BiFunction<PublicKey, List<Hash>, Action> removal) {
+    requireRemovable(devices);
+    new KeptBundles(workspace, space)
+        .of(devices)
+        .forEach(
+            (device, kept) ->
+                workspace.recorder.record(
+                    space, removal.apply(device, kept), Wrapping.NONE, new Batch()));
+  }
+
+  private void requireRemovable(Collection<PublicKey> devices) {
     for (PublicKey device : devices) {
       if (isRecoveryKey(device) || device.equals(workspace.identity.id())) {
         throw new BlindrelayException(
@@ -169,43 +204,11 @@ public final class Membership {
                 : "A device cannot remove or demote itself. Ask another administrator.");
       }
     }
-    keptHeads(devices)
-        .forEach(
-            (device, heads) -> {
-              List<Hash> kept = lastOf(new ArrayList<>(heads), MAX_KEPT_HEADS);
-              workspace.recorder.record(
-                  space, removal.apply(device, kept), Wrapping.NONE, new Batch());
-            });
-  }
-
-  /** For each device, the heads of its bundles that are in effect here and can be read. */
-  private Map<PublicKey, Set<Hash>> keptHeads(Collection<PublicKey> devices) {
-    Map<PublicKey, Set<Hash>> heads = new TreeMap<>();
-    devices.forEach(device -> heads.put(device, new LinkedHashSet<>()));
-    if (!devices.isEmpty()) {
-      if (workspace.coverage.isBehind(space)) {
-        throw new BlindrelayException(
-            "That space was unfollowed, and a removal would hold every edit that this device lacks."
-                + " Follow it and sync first.");
-      }
-      Set<Hash> unreadable = new KeyGaps(workspace, access()).waitingBundles();
-      StoredBundles.forEach(
-          workspace.holdings.store().space(space),
-          0,
-          (id, header) -> {
-            Set<Hash> own = heads.get(header.context().author());
-            if (own == null || workspace.keyring.isHeld(id, header)) {
-              return;
-            }
-            if (unreadable.contains(id) || unreadable.contains(header.previous())) {
-              unreadable.add(id);
-            } else {
-              own.remove(header.previous());
-              own.add(id);
-            }
-          });
+    if (!devices.isEmpty() && workspace.coverage.isBehind(space)) {
+      throw new BlindrelayException(
+          "That space was unfollowed, and a removal would hold every edit that this device lacks."
+              + " Follow it and sync first.");
     }
-    return heads;
   }
 
   /** The device's records that an earlier removal undercuts. Seeing them is not accepting them. */

@@ -44,7 +44,7 @@ final class Recorder {
 
   /** A record that gives the device at least that role now, or null. */
   static @Nullable Hash grantOf(SpaceAccess access, PublicKey device, Role role) {
-    for (AccessRecord grant : access.rights().liveGrants(device)) {
+    for (AccessRecord grant : access.rights().currentGrants(device)) {
       if (grant.gives(device, role)) {
         return grant.id();
       }

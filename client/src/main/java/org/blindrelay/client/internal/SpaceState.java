@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param examined the length of the space's log at that time
  * @param name unique on this device; empty until the space's first key arrives
  * @param role null if this device is no member
+ * @param closesDemotions whether any {@link Demotions} are due here
  */
 public record SpaceState(
     Hash id,
@@ -20,7 +21,8 @@ public record SpaceState(
     String name,
     @Nullable Role role,
     boolean lacksKeys,
-    boolean hasRemovals) {
+    boolean hasRemovals,
+    boolean closesDemotions) {
 
   static SpaceState decode(byte[] row) {
     Decoder in = new Decoder(row);
@@ -29,7 +31,13 @@ public record SpaceState(
     String name = in.string();
     String role = in.string();
     return new SpaceState(
-        id, examined, name, role.isEmpty() ? null : Role.parse(role), in.u8() == 1, in.u8() == 1);
+        id,
+        examined,
+        name,
+        role.isEmpty() ? null : Role.parse(role),
+        in.u8() == 1,
+        in.u8() == 1,
+        in.remaining() > 0 && in.u8() == 1);
   }
 
   byte[] encode() {
@@ -40,12 +48,13 @@ public record SpaceState(
         .string(role == null ? "" : role.toString())
         .u8(lacksKeys ? 1 : 0)
         .u8(hasRemovals ? 1 : 0)
+        .u8(closesDemotions ? 1 : 0)
         .toBytes();
   }
 
   /** The same, for a log that is about to be written anew. */
   SpaceState unexamined() {
-    return new SpaceState(id, 0, name, role, lacksKeys, hasRemovals);
+    return new SpaceState(id, 0, name, role, lacksKeys, hasRemovals, closesDemotions);
   }
 
   /** The name, or the start of the id while that is unknown. */

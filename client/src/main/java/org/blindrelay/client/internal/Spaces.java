@@ -189,7 +189,8 @@ public final class Spaces {
             name,
             role,
             role != null && !new KeyGaps(workspace, access).epochs().isEmpty(),
-            !access.rights().removals().isEmpty());
+            !access.rights().removals().isEmpty(),
+            role == Role.ADMIN && !Demotions.dueHere(workspace, access).isEmpty());
     engine.write(batch.put(PRIVATE, Rows.SPACE.key(space), state.encode()));
     return state;
   }

@@ -111,9 +111,24 @@ public final class Standing {
               + space.label()
               + ". It keeps what it has, unsent work included, until 'space erase'.");
     }
-    if (!administers && !lostAGrant) {
-      return 0;
+    if (administers || lostAGrant) {
+      reportDisputes(space, rights, notices);
     }
+    long held = 0;
+    for (HeldEdits edits : workspace.membership(space.id()).held()) {
+      held += space.role() != null || edits.authorId().equals(self) ? edits.changes() : 0;
+    }
+    if (held > 0) {
+      notices.add(
+          space.label()
+              + " has held changes ("
+              + held
+              + "), which have no effect until an administrator admits them. See 'space held'.");
+    }
+    return held;
+  }
+
+  private void reportDisputes(SpaceState space, Rights rights, List<String> notices) {
     Set<String> disputants = new TreeSet<>();
     for (AccessRecord removal : rights.removals()) {
       if (rights.isInCycle(removal.id())) {
@@ -129,17 +144,5 @@ public final class Standing {
               + " removed each other, and all are out. Another administrator or the recovery key"
               + " settles it by removing the one at fault again.");
     }
-    long held = 0;
-    for (HeldEdits edits : workspace.membership(space.id()).held()) {
-      held += administers || edits.authorId().equals(self) ? edits.changes() : 0;
-    }
-    if (held > 0) {
-      notices.add(
-          space.label()
-              + " has held changes ("
-              + held
-              + "), which have no effect until an administrator admits them. See 'space held'.");
-    }
-    return held;
   }
 }

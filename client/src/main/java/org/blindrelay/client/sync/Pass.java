@@ -164,6 +164,12 @@ final class Pass implements Download.Events {
   }
 
   private void tryToComplete() {
+    if (publishesOnCatchingUp()) {
+      release();
+      round.tally.makeDurable();
+      events.unfinished(round);
+      return;
+    }
     List<String> problems = lastingProblems();
     round.tally.makeDurable();
     boolean inTime = Pacing.stands(leaseMillis, round.nowMillis() - sentAt);
@@ -183,6 +189,18 @@ final class Pass implements Download.Events {
       rounds.pacing.leaseRanOut(fetchedBytes);
       events.late();
     }
+  }
+
+  private boolean publishesOnCatchingUp() {
+    boolean any = false;
+    for (SpaceDownload each : download.spaces()) {
+      if (each.ask().getTopic().isEmpty()
+          && !each.isTurnedAway()
+          && !acks.refused.containsKey(each.space())) {
+        any |= host.caughtUp(each.space());
+      }
+    }
+    return any;
   }
 
   /** Refused work and missing keys. */

@@ -54,6 +54,12 @@ public interface SyncHost {
   /** Called when downloads have paused. It may publish key repairs. */
   void afterDownload();
 
+  /**
+   * Called when the device holds all that a quorum listed of the space, in a read that began after
+   * its own items were acked. Returns whether it published anything, which this sync then uploads.
+   */
+  boolean caughtUp(Hash space);
+
   /** A message for each key that this device lacks in a space. */
   List<String> missingKeys(Hash space);
 

@@ -58,6 +58,7 @@ final class Vandal {
     cipher = new ChangeCipher(office.fork());
     demoted = Tablet.join(office, "demoted");
     office.admin.grant(space, Map.of("demoted", Role.READER));
+    office.admin.caughtUp(space);
     honest = Tablet.join(office, "honest");
     own = Tablet.join(office, "vandal");
     honest.report().put("{\"n\": 0, \"text\": \"hull\", \"list\": [1, 2]}");

@@ -85,6 +85,7 @@ class AccessPropertyTest {
     } else if (able && choice < 7 && role.includes(Role.WRITER)) {
       office.write(device, "step" + step);
     } else if (able && role == Role.ADMIN && !device.equals(other)) {
+      device.caughtUp(office.space);
       switch (random.nextInt(5)) {
         case 0, 1 -> device.run(() -> membership.grant(List.of(grantee)));
         case 2, 3 ->

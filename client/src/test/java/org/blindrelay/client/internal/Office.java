@@ -17,6 +17,7 @@ import org.blindrelay.format.Item;
 import org.blindrelay.format.Part;
 import org.blindrelay.format.PublicKey;
 import org.blindrelay.format.Statement;
+import org.blindrelay.secrets.ContentKey;
 import org.blindrelay.store.Batch;
 import org.blindrelay.store.MemoryEngine;
 
@@ -52,7 +53,17 @@ public final class Office {
     return device;
   }
 
-  /** The same for a second administrator of the organization. */
+  /** A copy of a member from before it wrote anything, as if restored from a backup. */
+  Core twin(Core member) {
+    String name = member.identity().name();
+    ContentKey seed = member.identity().secrets().seed();
+    Core twin = Core.request(new MemoryEngine(), fork(), BUNDLE_LIMIT, name, seed);
+    twin.join(admin.enroll(twin.enrolmentRequest()));
+    carry(admin, twin);
+    return twin;
+  }
+
+  /** Enrols and promotes a second administrator of the organization. */
   Core administrator(String name) {
     Core device = enrol(name);
     admin.with(parts -> parts.administration.promote(name));

@@ -39,7 +39,7 @@ class RemovalTest {
       assertThat(office.held(device)).extracting(HeldEdits::author).containsExactly("leaver");
     }
     assertThat(Stream.of(admin, leaver, mate).map(device -> device.status().heldChanges()))
-        .containsExactly(1L, 1L, 0L);
+        .containsExactly(1L, 1L, 1L);
     Hash bundle = office.held(admin).get(0).bundle();
     assertThat(admin.<List<String>>with(parts -> parts.describe(space, bundle)))
         .singleElement()
@@ -77,7 +77,7 @@ class RemovalTest {
     mate.holdings().store().space(space).markDamaged(items.get(items.size() - 1).id());
     admin.remove(space, "leaver");
     Office.deliver(admin, Office.items(admin, space).stream().skip(items.size()).toList(), mate);
-    assertThat(office.held(mate)).hasSize(1);
+    assertThat(office.held(mate)).isEmpty();
     office.carry(admin, mate);
     assertThat(office.fields(mate)).containsExactlyInAnyOrder("first", "second");
   }
@@ -132,13 +132,72 @@ class RemovalTest {
   }
 
   @Test
-  void aDemotedWriterReadsOnButItsUnseenEditsAreHeld() {
-    office.write(leaver, "unseen");
+  void aDemotionHoldsOnlyWhatItsAuthorLacksOnceItHasCaughtUp() {
+    office.write(leaver, "saved");
     admin.grant(space, Map.of("leaver", Role.READER));
+    office.carry(leaver, admin);
+    office.write(leaver, "unseen");
+    office.carry(admin, leaver);
+    assertThatThrownBy(() -> office.write(leaver, "x")).hasMessageContaining("'reader'");
+    assertThat(office.fields(leaver)).containsExactlyInAnyOrder("saved", "unseen");
+
+    assertThat(admin.caughtUp(space)).isTrue();
     office.write(admin, "new");
     office.settle(admin, leaver);
-    assertThat(office.fields(leaver)).containsExactly("new");
+    assertThat(admin.caughtUp(space)).isFalse();
+    assertThat(office.fields(leaver)).containsExactlyInAnyOrder("saved", "new");
     assertThatThrownBy(() -> office.write(leaver, "x")).hasMessageContaining("'reader'");
+  }
+
+  @Test
+  void oneOfTwoAdministratorsWhoDemoteADeviceClosesThatAndItStaysAMember() {
+    Core deputy = office.member("deputy", Role.ADMIN);
+    admin.grant(space, Map.of("leaver", Role.READER));
+    deputy.grant(space, Map.of("leaver", Role.READER));
+    office.settle(admin, deputy);
+    assertThat(Stream.of(admin, deputy).map(device -> device.caughtUp(space)))
+        .containsExactlyInAnyOrder(true, false);
+    office.settle(admin, deputy);
+    assertThat(office.memberNames(admin)).contains("leaver");
+  }
+
+  @Test
+  void anotherAdministratorClosesADemotionOnceItsAuthorIsGone() {
+    Core deputy = office.member("deputy", Role.ADMIN);
+    deputy.grant(space, Map.of("leaver", Role.READER));
+    office.carry(deputy, admin);
+    assertThat(admin.caughtUp(space)).isFalse();
+    admin.remove(space, "deputy");
+    admin.afterDownload();
+    assertThat(admin.caughtUp(space)).isTrue();
+  }
+
+  @Test
+  void aForkIsHeldEvenWhileTheBundlesThatTheRemovalKeepsAreMissing() {
+    Core twin = office.twin(leaver);
+    office.write(leaver, "kept");
+    office.carry(leaver, admin);
+    admin.remove(space, "leaver");
+    office.write(twin, "forked");
+    office.carry(twin, mate);
+    List<Item> records = Office.items(admin, space);
+    records.removeIf(item -> item instanceof Bundle);
+    Office.deliver(admin, records, mate);
+    assertThat(office.fields(mate)).isEmpty();
+    office.carry(admin, mate);
+    assertThat(office.fields(mate)).containsExactly("kept");
+  }
+
+  @Test
+  void aRemovalKeepsABundleThatIsDamagedOnTheRemover() {
+    office.write(leaver, "first");
+    office.carry(leaver, admin);
+    office.carry(leaver, mate);
+    List<Item> items = Office.items(admin, space);
+    admin.holdings().store().space(space).markDamaged(items.get(items.size() - 1).id());
+    admin.remove(space, "leaver");
+    office.carry(admin, mate);
+    assertThat(office.fields(mate)).containsExactly("first");
   }
 
   @Test

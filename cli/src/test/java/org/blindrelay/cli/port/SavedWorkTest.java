@@ -1,0 +1,165 @@
+package org.blindrelay.cli.port;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.blindrelay.cli.port.Port.SYNC;
+import static org.blindrelay.cli.port.Port.sync;
+
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.util.List;
+import java.util.Random;
+import org.blindrelay.access.Role;
+import org.blindrelay.client.Device;
+import org.blindrelay.client.Document;
+import org.blindrelay.client.DocumentStatus;
+import org.blindrelay.client.HeldEdits;
+import org.blindrelay.client.PeerServer;
+import org.blindrelay.client.Space;
+import org.blindrelay.client.SyncListener;
+import org.blindrelay.format.Item;
+import org.blindrelay.format.Statement;
+import org.junit.jupiter.api.Test;
+
+/** What becomes of a member's work when it is removed, demoted or moved to another ship. */
+class SavedWorkTest extends WithPort {
+  private static final String SOUND = "{\"weld\":\"sound\"}";
+  private static final String CRACKED = "{\"weld\":\"CRACKED\"}";
+  private static final String REPAIRED = "{\"weld\":\"repaired\"}";
+
+  @Test
+  void anAckedEditStaysWhenTheRemoversUploadBreaksOff() {
+    String space = "broken-off";
+    Device author = port.writer(space);
+    Device member = port.writer(space);
+    save(member, space, SOUND);
+    save(author, space, CRACKED);
+    byte[] photo = new byte[3 << 20];
+    new Random(1).nextBytes(photo);
+    report(author, space).attach("photo.jpg", photo);
+    try (PeerServer server =
+        author.servePeers(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0))) {
+      port.admin.syncWithPeer("127.0.0.1:" + server.port(), SYNC);
+    }
+    port.admin.space(space).remove(author.name());
+    syncUntilAnAccessRecordIsAcked(port.admin);
+
+    sync(member);
+    assertThat(member.space(space).members()).noneMatch(one -> one.name().equals(author.name()));
+    assertThat(report(member, space).json()).isEqualTo(CRACKED);
+    assertThat(member.space(space).held()).isEmpty();
+  }
+
+  @Test
+  void anAckedEditStaysWhenOnlyTheRemovalIsRead() {
+    String space = "access-only";
+    Device author = port.writer(space);
+    Device member = port.writer(space);
+    save(member, space, SOUND);
+    save(author, space, CRACKED);
+    sync(member);
+    save(author, space, REPAIRED);
+    sync(port.admin);
+    port.admin.space(space).remove(author.name());
+    sync(port.admin);
+
+    assertThat(member.sync(SYNC.withAccessOnly(true)).problems()).isEmpty();
+    assertThat(report(member, space).json()).isEqualTo(CRACKED);
+    sync(member);
+    assertThat(report(member, space).json()).isEqualTo(REPAIRED);
+  }
+
+  @Test
+  void aDemotionKeepsAnAckedEditThatTheAdministratorHadNotSeen() {
+    String space = "demoted";
+    Device writer = port.writer(space);
+    Device member = port.writer(space);
+    save(writer, space, CRACKED);
+    port.admin.space(space).add(writer.name(), Role.READER);
+    syncUntilAnAccessRecordIsAcked(port.admin);
+    sync(member);
+    assertThat(report(member, space).json()).isEqualTo(CRACKED);
+
+    sync(port.admin);
+    report(writer, space).put(REPAIRED);
+    Port.meet(writer, member, port.admin);
+    for (Device device : List.of(writer, member, port.admin)) {
+      assertThat(report(device, space).json()).isEqualTo(CRACKED);
+      assertThat(report(device, space).status()).isEqualTo(DocumentStatus.HELD);
+    }
+    assertThatThrownBy(() -> report(writer, space).put(SOUND)).hasMessageContaining("'reader'");
+  }
+
+  @Test
+  void aDemotedAdministratorsAckedGrantStaysWithTheWorkDoneUnderIt() {
+    String space = "deputy";
+    Device deputy = port.newcomer(space, Role.ADMIN);
+    Device hire = port.newcomer(space, Role.READER);
+    sync(deputy);
+    deputy.space(space).add(hire.name(), Role.WRITER);
+    sync(deputy);
+    save(hire, space, CRACKED);
+    port.admin.space(space).add(deputy.name(), Role.READER);
+
+    Port.meet(port.admin, deputy, hire);
+    assertThat(report(port.admin, space).json()).isEqualTo(CRACKED);
+    assertThat(hire.space(space).role()).isEqualTo(Role.WRITER);
+    assertThat(deputy.space(space).role()).isEqualTo(Role.READER);
+  }
+
+  @Test
+  void aMovedInspectorsWorkArrivesHeldAndOneAdmissionRestoresIt() {
+    String oldShip = "old-ship";
+    Device inspector = port.writer(oldShip);
+    Device reader = port.newcomer(oldShip, Role.READER);
+    save(port.writer("new-ship"), "new-ship", SOUND);
+    save(inspector, oldShip, SOUND);
+    report(inspector, oldShip).put(CRACKED);
+    report(inspector, oldShip).attach("photo.jpg", new byte[200_000]);
+    sync(port.admin);
+    Space office = port.admin.space(oldShip);
+    office.remove(inspector.name());
+    port.admin.space("new-ship").add(inspector.name(), Role.WRITER);
+    sync(port.admin);
+
+    sync(inspector);
+    assertThat(report(inspector, "new-ship").json()).isEqualTo(SOUND);
+    assertThat(inspector.status().unackedChanges()).isZero();
+
+    sync(reader);
+    Document shown = report(reader, oldShip);
+    assertThat(shown.json()).isEqualTo(SOUND);
+    assertThat(reader.status().heldChanges()).isEqualTo(2);
+
+    sync(port.admin);
+    office.admit(office.held().stream().map(HeldEdits::bundle).toList());
+    Port.meet(port.admin, reader);
+    assertThat(shown.json()).isEqualTo(CRACKED);
+    assertThat(shown.attachments()).containsExactly("photo.jpg");
+    assertThat(shown.warnings()).isEmpty();
+  }
+
+  private static void syncUntilAnAccessRecordIsAcked(Device device) {
+    SyncListener losesTheLink =
+        new SyncListener() {
+          @Override
+          public void acked(Item item) {
+            if (item instanceof Statement) {
+              throw new IllegalStateException("the link is lost");
+            }
+          }
+        };
+    assertThatThrownBy(() -> device.sync(SYNC.withListener(losesTheLink)))
+        .hasMessageContaining("the link is lost");
+  }
+
+  private static void save(Device device, String space, String json) {
+    sync(device);
+    report(device, space).put(json);
+    sync(device);
+  }
+
+  private static Document report(Device device, String space) {
+    return device.space(space).document("report");
+  }
+}

@@ -1,0 +1,118 @@
+package org.blindrelay.client.internal;
+
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collection;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import org.blindrelay.format.Bundle;
+import org.blindrelay.format.BundleHeader;
+import org.blindrelay.format.Hash;
+import org.blindrelay.format.PublicKey;
+import org.blindrelay.store.SpaceStore;
+import org.blindrelay.store.Store;
+
+/**
+ * Chooses the bundles that a removal names, so that it keeps all that is in effect here.
+ *
+ * <p>The newest may never reach the cluster. So the list goes back to an <em>anchor</em>: a saved
+ * bundle that all the listed ones follow, or else the founding record. A device that has the anchor
+ * can tell exactly which of its bundles are kept; see {@link Holds}.
+ */
+final class KeptBundles {
+  private static final int MAX_HEADS = 128;
+  private static final int MAX_LISTED = 2048;
+
+  private final Workspace workspace;
+  private final SpaceStore store;
+
+  KeptBundles(Workspace workspace, Hash space) {
+    this.workspace = workspace;
+    this.store = workspace.holdings.store().space(space);
+  }
+
+  Map<PublicKey, List<Hash>> of(Collection<PublicKey> devices) {
+    Map<PublicKey, Set<Hash>> heads = heads(devices);
+    BitSet unsaved = workspace.outbox.unsavedPositions(store.id());
+    List<Hash> damaged = damaged();
+    Map<PublicKey, List<Hash>> kept = new TreeMap<>();
+    heads.forEach(
+        (device, own) -> {
+          own.addAll(damaged);
+          kept.put(device, backToAnchor(own, unsaved));
+        });
+    return kept;
+  }
+
+  /** For each device, the heads of its bundles that are in effect here and can be read. */
+  private Map<PublicKey, Set<Hash>> heads(Collection<PublicKey> devices) {
+    Map<PublicKey, Set<Hash>> heads = new TreeMap<>();
+    devices.forEach(device -> heads.put(device, new LinkedHashSet<>()));
+    Set<Hash> unreadable =
+        new KeyGaps(workspace, workspace.holdings.access(store.id())).waitingBundles();
+    StoredBundles.forEach(
+        store,
+        0,
+        (id, header) -> {
+          Set<Hash> own = heads.get(header.context().author());
+          if (own == null || workspace.keyring.isHeld(id, header)) {
+            return;
+          }
+          if (unreadable.contains(id) || unreadable.contains(header.previous())) {
+            unreadable.add(id);
+          } else {
+            own.remove(header.previous());
+            own.add(id);
+          }
+        });
+    return heads;
+  }
+
+  /** Any of these may be the device's, and naming another's does no harm. */
+  private List<Hash> damaged() {
+    List<Hash> damaged = new ArrayList<>();
+    for (Store.Damage each : workspace.holdings.store().damage(MAX_HEADS)) {
+      if (each.space().equals(store.id()) && !each.isPart() && !store.isCache(each.id())) {
+        damaged.add(each.id());
+      }
+    }
+    return damaged;
+  }
+
+  /** Walks back from the heads, newest first, since a bundle is stored after its previous one. */
+  private List<Hash> backToAnchor(Set<Hash> heads, BitSet unsaved) {
+    NavigableSet<Long> branches = new TreeSet<>();
+    heads.forEach(head -> branches.add(store.position(head)));
+    while (branches.size() > MAX_HEADS) {
+      branches.pollFirst();
+    }
+    List<Hash> listed = new ArrayList<>();
+    long founding = store.position(store.id());
+    while (!branches.isEmpty() && listed.size() < MAX_LISTED) {
+      long position = branches.last();
+      branches.remove(position);
+      listed.add(store.entry(position).id());
+      if (position == founding || (branches.isEmpty() && !unsaved.get(Math.toIntExact(position)))) {
+        return listed;
+      }
+      branches.add(Math.max(founding, previous(position)));
+    }
+    branches.descendingSet().forEach(position -> listed.add(store.entry(position).id()));
+    return listed;
+  }
+
+  /** The position of the author's previous bundle, or 0. */
+  private long previous(long position) {
+    byte[] body = store.body(position);
+    Hash previous =
+        body != null && Bundle.isBundle(body)
+            ? BundleHeader.ofStored(store.id(), body).previous()
+            : null;
+    return previous == null ? 0 : store.position(previous);
+  }
+}
