@@ -94,6 +94,7 @@ final class DeviceCommand {
     try (Device device = home.open()) {
       device.changeUnlock(Unlock.passphrase(Passphrase.fresh(NEW_PASSPHRASE, home.dir())));
     }
-    Output.note("Changed. Earlier backups of this folder still open with the old passphrase.");
+    Output.note(
+        "Changed. Earlier backups of this folder still open with the old passphrase. Restart any 'peer serve' of this device.");
   }
 }

@@ -86,7 +86,7 @@ class AccessCommandsTest {
         as safe org revoke admin --erase
         as safe org promote t2
         as safe sync
-        BLINDRELAY_NEW_PASSPHRASE=changed as t2 device passphrase
+        BLINDRELAY_NEW_PASSPHRASE='changed words' as t2 device passphrase
         """);
     assertThat(shell.run(AS + "as admin sync").err()).contains("from aurora, and erased it");
     fails("as admin doc get aurora report", "no space called aurora");
@@ -94,7 +94,7 @@ class AccessCommandsTest {
     String devices =
         ok(
             """
-            export BLINDRELAY_PASSPHRASE=changed
+            export BLINDRELAY_PASSPHRASE='changed words'
             as t2 sync >&2
             as t2 space create borealis
             as t2 space add borealis t1 --role reader

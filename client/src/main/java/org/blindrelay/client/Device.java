@@ -160,7 +160,10 @@ public final class Device implements AutoCloseable {
     return core.identity().name();
   }
 
-  /** Locks the device's keys anew. Copies of its directory still open in the old way. */
+  /**
+   * Locks the device anew, and encrypts its whole store under a new key, in time that grows with
+   * the store. Earlier copies of its directory still open in the old way.
+   */
   public void changeUnlock(Unlock unlock) {
     core.run(() -> home.relock(unlock.lock, core.random()));
   }

@@ -10,7 +10,10 @@ public final class Unlock {
     this.lock = lock;
   }
 
-  /** A passphrase, stretched with Argon2id each time the device is opened. */
+  /**
+   * A passphrase, stretched with Argon2id each time the device is opened. One that is easy to guess
+   * is refused as a new lock, but still opens a device that has it.
+   */
   public static Unlock passphrase(char[] passphrase) {
     return new Unlock(KeyLock.ofPassphrase(passphrase));
   }

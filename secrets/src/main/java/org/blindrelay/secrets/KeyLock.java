@@ -6,6 +6,7 @@ import static org.blindrelay.format.FormatException.check;
 import java.nio.CharBuffer;
 import java.text.Normalizer;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Random;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.Decoder;
@@ -13,7 +14,7 @@ import org.blindrelay.format.Encoder;
 import org.bouncycastle.crypto.generators.Argon2BytesGenerator;
 import org.bouncycastle.crypto.params.Argon2Parameters;
 
-/** Locks a device's store key under a passphrase, or under a key from the platform's keystore. */
+/** Locks keys under a passphrase, or under a key from the platform's keystore. */
 public final class KeyLock {
   private static final int BY_KEY = 1;
   private static final int BY_PASSPHRASE = 2;
@@ -44,8 +45,23 @@ public final class KeyLock {
     return new KeyLock(BY_KEY, ContentKey.fromSecret(key).exportSecret());
   }
 
+  /** Throws if this is a passphrase that nothing should be locked with from now on. */
+  public void requireHardToGuess() {
+    String weakness = isPassphrase() ? Passphrases.weakness(new String(secret, UTF_8)) : null;
+    if (weakness != null) {
+      throw new BlindrelayException(
+          "That passphrase is too easy to guess: "
+              + weakness
+              + ". Choose one of several words. Nothing was changed.");
+    }
+  }
+
+  public boolean isPassphrase() {
+    return method == BY_PASSPHRASE;
+  }
+
   /** Returns the bytes to keep on disk. */
-  public byte[] lock(ContentKey storeKey, Random random) {
+  public byte[] lock(List<ContentKey> keys, Random random) {
     Encoder out = new Encoder().u8(method);
     if (method == BY_PASSPHRASE) {
       byte[] salt = new byte[SALT_BYTES];
@@ -54,22 +70,23 @@ public final class KeyLock {
     }
     byte[] header = out.toBytes();
     SecretBox box = box(new Decoder(header));
-    return out.raw(box.seal(storeKey.exportSecret(), header, random)).toBytes();
+    return out.raw(box.seal(ContentKey.join(keys), header, random)).toBytes();
   }
 
-  /** Returns the store key. Throws {@link FormatException} if the bytes are no lock at all. */
-  public ContentKey unlock(byte[] locked) {
+  /** Returns the keys. Throws {@link FormatException} if the bytes are no lock at all. */
+  public List<ContentKey> unlock(byte[] locked) {
     Decoder in = new Decoder(locked);
     SecretBox box = box(in);
     byte[] header = Arrays.copyOf(locked, in.position());
-    byte[] storeKey = box.open(in.raw(in.remaining()), header);
-    if (storeKey == null) {
+    byte[] keys = box.open(in.raw(in.remaining()), header);
+    if (keys == null) {
       throw new BlindrelayException(
           "Wrong "
               + describe(method)
               + " for this device, or its key file is damaged. Nothing was changed. Try again.");
     }
-    return ContentKey.fromSecret(storeKey);
+    check(keys.length >= ContentKey.BYTES, "it holds no key");
+    return ContentKey.split(keys);
   }
 
   private SecretBox box(Decoder header) {

@@ -54,8 +54,8 @@ class KeysTest {
 
   @Test
   void aPassphraseOpensItsLockHoweverItsAccentsAreComposed() {
-    byte[] locked = KeyLock.ofPassphrase("caf\u00e9".toCharArray()).lock(key, random);
-    assertThat(KeyLock.ofPassphrase("cafe\u0301".toCharArray()).unlock(locked).commitment())
+    byte[] locked = KeyLock.ofPassphrase("caf\u00e9".toCharArray()).lock(List.of(key), random);
+    assertThat(KeyLock.ofPassphrase("cafe\u0301".toCharArray()).unlock(locked).get(0).commitment())
         .isEqualTo(key.commitment());
     assertThatThrownBy(() -> KeyLock.ofPassphrase("cafe".toCharArray()).unlock(locked))
         .hasMessageContaining("Wrong passphrase");
@@ -66,7 +66,7 @@ class KeysTest {
   @Test
   void anAlteredLockIsRefused() {
     KeyLock lock = KeyLock.ofKey(new byte[32]);
-    byte[] locked = lock.lock(key, random);
+    byte[] locked = lock.lock(List.of(key), random);
     for (int i = 0; i < locked.length; i++) {
       byte[] altered = flipped(locked, i);
       assertThatThrownBy(() -> lock.unlock(altered)).isInstanceOf(BlindrelayException.class);

@@ -169,6 +169,7 @@ public final class Administration {
 
   public void forgetRecoveryKey() {
     workspace.engine.write(Identity.putRecoveryKey(new Batch(), null));
+    workspace.engine.shrink(); // Until then the old page lies in the file beside its log.
   }
 
   /** The enrolled device with that name. Throws if there is none, or if it is revoked. */

@@ -4,7 +4,11 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Random;
+import java.util.Set;
+import java.util.stream.Stream;
 import org.blindrelay.client.Platform;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.secrets.ContentKey;
@@ -15,9 +19,16 @@ import org.blindrelay.store.StoreException;
 import org.blindrelay.store.sqlite.SqliteEngine;
 import org.jspecify.annotations.Nullable;
 
-/** A device's directory, locked and unlocked: its key file and its encrypted store. */
+/**
+ * A device's directory, locked and unlocked: its key file and its encrypted store.
+ *
+ * <p>The key file holds, at every moment, the key of every row. A new key goes into it before any
+ * row is under that key, and an old one leaves it only once no row is.
+ */
 public final class DeviceHome implements AutoCloseable {
   private static final String STORE_FILE = "store.db";
+  private static final Set<String> OWN_FILES =
+      Set.of("key", "key.new", "lock", "app", STORE_FILE, "store.db-wal", "store.db-journal");
 
   /**
    * How to open a directory.
@@ -27,69 +38,91 @@ public final class DeviceHome implements AutoCloseable {
   public record Mode(
       boolean create, boolean fsync, Duration lockWait, @Nullable Platform platform) {}
 
-  /** Finds the store key, once the directory is locked. */
-  private interface KeySource {
-    ContentKey get() throws IOException;
-  }
-
   private final Path directory;
   private final Mode mode;
   private final HomeLock lock;
-  private final ContentKey storeKey;
+  private final KeyFile keyFile;
+  private final EncryptedEngine encrypted;
   private final Engine engine;
 
-  private DeviceHome(Path directory, Mode mode, KeySource key, Random random) throws IOException {
+  private DeviceHome(Path directory, Mode mode, KeyFile keyFile, Random random) throws IOException {
     this.directory = directory;
     this.mode = mode;
+    this.keyFile = keyFile;
     this.lock = HomeLock.acquire(directory, mode.lockWait);
+    List<ContentKey> keys;
     try {
-      this.storeKey = key.get();
       Path path = directory.resolve(STORE_FILE);
+      if (!keyFile.exists()) {
+        if (Files.exists(path)) {
+          throw noDevice(directory);
+        }
+        keyFile.write(List.of(ContentKey.generate(random)));
+      }
+      keys = keyFile.read();
+      keepPrivate(path);
       Engine file =
           mode.platform == null
               ? SqliteEngine.open(path, mode.fsync)
               : mode.platform.openStore(path, mode.fsync);
-      this.engine = new BufferedEngine(new EncryptedEngine(file, storeKey, random));
+      this.encrypted = new EncryptedEngine(file, keys, random);
+      this.engine = new BufferedEngine(encrypted);
     } catch (IOException | RuntimeException e) {
       lock.close();
       throw e;
+    }
+    if (keys.size() > 1) {
+      try {
+        dropOldKeys();
+      } catch (IOException | StoreException e) {
+        // A full or damaged disk must not keep the device shut. The next opening tries again.
+      }
     }
   }
 
   public static DeviceHome open(Path directory, KeyLock keyLock, Mode mode, Random random) {
     try {
-      if (mode.create) {
-        Files.createDirectories(directory);
-      } else if (!new KeyFile(directory).exists()) {
-        throw noDevice(directory);
+      KeyFile keyFile = new KeyFile(directory, keyLock, mode.fsync, random);
+      if (!keyFile.exists()) {
+        if (!mode.create) {
+          throw noDevice(directory);
+        }
+        keyLock.requireHardToGuess();
+        PrivateFiles.createFolder(directory, mode.fsync);
       }
-      return new DeviceHome(
-          directory, mode, () -> storeKey(directory, keyLock, mode, random), random);
+      return new DeviceHome(directory, mode, keyFile, random);
     } catch (IOException e) {
       throw unusable(directory, e);
     }
   }
 
-  /** Opens the directory again after {@link #close}, with the key that is already unlocked. */
+  /** Opens the directory again after {@link #close}. Throws if its lock was changed meanwhile. */
   public DeviceHome reopen(Random random) {
     try {
-      return new DeviceHome(directory, mode, () -> storeKey, random);
+      if (!keyFile.exists()) {
+        throw noDevice(directory);
+      }
+      return new DeviceHome(directory, mode, keyFile, random);
     } catch (IOException e) {
       throw unusable(directory, e);
     }
   }
 
-  private static ContentKey storeKey(Path directory, KeyLock keyLock, Mode mode, Random random)
-      throws IOException {
-    KeyFile keyFile = new KeyFile(directory);
-    if (keyFile.exists()) {
-      return keyFile.unlock(keyLock);
-    } else if (Files.exists(directory.resolve(STORE_FILE))) {
-      throw noDevice(directory);
+  /** SQLite gives its log the store's mode. A folder that also serves others is left as it is. */
+  private void keepPrivate(Path store) throws IOException {
+    if (Files.exists(store)) {
+      PrivateFiles.closeToOthers(store);
+    } else {
+      PrivateFiles.create(store, new byte[0], false);
+      if (mode.fsync) {
+        PrivateFiles.force(directory);
+      }
     }
-    ContentKey storeKey = ContentKey.generate(random);
-    keyFile.write(keyLock.lock(storeKey, random), mode.fsync);
-    return storeKey;
+    try (Stream<Path> files = Files.list(directory)) {
+      if (files.allMatch(file -> OWN_FILES.contains(file.getFileName().toString()))) {
+        PrivateFiles.closeToOthers(directory);
+      }
+    }
   }
 
   private static BlindrelayException noDevice(Path directory) {
@@ -111,13 +144,38 @@ public final class DeviceHome implements AutoCloseable {
     return engine;
   }
 
-  /** Puts the store key under another lock. A crash leaves either the old lock or the new. */
+  /**
+   * Puts every row under a new key, and that under another lock, so that the old key file opens
+   * nothing here. A crash leaves either the old lock or the new, and the next opening finishes.
+   */
   public void relock(KeyLock keyLock, Random random) {
+    keyLock.requireHardToGuess();
     try {
-      new KeyFile(directory).write(keyLock.lock(storeKey, random), true);
+      engine.sync();
+      if (keyFile.read().size() > 1) {
+        dropOldKeys();
+      }
+      List<ContentKey> keys = new ArrayList<>(keyFile.read());
+      keys.add(0, ContentKey.generate(random));
+      keyFile.write(keys, keyLock);
     } catch (IOException e) {
       throw unusable(directory, e);
     }
+    try {
+      dropOldKeys();
+    } catch (IOException | StoreException e) {
+      throw new StoreException(
+          "The device has its new lock, but the old key file still opens some of its rows ("
+              + e.getMessage()
+              + "). Mend that, and opening the device finishes the change.",
+          e);
+    }
+  }
+
+  private void dropOldKeys() throws IOException {
+    List<ContentKey> keys = keyFile.read();
+    encrypted.moveToFirstOf(keys);
+    keyFile.write(List.of(keys.get(0)));
   }
 
   @Override

@@ -1,14 +1,22 @@
 package org.blindrelay.client.internal;
 
+import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.toList;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
 import java.util.Random;
 import org.blindrelay.format.Encoder;
 import org.blindrelay.format.FormatException;
+import org.blindrelay.format.Hash;
 import org.blindrelay.secrets.ContentKey;
 import org.blindrelay.secrets.SecretBox;
 import org.blindrelay.store.Batch;
 import org.blindrelay.store.DamagedException;
 import org.blindrelay.store.Engine;
 import org.blindrelay.store.ForwardingEngine;
+import org.blindrelay.store.Keys;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,13 +24,24 @@ import org.jspecify.annotations.Nullable;
  * bound to its table and key. Not thread-safe.
  */
 final class EncryptedEngine extends ForwardingEngine {
-  private final SecretBox box;
+  private static final int STEP_BYTES = 4 << 20;
+  private static final int ROW_OVERHEAD_BYTES = 128;
+
+  private final Engine plain;
   private final Random random;
 
-  EncryptedEngine(Engine engine, ContentKey storeKey, Random random) {
+  /** The first seals. The others open rows that have not been moved to it yet. */
+  private List<SecretBox> boxes;
+
+  EncryptedEngine(Engine engine, List<ContentKey> storeKeys, Random random) {
     super(engine);
-    this.box = new SecretBox(storeKey, "store");
+    this.plain = engine;
+    this.boxes = boxesOf(storeKeys);
     this.random = random;
+  }
+
+  private static List<SecretBox> boxesOf(List<ContentKey> storeKeys) {
+    return storeKeys.stream().map(key -> new SecretBox(key, "store")).collect(toList());
   }
 
   @Override
@@ -45,19 +64,70 @@ final class EncryptedEngine extends ForwardingEngine {
         sealed.writes().add(write);
       } else {
         byte[] context = context(write.table(), write.key());
-        sealed.put(write.table(), write.key(), box.seal(value, context, random));
+        sealed.put(write.table(), write.key(), boxes.get(0).seal(value, context, random));
       }
     }
     super.write(sealed);
   }
 
+  /**
+   * Seals under the first key each row that opens under another, in durable steps, and leaves no
+   * old copy in the file. A row that opens under none stays as it is.
+   */
+  void moveToFirstOf(List<ContentKey> storeKeys) {
+    boxes = boxesOf(storeKeys);
+    for (Table table : List.of(Table.PRIVATE, Table.BODIES)) {
+      List<Batch.Write> rows = storedRows(table, new byte[] {0});
+      while (!rows.isEmpty()) {
+        Batch batch = new Batch();
+        for (Batch.Write row : rows) {
+          byte[] value = open(1, table, row.key(), requireNonNull(row.value()));
+          if (value != null) {
+            batch.put(table, row.key(), value);
+          }
+        }
+        write(batch);
+        sync();
+        rows = storedRows(table, Keys.successor(rows.get(rows.size() - 1).key()));
+      }
+    }
+    shrink();
+    boxes = boxes.subList(0, 1);
+  }
+
+  private List<Batch.Write> storedRows(Table table, byte[] from) {
+    byte[] end = new byte[Hash.BYTES + 1];
+    Arrays.fill(end, (byte) 0xff);
+    List<Batch.Write> rows = new ArrayList<>();
+    long[] bytes = {0};
+    plain.scan(
+        table,
+        from,
+        end,
+        (key, stored) -> {
+          rows.add(new Batch.Write(table, key, stored));
+          bytes[0] += ROW_OVERHEAD_BYTES + key.length + stored.length;
+          return bytes[0] < STEP_BYTES;
+        });
+    return rows;
+  }
+
   private byte[] open(Table table, byte[] key, byte[] stored) {
-    byte[] value = table == Table.INDEX ? stored : box.open(stored, context(table, key));
+    byte[] value = table == Table.INDEX ? stored : open(0, table, key, stored);
     if (value == null) {
       throw new DamagedException(
-          "A row of this device's store is damaged, or its key file belongs to another device."
-              + " Run 'device salvage' to keep all that can still be read.",
+          "A row of this device's store is damaged, or its key file is another device's or predates"
+              + " a change of passphrase. With the right key file, run 'device salvage' to keep all"
+              + " that can still be read.",
           new FormatException("the row does not decrypt"));
+    }
+    return value;
+  }
+
+  private byte @Nullable [] open(int firstBox, Table table, byte[] key, byte[] stored) {
+    byte[] value = null;
+    for (int i = firstBox; value == null && i < boxes.size(); i++) {
+      value = boxes.get(i).open(stored, context(table, key));
     }
     return value;
   }

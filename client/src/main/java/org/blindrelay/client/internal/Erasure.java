@@ -61,6 +61,7 @@ public final class Erasure {
     workspace.outbox.erase(space);
     workspace.holdings.store().erase(space, batch);
     workspace.reload();
+    engine.shrink(); // Until then the old pages lie in the file beside its log.
   }
 
   /** Erases the spaces whose removals ask for it and that hold no unsaved work. Names them. */

@@ -11,6 +11,7 @@ import org.blindrelay.client.SalvageReport;
 import org.blindrelay.client.coverage.Coverage;
 import org.blindrelay.client.documents.BacklogSalvage;
 import org.blindrelay.client.documents.SpaceReader;
+import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.Hash;
 import org.blindrelay.secrets.ContentKey;
 import org.blindrelay.secrets.DeviceSecrets;
@@ -63,6 +64,7 @@ public final class Salvage {
   private void findDamage() {
     List<byte[]> keys = new ArrayList<>();
     byte[] from = {0};
+    boolean anySound = false;
     do {
       keys.clear();
       engine.scanKeys(
@@ -70,12 +72,18 @@ public final class Salvage {
       for (byte[] key : keys) {
         try {
           engine.get(PRIVATE, key);
+          anySound = true;
         } catch (DamagedException e) {
           damaged.add(key);
         }
         from = Keys.successor(key);
       }
     } while (keys.size() == PAGE_KEYS);
+    if (!anySound && damaged.size() > 1) {
+      throw new BlindrelayException(
+          "No row opens with this key file, so it is another device's or predates a change of"
+              + " passphrase. Put the right one back. Nothing was changed.");
+    }
   }
 
   private void mend() {

@@ -93,7 +93,9 @@ class ParserFuzzTest {
 
     KeyLock lock = KeyLock.ofKey(new byte[ContentKey.BYTES]);
     Mutations.fuzz(
-        lock.lock(ContentKey.generate(office.random), office.random), ROUNDS, lock::unlock);
+        lock.lock(List.of(ContentKey.generate(office.random)), office.random),
+        ROUNDS,
+        lock::unlock);
   }
 
   @Test

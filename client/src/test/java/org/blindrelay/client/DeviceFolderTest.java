@@ -1,0 +1,309 @@
+package org.blindrelay.client;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.Stream;
+import jdk.jfr.Recording;
+import jdk.jfr.consumer.RecordingFile;
+import org.blindrelay.access.Role;
+import org.blindrelay.client.internal.Office;
+import org.blindrelay.format.BlindrelayException;
+import org.blindrelay.format.Hash;
+import org.blindrelay.store.Batch;
+import org.blindrelay.store.Engine;
+import org.blindrelay.store.Engine.Table;
+import org.blindrelay.store.ForwardingEngine;
+import org.blindrelay.store.StoreException;
+import org.blindrelay.store.sqlite.SqliteEngine;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** What someone finds who gets at a device's folder. */
+class DeviceFolderTest {
+  private static final Unlock OLD = Unlock.key(new byte[32]);
+  private static final Unlock NEW = Unlock.key("n".repeat(32).getBytes(ISO_8859_1));
+  private static final DeviceOptions OPTIONS = DeviceOptions.defaults().withoutFsync();
+  private static final int PHOTO_BYTES = 9 << 20;
+
+  @TempDir Path dir;
+
+  @Test
+  void aPassphraseThatIsQuicklyGuessedLocksNothing() {
+    Path home = dir.resolve("tablet");
+    List<String> weak =
+        List.of(
+            " ",
+            "1",
+            "sesame",
+            "        x",
+            "aaaabbbbcccc",
+            "19840317",
+            "abcdefghij",
+            "Password1!");
+    for (String text : weak) {
+      assertThatThrownBy(() -> Device.request(home, words(text), "t", OPTIONS))
+          .hasMessageContaining("easy to guess");
+    }
+    assertThat(home).doesNotExist();
+    try (Device device = Device.request(home, words("rust på skroget"), "t", OPTIONS)) {
+      assertThatThrownBy(() -> device.changeUnlock(words("1")))
+          .hasMessageContaining("easy to guess");
+    }
+    Device.open(home, words("rust på skroget"), OPTIONS).close();
+  }
+
+  @Test
+  void theKeyFileFromBeforeAChangeOfLockOpensNoRow() throws IOException {
+    Path home = founded();
+    byte[] oldKeyFile = Files.readAllBytes(home.resolve("key"));
+    List<String> oldRows = samples(home);
+    try (Device device = Device.open(home, OLD, OPTIONS)) {
+      device.changeUnlock(NEW);
+      device.space("aurora").document("later").put("{}");
+      assertNoFileHolds(home, oldRows);
+    }
+    byte[] newKeyFile = Files.readAllBytes(home.resolve("key"));
+    Files.write(home.resolve("key"), oldKeyFile);
+    assertThatThrownBy(() -> Device.open(home, OLD, OPTIONS)).hasMessageContaining("key file");
+    assertThatThrownBy(() -> Device.salvage(home, OLD, OPTIONS)).hasMessageContaining("key file");
+    Files.write(home.resolve("key"), newKeyFile);
+    assertWhole(home, "later", "survey");
+  }
+
+  @Test
+  void aChangeOfLockThatIsCutShortAnywhereIsFinishedAtTheNextOpening() throws IOException {
+    Path home = founded();
+    List<String> oldRows = samples(home);
+    List<Path> crashes = new ArrayList<>();
+    Runnable[] beforeWrite = {() -> {}};
+    try (Device device = Device.open(home, OLD, watching(beforeWrite))) {
+      beforeWrite[0] = () -> crashes.add(copy(home, "crash-" + crashes.size()));
+      device.changeUnlock(NEW);
+      beforeWrite[0] = () -> {};
+    }
+    assertThat(crashes).hasSizeGreaterThan(2);
+    for (Path crashed : crashes) {
+      assertThatThrownBy(() -> Device.open(crashed, OLD, OPTIONS)).hasMessageContaining("Wrong");
+      assertWhole(crashed, "survey");
+      assertNoFileHolds(crashed, oldRows);
+      assertThat(crashed.resolve("key")).hasSize(Files.size(home.resolve("key")));
+    }
+  }
+
+  @Test
+  void aDeviceWorksOnAfterItsDiskFailedDuringAChangeOfLock() {
+    Path home = founded();
+    Runnable[] beforeWrite = {() -> {}};
+    try (Device device = Device.open(home, OLD, watching(beforeWrite))) {
+      beforeWrite[0] =
+          () -> {
+            throw new StoreException("the disk is full");
+          };
+      assertThatThrownBy(() -> device.changeUnlock(NEW)).hasMessageContaining("new lock");
+      beforeWrite[0] = () -> {};
+      device.space("aurora").document("later").put("{}");
+    }
+    assertWhole(home, "later", "survey");
+  }
+
+  @Test
+  void servingPeersEndsWithTheLockThatItWasStartedUnder() {
+    Path home = dir.resolve("admin");
+    try (Device admin = Device.createOrganization(home, OLD, "Tidewater", OPTIONS);
+        Device tablet = Device.request(dir.resolve("tablet"), OLD, "tablet", OPTIONS)) {
+      tablet.join(admin.enroll(tablet.enrolmentRequest()));
+      admin.createSpace("aurora").add("tablet", Role.WRITER);
+      try (PeerServer server =
+          admin.closeAndServePeers(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0))) {
+        try (Device meanwhile = Device.open(home, OLD, OPTIONS)) {
+          meanwhile.changeUnlock(NEW);
+        }
+        assertThatThrownBy(
+                () -> tablet.syncWithPeer("127.0.0.1:" + server.port(), SyncOptions.defaults()))
+            .isInstanceOf(BlindrelayException.class);
+      }
+    }
+    assertThat(Device.salvage(home, NEW, OPTIONS).damagedRows()).isZero();
+  }
+
+  @Test
+  void anErasedSpaceAndAnExportedKeyLeaveTheFilesAtOnce() throws IOException {
+    Path home = dir.resolve("tablet");
+    Path office = founded();
+    List<String> erased;
+    try (Device admin = Device.open(office, OLD, OPTIONS)) {
+      Hash space = admin.space("aurora").id();
+      try (Device tablet = Device.request(home, OLD, "tablet", OPTIONS)) {
+        tablet.join(admin.enroll(tablet.enrolmentRequest()));
+        admin.space("aurora").add("tablet", Role.WRITER);
+        Office.deliver(admin.core(), Office.items(admin.core(), space), tablet.core());
+        tablet.space("aurora").document("own").put("{\"a\":1}");
+        admin.space("aurora").remove("tablet");
+        Office.deliver(admin.core(), Office.items(admin.core(), space), tablet.core());
+      }
+    }
+    erased = samples(home);
+    try (Device tablet = Device.open(home, OLD, OPTIONS)) {
+      tablet.space("aurora").erase(true);
+      erased.removeAll(samples(copy(home, "erased")));
+      assertThat(erased).hasSizeGreaterThan(5);
+      assertNoFileHolds(home, erased);
+    }
+    List<String> forgotten = samples(office);
+    try (Device admin = Device.open(office, OLD, OPTIONS)) {
+      admin.organization().forgetRecoveryKey();
+      forgotten.removeAll(samples(copy(office, "exported")));
+      assertThat(forgotten).isNotEmpty();
+      assertNoFileHolds(office, forgotten);
+    }
+  }
+
+  @Test
+  void onlyItsOwnerCanEnterTheFolder() throws IOException {
+    Path home = founded();
+    assertThat(mode(home)).isEqualTo("rwx------");
+    Files.setPosixFilePermissions(home, PosixFilePermissions.fromString("rwxr-xr-x"));
+    Device.open(home, OLD, OPTIONS).close();
+    assertThat(mode(home)).isEqualTo("rwx------");
+  }
+
+  @Test
+  void aFolderWithOtherFilesKeepsItsModeAndTheStoreIsPrivate() throws IOException {
+    Files.setPosixFilePermissions(dir, PosixFilePermissions.fromString("rwxr-xr-x"));
+    Files.writeString(dir.resolve("index.html"), "");
+    try (Device device = Device.request(dir, OLD, "tablet", OPTIONS)) {
+      assertThat(device.name()).isEqualTo("tablet");
+      assertThat(mode(dir)).isEqualTo("rwxr-xr-x");
+      for (String file : List.of("key", "store.db", "store.db-wal")) {
+        assertThat(mode(dir.resolve(file))).isEqualTo("rw-------");
+      }
+    }
+  }
+
+  @Test
+  void aNewFolderAndThoseMadeForItAreFsynced() throws IOException {
+    Path home = dir.resolve("fleet/tablet");
+    Path events = dir.resolve("events.jfr");
+    try (Recording recording = new Recording()) {
+      recording.enable("jdk.FileForce").withThreshold(Duration.ZERO);
+      recording.start();
+      Device.request(home, OLD, "tablet", DeviceOptions.defaults()).close();
+      recording.stop();
+      recording.dump(events);
+    }
+    assertThat(RecordingFile.readAllEvents(events))
+        .extracting(event -> Path.of(event.getString("path")).normalize())
+        .contains(dir, home.getParent(), home);
+  }
+
+  private Path founded() {
+    Path home = dir.resolve("admin");
+    try (Device device = Device.createOrganization(home, OLD, "Tidewater", OPTIONS)) {
+      Document survey = device.createSpace("aurora").document("survey");
+      survey.put("{\"hull\":\"sound\"}");
+      survey.attach("photo", photo());
+    }
+    return home;
+  }
+
+  private static void assertWhole(Path home, String... documents) {
+    try (Device device = Device.open(home, NEW, OPTIONS)) {
+      assertThat(device.space("aurora").documents()).containsExactly(documents);
+      ByteArrayOutputStream photo = new ByteArrayOutputStream();
+      device.space("aurora").document("survey").attachment("photo", photo);
+      assertThat(photo.toByteArray()).isEqualTo(photo());
+    }
+    assertThat(Device.salvage(home, NEW, OPTIONS).damagedRows()).isZero();
+  }
+
+  private static byte[] photo() {
+    byte[] photo = new byte[PHOTO_BYTES];
+    new Random(1).nextBytes(photo);
+    return photo;
+  }
+
+  /** Runs whatever the array holds before each write to the file. */
+  private static DeviceOptions watching(Runnable[] beforeWrite) {
+    return OPTIONS.withPlatform(
+        new Platform() {
+          @Override
+          public Engine openStore(Path file, boolean fsync) {
+            return new ForwardingEngine(SqliteEngine.open(file, fsync)) {
+              @Override
+              public void write(Batch batch) {
+                beforeWrite[0].run();
+                super.write(batch);
+              }
+
+              @Override
+              public void shrink() {
+                beforeWrite[0].run();
+                super.shrink();
+              }
+            };
+          }
+
+          @Override
+          public long elapsedMillis() {
+            return System.nanoTime() / 1_000_000;
+          }
+        });
+  }
+
+  /** A piece of the ciphertext of each encrypted row. */
+  private static List<String> samples(Path home) {
+    List<String> samples = new ArrayList<>();
+    try (Engine file = SqliteEngine.open(home.resolve("store.db"), false)) {
+      for (Table table : List.of(Table.BODIES, Table.PRIVATE)) {
+        file.scan(
+            table,
+            new byte[1],
+            new byte[] {-1, -1, -1, -1},
+            (key, value) -> samples.add(new String(value, 12, 16, ISO_8859_1)));
+      }
+    }
+    return samples;
+  }
+
+  private static void assertNoFileHolds(Path home, List<String> samples) throws IOException {
+    for (String name : List.of("store.db", "store.db-wal")) {
+      Path file = home.resolve(name);
+      String content = Files.exists(file) ? Files.readString(file, ISO_8859_1) : "";
+      assertThat(samples.stream().filter(content::contains).count()).as(name).isZero();
+    }
+  }
+
+  /** What a killed process would leave. */
+  private Path copy(Path home, String name) {
+    try (Stream<Path> files = Files.list(home)) {
+      Path to = Files.createDirectory(dir.resolve(name));
+      for (Path file : files.toList()) {
+        Files.copy(file, to.resolve(file.getFileName()));
+      }
+      return to;
+    } catch (IOException e) {
+      throw new AssertionError(e);
+    }
+  }
+
+  private static Unlock words(String text) {
+    return Unlock.passphrase(text.toCharArray());
+  }
+
+  private static String mode(Path path) throws IOException {
+    return PosixFilePermissions.toString(Files.getPosixFilePermissions(path));
+  }
+}
