@@ -17,6 +17,7 @@ import org.blindrelay.client.internal.Names;
 import org.blindrelay.client.internal.Salvage;
 import org.blindrelay.client.query.Queries;
 import org.blindrelay.client.sync.Syncer;
+import org.blindrelay.client.sync.TimeLimit;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.PublicKey;
 import org.blindrelay.reconcile.Link;
@@ -239,8 +240,9 @@ public final class Device implements AutoCloseable {
   /** Downloads an attachment that a metered sync left on the cluster. A new call resumes it. */
   public void fetchAttachment(
       String spaceName, String documentName, String attachmentName, SyncOptions syncOptions) {
+    TimeLimit limit = new TimeLimit(syncOptions.timeout());
     Hash space = core.spaceId(spaceName);
-    new Attachments(core, this::syncer, syncOptions.timeout())
+    new Attachments(core, this::syncer, limit)
         .fetch(space, core.documents().attachmentRoots(core, space, documentName, attachmentName));
   }
 

@@ -1,5 +1,6 @@
 package org.blindrelay.client;
 
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
 import org.blindrelay.client.background.Scheduler;
@@ -7,6 +8,8 @@ import org.blindrelay.client.documents.Housekeeper;
 import org.blindrelay.client.internal.Core;
 import org.blindrelay.client.sync.Online;
 import org.blindrelay.client.sync.Syncer;
+import org.blindrelay.client.sync.TimeLimit;
+import org.blindrelay.format.BlindrelayException;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,11 +31,15 @@ final class Presence implements AutoCloseable {
 
   /** Syncs over the standing connection if it is open, and otherwise over one of its own. */
   SyncResult sync(SyncOptions options) {
-    Online connection = online.get();
-    return syncRun.run(
-        options,
-        connection != null && connection.isOpen() ? connection::sync : syncers.get()::sync,
-        () -> true);
+    return syncRun.run(options, this::syncOverAnyConnection, () -> true);
+  }
+
+  private SyncResult syncOverAnyConnection(SyncOptions options) {
+    TimeLimit limit = new TimeLimit(options.timeout());
+    return Optional.ofNullable(online.get())
+        .filter(Online::isOpen)
+        .flatMap(connection -> connection.sync(options))
+        .orElseGet(() -> syncers.get().sync(limit.cut(options)));
   }
 
   Subscription subscribe(SyncListener listener) {
@@ -57,7 +64,7 @@ final class Presence implements AutoCloseable {
   private SyncResult syncUnasked(Online link, SyncOptions options) {
     return syncRun.run(
         options,
-        link::sync,
+        cut -> link.sync(cut).orElseThrow(() -> new BlindrelayException("the link was closed")),
         () -> link.isOpen() && !core.with(parts -> parts.standing().hasUnsent()));
   }
 

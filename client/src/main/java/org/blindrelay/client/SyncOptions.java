@@ -6,7 +6,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * How to sync.
  *
- * @param timeout how long to keep trying; if null, until a minute passes without progress
+ * @param timeout how long to keep trying, from the call; if null, until a minute passes without
+ *     progress
  * @param accessOnly whether to download only grants and keys, and no documents
  */
 public record SyncOptions(@Nullable Duration timeout, boolean accessOnly, SyncListener listener) {

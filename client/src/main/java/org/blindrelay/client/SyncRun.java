@@ -10,20 +10,22 @@ import org.blindrelay.client.coverage.Coverage;
 import org.blindrelay.client.documents.Housekeeper;
 import org.blindrelay.client.internal.Core;
 import org.blindrelay.client.sync.Syncer;
+import org.blindrelay.client.sync.TimeLimit;
 
 /** What a device does around a sync with the cluster, and its account of what that covered. */
 record SyncRun(Core core, Housekeeper housekeeper, Supplier<Syncer> syncers) {
   /** {@code hasTime} says whether to go on downloading attachments that were left earlier. */
   SyncResult run(
       SyncOptions options, Function<SyncOptions, SyncResult> clusterSync, BooleanSupplier hasTime) {
+    TimeLimit limit = new TimeLimit(options.timeout());
     Coverage coverage = core.following().coverage();
     int version = coverage.version();
-    SyncResult result = housekeeper.sync(options, clusterSync);
+    SyncResult result = housekeeper.sync(limit.cut(options), clusterSync);
     List<String> warnings = new ArrayList<>();
     for (String name : core.with(parts -> parts.erasure().obeyRemovals())) {
       warnings.add("This device was removed from " + name + ", and erased it as was asked.");
     }
-    Attachments attachments = new Attachments(core, syncers, options.timeout());
+    Attachments attachments = new Attachments(core, syncers, limit);
     if (result.upToDate() && !options.accessOnly()) {
       core.run(() -> coverage.completed(version));
       warnings.addAll(attachments.fetchAll(hasTime));

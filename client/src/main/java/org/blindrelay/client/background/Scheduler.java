@@ -164,8 +164,8 @@ public final class Scheduler implements BackgroundSync {
   private void runAndReport(Runnable decision) {
     try {
       decision.run();
-    } catch (RuntimeException e) {
-      failed(List.of(String.valueOf(e.getMessage())));
+    } catch (RuntimeException | Error e) {
+      failed(List.of(Online.describe(e)));
     }
     SyncState now = state();
     if (!now.equals(reported)) {
@@ -203,8 +203,8 @@ public final class Scheduler implements BackgroundSync {
     try {
       SyncResult result = sync.apply(used, SyncOptions.defaults());
       decideIfCurrent(used, () -> ended(result));
-    } catch (RuntimeException e) {
-      decideIfCurrent(used, () -> failed(List.of(String.valueOf(e.getMessage()))));
+    } catch (RuntimeException | Error e) { // A listener's. Syncing must go on.
+      decideIfCurrent(used, () -> failed(List.of(Online.describe(e))));
     }
   }
 

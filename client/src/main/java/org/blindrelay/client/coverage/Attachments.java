@@ -2,7 +2,6 @@ package org.blindrelay.client.coverage;
 
 import static java.util.stream.Collectors.toList;
 
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
@@ -10,6 +9,7 @@ import java.util.function.Supplier;
 import org.blindrelay.client.coverage.Coverage.Bare;
 import org.blindrelay.client.sync.SyncHost;
 import org.blindrelay.client.sync.Syncer;
+import org.blindrelay.client.sync.TimeLimit;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.BundleHeader;
 import org.blindrelay.format.FormatException;
@@ -23,14 +23,14 @@ public final class Attachments {
   private final SyncHost host;
   private final Coverage coverage;
   private final Supplier<Syncer> syncers;
-  private final @Nullable Duration timeout;
+  private final TimeLimit limit;
   private long bytesReceived;
 
-  public Attachments(SyncHost host, Supplier<Syncer> syncers, @Nullable Duration timeout) {
+  public Attachments(SyncHost host, Supplier<Syncer> syncers, TimeLimit limit) {
     this.host = host;
     this.coverage = host.following().coverage();
     this.syncers = syncers;
-    this.timeout = timeout;
+    this.limit = limit;
   }
 
   public long bytesReceived() {
@@ -43,7 +43,7 @@ public final class Attachments {
 
   /** Downloads one attachment, on any link. */
   public void fetch(Hash space, List<Hash> roots) {
-    try (PartFetch fetch = new PartFetch(host, syncers.get(), space, timeout, this::count)) {
+    try (PartFetch fetch = new PartFetch(host, syncers.get(), space, limit, this::count)) {
       fetch.fetch(roots, () -> true);
     } catch (FormatException e) {
       throw new BlindrelayException(
@@ -79,7 +79,7 @@ public final class Attachments {
     Hash space = bundles.get(0).space();
     List<Hash> roots = new ArrayList<>();
     bundles.forEach(bare -> roots.addAll(host.transact(() -> roots(bare))));
-    try (PartFetch fetch = new PartFetch(host, syncers.get(), space, timeout, this::count)) {
+    try (PartFetch fetch = new PartFetch(host, syncers.get(), space, limit, this::count)) {
       fetch.fetch(roots, wanted);
       host.transact(() -> settle(bundles));
     } catch (FormatException e) {

@@ -1,6 +1,5 @@
 package org.blindrelay.client.coverage;
 
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
@@ -8,6 +7,7 @@ import java.util.function.LongConsumer;
 import org.blindrelay.client.sync.Lookups;
 import org.blindrelay.client.sync.SyncHost;
 import org.blindrelay.client.sync.Syncer;
+import org.blindrelay.client.sync.TimeLimit;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.FormatException;
 import org.blindrelay.format.Hash;
@@ -25,23 +25,18 @@ final class PartFetch implements AutoCloseable {
   private final SyncHost host;
   private final Syncer syncer;
   private final Hash space;
-  private final @Nullable Duration timeout;
+  private final TimeLimit limit;
   private final LongConsumer bytesReceived;
   private @Nullable Lookups cluster;
   private boolean progressed;
 
-  /** With no timeout, it goes on until a minute passes without a part. */
-  PartFetch(
-      SyncHost host,
-      Syncer syncer,
-      Hash space,
-      @Nullable Duration timeout,
-      LongConsumer bytesReceived) {
+  /** With no limit, it goes on until a minute passes without a part. */
+  PartFetch(SyncHost host, Syncer syncer, Hash space, TimeLimit limit, LongConsumer bytesReceived) {
     this.bytesReceived = bytesReceived;
     this.host = host;
     this.syncer = syncer;
     this.space = space;
-    this.timeout = timeout;
+    this.limit = limit;
   }
 
   /** Throws {@link FormatException} at a part of which no replica sends a good copy. */
@@ -62,7 +57,7 @@ final class PartFetch implements AutoCloseable {
 
   private void get(List<Hash> ids) {
     if (cluster == null) {
-      cluster = syncer.lookUp(space, timeout);
+      cluster = syncer.lookUp(space, limit.left());
       progressed = false;
     }
     Lookups current = cluster;
@@ -72,7 +67,7 @@ final class PartFetch implements AutoCloseable {
       throw new FormatException(e.getMessage() + " (" + current.trouble() + ")", e);
     } catch (BlindrelayException e) {
       close();
-      if (timeout != null || !progressed) {
+      if (limit.left() != null || !progressed) {
         throw e;
       }
     }

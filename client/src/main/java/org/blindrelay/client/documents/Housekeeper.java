@@ -18,6 +18,7 @@ import org.blindrelay.client.SyncResult;
 import org.blindrelay.client.internal.Core;
 import org.blindrelay.client.sync.Lookups;
 import org.blindrelay.client.sync.Syncer;
+import org.blindrelay.client.sync.TimeLimit;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.Topic;
@@ -94,12 +95,13 @@ public final class Housekeeper implements AutoCloseable {
 
   /** Gets the space's grants and keys, and then just one document. */
   public FetchResult fetch(String spaceName, String name, SyncOptions options) {
+    TimeLimit limit = new TimeLimit(options.timeout());
     Syncer syncer = syncers.get();
     long bytes = completed(syncer.sync(options.withAccessOnly(true))).bytesReceived();
     Hash space = core.spaceId(spaceName);
     Topic topic = core.transact(() -> core.keyring().topic(space, name));
     List<String> warnings = new ArrayList<>();
-    try (Lookups cluster = syncer.lookUp(space, options.timeout())) {
+    try (Lookups cluster = syncer.lookUp(space, limit.left())) {
       FetchResult got = new DocumentFetch(core, core.documents(), cluster, space).fetch(topic);
       return new FetchResult(
           got.snapshotAuthor(), got.changesReceived(), bytes + got.bytesReceived(), got.warnings());
@@ -110,7 +112,7 @@ public final class Housekeeper implements AutoCloseable {
       }
       warnings.add("synced everything, since " + e.getMessage());
     }
-    SyncResult all = completed(sync(options.withAccessOnly(false), syncer::sync));
+    SyncResult all = completed(sync(limit.cut(options).withAccessOnly(false), syncer::sync));
     return new FetchResult(null, all.changesReceived(), bytes + all.bytesReceived(), warnings);
   }
 

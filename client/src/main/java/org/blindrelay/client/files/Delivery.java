@@ -12,6 +12,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import org.blindrelay.client.FileResult;
+import org.blindrelay.client.sync.TimeLimit;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.ClusterMap;
 import org.blindrelay.format.FormatException;
@@ -90,7 +91,7 @@ public final class Delivery {
 
   long millisLeft() {
     Duration limit = timeout == null ? IDLE_LIMIT : timeout;
-    return limit.toMillis() - TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - countedFrom);
+    return TimeLimit.millis(limit) - TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - countedFrom);
   }
 
   void learn(Frame update) {

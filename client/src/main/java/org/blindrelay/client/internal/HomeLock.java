@@ -7,6 +7,7 @@ import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import org.blindrelay.client.sync.TimeLimit;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.store.StoreException;
 import org.jspecify.annotations.Nullable;
@@ -36,7 +37,7 @@ final class HomeLock implements AutoCloseable {
       if (lock != null) {
         return lock;
       }
-      if (waited >= wait.toMillis()) {
+      if (waited >= TimeLimit.millis(wait)) {
         throw new BlindrelayException(
             "The device in "
                 + home

@@ -118,6 +118,8 @@ final class Notifier {
       }
     } catch (RuntimeException e) {
       fail(interest, e);
+    } catch (Error e) {
+      fail(interest, new BlindrelayException(e.toString(), e));
     }
   }
 
@@ -137,9 +139,9 @@ final class Notifier {
       if (interests.contains(interest)) {
         interest.listener.failed(cause);
       }
-    } catch (RuntimeException again) {
+    } catch (RuntimeException | Error again) {
       Listener<Object> logger = news -> {};
-      logger.failed(again);
+      logger.failed(new BlindrelayException(again.toString(), again));
     }
   }
 

@@ -1,7 +1,6 @@
 package org.blindrelay.client.sync;
 
 import java.time.Instant;
-import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -22,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * <p>Every call and every task of the loop must run inside {@link SyncHost#transact}.
  */
 public final class ClusterSync {
+  static final String LATE = "the sync ran out of time";
   private static final String CUT_OFF = "it cannot reach the other replicas";
 
   /** A moment by both of the device's clocks. */
@@ -274,13 +274,18 @@ public final class ClusterSync {
   }
 
   private void timedOut() {
+    giveUp(lateness());
+  }
+
+  /** Why it has not completed so far. */
+  List<String> lateness() {
+    Set<String> problems = new LinkedHashSet<>(List.of(LATE));
+    problems.addAll(troubles);
     Round round = rounds.current();
     if (round != null) {
-      troubles.addAll(round.troubles);
+      problems.addAll(round.troubles);
     }
-    List<String> problems = new ArrayList<>(List.of("the sync ran out of time"));
-    problems.addAll(troubles);
-    giveUp(problems);
+    return List.copyOf(problems);
   }
 
   private void giveUp(List<String> problems) {

@@ -17,7 +17,7 @@ final class Deadline {
     this.loop = loop;
     this.tally = tally;
     this.expired = expired;
-    this.timer = timeout == null ? watch() : loop.after(timeout.toMillis(), expired);
+    this.timer = timeout == null ? watch() : loop.after(TimeLimit.millis(timeout), expired);
   }
 
   private Loop.Timer watch() {

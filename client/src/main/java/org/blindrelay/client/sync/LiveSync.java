@@ -1,7 +1,9 @@
 package org.blindrelay.client.sync;
 
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.List;
 import java.util.function.Consumer;
 import org.blindrelay.client.SyncListener;
 import org.blindrelay.client.SyncOptions;
@@ -35,7 +37,25 @@ public final class LiveSync {
   /** A gateway says nothing until it has a whole frame, and a longer one may take its time. */
   private static final int MAX_DOUBTED_BYTES = 16 << 10;
 
-  private record Request(SyncOptions options, Consumer<SyncResult> done) {}
+  /** One wish for a sync. Its timeout counts from when it was made, however long it then waits. */
+  private final class Request {
+    final SyncOptions options;
+    final Consumer<SyncResult> done;
+    final long madeAt = environment.loop().nowMillis();
+
+    Request(SyncOptions options, Consumer<SyncResult> done) {
+      this.options = options;
+      this.done = done;
+    }
+
+    SyncOptions optionsNow() {
+      Duration timeout = options.timeout();
+      long waited = environment.loop().nowMillis() - madeAt;
+      return timeout == null
+          ? options
+          : options.withTimeout(Duration.ofMillis(TimeLimit.millis(timeout) - waited));
+    }
+  }
 
   private final SyncHost host;
   private final ClusterSync.Environment environment;
@@ -70,12 +90,24 @@ public final class LiveSync {
 
   /** Runs a whole sync that starts after this call. */
   public void sync(SyncOptions options, Consumer<SyncResult> done) {
-    requests.add(new Request(options, done));
+    Request request = new Request(options, done);
+    requests.add(request);
     if (running != null && runningUnasked) {
       running.interrupt();
       running = null;
     }
     startNext();
+    if (options.timeout() != null && requests.contains(request)) {
+      environment.loop().after(TimeLimit.millis(options.timeout()), () -> expire(request));
+    }
+  }
+
+  private void expire(Request waiting) {
+    if (requests.remove(waiting)) {
+      List<String> problems = running == null ? List.of(ClusterSync.LATE) : running.lateness();
+      waiting.done.accept(
+          new SyncResult(null, 0, 0, 0, 0, 0, problems, List.of(), List.of(), List.of()));
+    }
   }
 
   /** Forgets every request that is under way. A new connection starts a sync. */
@@ -108,7 +140,7 @@ public final class LiveSync {
     startedAt = environment.loop().nowMillis();
     long sent = connector.bytesSent();
     long received = connector.bytesReceived();
-    SyncOptions options = request.options.withListener(both(request.options.listener()));
+    SyncOptions options = request.optionsNow().withListener(both(request.options.listener()));
     pushes.syncStarts();
     running =
         ClusterSync.over(connector, pushes, host, environment, options, r -> ended(request, r));

@@ -63,7 +63,8 @@ public final class Lookups implements AutoCloseable {
     this.connector = new Connector(host, loop, dialer);
     this.open = connector.calls.group(connector::send);
     loop.after(
-        timeout == null ? DEFAULT_TIMEOUT_MILLIS : timeout.toMillis(), () -> timedOut = true);
+        timeout == null ? DEFAULT_TIMEOUT_MILLIS : TimeLimit.millis(timeout),
+        () -> timedOut = true);
     connector.onMapChange(() -> follow(host.map().partitionOf(space).replicas()));
     connector.start(new Events());
   }

@@ -1,6 +1,8 @@
 package org.blindrelay.client.sync;
 
+import java.util.Optional;
 import java.util.Queue;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutionException;
@@ -18,7 +20,7 @@ public final class Online implements Subscription {
   private final DeviceLoop loop;
   private final LiveSync live;
   private final Queue<CompletableFuture<SyncResult>> waiting = new ConcurrentLinkedQueue<>();
-  private volatile @Nullable RuntimeException stoppedBy;
+  private volatile @Nullable Throwable stoppedBy;
 
   Online(SyncHost host, Dialer dialer, SyncListener listener) {
     this.loop = new DeviceLoop(host);
@@ -30,10 +32,10 @@ public final class Online implements Subscription {
   private void run(SyncListener listener) {
     try {
       loop.runUntil(() -> stoppedBy != null);
-    } catch (RuntimeException e) {
+    } catch (RuntimeException | Error e) { // Whatever a listener throws, no caller may hang.
       if (isOpen()) {
         stoppedBy = e;
-        listener.warning("the device has gone offline: " + e.getMessage());
+        listener.warning("the device has gone offline: " + describe(e));
       }
     } finally {
       live.stop();
@@ -42,28 +44,38 @@ public final class Online implements Subscription {
   }
 
   private void failWaiting() {
-    RuntimeException cause = stoppedBy;
+    Throwable cause = stoppedBy;
     if (cause != null) {
       waiting.forEach(result -> result.completeExceptionally(cause));
     }
   }
 
-  /** Runs a whole sync over the connection, and waits for it. */
-  public SyncResult sync(SyncOptions options) {
+  /** Runs a whole sync over the connection, and waits for it. Empty if that was closed first. */
+  public Optional<SyncResult> sync(SyncOptions options) {
+    TimeLimit limit = new TimeLimit(options.timeout());
     CompletableFuture<SyncResult> result = new CompletableFuture<>();
     waiting.add(result);
     failWaiting();
-    loop.execute(() -> live.sync(options, result::complete));
+    loop.execute(() -> live.sync(limit.cut(options), result::complete));
     try {
-      return result.get();
+      return Optional.of(result.get());
+    } catch (CancellationException e) {
+      return Optional.empty();
     } catch (ExecutionException e) {
       Throwable cause = e.getCause() == null ? e : e.getCause();
-      throw new BlindrelayException(String.valueOf(cause.getMessage()), cause);
+      throw new BlindrelayException(describe(cause), cause);
     } catch (InterruptedException e) {
       throw DeviceLoop.interrupted(e);
     } finally {
       waiting.removeIf(CompletableFuture::isDone);
     }
+  }
+
+  /** Our own exceptions are worded for the user. A listener's may have no message. */
+  public static String describe(Throwable failure) {
+    return failure instanceof BlindrelayException
+        ? String.valueOf(failure.getMessage())
+        : failure.toString();
   }
 
   @Override
@@ -73,7 +85,7 @@ public final class Online implements Subscription {
 
   @Override
   public void close() {
-    stoppedBy = new BlindrelayException("the subscription was closed during a sync; sync again");
+    stoppedBy = new CancellationException();
     loop.execute(() -> {});
   }
 }

@@ -49,11 +49,12 @@ public final class Syncer {
 
   private @Nullable SyncResult run(
       SyncOptions options, BiConsumer<DeviceLoop, ClusterSync> adjust, BooleanSupplier unwanted) {
+    TimeLimit limit = new TimeLimit(options.timeout());
     DeviceLoop loop = new DeviceLoop(host);
     ClusterSync.Environment environment = loop.environment(dialer);
     AtomicReference<@Nullable SyncResult> result = new AtomicReference<>();
     ClusterSync sync =
-        host.transact(() -> ClusterSync.start(host, environment, options, result::set));
+        host.transact(() -> ClusterSync.start(host, environment, limit.cut(options), result::set));
     adjust.accept(loop, sync);
     try {
       loop.runUntil(() -> result.get() != null || unwanted.getAsBoolean());
