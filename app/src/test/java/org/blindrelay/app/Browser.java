@@ -9,6 +9,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.locks.LockSupport;
@@ -108,6 +109,38 @@ public final class Browser implements AutoCloseable {
   public void press(String words) {
     String path = "//button[contains(., '%1$s') or @aria-label='%1$s']".formatted(words);
     eventually(() -> shown(By.xpath(path)).click());
+  }
+
+  /** Taps twice at one point, 150 ms apart by the events' clock, whatever is there by then. */
+  public void doubleTap(String css) {
+    List<?> point =
+        (List<?>)
+            driver.executeScript(
+                """
+                arguments[0].scrollIntoView({ block: 'end' });
+                const { x, y, width, height } = arguments[0].getBoundingClientRect();
+                return [x + width / 2, y + height / 2, Date.now() / 1000];""",
+                find(css));
+    for (int tap = 0; tap < 2; tap++) {
+      for (String type : List.of("mousePressed", "mouseReleased")) {
+        double time = ((Number) point.get(2)).doubleValue() + 0.15 * tap;
+        driver.executeCdpCommand(
+            "Input.dispatchMouseEvent",
+            Map.of(
+                "type",
+                type,
+                "x",
+                point.get(0),
+                "y",
+                point.get(1),
+                "timestamp",
+                time,
+                "button",
+                "left",
+                "clickCount",
+                1));
+      }
+    }
   }
 
   public void rate(String item, String rating) {

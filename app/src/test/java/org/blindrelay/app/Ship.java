@@ -4,6 +4,9 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.blindrelay.access.Role;
 import org.blindrelay.client.Device;
 import org.blindrelay.client.DeviceOptions;
@@ -11,6 +14,7 @@ import org.blindrelay.client.Document;
 import org.blindrelay.client.PeerServer;
 import org.blindrelay.client.SyncOptions;
 import org.blindrelay.client.Unlock;
+import org.blindrelay.merge.Transaction;
 
 /** At sea, with no cluster: a tablet that serves the app, and a shipmate called "admin". */
 final class Ship implements AutoCloseable {
@@ -21,6 +25,8 @@ final class Ship implements AutoCloseable {
   final Device shipmate;
   private final Path home;
   private final PeerServer peers;
+  private CompletableFuture<Void> resumed = new CompletableFuture<>();
+  private App shipmatesApp;
   Device tablet;
   App app;
 
@@ -61,12 +67,42 @@ final class Ship implements AutoCloseable {
     tablet = Device.open(home, UNLOCK, DeviceOptions.defaults());
   }
 
+  /** Holds the device's lock until {@link #resume}, so that no call on it is answered. */
+  void pause() {
+    CompletableFuture<Void> paused = new CompletableFuture<>();
+    CompletableFuture<Void> until = resumed = new CompletableFuture<>();
+    Consumer<Transaction> wait =
+        edit -> {
+          paused.complete(null);
+          until.join();
+          throw new CancellationException();
+        };
+    var unused =
+        CompletableFuture.runAsync(
+            () -> ours("pause").edit(wait), task -> new Thread(task).start());
+    paused.join();
+  }
+
+  void resume() {
+    resumed.complete(null);
+  }
+
+  /** The shipmate's own app. */
+  App serveShipmate() {
+    Path its = home.resolveSibling("admin").resolve("app");
+    return shipmatesApp = new App(shipmate, its, new App.Options(null, false, List.of()));
+  }
+
   Caller caller() {
     return new Caller(folder);
   }
 
   @Override
   public void close() {
+    resume();
+    if (shipmatesApp != null) {
+      shipmatesApp.close();
+    }
     app.close();
     peers.close();
     tablet.close();

@@ -4,13 +4,13 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.blindrelay.app.Browser.eventually;
 
+import com.google.gson.JsonObject;
 import com.sun.net.httpserver.HttpServer;
 import java.awt.image.BufferedImage;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -18,67 +18,13 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
 import javax.imageio.ImageIO;
-import org.blindrelay.access.Role;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeAll;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 import org.openqa.selenium.By;
 import org.openqa.selenium.Keys;
 import org.openqa.selenium.WebElement;
-import org.openqa.selenium.logging.LogEntry;
 
 /** The app as an inspector uses it, in a real browser. */
-class WebAppTest {
-  private static final String SURVEY = "survey";
-
-  @TempDir static Path downloads;
-  private static Browser browser;
-
-  @TempDir Path dir;
-  private Ship ship;
-
-  @BeforeAll
-  static void startBrowser() {
-    browser = new Browser(downloads);
-  }
-
-  @AfterAll
-  static void stopBrowser() {
-    if (browser != null) {
-      browser.close();
-    }
-  }
-
-  @BeforeEach
-  void openTheSurvey() {
-    ship = new Ship(dir);
-    ship.theirs(SURVEY)
-        .put(
-            """
-            {"title": "Annual survey", "vessel": "MV Aurora", "date": "2027-01-05", "hull": {},
-             "notes": "Bow sound. Stern dry.",
-             "findings": [{"id": "a", "text": "Worn anode", "severity": "minor"},
-                          {"id": "b", "text": "Cracked weld", "severity": "major"}]}""");
-    ship.meet();
-    browser.resize(1180, 820);
-    browser.driver.get(ship.app.folder().openingPage().toUri().toString());
-    browser.press("Annual survey");
-    browser.field("/notes");
-  }
-
-  @AfterEach
-  void nothingBrokeOrBreachedThePolicy() {
-    browser.driver.get("about:blank");
-    ship.close();
-    assertThat(browser.driver.manage().logs().get("browser"))
-        .extracting(LogEntry::getMessage)
-        .filteredOn(message -> !message.matches(".*(Failed to load resource|beforeunload).*"))
-        .isEmpty();
-  }
-
+class WebAppTest extends OpenSurvey {
   /** Real indexing is too quick to catch, so the page's query is held up and its status made up. */
   @Test
   void aListThatWaitsForIndexingSaysHowFarThatHasGot() {
@@ -131,7 +77,7 @@ class WebAppTest {
     browser.find(".photo img");
 
     browser.resize(768, 1024);
-    browser.driver.navigate().refresh();
+    browser.press("Reports");
     browser.awaitText(".list", "2 reports");
     browser.screenshot("portrait-list");
     browser.find("[type=search]").sendKeys("blister");
@@ -206,19 +152,20 @@ class WebAppTest {
   }
 
   @Test
-  void aConflictShowsItsAuthorsAndIsSettledInOneClick() {
-    ship.theirs(SURVEY).edit(edit -> edit.set("/hull/plating", "defect"));
-    browser.rate("Shell plating", "monitor");
-    eventually(() -> assertThat(ship.ours(SURVEY).json()).contains("monitor"));
-    ship.meet();
-    browser.awaitText(".conflict", "Defect\nby admin");
-    browser.awaitText(".conflict", "Monitor\nby tablet-1");
-    browser.awaitText(".list", "Needs a decision");
-    browser.screenshot("conflict");
+  void aDoubleTapOnABinRemovesOneFinding() {
+    ship.ours(SURVEY).edit(edit -> edit.insert("/findings", 2, new JsonObject()));
+    browser.field("/findings/2/text");
+    browser.doubleTap("[aria-label='Remove finding']");
+    typeAndAwait();
+    assertThat(ship.ours(SURVEY).get("/findings").orElseThrow().getAsJsonArray()).hasSize(2);
+  }
 
-    browser.press("by admin");
-    eventually(() -> assertThat(ship.ours(SURVEY).conflicts()).isEmpty());
-    assertThat(stored("/hull/plating")).isEqualTo("defect");
+  @Test
+  void aDoubleTapOnNewReportMakesOneReport() {
+    browser.doubleTap(".list .primary");
+    browser.driver.switchTo().activeElement().sendKeys("Tank check");
+    browser.awaitText(".list", "Tank check");
+    assertThat(ship.tablet.space(Ship.SPACE).documents()).hasSize(2);
   }
 
   @Test
@@ -264,51 +211,6 @@ class WebAppTest {
   }
 
   @Test
-  void editsMadeWhileTheAppIsDownOutliveThePageEncrypted() throws IOException {
-    ship.stop();
-    browser.field("/notes").sendKeys(" Keel bent.");
-    Path photo = Files.writeString(dir.resolve("Keel.png"), "Keel");
-    browser.driver.findElement(By.cssSelector("[type=file]")).sendKeys(photo.toString());
-    eventually(() -> assertThat(drafts()).hasSize(2));
-    browser.awaitText(".unsent-warning", "This browser keeps");
-    assertThat(drafts()).noneMatch(record -> record.toString().contains("Keel"));
-    browser.driver.get("about:blank");
-
-    ship.theirs(SURVEY).edit(edit -> edit.splice("/notes", 0, 0, "Seen: "));
-    ship.meet();
-    ship.serve();
-    browser.driver.get(ship.app.folder().openingPage().toUri().toString());
-    eventually(() -> assertThat(ship.ours(SURVEY).attachments()).hasSize(1));
-    assertThat(stored("/notes")).isEqualTo("Seen: Bow sound. Stern dry. Keel bent.");
-    eventually(() -> assertThat(drafts()).isEmpty());
-  }
-
-  /** Each record in the browser's storage, as text. */
-  private static List<?> drafts() {
-    return (List<?>)
-        browser.driver.executeScript(
-            """
-            const result = (request) => new Promise((done) => (request.onsuccess = () => done(request.result)));
-            return result(indexedDB.open('blindrelay'))
-              .then((base) => result(base.transaction('drafts').objectStore('drafts').getAll()))
-              .then((all) => all.map(({ bytes }) => new TextDecoder('latin1').decode(bytes)));""");
-  }
-
-  @Test
-  void historyNamesAuthorsAndBringsBackAVersion() {
-    browser.field("/notes").sendKeys(" Wrong.");
-    eventually(() -> assertThat(stored("/notes")).endsWith("Wrong."));
-    browser.press("History");
-    browser.awaitText(".history", "Typed in Notes\ntablet-1");
-    browser.screenshot("history");
-    browser.press("Created the report");
-    assertThat(value(browser.find(".sheet [name='/notes']"))).isEqualTo("Bow sound. Stern dry.");
-    browser.screenshot("past-version");
-    browser.press("Go back to this version");
-    eventually(() -> assertThat(stored("/notes")).isEqualTo("Bow sound. Stern dry."));
-  }
-
-  @Test
   void editsMadeWhileTheAppIsDownAreFlaggedKeptFromAStrangerAndStoredOnItsReturn()
       throws IOException {
     int port = ship.app.server().port();
@@ -334,40 +236,6 @@ class WebAppTest {
     eventually(() -> assertThat(value(browser.field("/notes"))).isEqualTo(merged));
     assertThat(stored("/notes")).isEqualTo(merged);
     assertThat(browser.driver.findElements(By.cssSelector(".unsent-warning"))).isEmpty();
-  }
-
-  @Test
-  void anEditWhoseAnswerIsLostIsMadeOnce() {
-    browser.driver.executeScript(
-        """
-        const real = window.fetch;
-        window.fetch = async (target, options) => {
-          const response = await real(target, options);
-          if (!target.endsWith('/edits')) return response;
-          window.fetch = real;
-          throw new TypeError('lost');
-        };""");
-    browser.field("/notes").sendKeys("12");
-    eventually(() -> assertThat(stored("/notes")).isEqualTo("Bow sound. Stern dry.12"));
-  }
-
-  @Test
-  void aRefusedEditIsKeptUntilTheUserDecides() {
-    ship.stop();
-    browser.field("/notes").sendKeys(" Keel bent.");
-    ship.shipmate.space(Ship.SPACE).add("tablet-1", Role.READER);
-    ship.meet();
-    ship.serve();
-    browser.awaitText(".unsent-warning", "Try again");
-    browser.screenshot("refused");
-    browser.press("Save a copy");
-    Path copy = downloads.resolve(SURVEY + ".json");
-    eventually(() -> assertThat(copy).content(UTF_8).contains("Keel bent."));
-
-    ship.shipmate.space(Ship.SPACE).add("tablet-1", Role.WRITER);
-    ship.meet();
-    browser.press("Try again");
-    eventually(() -> assertThat(stored("/notes")).isEqualTo("Bow sound. Stern dry. Keel bent."));
   }
 
   @Test
@@ -469,13 +337,5 @@ class WebAppTest {
         });
     server.start();
     return server;
-  }
-
-  private String stored(String pointer) {
-    return ship.ours(SURVEY).get(pointer).orElseThrow().getAsString();
-  }
-
-  private static String value(WebElement field) {
-    return field.getDomProperty("value");
   }
 }

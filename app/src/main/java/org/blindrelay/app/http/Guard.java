@@ -15,7 +15,7 @@ final class Guard {
   private static final String PAGE_POLICY =
       "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self' blob:;"
           + " connect-src 'self'; base-uri 'none'; form-action 'none';"
-          + " require-trusted-types-for 'script'; trusted-types 'none'";
+          + " require-trusted-types-for 'script'; trusted-types keeper";
   private static final String DATA_POLICY = "default-src 'none'; frame-ancestors 'none'; sandbox";
 
   private final String host;

@@ -13,6 +13,12 @@ export async function call(method, target, body) {
   return parse(await whole(response.text()));
 }
 
+/** As {@link call}, for an answer that has a JSON value on each line. */
+export async function lines(method, target, body) {
+  const response = await send(method, target, body);
+  return (await whole(response.text())).split('\n').filter(Boolean).map(parse);
+}
+
 export function parse(json) {
   return JSON.parse(json, keepDigits);
 }

@@ -1,118 +1,111 @@
-// Keeps edits that the device has not stored, so that they outlive the browser.
+// Keeps writes that the device has not stored, so that they outlive the page and the browser.
 //
-// The browser's storage is not encrypted, so each record is, under a key that only the unlocked
-// device gives out and that this page holds in memory. A draft is written only while an outbox is
-// stuck. Sending one that is out of date does no harm, since its edits go as repeats. Whichever
-// page holds the lock of a draft's id owns it.
+// Each write is in a draft from the moment that it is made. Sending a draft that is out of date
+// does no harm, since its writes go as repeats. The page that holds the lock of its id owns it.
 
-import { call, parse } from './api.js';
+import { parse } from './api.js';
+import { askKeeper } from './storage.js';
 
-const STORE = 'drafts';
-const NONCE_BYTES = 12;
+/** The drafts that this page owns, or waits to. */
+const claimed = new Set();
 
-let key = null;
-let database = null;
-
-/** Gets the key. Then gives each draft that no open page owns to a `newEditor(space, name)`. */
+/** Gives each draft to a `newEditor(space, name)`, as soon as no other page owns it. */
 export async function resumeDrafts(newEditor) {
-  if (key) return;
-  const secret = Uint8Array.from((await call('GET', '/v1/draft-key')).key);
-  key = await crypto.subtle.importKey('raw', secret, 'AES-GCM', false, ['encrypt', 'decrypt']);
-  const ids = await transact('readonly', (store) => store.getAllKeys());
-  for (const id of ids.filter((each) => !each.includes('/'))) {
-    const release = await lock(id);
-    if (!release) continue;
-    // Another device that once had this port may have left one, which this key does not open.
-    const saved = await load(id).catch(() => null);
-    if (saved) newEditor(saved.space, saved.name).resume(saved, new Draft({ id, release }));
-    else release();
+  for (const record of await askKeeper('ids')) {
+    const [id] = record.split('/');
+    if (!claimed.has(id)) new Draft(id).resume(newEditor);
   }
 }
 
 /** The stored copy of one editor's outbox. */
 export class Draft {
-  /** Whether the browser's storage has every unsent edit and photo. */
-  isKept = false;
+  /** Whether the browser's storage has failed to take an unsent edit or photo. */
+  mayBeLost = false;
   #id;
-  #release;
-  /** The id of each stored photo's record. It is random, since a name would tell too much. */
+  #lock;
+  /** By the id of each photo's record, its storing. An id is random: a name would tell too much. */
   #files = new Map();
   #version = 0;
-  #queue = Promise.resolve();
 
-  constructor({ id, release } = { id: crypto.randomUUID() }) {
+  constructor(id = crypto.randomUUID()) {
     this.#id = id;
-    this.#release = release;
+    claimed.add(id);
+    this.#lock = new Promise((held) =>
+      navigator.locks.request(id, () => new Promise((release) => held(release))).catch(held),
+    );
   }
 
-  /** Stores the editor's unsent work, unless a later call overtakes it. It never fails. */
-  save(editor) {
+  async resume(newEditor) {
+    await this.#lock;
+    // Another device that once had this port may have left one, which this key does not open.
+    const blob = await askKeeper('get', this.#id).catch(() => undefined);
+    if (blob === null) this.delete();
+    if (!blob) return;
+    const unsent = unpack(parse(await blob.text()));
+    unsent.writes.forEach(({ photo }) => photo && this.#files.set(photo.id, null));
+    newEditor(unsent.space, unsent.name).resume(unsent, this);
+  }
+
+  /** Stores an editor's unsent work. It never fails, but then sets `mayBeLost`. */
+  async save(unsent) {
     const version = ++this.#version;
-    this.isKept = false;
-    return this.#inTurn(async () => {
-      if (version !== this.#version) return;
-      this.#release ??= await lock(this.#id);
-      const { files, ...unsent } = editor.unsent();
-      for (const { file } of files.filter((each) => !this.#files.has(each.file))) {
-        const id = `${this.#id}/${crypto.randomUUID()}`;
-        await write(id, file);
-        this.#files.set(file, id);
-      }
-      unsent.files = files.map(({ name, file }) => ({ name, id: this.#files.get(file) }));
-      await write(this.#id, new Blob([JSON.stringify(unsent)]));
-      this.isKept = version === this.#version;
-    });
+    const photos = unsent.writes.flatMap((write) => write.photo ?? []);
+    const added = photos.filter((photo) => !photo.id);
+    added.forEach((photo) => (photo.id = `${this.#id}/${crypto.randomUUID()}`));
+    const record = askKeeper('put', this.#id, new Blob([JSON.stringify(pack(unsent))]));
+    added.forEach(({ id, file }) => this.#files.set(id, askKeeper('put', id, file)));
+    this.#dropFilesBut(photos);
+    const outcomes = await Promise.allSettled([record, ...this.#files.values()]);
+    if (version === this.#version) this.mayBeLost = outcomes.some((o) => o.status === 'rejected');
   }
 
-  delete() {
+  async delete() {
     this.#version++;
-    const records = IDBKeyRange.bound(this.#id, `${this.#id}/~`);
-    this.#inTurn(() => transact('readwrite', (store) => store.delete(records)));
-    this.#inTurn(() => this.#release?.());
+    const deleted = askKeeper('delete', this.#id);
+    this.#dropFilesBut([]);
+    // One that stays is sent again later, as repeats.
+    await deleted.catch(() => {});
+    await this.#lock.then((release) => release()).catch(() => {});
+    claimed.delete(this.#id);
   }
 
-  /** A failure leaves `isKept` false, and the page's warning says what that means. */
-  #inTurn(task) {
-    return (this.#queue = this.#queue.then(task).catch(() => {}));
+  #dropFilesBut(photos) {
+    const wanted = new Set(photos.map((photo) => photo.id));
+    for (const id of this.#files.keys()) {
+      if (!wanted.has(id) && this.#files.delete(id)) askKeeper('delete', id).catch(() => {});
+    }
   }
 }
 
-async function load(id) {
-  const saved = parse(await (await read(id)).text());
-  const file = async (each) => ({ name: each.name, file: await read(each.id) });
-  return { ...saved, files: await Promise.all(saved.files.map(file)) };
+/** A waiting photo's bytes, or null if the browser died before it had stored them all. */
+export async function contentOf({ file, id, size }) {
+  const blob = file ?? (await askKeeper('get', id));
+  return blob?.size < size ? null : blob;
 }
 
-async function write(id, blob) {
-  const iv = crypto.getRandomValues(new Uint8Array(NONCE_BYTES));
-  const bytes = await crypto.subtle.encrypt({ name: 'AES-GCM', iv }, key, await blob.arrayBuffer());
-  await transact('readwrite', (store) => store.put({ iv, bytes }, id));
+/** Writes share their bases and steps, so JSON has those in a table. */
+function pack({ writes, base, ...report }) {
+  const shared = new Map();
+  const number = (item) => shared.get(item) ?? shared.set(item, shared.size).size - 1;
+  const packed = writes.map((write) => ({
+    ...write,
+    base: write.base && number(write.base),
+    step: number(write.step),
+    photo: write.photo && { ...write.photo, file: undefined },
+  }));
+  return { ...report, base: number(base), writes: packed, shared: [...shared.keys()] };
 }
 
-async function read(id) {
-  const { iv, bytes } = await transact('readonly', (store) => store.get(id));
-  return new Blob([await crypto.subtle.decrypt({ name: 'AES-GCM', iv }, key, bytes)]);
+function unpack(record) {
+  const { shared, writes, base, ...report } = record.writes ? record : fromFirstFormat(record);
+  const link = (write) => ({ ...write, base: shared[write.base], step: shared[write.step] });
+  return { ...report, base: shared[base], writes: writes.map(link) };
 }
 
-/** Resolves to a function that releases the lock, or to null if another page holds it. */
-function lock(id) {
-  return new Promise((resolve, reject) => {
-    const hold = (held) => (held ? new Promise((release) => resolve(release)) : resolve(null));
-    navigator.locks.request(id, { ifAvailable: true }, hold).catch(reject);
-  });
-}
-
-async function transact(mode, work) {
-  database ??= new Promise((resolve, reject) => {
-    const opening = indexedDB.open('blindrelay');
-    opening.onupgradeneeded = () => opening.result.createObjectStore(STORE);
-    opening.onsuccess = () => resolve(opening.result);
-    opening.onerror = () => reject(opening.error);
-  });
-  const transaction = (await database).transaction(STORE, mode, { durability: 'strict' });
-  const request = work(transaction.objectStore(STORE));
-  return new Promise((resolve, reject) => {
-    transaction.oncomplete = () => resolve(request.result);
-    transaction.onabort = () => reject(transaction.error);
-  });
+function fromFirstFormat({ seen, patches, files, ...report }) {
+  const writes = [
+    ...patches.map((patch) => ({ edit: { patch }, base: 0, step: 1 })),
+    ...files.map((photo) => ({ photo, step: 1 })),
+  ];
+  return { ...report, base: 0, writes, shared: [{ seen }, { changes: [] }] };
 }

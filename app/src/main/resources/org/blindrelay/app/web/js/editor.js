@@ -1,8 +1,8 @@
 // One report as the user sees it.
 //
-// `value` is always the version named by `#seen` plus the edits in the outbox. Each edit is sent
+// `value` is always the version named by `#base` plus the edits in the outbox. Each edit is sent
 // as an edit of that version, and the device merges it with whatever shipmates did meanwhile. The
-// page merges nothing: it takes the device's version only while it has nothing of its own to send.
+// page merges nothing: it takes the device's version only while it has no edit of its own to send.
 
 import { call, path } from './api.js';
 import { Draft } from './drafts.js';
@@ -10,27 +10,33 @@ import { Outbox } from './outbox.js';
 import { apply, isObject, parentOf, valueAt } from './patch.js';
 import { Steps } from './steps.js';
 import { spliceBetween } from './text.js';
+import { send } from './writes.js';
 
 // A change holds 192 KiB, so a long paste goes as several.
 const MAX_SPLICE_CODE_POINTS = 8000;
-const MAX_BATCH_CHARACTERS = 32_000;
 
 export class Editor extends EventTarget {
   value = {};
   conflicts = [];
   attachments = [];
   warnings = [];
+  /** As the device last gave it, or would now. It says nothing of the outbox. */
   status = 'on_device';
   /** False until there is something to show. */
   loaded = false;
   /** Why the device has nothing to show, such as that the report is deleted; or null. */
   absence = null;
-  outbox = new Outbox(() => this.#settle());
+  outbox = new Outbox(
+    (write) => this.#send(write),
+    () => this.#settle(),
+  );
   steps = new Steps();
-  /** The outbox's copy, from when it gets stuck until it is empty; otherwise null. */
+  /** The outbox's copy, unless that is empty. */
   draft = null;
+  /** Why writes were given up, until the user has read it. */
+  remarks = [];
   #drafted = 0;
-  #seen = [];
+  #base = { seen: [] };
   #edits = 0;
   #composing = false;
   #stale = false;
@@ -50,6 +56,10 @@ export class Editor extends EventTarget {
     return valueAt(this.value, pointer);
   }
 
+  conflictAt(pointer) {
+    return this.conflicts.find((conflict) => conflict.pointer === pointer);
+  }
+
   create(value) {
     this.loaded = true;
     this.edit({ op: 'replace', path: '', value });
@@ -57,96 +67,103 @@ export class Editor extends EventTarget {
   }
 
   /** Overwrites a place, which also settles any conflict there. */
-  set(pointer, value) {
+  set(pointer, value, isTyping) {
     const parent = parentOf(pointer);
     const inList = Array.isArray(this.get(parent));
     if (!inList && !isObject(this.get(parent))) this.set(parent, {});
-    this.edit({ op: inList ? 'replace' : 'add', path: pointer, value });
+    this.edit({ op: inList ? 'replace' : 'add', path: pointer, value }, isTyping);
   }
 
-  /** Records what the user did to a text field, as splices. */
+  /** Records what the user did to a field of shared text, as splices. */
   type(pointer, text, caret) {
-    if (typeof this.get(pointer) !== 'string') this.set(pointer, '');
+    if (typeof this.get(pointer) !== 'string') this.set(pointer, '', true);
     let { at, delete: erase, insert } = spliceBetween(this.get(pointer), text, caret);
     while (erase > 0 || insert.length > 0) {
       const piece = insert.splice(0, MAX_SPLICE_CODE_POINTS);
-      this.edit({ op: 'splice', path: pointer, at, delete: erase, insert: piece.join('') });
+      this.edit({ op: 'splice', path: pointer, at, delete: erase, insert: piece.join('') }, true);
       at += piece.length;
       erase = 0;
     }
   }
 
-  edit(operation) {
+  /**
+   * Records what a one-line field holds now, as one value, and returns the entry to pass with the
+   * next keystroke. If a shipmate's entry arrives in between, the user's own carries on beside it:
+   * a key that was already on its way must not settle the conflict.
+   */
+  typeLine(pointer, text, entry) {
+    const own = this.rivalOf(pointer, entry);
+    if (!own) {
+      this.set(pointer, text, true);
+      return { pointer, text, base: this.#base };
+    }
+    own.value = text;
+    const edit = { patch: [{ op: 'add', path: entry.pointer, value: text }] };
+    this.#add({ edit, base: entry.base, step: this.steps.current(entry.pointer) });
+    return { ...entry, text };
+  }
+
+  /** The side of a conflict that an entry from {@link typeLine} has become, if it has. */
+  rivalOf(pointer, entry) {
+    return entry && this.conflictAt(pointer)?.values.find(({ value }) => value === entry.text);
+  }
+
+  edit(operation, isTyping = false) {
     this.value = apply(this.value, operation);
     this.#forgetConflicts(operation);
-    const size = JSON.stringify(operation).length;
-    const step = this.steps.current(operation.op === 'splice' ? operation.path : null);
-    let batch = this.outbox.writes.at(-1);
-    if (batch?.step !== step || batch.sent || batch.size + size > MAX_BATCH_CHARACTERS) {
-      batch = this.#addBatch([], step);
-    }
-    batch.patch.push(operation);
-    batch.size += size;
-    this.#edited();
+    const step = this.steps.current(isTyping ? operation.path : null);
+    this.#add({ edit: { patch: [operation] }, base: this.#base, step });
   }
 
-  /** What a draft keeps. A page that resumes it may send these, so none may change from now on. */
-  unsent() {
-    const { writes } = this.outbox;
-    const batches = writes.filter((write) => write.patch);
-    batches.forEach((batch) => (batch.sent = true));
-    return {
-      space: this.space,
-      name: this.name,
-      value: this.value,
-      seen: this.#seen,
-      patches: batches.map((batch) => batch.patch),
-      files: writes.filter((write) => write.file),
-    };
-  }
-
-  /** Takes over what an earlier page left {@link unsent}. */
-  resume({ value, seen, patches, files }, draft) {
-    Object.assign(this, { value, draft, loaded: true });
-    this.#seen = seen;
-    patches.forEach((patch) => (this.#addBatch(patch, { changes: [] }).sent = true));
-    files.forEach(({ name, file }) => this.attach(name, file));
-    this.#edited();
+  /** Takes back what lies between a past version and the one with the heads `seen`. */
+  goBack(version, seen) {
+    this.#add({ edit: { back_to: version }, base: { seen }, step: this.steps.alone() });
   }
 
   attach(name, file) {
-    const request = () => call('PUT', this.path('attachments', name), file);
-    this.#command(this.steps.alone(), request, null, { name, file });
+    this.#add({ photo: { name, size: file.size, file }, step: this.steps.alone() });
   }
 
   detach(name) {
-    this.#command(
-      this.steps.alone(),
-      () => call('DELETE', this.path('attachments', name)),
-      'not_found',
-    );
+    this.command({ method: 'DELETE', target: ['attachments', name], ifDone: 'not_found' });
   }
 
   delete() {
-    this.#command(this.steps.alone(), () => call('DELETE', this.path()), 'deleted');
+    this.command({ method: 'DELETE', target: [], ifDone: 'deleted' });
   }
 
   restore() {
-    this.#command(this.steps.alone(), () => call('POST', this.path('restore')), 'refused');
+    const command = { method: 'POST', target: ['restore'], ifDone: 'refused' };
+    if (this.outbox.problem?.code !== 'deleted') this.command(command);
+    else this.outbox.unblock({ command, step: { changes: [] }, doubtful: true });
+  }
+
+  command(command) {
+    this.#add({ command, step: this.steps.alone() });
   }
 
   /** Takes back the latest step of the "undo" or the "redo" stack. A redo is the undo of an undo. */
   reverse(stack) {
     const step = this.steps.take(stack);
-    const request = () =>
-      step.changes.length > 0 && call('POST', this.path('undo'), { changes: step.changes });
-    if (step) this.#command(step, request, 'refused');
+    if (step) this.#add({ undo: true, step });
   }
 
-  /** Gives up the edits that the device has refused. */
+  /** Gives up what the device has refused. */
   discard() {
     this.steps = new Steps();
     this.outbox.discard();
+  }
+
+  dismissRemarks() {
+    this.remarks = [];
+    this.#announce();
+  }
+
+  /** Takes over what an earlier page left in a draft. */
+  resume({ value, base, writes }, draft) {
+    Object.assign(this, { value, draft, loaded: true });
+    this.#base = base;
+    writes.forEach((write) => this.#add({ ...write, doubtful: true }));
   }
 
   /** While an on-screen keyboard is composing a word, changing the field would break it off. */
@@ -161,32 +178,20 @@ export class Editor extends EventTarget {
     this.#read();
   }
 
-  /** Queues a write that is no patch. Repeated after a lost answer, it fails with `codeIfDone`. */
-  #command(step, request, codeIfDone, details) {
-    const send = async () => {
-      const cutOff = this.outbox.problem?.code === 'unreachable';
-      try {
-        const answer = await request();
-        step.changes = answer ? [answer.change] : [];
-      } catch (error) {
-        if (!cutOff || error.code !== codeIfDone) throw error;
-        step.changes = [];
-      }
-    };
-    this.outbox.add({ ...details, send });
-    this.#edited();
+  #add(write) {
+    this.#edits++;
+    this.status = 'on_device';
+    // First, so that the draft has the write before the device does.
+    queueMicrotask(() => this.#announce());
+    this.outbox.add(write);
   }
 
-  #addBatch(patch, step) {
-    const batch = { patch, step, size: 0, send: (repeat) => this.#sendPatch(batch, repeat) };
-    this.outbox.add(batch);
-    return batch;
-  }
-
-  async #sendPatch({ patch, step }, repeat) {
-    const { change } = await call('POST', this.path('edits'), { patch, seen: this.#seen, repeat });
-    this.#seen = [change];
-    step.changes.push(change);
+  async #send(write) {
+    const remark = await send(this, write);
+    if (remark) this.remarks.push(remark);
+    // An answer that was asked for before this write has the status from before it.
+    this.#edits++;
+    this.status = 'on_device';
   }
 
   /** Drops the conflicts that an operation settles, or whose place in a list it may shift. */
@@ -196,19 +201,13 @@ export class Editor extends EventTarget {
     this.conflicts = this.conflicts.filter((c) => !`${c.pointer}/`.startsWith(`${place}/`));
   }
 
-  #edited() {
-    this.#edits++;
-    this.status = 'on_device';
-    queueMicrotask(() => this.#announce());
-  }
-
   #settle() {
     this.refresh();
     this.#announce();
   }
 
   get #isQuiet() {
-    return this.outbox.isEmpty && !this.#composing;
+    return !this.#composing && this.outbox.writes.every((write) => write.photo);
   }
 
   async #read() {
@@ -228,7 +227,7 @@ export class Editor extends EventTarget {
     if (!(answer instanceof Error)) {
       const { value, conflicts, attachments, warnings, status } = answer;
       Object.assign(this, { value, conflicts, attachments, warnings, status });
-      this.#seen = answer.heads;
+      this.#base = { seen: answer.heads };
       this.loaded = true;
       this.absence = null;
     } else if (answer.code !== 'unreachable') {
@@ -238,13 +237,15 @@ export class Editor extends EventTarget {
   }
 
   #updateDraft() {
+    const { writes, version } = this.outbox;
     if (this.outbox.isEmpty) {
       this.draft?.delete();
       this.draft = null;
-    } else if ((this.draft || this.outbox.problem) && this.#drafted !== this.#edits) {
-      this.#drafted = this.#edits;
+    } else if (this.#drafted !== version) {
+      this.#drafted = version;
       this.draft ??= new Draft();
-      this.draft.save(this).then(() => this.#announce());
+      const { space, name, value } = this;
+      this.draft.save({ space, name, value, base: this.#base, writes }).then(() => this.#announce());
     }
   }
 

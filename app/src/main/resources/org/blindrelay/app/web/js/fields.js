@@ -10,26 +10,54 @@ let groups = 0;
 /** Browsers keep what is typed for autofill, and may send it away to check its spelling. */
 export const PRIVATE = { autocomplete: 'off', spellcheck: 'false' };
 
-export function textField(editor, place, label, { lines, hint, classes = '' } = {}) {
-  const input = h(lines ? 'textarea' : 'input', {
-    ...PRIVATE,
+/** Text of several lines, which shipmates can type together. */
+export function textField(editor, place, label, { lines, ...options }) {
+  const area = h('textarea', {
     rows: lines,
-    placeholder: hint,
-    oninput: () => editor.type(place(), input.value.toWellFormed(), input.selectionEnd),
-    oncompositionstart: () => editor.setComposing(true),
-    oncompositionend: () => editor.setComposing(false),
-    onblur: () => editor.setComposing(false),
+    oninput: () => editor.type(place(), area.value.toWellFormed(), area.selectionEnd),
   });
+  const field = typedField(editor, place, label, area, options);
+  const update = () => field.show(asText(editor.get(place()))) && fitHeight(area);
+  return { element: field.element, update };
+}
+
+/** One line is one value: shipmates who both fill it in get a conflict, never a blend. */
+export function lineField(editor, place, label, options) {
+  let entry = null;
+  const input = h('input', {
+    oninput: () => (entry = editor.typeLine(place(), input.value.toWellFormed(), entry)),
+    onblur: () => {
+      entry = null;
+      update();
+    },
+  });
+  const field = typedField(editor, place, label, input, options);
+  const update = () =>
+    field.show(editor.rivalOf(place(), entry) ? entry.text : asText(editor.get(place())));
+  return { element: field.element, update };
+}
+
+function typedField(editor, place, label, input, { hint = '', classes = '' } = {}) {
+  Object.entries({ ...PRIVATE, placeholder: hint }).forEach((pair) => input.setAttribute(...pair));
+  input.addEventListener('compositionstart', () => editor.setComposing(true));
+  input.addEventListener('compositionend', () => editor.setComposing(false));
+  input.addEventListener('blur', () => editor.setComposing(false));
+  const element = h(`label.field${classes}`, {}, h('span', {}, label), input);
   let shown = '';
-  const update = () => {
-    const text = asText(editor.get(place()));
+  /** Returns whether the text is new. */
+  const show = (text) => {
     input.name = place();
-    if (text === shown) return;
+    markDispute(element, editor, place());
+    if (text === shown) return false;
     shown = text;
     if (text !== input.value) replaceText(input, text);
-    if (lines) fitHeight(input);
+    return true;
   };
-  return { element: h(`label.field${classes}`, {}, h('span', {}, label), input), update };
+  return { element, show };
+}
+
+function markDispute(element, editor, pointer) {
+  element.classList.toggle('disputed', editor.conflictAt(pointer) !== undefined);
 }
 
 export function dateField(editor, pointer, label) {
@@ -38,11 +66,13 @@ export function dateField(editor, pointer, label) {
     name: pointer,
     onchange: () => editor.set(pointer, input.value),
   });
+  const element = h('label.field', {}, h('span', {}, label), input);
   const update = () => {
     const date = asText(editor.get(pointer));
     if (input.value !== date) input.value = date;
+    markDispute(element, editor, pointer);
   };
-  return { element: h('label.field', {}, h('span', {}, label), input), update };
+  return { element, update };
 }
 
 export function choiceField(editor, place, label, choices) {
@@ -64,10 +94,7 @@ export function choiceField(editor, place, label, choices) {
     const value = editor.get(place());
     inputs.forEach((input) => (input.checked = input.value === value));
     other.textContent = inputs.some((input) => input.checked) ? '' : asText(value);
-    element.classList.toggle(
-      'disputed',
-      editor.conflicts.some((c) => c.pointer === place()),
-    );
+    markDispute(element, editor, place());
   };
   return { element, update };
 }
@@ -77,8 +104,12 @@ export function checkField(editor, place, label) {
     type: 'checkbox',
     onchange: () => editor.set(place(), input.checked),
   });
-  const update = () => (input.checked = editor.get(place()) === true);
-  return { element: h('label.check', {}, input, h('span', {}, label)), update };
+  const element = h('label.check', {}, input, h('span', {}, label));
+  const update = () => {
+    input.checked = editor.get(place()) === true;
+    markDispute(element, editor, place());
+  };
+  return { element, update };
 }
 
 /** Shows a shipmate's edit, keeping the caret and the selection with the words that they were at. */

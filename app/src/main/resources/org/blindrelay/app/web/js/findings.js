@@ -1,7 +1,7 @@
 // The list of findings.
 
 import { button, h, iconButton, keyed } from './dom.js';
-import { checkField, choiceField, textField } from './fields.js';
+import { checkField, choiceField, lineField, textField } from './fields.js';
 import { SEVERITIES, asText, findingsOf } from './layout.js';
 import { isObject } from './patch.js';
 
@@ -39,7 +39,7 @@ function keysOf(findings) {
 function finding(editor) {
   return card(editor, (place) => [
     textField(editor, () => `${place()}/text`, 'What was found', { lines: 2, classes: '.wide' }),
-    textField(editor, () => `${place()}/location`, 'Location', { hint: 'Frame, tank or deck' }),
+    lineField(editor, () => `${place()}/location`, 'Location', { hint: 'Frame, tank or deck' }),
     choiceField(editor, () => `${place()}/severity`, 'Severity', SEVERITIES),
     checkField(editor, () => `${place()}/closed`, 'Rectified'),
   ]);

@@ -1,24 +1,24 @@
 // The report form, for the present version or a past one.
 
 import { h } from './dom.js';
-import { choiceField, dateField, textField } from './fields.js';
+import { choiceField, dateField, lineField, textField } from './fields.js';
 import { findingsSection } from './findings.js';
 import { CHECKLISTS, DETAILS, KNOWN_KEYS, RATINGS } from './layout.js';
 import { isObject } from './patch.js';
 
 export function reportForm(editor, { above = [], below = [] } = {}) {
-  const text = (key, label, options) => textField(editor, () => `/${key}`, label, options);
-  const details = Object.entries(DETAILS).map(([key, label]) => text(key, label));
+  const line = (key, label, options) => lineField(editor, () => `/${key}`, label, options);
+  const details = Object.entries(DETAILS).map(([key, label]) => line(key, label));
   const checklists = Object.entries(CHECKLISTS).map(([key, { title, items }]) => {
     const rating = ([item, label]) => choiceField(editor, () => `/${key}/${item}`, label, RATINGS);
     return group('section.card.checklist', Object.entries(items).map(rating), title);
   });
   return group('fieldset.form', [
-    text('title', 'Title', { hint: 'Untitled report', classes: '.title' }),
+    line('title', 'Title', { hint: 'Untitled report', classes: '.title' }),
     ...above,
     group('section.card.details', [...details, dateField(editor, '/date', 'Date')]),
     group('section.card', [
-      text('notes', 'Notes', {
+      textField(editor, () => '/notes', 'Notes', {
         lines: 4,
         hint: 'Shipmates can type here at the same time.',
         classes: '.notes',

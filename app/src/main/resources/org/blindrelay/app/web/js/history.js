@@ -1,99 +1,130 @@
 // A report's history, and any past version of it.
 
-import { call } from './api.js';
+import { call, lines } from './api.js';
+import { differences } from './differences.js';
 import { button, count, fill, h, sentence, sheet } from './dom.js';
 import { Editor } from './editor.js';
 import { reportForm } from './form.js';
-import { labelOf } from './layout.js';
+import { captionOf, labelOf } from './layout.js';
+import { Timeline } from './timeline.js';
 
-const PAGE = 1000;
+const REVISIONS = 1000;
+const ROWS = 30;
 const VERBS = { 'edit text': 'Typed in', set: 'Set', remove: 'Removed', 'insert into': 'Added to' };
 
 export function showHistory(editor, canWrite) {
-  const body = h('div');
+  const body = h('div', {}, h('p.muted', {}, 'Reading the history…'));
   const dialog = sheet('History', body);
   const fail = (error) => fill(body, h('p.problem', { role: 'alert' }, sentence(error.message)));
-  const revisions = [];
-  let total = 0;
+  const versionsAt = (at) => lines('POST', editor.path('versions'), { at });
+  const keyOf = (row) => [row.before, row.after].join(' ');
+  const described = new Map();
+  let [timeline, total, fetched, wanted] = [null, 0, 0, ROWS];
 
-  async function loadMore() {
-    const page = await call(
-      'GET',
-      `${editor.path('history')}?skip=${revisions.length}&limit=${PAGE}`,
-    );
-    revisions.push(...page.revisions);
-    total = page.total;
-    showList();
-  }
-
-  function showList() {
-    const more =
-      revisions.length < total &&
-      button('plain', 'Show earlier changes', () => loadMore().catch(fail));
+  async function showList() {
+    // The last row may be only part of a spell until the one below it is known.
+    while (!timeline || (!timeline.isComplete && timeline.rows().length <= wanted)) {
+      const page = await call('GET', `${editor.path('history')}?skip=${fetched}&limit=${REVISIONS}`);
+      if (!timeline) [timeline, total] = [new Timeline(page.heads), page.total];
+      timeline.add(page.revisions);
+      fetched += page.revisions.length;
+      if (fetched >= page.total) break;
+    }
+    const all = timeline.rows();
+    const rows = all.slice(0, wanted);
+    const unread = rows.filter((row) => !described.has(keyOf(row))).reverse();
+    while (unread.length > 0) await describe(unread.splice(0, ROWS));
+    const earlier = () => {
+      wanted += ROWS;
+      showList().catch(fail);
+    };
     fill(
       body,
       h('p.muted', {}, `${count(total, 'change')}, latest first.`),
-      h('ol.history', {}, runs(revisions).map(row)),
-      more,
+      h('ol.history', {}, rows.map(item)),
+      all.length > wanted && button('plain', 'Show earlier changes', earlier),
     );
   }
 
-  function row({ latest, length }) {
+  async function describe(rows) {
+    const keys = [...new Set(rows.flatMap((row) => [row.before.join(), row.after.join()]))];
+    const versions = await versionsAt(keys.map((key) => key.split(',').filter(Boolean)));
+    const at = (changes) => versions[keys.indexOf(changes.join())];
+    for (const row of rows) {
+      const found = row.before.length > 0 ? differences(at(row.before), at(row.after)) : [];
+      described.set(keyOf(row), found.length > 0 ? found : [summarize(row.revisions[0])]);
+    }
+  }
+
+  function item(row, index) {
+    const [{ author, held }] = row.revisions;
     const detail = [
-      latest.author,
-      length > 1 && count(length, 'edit'),
-      latest.held && 'held, without effect',
+      author,
+      row.revisions.length > 1 && count(row.revisions.length, 'edit'),
+      held && 'held, without effect',
+      index === 0 && 'the present report',
     ];
     return h(
       'li',
       {},
       h(
         'button',
-        { type: 'button', onclick: () => showVersion(latest).catch(fail) },
-        h('strong', {}, describe(latest)),
+        { type: 'button', onclick: () => showVersion(row, index === 0).catch(fail) },
+        first(3, described.get(keyOf(row))).map((line) => h('strong', {}, line)),
         h('span', {}, detail.filter(Boolean).join(' · ')),
       ),
     );
   }
 
-  async function showVersion({ id, author }) {
+  async function showVersion(row, isPresent) {
+    const [version, present] = await versionsAt([row.version, timeline.heads]);
     const past = new Editor(editor.space, editor.name);
-    past.value = (await call('GET', editor.path('history', id))).value;
-    const form = reportForm(past);
+    past.value = version.value;
+    const form = reportForm(past, { below: [photoNames(version.attachments)] });
     form.element.disabled = true;
-    const restore = () => {
-      editor.edit({ op: 'replace', path: '', value: past.value });
+    const goBack = () => {
+      editor.goBack(row.version, timeline.heads);
       dialog.close();
     };
+    const split = () => {
+      timeline.split(row);
+      showList().catch(fail);
+    };
+    const mayGoBack = canWrite && !isPresent && !present.deleted;
+    const effects = first(8, differences(present, { ...version, deleted: false }));
     const actions = [
-      button('plain', 'All changes', showList, 'back'),
-      canWrite && button('primary', 'Go back to this version', restore),
+      button('plain', 'All changes', () => showList().catch(fail), 'back'),
+      row.revisions.length > 1 && button('plain', `List its ${row.revisions.length} edits`, split),
+      mayGoBack && button('primary', 'Go back to this version', goBack),
     ];
     fill(
       body,
       h('div.actions', {}, actions),
-      h('p.muted', {}, `As ${author} saw it after this change. Photos are not shown.`),
+      h('p.muted', {}, isPresent ? 'The present report.' : 'The report without the later changes.'),
+      mayGoBack &&
+        effects.length > 0 &&
+        h('div.note', {}, h('strong', {}, 'If you go back:'), effects.map((line) => h('p', {}, line))),
       form.element,
     );
     form.update();
+    body.parentElement.scrollTop = 0;
   }
 
-  loadMore().catch(fail);
+  showList().catch(fail);
 }
 
-/** Joins each run of like changes by one author, such as the keystrokes of a sentence. */
-function runs(revisions) {
-  const joined = [];
-  for (const revision of revisions) {
-    const run = joined.at(-1);
-    const alike = ['device', 'summary', 'held'].every((key) => run?.latest[key] === revision[key]);
-    if (alike) run.length++;
-    else joined.push({ latest: revision, length: 1 });
-  }
-  return joined;
+function first(most, all) {
+  return all.length <= most ? all : [...all.slice(0, most - 1), `and ${all.length - most + 1} more`];
 }
 
-function describe({ summary, dependencies }) {
+function photoNames(names) {
+  const captions = names.map((name) => h('p', {}, captionOf(name)));
+  const element = h('section.card', { hidden: names.length === 0 }, h('h2', {}, 'Photos'), captions);
+  return { element, update: () => {} };
+}
+
+/** For a change that shows no difference, such as one that is held. */
+function summarize({ summary, dependencies }) {
   if (dependencies.length === 0) return 'Created the report';
   const phrase = (whole, verb, pointer) => `${VERBS[verb]} ${labelOf(pointer)}`;
   const text = summary

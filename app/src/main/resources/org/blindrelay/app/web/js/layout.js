@@ -1,6 +1,7 @@
 // What a hull and safety report holds. To change the form, change this file.
 
 import { isObject } from './patch.js';
+import { clip } from './text.js';
 
 export const DETAILS = { vessel: 'Vessel', port: 'Port', inspector: 'Inspector' };
 
@@ -29,10 +30,21 @@ export const CHECKLISTS = {
   },
 };
 
-const FINDING_PARTS = { text: 'description', location: 'location', severity: 'severity' };
+const FINDING_PARTS = { text: 'description', closed: 'rectified' };
 const OTHERS = { title: 'Title', date: 'Date', notes: 'Notes', findings: 'Findings' };
 
 export const KNOWN_KEYS = Object.keys({ ...DETAILS, ...CHECKLISTS, ...OTHERS });
+
+/** Whether people type a place together. Any other field is one value, which a write replaces. */
+export function isSharedText(pointer) {
+  return /^\/(notes|findings\/[^/]+(\/text)?)$/.test(pointer);
+}
+
+/** Whether the form fills a place from the keyboard. */
+export function isTyped(pointer) {
+  const isLine = ['title', ...Object.keys(DETAILS)].includes(pointer.slice(1));
+  return isLine || /^\/(notes|findings\/[^/]+\/(text|location))$/.test(pointer);
+}
 
 export function blankReport(inspector) {
   const now = new Date();
@@ -67,12 +79,24 @@ export function openFindings(report) {
   return findingsOf(report).filter((finding) => !isObject(finding) || finding.closed !== true);
 }
 
-/** What the form calls a place. */
-export function labelOf(pointer) {
+/** A photo's name, without what the app puts before it to make it unique. */
+export function captionOf(name) {
+  return name.replace(/^\d{13}-[0-9a-f]{4} /, '');
+}
+
+/** A finding's number and first words, since numbers shift as others come and go. */
+export function findingLabel(index, finding) {
+  const words = clip(asText(isObject(finding) ? finding.text : finding).trim(), 30);
+  return `Finding ${index + 1}${words && ` (${words})`}`;
+}
+
+/** What the form calls a place in a report. */
+export function labelOf(pointer, report = {}) {
   const [, section, item, part] = pointer.split('/');
   if (section === 'findings' && item !== undefined) {
-    const finding = /^\d+$/.test(item) ? `Finding ${Number(item) + 1}` : 'A finding';
-    return part ? `${finding}: ${wordFor(FINDING_PARTS, part) ?? part}` : finding;
+    const isKnown = /^\d+$/.test(item);
+    const finding = isKnown ? findingLabel(Number(item), findingsOf(report)[item]) : 'A finding';
+    return part ? `${finding}, ${wordFor(FINDING_PARTS, part) ?? part}` : finding;
   }
   const list = wordFor(CHECKLISTS, section);
   const label =
@@ -84,6 +108,7 @@ export function labelOf(pointer) {
 
 /** What the form calls a value. */
 export function wordsOf(value) {
+  if (typeof value === 'boolean') return value ? 'Yes' : 'No';
   return wordFor({ ...RATINGS, ...SEVERITIES }, asText(value)) ?? (asText(value) || '(empty)');
 }
 

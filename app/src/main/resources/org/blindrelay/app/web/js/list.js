@@ -17,7 +17,7 @@ const FILTERS = {
   Deleted: null,
 };
 
-export function reportList({ onOpen, onNew }) {
+export function reportList({ onOpen, onNew, statusOf }) {
   const declared = new Set();
   let [space, current, filter, limit] = [null, null, 'All', PAGE];
   let [rows, stale, loading] = [[], false, false];
@@ -114,7 +114,7 @@ export function reportList({ onOpen, onNew }) {
 
   function draw() {
     show(rows.map((row) => row.name)).forEach(({ element: item }, index) => {
-      const row = rows[index];
+      const row = { ...rows[index], status: statusOf(rows[index].name) ?? rows[index].status };
       item.setAttribute('aria-current', row.name === current);
       redraw(item, row, () => summary(row));
     });

@@ -11,7 +11,9 @@ import { reportList } from './list.js';
 import { reportView } from './report.js';
 import { acceptLink } from './session.js';
 import { syncStatus } from './status.js';
-import { unsentWarnings } from './unsent.js';
+import { lastPlace, rememberPlace, unlockStorage } from './storage.js';
+import { ignoreSecondTaps } from './taps.js';
+import { unsentStatus, unsentWarnings } from './unsent.js';
 
 const RECONNECT_MS = 500;
 const RECHECK_MS = 2000;
@@ -22,10 +24,11 @@ let status = null;
 let space = null;
 let view = null;
 let connecting = false;
+let inTouch = true;
 
 const sync = syncStatus();
 const unsent = unsentWarnings(() => editors);
-const list = reportList({ onOpen: open, onNew: create });
+const list = reportList({ onOpen: open, onNew: create, statusOf });
 const device = h('span.device');
 const spaces = h('select', {
   'aria-label': 'Space',
@@ -38,6 +41,11 @@ function canWrite() {
   return ['writer', 'admin'].includes(status?.spaces.find((each) => each.name === space)?.role);
 }
 
+/** A report's badge, if the page has edits of it that the device may not. */
+function statusOf(name) {
+  return unsentStatus(editors.filter((each) => each.space === space && each.name === name));
+}
+
 function enter(name) {
   space = name;
   open(null);
@@ -45,10 +53,14 @@ function enter(name) {
 
 function open(name) {
   view?.dispose();
-  editors = editors.filter((editor) => !editor.outbox.isEmpty || editor.steps.undo.length > 0);
-  view = name === null ? null : reportView(editorOf(name), { onBack: () => open(null), canWrite });
+  editors = editors.filter(
+    ({ outbox, steps, remarks }) => outbox.isBusy || steps.undo.length + remarks.length > 0,
+  );
+  const onBack = () => open(null);
+  view = name === null ? null : reportView(editorOf(name), { onBack, canWrite, statusOf });
   fill(pane, view?.element ?? placeholder('Choose a report, or start a new one.'));
   document.body.classList.toggle('reading', view !== null);
+  rememberPlace({ space, name });
   view?.editor.refresh();
   update();
 }
@@ -60,7 +72,7 @@ function editorOf(name) {
 
 function newEditor(itsSpace, name) {
   const editor = new Editor(itsSpace, name);
-  editor.addEventListener('change', unsent.update);
+  editor.addEventListener('change', update);
   editors.push(editor);
   return editor;
 }
@@ -80,11 +92,13 @@ function placeholder(text) {
 function update() {
   list.select(space, view?.editor.name, canWrite());
   view?.update();
+  unsent.update();
+  sync.update(inTouch ? status : null, unsentStatus(editors));
 }
 
 function showStatus(latest) {
   status = latest;
-  sync.update(status);
+  inTouch = true;
   device.textContent = status.device;
   const names = status.spaces.map((each) => each.name);
   redraw(spaces, names, () => names.map((name) => h('option', { value: name }, name)));
@@ -114,6 +128,7 @@ function refresh(documents) {
 }
 
 function showFailure(error) {
+  inTouch = false;
   sync.update(null);
   sync.element.hidden = error.code === 'unauthorized';
   if (error.code === 'unauthorized' && !view) {
@@ -128,8 +143,19 @@ function showFailure(error) {
 /** The first event waits for all indexing, which the list's own indexes should be part of. */
 async function showFirstStatus() {
   if (status !== null) return;
+  await unlockStorage();
+  takeUpDrafts();
+  const place = await lastPlace();
   showStatus(await call('GET', '/v1/status'));
   sync.element.hidden = false;
+  if (!status.spaces.some((each) => each.name === place?.space)) return;
+  spaces.value = space = place.space;
+  open(place.name);
+}
+
+/** Without storage there are no drafts, and the warning about unsent edits then says so. */
+function takeUpDrafts() {
+  resumeDrafts(newEditor).catch(() => {});
 }
 
 /** A browser allows a server six connections, so a tab that is out of sight gives up its stream. */
@@ -140,8 +166,7 @@ async function follow() {
     connecting = !document.hidden;
     const onEvent = (event, data) => {
       if (event === 'status') showStatus(data);
-      // Without storage there are no drafts, and the warning about unsent edits then says so.
-      if (connecting) resumeDrafts(newEditor).catch(() => {});
+      if (connecting) takeUpDrafts();
       if (connecting) refresh();
       else if (event === 'changes' && data.space === space) refresh(data.documents);
       sync.element.hidden = connecting = false;
@@ -165,5 +190,6 @@ document.body.append(
 );
 addEventListener('hashchange', acceptLink);
 setInterval(recheck, RECHECK_MS);
+ignoreSecondTaps();
 acceptLink();
 follow();

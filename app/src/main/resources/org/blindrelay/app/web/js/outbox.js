@@ -1,19 +1,30 @@
-// One report's writes that the device has not yet stored, sent one at a time and in order.
+// One report's writes that the device has not yet stored, sent one at a time.
 //
 // A write leaves only when the device has taken it, or the user discards it. If the device is out
 // of reach it is sent again until it answers; if the device refuses, everything waits for the user.
 
 const RETRY_MS = 500;
+const SLOW_MS = 2000;
+const SLOW_BYTES_PER_MS = 2000;
+const LINGER_MS = 400;
+const SLOW = { code: 'slow', message: 'The blindrelay app on this device is not answering.' };
 
 export class Outbox {
-  /** Each has send(repeat), and `sent` once it may have arrived and so must not change. */
   writes = [];
-  /** Why the first write is stuck, or null. */
+  /** Why the next write is stuck, or null. */
   problem = null;
+  /** Rises whenever `writes` changes. */
+  version = 0;
+  /** Whether there are writes, or were a moment ago, so that no badge flickers with each key. */
+  isBusy = false;
   #sending = false;
+  #current = null;
+  #lingering;
+  #send;
   #onChange;
 
-  constructor(onChange) {
+  constructor(send, onChange) {
+    this.#send = send;
     this.#onChange = onChange;
   }
 
@@ -22,39 +33,71 @@ export class Outbox {
   }
 
   get isRefused() {
-    return this.problem !== null && this.problem.code !== 'unreachable';
+    return this.problem !== null && !['unreachable', SLOW.code].includes(this.problem.code);
   }
 
   add(write) {
-    this.writes.push(write);
+    this.#change([...this.writes, write]);
     if (!this.isRefused) queueMicrotask(() => this.flush());
+  }
+
+  /** Sends a write that removes the cause of a refusal, and then the rest. */
+  unblock(write) {
+    this.#change([write, ...this.writes]);
+    this.flush();
   }
 
   async flush() {
     if (this.#sending) return;
     this.#sending = true;
     while (!this.isEmpty) {
-      const write = this.writes[0];
-      const repeat = write.sent === true;
-      write.sent = true;
-      try {
-        await write.send(repeat);
-        this.writes.shift();
-        this.problem = null;
-      } catch (error) {
-        this.problem = error;
-      }
-      this.#onChange();
+      const write = (this.#current = this.#next());
+      const patience = SLOW_MS + (write.photo?.size ?? 0) / SLOW_BYTES_PER_MS;
+      const timer = setTimeout(() => this.#report(SLOW), patience);
+      const problem = await this.#send(write).then(
+        () => null,
+        (error) => error,
+      );
+      clearTimeout(timer);
+      if (problem === null) this.#change(this.writes.filter((other) => other !== write));
+      else if (problem.code === 'unreachable') write.doubtful = true;
+      this.#report(problem);
       if (this.isRefused) break;
       if (this.problem) await new Promise((resume) => setTimeout(resume, RETRY_MS));
     }
     this.#sending = false;
   }
 
+  /** Gives up a refused edit with all that may build on it, or the photos, or one command. */
   discard() {
     if (this.#sending) return;
-    this.writes = [];
-    this.problem = null;
+    const refused = this.#current;
+    const goes = (write) => refused.edit || write === refused || (refused.photo && write.photo);
+    this.#change(this.writes.filter((write) => !goes(write)));
+    this.#report(null);
+    this.flush();
+  }
+
+  /** Edits overtake photos, which they never depend on. All else goes in order. */
+  #next() {
+    const first = this.writes.find((write) => !write.photo);
+    return first?.edit ? first : this.writes[0];
+  }
+
+  #change(writes) {
+    this.writes = writes;
+    this.version++;
+    this.isBusy = true;
+    clearTimeout(this.#lingering);
+    if (!this.isEmpty) return;
+    this.#lingering = setTimeout(() => {
+      this.isBusy = false;
+      this.#onChange();
+    }, LINGER_MS);
+  }
+
+  #report(problem) {
+    this.problem = problem;
     this.#onChange();
   }
 }

@@ -10,6 +10,10 @@ export function parentOf(pointer) {
   return pointer.slice(0, pointer.lastIndexOf('/'));
 }
 
+export function childOf(pointer, key) {
+  return `${pointer}/${key.replaceAll('~', '~0').replaceAll('/', '~1')}`;
+}
+
 export function valueAt(value, pointer) {
   const child = (parent, key) =>
     (isObject(parent) || Array.isArray(parent)) && Object.hasOwn(parent, key)

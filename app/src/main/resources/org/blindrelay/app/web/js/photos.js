@@ -1,11 +1,11 @@
 // A report's attachments. They are only ever shown in an <img>, or saved as files.
 
 import { download } from './api.js';
-import { button, h, icon, keyed, saveAs, sentence, sheet } from './dom.js';
+import { button, count, h, icon, keyed, saveAs, sentence, sheet } from './dom.js';
+import { captionOf } from './layout.js';
 
 const MAX_FILE_BYTES = 1_000_000_000;
 const PICTURE = /\.(jpe?g|png|webp|gif|avif|bmp)$/i;
-const PREFIX = /^\d{13}-[0-9a-f]{4} /;
 
 export function photosSection(editor) {
   const grid = h('div.photos');
@@ -26,9 +26,16 @@ export function photosSection(editor) {
     onchange,
   });
   const adder = button('add', 'Add photo', () => picker.click(), 'camera');
+  const progress = h('p.muted', { role: 'status' });
+  const update = () => {
+    show(editor.attachments);
+    const waiting = editor.outbox.writes.filter((write) => write.photo).length;
+    progress.hidden = waiting === 0;
+    progress.textContent = `Storing ${count(waiting, 'photo')}…`;
+  };
   return {
-    element: h('section.card', {}, h('h2', {}, 'Photos'), grid, problem, adder, picker),
-    update: () => show(editor.attachments),
+    element: h('section.card', {}, h('h2', {}, 'Photos'), grid, problem, adder, progress, picker),
+    update,
     dispose: () => show([]),
   };
 }
@@ -40,10 +47,6 @@ function uniqueName(file) {
     .slice(-100)
     .toWellFormed();
   return `${Date.now()}-${crypto.randomUUID().slice(0, 4)} ${name}`;
-}
-
-export function captionOf(name) {
-  return name.replace(PREFIX, '');
 }
 
 function tile(editor, name) {

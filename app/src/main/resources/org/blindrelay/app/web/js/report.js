@@ -1,6 +1,6 @@
 // The open report: its toolbar and its form.
 
-import { conflictsSection } from './conflicts.js';
+import { conflictsButton, conflictsSection } from './conflicts.js';
 import { button, h, iconButton, redraw, sentence } from './dom.js';
 import { reportForm } from './form.js';
 import { showHistory } from './history.js';
@@ -10,7 +10,7 @@ import { badge } from './status.js';
 const HELD =
   'Some edits here have no effect, because their author was removed from this space. An administrator can admit them.';
 
-export function reportView(editor, { onBack, canWrite }) {
+export function reportView(editor, { onBack, canWrite, statusOf }) {
   const form = reportForm(editor, {
     above: [conflictsSection(editor)],
     below: [photosSection(editor)],
@@ -27,6 +27,8 @@ export function reportView(editor, { onBack, canWrite }) {
   const past = iconButton('History', 'clock', () => showHistory(editor, canWrite()));
   const undo = iconButton('Undo', 'undo', () => editor.reverse('undo'));
   const redo = iconButton('Redo', 'redo', () => editor.reverse('redo'));
+  [undo, redo].forEach((arrow) => arrow.classList.add('repeats'));
+  const toDecide = conflictsButton(editor);
   // A field's own undo would take back shipmates' typing too.
   const onkeydown = (event) => {
     if (!(event.ctrlKey || event.metaKey) || event.key.toLowerCase() !== 'z') return;
@@ -36,13 +38,13 @@ export function reportView(editor, { onBack, canWrite }) {
   const element = h(
     'article.report',
     { onkeydown },
-    h('header.toolbar', {}, back, state, undo, redo, past),
+    h('header.toolbar', {}, back, state, toDecide.element, undo, redo, past),
     h('div.scroll', {}, h('div.page', {}, notes, form.element, remove)),
   );
 
   function update() {
     const { absence, outbox } = editor;
-    const status = outbox.problem ? 'unsent' : editor.status;
+    const status = statusOf(editor.name) ?? editor.status;
     const shown = editor.loaded && !absence;
     redraw(state, [shown, status], () => [shown && badge(status)]);
     form.element.hidden = !shown;
@@ -54,7 +56,7 @@ export function reportView(editor, { onBack, canWrite }) {
     const lines = absence
       ? [deleted ? 'This report is deleted.' : absence.message]
       : [
-          status === 'held' && HELD,
+          editor.status === 'held' && HELD,
           !canWrite() && 'This device can read this report, but not edit it.',
           ...editor.warnings,
         ];
@@ -63,11 +65,11 @@ export function reportView(editor, { onBack, canWrite }) {
       deleted && canWrite() && button('primary', 'Restore report', () => editor.restore()),
     ]);
     form.update();
+    toDecide.update();
+    toDecide.element.disabled = form.element.disabled;
   }
 
-  editor.addEventListener('change', update);
   const dispose = () => {
-    editor.removeEventListener('change', update);
     editor.setComposing(false);
     form.dispose();
   };

@@ -7,6 +7,7 @@ const BADGES = {
   saved: ['Saved', 'check'],
   on_device: ['On this device only', 'tablet'],
   held: ['Held', 'lock'],
+  storing: ['Storing…', 'clock'],
   unsent: ['Not stored yet', 'alert'],
   undecided: ['Needs a decision', 'alert'],
 };
@@ -20,8 +21,9 @@ export function badge(status) {
 export function syncStatus() {
   const pill = h('button.sync', { type: 'button', onclick: () => sheet('Sync', details) });
   const details = h('div.sync-details');
-  const update = (status) => {
-    const { tone, title, detail } = summarize(status);
+  /** `unsent` is the badge of the page's own outboxes, if they have one. */
+  const update = (status, unsent) => {
+    const { tone, title, detail } = summarize(status, unsent);
     pill.dataset.tone = tone;
     redraw(pill, title, () => [h('i'), h('span', {}, title)]);
     const notes = status ? [...status.sync.problems, ...noticesOf(status)] : [];
@@ -54,13 +56,17 @@ function controls(paused) {
       ];
 }
 
-function summarize(status) {
+function summarize(status, unsent) {
   if (!status) {
     return {
       tone: 'bad',
       title: 'App not running',
       detail: 'Start “blindrelay app” again. This page then carries on by itself.',
     };
+  }
+  if (unsent) {
+    const detail = 'This page has edits that are not yet on the device’s disk.';
+    return { tone: unsent === 'storing' ? 'busy' : 'bad', title: BADGES[unsent][0], detail };
   }
   const waiting = status.unacked_changes;
   const toSend = waiting > 0 ? ` · ${waiting.toLocaleString()} to send` : '';

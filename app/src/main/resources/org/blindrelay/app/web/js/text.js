@@ -1,6 +1,7 @@
 // Differences between two versions of a text. The API counts code points; fields count UTF-16.
 
 const MAX_DIFFERENCES = 1500;
+const LONGEST_WORD = 20;
 
 /**
  * The one splice that turns `before` into `after`, in code points. Where repeated letters leave a
@@ -15,6 +16,34 @@ export function spliceBetween(before, after, caret) {
   let at = 0;
   while (at < shorter - tail && a[at] === b[at]) at++;
   return { at, delete: a.length - tail - at, insert: b.slice(at, b.length - tail) };
+}
+
+/** The start and the end that some texts share, and each one's `parts` between, in whole words. */
+export function differingWords(texts) {
+  const all = texts.map((text) => [...text]);
+  const [first] = all;
+  const shortest = Math.min(...all.map((text) => text.length));
+  const shared = (most, at) => {
+    let length = 0;
+    while (length < most && all.every((text) => at(text, length) === at(first, length))) length++;
+    const inWord = (text, i) => /\S/.test(at(text, i) ?? ' ');
+    const cuts = () => length > 0 && all.some((t) => inWord(t, length - 1) && inWord(t, length));
+    for (let i = 0; i < LONGEST_WORD && cuts(); i++) length--;
+    return length;
+  };
+  const head = shared(shortest, (text, i) => text[i]);
+  const tail = shared(shortest - head, (text, i) => text.at(-1 - i));
+  return {
+    start: first.slice(0, head).join(''),
+    parts: all.map((text) => text.slice(head, text.length - tail).join('')),
+    end: first.slice(first.length - tail).join(''),
+  };
+}
+
+/** A text as one line, cut short if it is longer than `most` code points. */
+export function clip(text, most = 80) {
+  const letters = [...text.slice(0, 2 * most + 2).replace(/\s/g, ' ')];
+  return letters.length > most ? `${letters.slice(0, most).join('').trimEnd()}…` : letters.join('');
 }
 
 /** Where a caret in `before` belongs in `after`: behind the last character before it that stayed. */

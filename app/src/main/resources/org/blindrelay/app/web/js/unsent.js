@@ -1,8 +1,14 @@
 // The warning about edits that the device has not stored, and the ways to keep them.
 
 import { button, h, icon, redraw, saveAs, sentence } from './dom.js';
-import { titleOf } from './layout.js';
-import { captionOf } from './photos.js';
+import { contentOf } from './drafts.js';
+import { captionOf, titleOf } from './layout.js';
+
+/** The badge for these editors' outboxes, or undefined if the device has all that they did. */
+export function unsentStatus(editors) {
+  if (editors.some((editor) => editor.outbox.problem)) return 'unsent';
+  return editors.some((editor) => editor.outbox.isBusy) ? 'storing' : undefined;
+}
 
 export function unsentWarnings(editors) {
   const element = h('div.unsent-list', { role: 'alert' });
@@ -11,8 +17,12 @@ export function unsentWarnings(editors) {
   });
   const update = () => {
     const stuck = editors().filter((editor) => editor.outbox.problem);
-    const data = stuck.map(({ name, outbox, draft }) => [name, outbox.problem.message, draft?.isKept]);
-    redraw(element, data, () => stuck.map(warning));
+    const remarked = editors().filter((editor) => editor.remarks.length > 0);
+    const data = [
+      stuck.map(({ name, outbox, draft }) => [name, outbox.problem.message, draft?.mayBeLost]),
+      remarked.map(({ name, remarks }) => [name, remarks]),
+    ];
+    redraw(element, data, () => [...stuck.map(warning), ...remarked.map(remark)]);
   };
   return { element, update };
 }
@@ -20,37 +30,45 @@ export function unsentWarnings(editors) {
 function warning(editor) {
   const { outbox } = editor;
   const discard = () => confirm('Discard the edits that were not stored?') && editor.discard();
-  const kept = editor.draft?.isKept
-    ? ' This browser keeps your typing and photos, encrypted.'
-    : ' They are lost if this page closes.';
+  const kept = editor.draft?.mayBeLost
+    ? ' They are lost if this page closes.'
+    : ' This browser keeps them, encrypted.';
   const advice = outbox.isRefused ? kept : ` They are stored as soon as it is back.${kept}`;
+  const retry =
+    outbox.problem.code === 'deleted'
+      ? button('plain', 'Restore report', () => editor.restore())
+      : button('plain', 'Try again', () => outbox.flush());
+  return banner(
+    `Your latest edits to “${titleOf(editor.name, editor.value)}” are not stored. `,
+    sentence(outbox.problem.message) + advice,
+    outbox.isRefused && retry,
+    button('plain', 'Save a copy', () => saveCopy(editor)),
+    outbox.isRefused && button('danger', 'Discard', discard),
+  );
+}
+
+function remark(editor) {
+  return banner(
+    `“${titleOf(editor.name, editor.value)}”: `,
+    editor.remarks.map(sentence).join(' '),
+    button('plain', 'OK', () => editor.dismissRemarks()),
+  );
+}
+
+function banner(lead, text, ...actions) {
   return h(
     'div.unsent-warning',
     {},
     icon('alert'),
-    h(
-      'p',
-      {},
-      h(
-        'strong',
-        {},
-        `Your latest edits to “${titleOf(editor.name, editor.value)}” are not stored. `,
-      ),
-      sentence(outbox.problem.message) + advice,
-    ),
-    h(
-      'div.actions',
-      {},
-      outbox.isRefused && button('plain', 'Try again', () => outbox.flush()),
-      button('plain', 'Save a copy', () => saveCopy(editor)),
-      outbox.isRefused && button('danger', 'Discard', discard),
-    ),
+    h('p', {}, h('strong', {}, lead), text),
+    h('div.actions', {}, actions),
   );
 }
 
-function saveCopy(editor) {
+async function saveCopy(editor) {
   saveAs(`${editor.name}.json`, new Blob([JSON.stringify(editor.value, null, 2)]));
-  for (const { name, file } of editor.outbox.writes) {
-    if (file) saveAs(captionOf(name), new Blob([file]));
+  for (const { photo } of editor.outbox.writes) {
+    const content = photo && (await contentOf(photo));
+    if (content) saveAs(captionOf(photo.name), new Blob([content]));
   }
 }

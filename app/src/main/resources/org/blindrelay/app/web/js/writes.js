@@ -1,0 +1,55 @@
+// How each kind of write goes to the device. A write is plain data, so that a draft can keep it.
+//
+// All have a `step`, which collects the changes that Undo takes back, and one of:
+//   edit     a body for /edits, of the version `base.seen`, which then moves on to its change;
+//   photo    { name, size, file }, with the `id` of its copy in place of `file` after a reload;
+//   command  { method, target, body }, with `ifDone`, the error that a repeat of it gets, and
+//            `isChoice` if the user should choose afresh when it is refused;
+//   undo     true, to take back the step's changes.
+// A write is `doubtful` if it may have been made already.
+
+import { call } from './api.js';
+import { contentOf } from './drafts.js';
+import { captionOf } from './layout.js';
+
+/** Throws if the write must wait. If it is given up, this resolves to why. */
+export async function send(editor, write) {
+  if (write.edit) return sendEdit(editor, write);
+  if (write.photo) return sendPhoto(editor, write);
+  if (write.command) return sendCommand(editor, write.command, write);
+  const { changes } = write.step;
+  const undo = { method: 'POST', target: ['undo'], body: { changes }, ifDone: 'refused' };
+  return changes.length > 0 ? sendCommand(editor, undo, write) : undefined;
+}
+
+async function sendEdit(editor, { edit, base, step, doubtful }) {
+  const body = { ...edit, seen: base.seen, repeat: doubtful };
+  const { change } = await call('POST', editor.path('edits'), body);
+  base.seen = [change];
+  step.changes.push(change);
+}
+
+async function sendPhoto(editor, { photo, step, doubtful }) {
+  const report = doubtful && (await call('GET', editor.path()));
+  if (report?.attachments?.includes(photo.name)) return undefined;
+  const content = await contentOf(photo);
+  if (!content) {
+    return `The browser closed before the photo ${captionOf(photo.name)} was stored. Add it again.`;
+  }
+  const { change } = await call('PUT', editor.path('attachments', photo.name), content);
+  step.changes = [change];
+  return undefined;
+}
+
+async function sendCommand(editor, { method, target, body, ifDone, isChoice }, write) {
+  try {
+    const { change } = await call(method, editor.path(...target), body);
+    write.step.changes = change ? [change] : [];
+  } catch (error) {
+    const isDone = write.doubtful && error.code === ifDone;
+    if (!isDone && (!isChoice || error.code === 'unreachable')) throw error;
+    write.step.changes = [];
+    if (!isDone) return `Your choice was not made: ${error.message}`;
+  }
+  return undefined;
+}

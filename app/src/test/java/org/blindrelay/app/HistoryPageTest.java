@@ -1,0 +1,81 @@
+package org.blindrelay.app;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.blindrelay.app.Browser.eventually;
+
+import com.google.gson.JsonElement;
+import com.google.gson.JsonParser;
+import org.junit.jupiter.api.Test;
+import org.openqa.selenium.By;
+
+/** Looking back, and going back. */
+class HistoryPageTest extends OpenSurvey {
+  @Test
+  void historyNamesAuthorsAndBringsBackAVersion() {
+    browser.field("/notes").sendKeys(" Wrong.");
+    eventually(() -> assertThat(stored("/notes")).endsWith("Wrong."));
+    browser.press("History");
+    browser.awaitText(".history", "Notes: added “Wrong.”\ntablet-1");
+    browser.screenshot("history");
+    browser.press("Created the report");
+    assertThat(value(browser.find(".sheet [name='/notes']"))).isEqualTo("Bow sound. Stern dry.");
+    browser.screenshot("past-version");
+    browser.press("Go back to this version");
+    eventually(() -> assertThat(stored("/notes")).isEqualTo("Bow sound. Stern dry."));
+  }
+
+  @Test
+  void historySaysWhichFindingAndWhichValueChanged() {
+    ship.theirs(SURVEY).edit(edit -> edit.set("/findings/1/severity", "critical"));
+    ship.theirs(SURVEY).edit(edit -> edit.set("/findings/1/severity", "minor"));
+    ship.theirs(SURVEY).edit(edit -> edit.remove("/findings/0"));
+    ship.theirs(SURVEY).edit(edit -> edit.splice("/notes", 17, 3, "wet"));
+    ship.theirs(SURVEY).attach("keel.raw", new byte[1]);
+    browser.field("/vessel").sendKeys(" II");
+    eventually(() -> assertThat(stored("/vessel")).isEqualTo("MV Aurora II"));
+    ship.meet();
+    browser.press("History");
+    browser.awaitText(".history", "Finding 2 (Cracked weld), severity: Major → Critical\nadmin");
+    browser.awaitText(".history", "Finding 2 (Cracked weld), severity: Critical → Minor\nadmin");
+    browser.awaitText(".history", "Removed Finding 1 (Worn anode)\nadmin");
+    browser.awaitText(".history", "Notes: “dry.” → “wet.”\nadmin");
+    browser.awaitText(".history", "Added photo keel.raw\nadmin");
+    browser.awaitText(".history", "Vessel: MV Aurora → MV Aurora II\ntablet-1");
+    browser.screenshot("history-values");
+  }
+
+  @Test
+  void theTopRowAfterAMergeIsThePresentReport() {
+    ship.theirs(SURVEY).edit(edit -> edit.insert("/findings", 2, finding("c", "Loose coupling")));
+    browser.rate("Shell plating", "monitor");
+    eventually(() -> assertThat(ship.ours(SURVEY).json()).contains("monitor"));
+    ship.meet();
+    browser.field("/findings/2/text");
+    browser.press("History");
+    browser.find(".history button").click();
+    browser.find(".sheet [name='/notes']");
+    assertThat(browser.driver.findElements(By.cssSelector(".sheet .finding"))).hasSize(3);
+    assertThat(browser.driver.findElements(By.cssSelector(".sheet .monitor :checked"))).hasSize(1);
+    assertThat(browser.find(".sheet").getText()).doesNotContain("Go back");
+  }
+
+  @Test
+  void goingBackRestoresPhotos() {
+    ship.theirs(SURVEY).attach("bow.raw", new byte[1]);
+    ship.theirs(SURVEY).edit(edit -> edit.detach("bow.raw"));
+    ship.theirs(SURVEY).attach("keel.raw", new byte[1]);
+    ship.meet();
+    browser.press("History");
+    browser.find(".history li:nth-child(3) button").click();
+    browser.find(".sheet [name='/notes']");
+    browser.screenshot("past-photos");
+    browser.press("Go back to this version");
+    eventually(() -> assertThat(ship.ours(SURVEY).attachments()).containsExactly("bow.raw"));
+    browser.press("Undo");
+    eventually(() -> assertThat(ship.ours(SURVEY).attachments()).containsExactly("keel.raw"));
+  }
+
+  private static JsonElement finding(String id, String text) {
+    return JsonParser.parseString("{id: '%s', text: '%s', severity: 'minor'}".formatted(id, text));
+  }
+}

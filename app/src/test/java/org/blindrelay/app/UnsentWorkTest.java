@@ -1,0 +1,171 @@
+package org.blindrelay.app;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.blindrelay.app.Browser.eventually;
+
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import org.blindrelay.access.Role;
+import org.junit.jupiter.api.Test;
+import org.openqa.selenium.By;
+import org.openqa.selenium.WebElement;
+
+/** What the page holds while the device has not stored it, and what it says meanwhile. */
+class UnsentWorkTest extends OpenSurvey {
+  @Test
+  void typingWhileTheProcessIsPausedIsNotCalledStoredAndOutlivesThePage() {
+    ship.pause();
+    browser.field("/notes").sendKeys(" Keel bent.");
+    assertThat(browser.find(".state").getText()).containsAnyOf("Storing", "Not stored yet");
+    assertThat(browser.find(".row .badges").getText()).containsAnyOf("Storing", "Not stored yet");
+    assertThat(browser.find(".sync").getText()).containsAnyOf("Storing", "Not stored yet");
+    browser.awaitText(".unsent-warning", "This browser keeps");
+    browser.screenshot("paused");
+    browser.driver.get("about:blank");
+    ship.resume();
+    openTheApp();
+    eventually(() -> assertThat(stored("/notes")).isEqualTo("Bow sound. Stern dry. Keel bent."));
+  }
+
+  @Test
+  void twentyPhotosAndANoteSurviveAReloadAtOnce() throws IOException {
+    byte[] content = new byte[3_000_000];
+    new Random(1).nextBytes(content);
+    List<Path> photos = new ArrayList<>();
+    for (int i = 0; i < 20; i++) {
+      photos.add(Files.write(dir.resolve("IMG_" + i + ".raw"), content));
+    }
+    WebElement notes = browser.field("/notes");
+    ship.pause();
+    addPhotos(photos);
+    notes.sendKeys(" Keel bent.");
+    browser.driver.navigate().refresh();
+    ship.resume();
+
+    eventually(() -> assertThat(ship.ours(SURVEY).attachments()).hasSize(20));
+    assertThat(stored("/notes")).isEqualTo("Bow sound. Stern dry. Keel bent.");
+    for (String name : ship.ours(SURVEY).attachments()) {
+      ByteArrayOutputStream stored = new ByteArrayOutputStream();
+      ship.ours(SURVEY).attachment(name, stored);
+      assertThat(Arrays.equals(stored.toByteArray(), content)).isTrue();
+    }
+    awaitStored();
+    eventually(() -> assertThat(drafts()).isEmpty());
+  }
+
+  @Test
+  void everyKindOfStepOutlivesThePage() {
+    ship.theirs(SURVEY).attach("old.raw", new byte[1]);
+    ship.meet();
+    browser.find(".photo");
+    ship.stop();
+    browser.rate("Shell plating", "defect");
+    browser.press("Undo");
+    browser.press("old.raw");
+    browser.press("Remove from report");
+    browser.press("Delete report");
+    browser.driver.switchTo().alert().accept();
+    browser.driver.get("about:blank");
+
+    ship.serve();
+    openTheApp();
+    eventually(() -> assertThat(ship.ours(SURVEY).isDeleted()).isTrue());
+    ship.ours(SURVEY).restore();
+    assertThat(ship.ours(SURVEY).attachments()).isEmpty();
+    assertThat(ship.ours(SURVEY).json()).doesNotContain("defect");
+    assertThat(ship.ours(SURVEY).history()).anyMatch(r -> r.summary().equals("set /hull/plating"));
+  }
+
+  @Test
+  void aPhotoForAReportThatAShipmateDeletedWaitsForItsRestoring() throws IOException {
+    ship.stop();
+    addPhotos(List.of(Files.writeString(dir.resolve("keel.raw"), "Keel")));
+    ship.theirs(SURVEY).delete();
+    ship.meet();
+    ship.serve();
+    browser.press("Restore report");
+    browser.awaitText(".photo", "keel.raw");
+  }
+
+  @Test
+  void theOpenReportIsKeptAcrossAReloadButNotItsName() {
+    browser.driver.navigate().refresh();
+    assertThat(value(browser.field("/notes"))).isEqualTo("Bow sound. Stern dry.");
+    Object kept =
+        browser.driver.executeScript(
+            "return JSON.stringify([sessionStorage, localStorage, history.state, location.href])");
+    assertThat(kept.toString()).doesNotContain(SURVEY, Ship.SPACE);
+  }
+
+  @Test
+  void editsMadeWhileTheAppIsDownOutliveThePageEncrypted() throws IOException {
+    ship.stop();
+    browser.field("/notes").sendKeys(" Keel bent.");
+    Path photo = Files.writeString(dir.resolve("Keel.png"), "Keel");
+    browser.driver.findElement(By.cssSelector("[type=file]")).sendKeys(photo.toString());
+    eventually(() -> assertThat(drafts()).hasSize(2));
+    browser.awaitText(".unsent-warning", "This browser keeps");
+    assertThat(drafts()).noneMatch(record -> record.toString().contains("Keel"));
+    browser.driver.get("about:blank");
+
+    ship.theirs(SURVEY).edit(edit -> edit.splice("/notes", 0, 0, "Seen: "));
+    ship.meet();
+    ship.serve();
+    openTheApp();
+    eventually(() -> assertThat(ship.ours(SURVEY).attachments()).hasSize(1));
+    assertThat(stored("/notes")).isEqualTo("Seen: Bow sound. Stern dry. Keel bent.");
+    eventually(() -> assertThat(drafts()).isEmpty());
+  }
+
+  /** Each record in the browser's storage, as text. */
+  private static List<?> drafts() {
+    return (List<?>)
+        browser.driver.executeScript(
+            """
+            const result = (request) => new Promise((done) => (request.onsuccess = () => done(request.result)));
+            return result(indexedDB.open('blindrelay'))
+              .then((base) => result(base.transaction('drafts').objectStore('drafts').getAll()))
+              .then((all) => all.map(({ bytes }) => new TextDecoder('latin1').decode(bytes)));""");
+  }
+
+  @Test
+  void anEditWhoseAnswerIsLostIsMadeOnce() {
+    browser.driver.executeScript(
+        """
+        const real = window.fetch;
+        window.fetch = async (target, options) => {
+          const response = await real(target, options);
+          if (!target.endsWith('/edits')) return response;
+          window.fetch = real;
+          throw new TypeError('lost');
+        };""");
+    browser.field("/notes").sendKeys("12");
+    eventually(() -> assertThat(stored("/notes")).isEqualTo("Bow sound. Stern dry.12"));
+  }
+
+  @Test
+  void aRefusedEditIsKeptUntilTheUserDecides() {
+    ship.stop();
+    browser.field("/notes").sendKeys(" Keel bent.");
+    ship.shipmate.space(Ship.SPACE).add("tablet-1", Role.READER);
+    ship.meet();
+    ship.serve();
+    browser.awaitText(".unsent-warning", "Try again");
+    browser.screenshot("refused");
+    browser.press("Save a copy");
+    Path copy = downloads.resolve(SURVEY + ".json");
+    eventually(() -> assertThat(copy).content(UTF_8).contains("Keel bent."));
+
+    ship.shipmate.space(Ship.SPACE).add("tablet-1", Role.WRITER);
+    ship.meet();
+    browser.press("Try again");
+    eventually(() -> assertThat(stored("/notes")).isEqualTo("Bow sound. Stern dry. Keel bent."));
+  }
+}
