@@ -160,8 +160,14 @@ final class DocCommand {
 
   @Command(description = "Show who changed what, oldest first.")
   void history(@Mixin Target target, @Mixin Report report) {
-    List<Revision> history = read(target, Document::history);
-    report.print(history, history.stream().map(DocCommand::describe).toList());
+    Listing listing = new Listing(report, null);
+    read(
+        target,
+        document -> {
+          document.history(revision -> listing.add(revision, () -> describe(revision)));
+          return listing;
+        });
+    listing.end(new JsonObject());
   }
 
   @Command(description = "Attach a file to a document, or replace the attachment of that name.")
@@ -174,7 +180,14 @@ final class DocCommand {
       throws IOException {
     try (Input input = Input.open(file)) {
       input.await();
-      home.run(device -> target.in(device).attach(name, input.stream()));
+      home.run(
+          device -> {
+            if (Input.isRegularFile(file)) {
+              target.in(device).attach(name, file);
+            } else {
+              target.in(device).attach(name, input.stream());
+            }
+          });
     }
   }
 

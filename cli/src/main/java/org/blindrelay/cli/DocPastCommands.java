@@ -27,7 +27,14 @@ final class DocPastCommands {
 
   /** The changes whose ids start with these digits, as {@code doc history} prints them. */
   static List<Hash> resolve(Document document, List<String> prefixes) {
-    List<Hash> all = document.history().stream().map(Revision::id).toList();
+    List<String> starts = prefixes.stream().map(each -> each.toLowerCase(Locale.ROOT)).toList();
+    List<Hash> all = new ArrayList<>();
+    document.history(
+        revision -> {
+          if (starts.stream().anyMatch(revision.id().toString()::startsWith)) {
+            all.add(revision.id());
+          }
+        });
     List<Hash> changes = new ArrayList<>();
     for (String prefix : prefixes) {
       String digits = prefix.toLowerCase(Locale.ROOT);

@@ -41,7 +41,7 @@ final class Exit {
         Input.requireDecoded(arg, "an argument");
       }
       return root.execute(args);
-    } catch (BlindrelayException e) {
+    } catch (BlindrelayException | OutOfMemoryError e) {
       return failed(e);
     }
   }
@@ -79,6 +79,10 @@ final class Exit {
       complain(reason(io));
     } else if (e instanceof UncheckedIOException && e.getCause() instanceof IOException io) {
       complain(reason(io));
+    } else if (e instanceof OutOfMemoryError) {
+      complain(
+          ("out of memory, with a heap of " + (Runtime.getRuntime().maxMemory() >> 20) + " MB.")
+              + " Give it more, as with BLINDRELAY_JAVA_OPTS=-Xmx1g.");
     } else {
       complain("this is a bug; please report it with the lines below.");
       trace = true;

@@ -13,12 +13,13 @@ import java.nio.file.Path;
 import java.util.function.Function;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.FormatException;
+import org.blindrelay.merge.Json;
 import org.jspecify.annotations.Nullable;
 
 /** A file argument, or standard input if it is absent or "-". Text must be UTF-8. */
 final class Input implements AutoCloseable {
   /** For a whole text, or for one line of a text that is read by line. */
-  static final int MAX_TEXT_BYTES = 64 << 20;
+  static final int MAX_TEXT_BYTES = Json.MAX_TEXT_BYTES;
 
   private final String name;
   private final InputStream stream;
@@ -36,6 +37,11 @@ final class Input implements AutoCloseable {
       throw new BlindrelayException(file + " is a folder. Name a file.");
     }
     return new Input(nameOf(file), Files.newInputStream(file));
+  }
+
+  /** Whether the argument names a file whose size is known beforehand. */
+  static boolean isRegularFile(Path file) {
+    return !file.toString().equals("-") && Files.isRegularFile(file);
   }
 
   /** Reads a whole text. */
@@ -103,7 +109,10 @@ final class Input implements AutoCloseable {
   private String decode(byte[] bytes) {
     if (bytes.length > MAX_TEXT_BYTES) {
       throw new BlindrelayException(
-          name + " is over the limit of 64 MiB of text. Store large data with 'doc attach'.");
+          name
+              + " is over the limit of "
+              + (MAX_TEXT_BYTES >> 20)
+              + " MiB of text. Store large data with 'doc attach'.");
     }
     try {
       return UTF_8.newDecoder().decode(ByteBuffer.wrap(bytes)).toString();

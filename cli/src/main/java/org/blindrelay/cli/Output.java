@@ -29,8 +29,12 @@ final class Output {
     try {
       RESULTS.write((text.endsWith("\n") ? text : text + "\n").getBytes(UTF_8));
     } catch (IOException e) {
-      throw new BlindrelayException("cannot write to standard output: " + e.getMessage(), e);
+      throw unwritable(e);
     }
+  }
+
+  static BlindrelayException unwritable(IOException e) {
+    return new BlindrelayException("cannot write to standard output: " + e.getMessage(), e);
   }
 
   /** Prints each result on a line of its own; nothing if there are none. */

@@ -1,9 +1,12 @@
 package org.blindrelay.cli;
 
 import com.google.gson.JsonElement;
+import com.google.gson.JsonObject;
 import com.google.gson.JsonPrimitive;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Function;
 import org.blindrelay.client.DocumentStatus;
 import org.blindrelay.client.Filter;
@@ -79,11 +82,13 @@ final class QueryOptions {
     Query query = query();
     String group = countBy;
     if (group == null) {
-      print(
+      Listing listing = new Listing(report, "rows");
+      end(
+          listing,
           home.get(
               device -> {
                 Space space = device.space(spaceName);
-                return space.query(query.where(also.apply(space)));
+                return list(space, query.where(also.apply(space)), listing);
               }));
       return;
     }
@@ -109,11 +114,29 @@ final class QueryOptions {
     return group.count() + "\t" + (value == null ? "(none)" : Json.print(value));
   }
 
-  private void print(QueryResult result) {
+  /** An answer whose rows have been listed. */
+  private record Listed(int rows, int total, @Nullable String next, Set<String> warnings) {}
+
+  /** Asks for as many pages as it takes, since long values make a page short. */
+  private static Listed list(Space space, Query query, Listing listing) {
+    Listed listed = new Listed(0, 0, query.after(), new LinkedHashSet<>());
+    do {
+      QueryResult page = space.query(query.after(listed.next).limit(query.limit() - listed.rows));
+      page.rows()
+          .forEach(row -> listing.add(row, () -> row.name() + "\t" + Json.print(row.value())));
+      listed.warnings.addAll(page.warnings());
+      listed =
+          new Listed(listed.rows + page.rows().size(), page.total(), page.next(), listed.warnings);
+    } while (listed.next != null && listed.rows < query.limit());
+    return listed;
+  }
+
+  private void end(Listing listing, Listed result) {
     result.warnings().forEach(Output::warn);
-    report.print(
-        result, result.rows().stream().map(r -> r.name() + "\t" + Json.print(r.value())).toList());
-    if (!report.json && result.total() > result.rows().size()) {
+    JsonObject rest = Report.toTree(result);
+    rest.remove("rows");
+    listing.end(rest);
+    if (!report.json && result.total() > result.rows()) {
       String next = result.next() == null ? "" : " For more, add --after " + result.next();
       Output.note(Output.count(result.total(), "document") + " in all." + next);
     }

@@ -42,7 +42,7 @@ final class Report {
     return gson().toJsonTree(value).getAsJsonObject();
   }
 
-  private static Gson gson() {
+  static Gson gson() {
     return new GsonBuilder()
         .setFieldNamingPolicy(FieldNamingPolicy.LOWER_CASE_WITH_UNDERSCORES)
         .registerTypeHierarchyAdapter(FixedBytes.class, AS_TEXT)

@@ -20,7 +20,8 @@ import org.blindrelay.secrets.ChangeCipher;
  *
  * <p>This is only a handle: it is cheap, thread-safe, and always shows what the device holds now.
  * Each writing method makes one change, has fsynced it when it returns, and returns its id. If it
- * refuses, it has written nothing. Failures are {@code BlindrelayException}s.
+ * refuses, it has written nothing. Failures are {@code BlindrelayException}s. What does not fit in
+ * the heap throws {@code TooLargeException}.
  *
  * <p>When two inspectors write one field without having seen each other, every device picks the
  * same winner, and the other entry stays readable:
@@ -141,6 +142,9 @@ public interface Document {
 
   /** Every change that this device can read, each after those that it depends on. */
   List<Revision> history();
+
+  /** The same one at a time, and not under the device's lock, for a history of any length. */
+  void history(Consumer<Revision> reader);
 
   /** The value as it was with these changes and all before them, even if it was deleted. */
   JsonObject readAt(List<Hash> changes);

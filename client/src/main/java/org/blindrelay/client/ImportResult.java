@@ -1,6 +1,7 @@
 package org.blindrelay.client;
 
 import java.util.List;
+import org.blindrelay.merge.Json;
 
 /**
  * What became of each document in a file. It was either imported whole, or not touched.
@@ -14,7 +15,7 @@ public record ImportResult(long imported, long unchanged, long refused, List<Pro
   public static final int MAX_PROBLEMS = 1000;
 
   /** The longest line that an import takes. */
-  public static final int MAX_LINE_BYTES = 64 << 20;
+  public static final int MAX_LINE_BYTES = Json.MAX_TEXT_BYTES;
 
   /** A bad line. The first line is 1. */
   public record Problem(long line, String message) {}

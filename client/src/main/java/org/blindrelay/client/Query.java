@@ -17,7 +17,8 @@ import org.jspecify.annotations.Nullable;
  * }</pre>
  *
  * @param order the sort keys, the weightiest first; ties go by name
- * @param limit the most rows in a page
+ * @param limit the most rows in a page. One whose values would not fit in the heap has fewer, and
+ *     still has a {@code next}.
  * @param after where the page starts, or null for the first
  */
 public record Query(Filter filter, List<Order> order, int limit, @Nullable String after) {

@@ -149,7 +149,7 @@ public final class Space {
    */
   public ExportResult exportJsonLines(OutputStream out) {
     List<String> names = documents();
-    return new Exporter(core, id, out).run(names, query(Query.all().limit(0)).warnings());
+    return new Exporter(core, id, out).run(names, queries.warnings(id));
   }
 
   /**

@@ -1,5 +1,10 @@
 package org.blindrelay.merge;
 
+import com.google.gson.JsonArray;
+import com.google.gson.JsonElement;
+import com.google.gson.JsonObject;
+import com.google.gson.JsonPrimitive;
+import java.util.Map;
 import java.util.function.LongSupplier;
 
 /**
@@ -30,6 +35,9 @@ public final class Footprint {
   static final int SPAN = 136;
   static final int COUNTER = 192;
   static final int INCREMENT = 72;
+
+  /** The least that a value takes in a document. */
+  static final int VALUE = ENTRY + SLOT + WRITE + 2 * STRING;
 
   /** What a byte of a snapshot's merge metadata becomes once an edit reads it. */
   static final int UNREAD_BYTE = 20;
@@ -62,6 +70,25 @@ public final class Footprint {
       printed += (next < ' ' && next != '\n') || next == 0x2028 || next == 0x2029 ? ESCAPED - 1 : 0;
     }
     return STRING + CHARACTER * printed;
+  }
+
+  /** What a parsed value counts for, which is less than it would in a document. */
+  public static long of(JsonElement value) {
+    long bytes = ENTRY;
+    if (value instanceof JsonObject object) {
+      bytes += SLOT;
+      for (Map.Entry<String, JsonElement> entry : object.entrySet()) {
+        bytes += of(entry.getKey()) + ENTRY + of(entry.getValue());
+      }
+    } else if (value instanceof JsonArray array) {
+      bytes += SLOT;
+      for (JsonElement item : array) {
+        bytes += of(item);
+      }
+    } else if (value instanceof JsonPrimitive scalar) {
+      bytes += of(scalar.getAsString());
+    }
+    return bytes;
   }
 
   long bytes() {

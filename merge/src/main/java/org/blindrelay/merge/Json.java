@@ -25,11 +25,31 @@ public final class Json {
   /** The most objects and arrays that may enclose a value, the document itself included. */
   public static final int MAX_DEPTH = 64;
 
+  /** The longest text that is read whole: 64 MiB, or fewer if the heap is under 1 GiB. */
+  public static final int MAX_TEXT_BYTES =
+      (int) Math.max(1, Math.min(64, Footprint.LIMIT >> 22)) << 20;
+
   private static final int MAX_QUOTED_CHARACTERS = 60;
   private static final Pattern PLACE = Pattern.compile("at line \\d+ column \\d+");
   private static final Gson COMPACT =
       new GsonBuilder().serializeNulls().disableHtmlEscaping().create();
   private static final Gson PRETTY = COMPACT.newBuilder().setPrettyPrinting().create();
+
+  /** Stops at the first value that no document in this heap could hold. */
+  private static final class CountingReader extends JsonReader {
+    private long bytes;
+
+    CountingReader(String text) {
+      super(new StringReader(text));
+    }
+
+    void countValue() {
+      bytes += Footprint.VALUE;
+      if (bytes > Footprint.LIMIT) {
+        throw new TooLargeException("the JSON", "split it into several documents");
+      }
+    }
+  }
 
   private Json() {}
 
@@ -80,7 +100,7 @@ public final class Json {
   }
 
   private static JsonElement read(String text, int depth) throws IOException {
-    JsonReader in = new JsonReader(new StringReader(text));
+    CountingReader in = new CountingReader(text);
     in.setStrictness(Strictness.STRICT);
     JsonElement value = read(in, depth);
     FormatException.check(in.peek() == JsonToken.END_DOCUMENT, "give only one JSON value");
@@ -170,7 +190,8 @@ public final class Json {
         : text.substring(0, text.offsetByCodePoints(0, MAX_QUOTED_CHARACTERS)) + "...";
   }
 
-  private static JsonElement read(JsonReader in, int depth) throws IOException {
+  private static JsonElement read(CountingReader in, int depth) throws IOException {
+    in.countValue();
     return switch (in.peek()) {
       case BEGIN_OBJECT -> readObject(in, depth + 1);
       case BEGIN_ARRAY -> readArray(in, depth + 1);
@@ -184,7 +205,7 @@ public final class Json {
     };
   }
 
-  private static JsonObject readObject(JsonReader in, int depth) throws IOException {
+  private static JsonObject readObject(CountingReader in, int depth) throws IOException {
     checkDepth(depth);
     JsonObject object = new JsonObject();
     in.beginObject();
@@ -199,7 +220,7 @@ public final class Json {
     return object;
   }
 
-  private static JsonArray readArray(JsonReader in, int depth) throws IOException {
+  private static JsonArray readArray(CountingReader in, int depth) throws IOException {
     checkDepth(depth);
     JsonArray array = new JsonArray();
     in.beginArray();

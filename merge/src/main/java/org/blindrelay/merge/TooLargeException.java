@@ -17,7 +17,7 @@ public final class TooLargeException extends BlindrelayException {
             + (" MB; " + advice + ", or use a device with more memory"));
   }
 
-  static TooLargeException ofDocument() {
+  public static TooLargeException ofDocument() {
     return new TooLargeException("the document", "have it split into several");
   }
 }

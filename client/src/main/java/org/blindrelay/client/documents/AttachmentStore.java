@@ -1,24 +1,18 @@
 package org.blindrelay.client.documents;
 
 import java.io.IOException;
-import java.io.InputStream;
 import java.io.OutputStream;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Consumer;
 import org.blindrelay.client.sync.SyncHost;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.FormatException;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.Part;
-import org.blindrelay.secrets.ChunkCipher;
 import org.blindrelay.store.SpaceStore;
 
-/** The encrypted chunks of one space's attachments. It never holds the lock while streaming. */
+/** Reads one space's attachments. It never holds the lock while streaming. */
 final class AttachmentStore {
-  /** Chunks stored under one hold of the lock. A smaller attachment is a single commit. */
-  private static final int CHUNKS_AT_ONCE = 32;
-
   private final Documents documents;
   private final SyncHost host;
   private final Hash space;
@@ -27,32 +21,6 @@ final class AttachmentStore {
     this.documents = documents;
     this.host = host;
     this.space = space;
-  }
-
-  /** Stores an attachment's parts, but for the last few, which it leaves in the list. */
-  Attachment encrypt(String attachmentName, InputStream content, List<Part> unstored) {
-    DocumentNames.check("an attachment", attachmentName);
-    ChunkCipher cipher = documents.locked(host, () -> ChunkCipher.generate(host.random()));
-    Consumer<Part> collect =
-        part -> {
-          unstored.add(part);
-          if (unstored.size() == CHUNKS_AT_ONCE) {
-            documents.locked(host, () -> store(unstored));
-            unstored.clear();
-          }
-        };
-    try {
-      return new Attachment(cipher, Blob.write(content, cipher, collect));
-    } catch (IOException e) {
-      throw unreadable(attachmentName, e);
-    }
-  }
-
-  /** Returns how many it stored. Needs the lock. */
-  int store(List<Part> parts) {
-    documents.committer.checkWritable(space);
-    parts.forEach(host.holdings().store().space(space)::addPart);
-    return parts.size();
   }
 
   boolean isDownloaded(Attachment attachment) {

@@ -12,12 +12,15 @@ import org.blindrelay.format.Change;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.LruMap;
 import org.blindrelay.format.Signer;
+import org.blindrelay.merge.Footprint;
 import org.blindrelay.store.Batch;
 import org.blindrelay.store.Engine;
 
 /** The device's unsealed changes, as one {@link OpenBundle} for each space. */
 final class Backlog {
-  private static final int MAX_CACHED_SPACES = 32;
+  /** A full bundle of the smallest changes takes up to 4 MB once it is parsed. */
+  private static final int MAX_CACHED_SPACES =
+      (int) Math.max(4, Math.min(32, Footprint.LIMIT >> 23));
 
   private final Engine engine;
   private final Outbox outbox;

@@ -10,6 +10,7 @@ import org.blindrelay.format.Hash;
 import org.blindrelay.format.Item;
 import org.blindrelay.format.LruMap;
 import org.blindrelay.format.Topic;
+import org.blindrelay.merge.Footprint;
 import org.blindrelay.store.SpaceStore;
 import org.jspecify.annotations.Nullable;
 
@@ -20,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * second comes soon, or the bundle has just arrived, it is parsed once for all of them.
  */
 final class BundleReader {
-  private static final int MAX_CACHED_BYTES = 4 << 20;
+  private static final long MAX_CACHED_BYTES = Math.min(32 << 20, Footprint.LIMIT / 4);
   private static final int MAX_REMEMBERED_READS = 64;
   private static final int MIN_CACHED_BUNDLE_BYTES = 4096;
 
@@ -70,13 +71,22 @@ final class BundleReader {
     return Slice.ofStored(store.id(), id, body, document);
   }
 
+  /** About what encrypted changes take of the heap, when they are listed by document too. */
+  private static long footprint(List<Change> changes) {
+    long bytes = 0;
+    for (Change change : changes) {
+      bytes += 400 + 72L * change.dependencies().size() + change.ciphertext().length;
+    }
+    return bytes;
+  }
+
   void reload() {
     parsed.clear();
   }
 
   private Parsed keep(Bundle bundle) {
     Parsed entry = new Parsed(bundle);
-    parsed.put(bundle.id(), entry, bundle.encoded().length);
+    parsed.put(bundle.id(), entry, bundle.encoded().length + footprint(bundle.changes()));
     return entry;
   }
 }

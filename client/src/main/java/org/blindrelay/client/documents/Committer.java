@@ -10,6 +10,7 @@ import org.blindrelay.format.ChangeContext;
 import org.blindrelay.format.Hash;
 import org.blindrelay.merge.Draft;
 import org.blindrelay.merge.SnapshotException;
+import org.blindrelay.merge.TooLargeException;
 import org.blindrelay.merge.Transaction;
 import org.blindrelay.secrets.DocumentKey;
 import org.jspecify.annotations.Nullable;
@@ -33,6 +34,7 @@ final class Committer {
   private final DocumentSource.Shared shared;
   private final DocumentCache cache;
   private boolean roomChecked;
+  private long written;
 
   Committer(DocumentSource.Shared shared, DocumentCache cache) {
     this.shared = shared;
@@ -57,6 +59,11 @@ final class Committer {
     } finally {
       roomChecked = false;
     }
+  }
+
+  /** Rises with each change that it tries to store. */
+  long written() {
+    return written;
   }
 
   Hash commit(Request request) {
@@ -99,6 +106,9 @@ final class Committer {
         // The change is stored, so the edit must not run again.
         cache.discardSnapshot(request.address(), e);
         current = cache.with(request.address(), replayed -> replayed);
+      } catch (TooLargeException e) {
+        cache.forget(request.address());
+        current = cache.with(request.address(), reloaded -> reloaded);
       }
     }
     return edit.id();
@@ -110,6 +120,7 @@ final class Committer {
         seen == null
             ? document.replay().sourcesOf(change.dependencies())
             : seen.sourcesOf(change.dependencies(), document.replay());
+    written++;
     return shared.backlog().append(change, sources, parts);
   }
 }

@@ -1,12 +1,15 @@
 package org.blindrelay.client.documents;
 
 import java.util.function.Function;
+import org.blindrelay.merge.Footprint;
 import org.blindrelay.merge.SnapshotException;
+import org.blindrelay.merge.TooLargeException;
 import org.blindrelay.store.StoreException;
+import org.jspecify.annotations.Nullable;
 
-/** The documents that a device has in memory, bounded in bytes. */
+/** The documents that a device has in memory, bounded in bytes but for the one used last. */
 final class DocumentCache {
-  private static final long MAX_BYTES = 32 << 20;
+  private static final long MAX_BYTES = Math.min(64 << 20, Footprint.LIMIT / 2);
 
   private final DocumentSource.Shared shared;
   private final SizedCache<Address, LoadedDocument> loaded = new SizedCache<>(MAX_BYTES);
@@ -21,23 +24,26 @@ final class DocumentCache {
    */
   <T> T with(Address address, Function<LoadedDocument, T> action) {
     try {
-      return action.apply(current(address));
+      return run(address, action);
     } catch (SnapshotException e) {
       discardSnapshot(address, e);
-      return action.apply(current(address));
+      return run(address, action);
     }
   }
 
   /** Takes a document one step toward its current state, and returns whether it is there. */
   boolean advance(Address address) {
     try {
-      LoadedDocument document = take(address);
+      LoadedDocument taken = take(address);
+      LoadedDocument document = taken != null ? taken : LoadedDocument.saved(source(address));
       boolean done = document.advance(Upkeep.STEP_WORK);
       loaded.put(address, document, document.bytes());
       return done;
     } catch (SnapshotException e) {
       discardSnapshot(address, e);
       return with(address, replayed -> true);
+    } catch (TooLargeException e) {
+      return with(address, outline -> true);
     }
   }
 
@@ -46,7 +52,12 @@ final class DocumentCache {
     if (problem.getCause() instanceof StoreException diskFailure) {
       throw diskFailure;
     }
-    new SnapshotShelf(new DocumentSource(shared, address), SnapshotShelf.Use.LOADING).discard();
+    new SnapshotShelf(source(address), SnapshotShelf.Use.LOADING).discard();
+    new SnapshotShelf(source(address), SnapshotShelf.Use.OUTLINE).discard();
+  }
+
+  void forget(Address address) {
+    loaded.remove(address);
   }
 
   boolean has(Address address) {
@@ -57,16 +68,39 @@ final class DocumentCache {
     loaded.clear();
   }
 
-  private LoadedDocument current(Address address) {
-    LoadedDocument document = take(address);
-    document.refresh();
+  /** An action may make the document grow, by an edit or by reading more of its snapshot. */
+  private <T> T run(Address address, Function<LoadedDocument, T> action) {
+    LoadedDocument document = current(address);
     loaded.put(address, document, document.bytes());
-    return document;
+    T result = action.apply(document);
+    if (document.equals(loaded.get(address))) {
+      loaded.put(address, document, document.bytes());
+    }
+    return result;
+  }
+
+  private LoadedDocument current(Address address) {
+    LoadedDocument refreshed = refreshed(address);
+    return refreshed != null ? refreshed : LoadedDocument.current(source(address));
+  }
+
+  private @Nullable LoadedDocument refreshed(Address address) {
+    LoadedDocument document = take(address);
+    try {
+      return document == null ? null : document.refresh();
+    } catch (TooLargeException e) {
+      return null; // It may fit once it is rid of the sections that earlier calls read.
+    }
   }
 
   /** A document is out of the cache while it changes, so a failure leaves nothing half done. */
-  private LoadedDocument take(Address address) {
+  private @Nullable LoadedDocument take(Address address) {
     LoadedDocument document = loaded.remove(address);
-    return document != null ? document : new LoadedDocument(new DocumentSource(shared, address));
+    loaded.trim();
+    return document == null || document.deservesAnotherTry() ? null : document;
+  }
+
+  private DocumentSource source(Address address) {
+    return new DocumentSource(shared, address);
   }
 }

@@ -22,7 +22,9 @@ import org.blindrelay.format.Statement;
 import org.blindrelay.format.Topic;
 import org.blindrelay.merge.Change;
 import org.blindrelay.merge.Document;
+import org.blindrelay.merge.Footprint;
 import org.blindrelay.merge.SnapshotException;
+import org.blindrelay.merge.TooLargeException;
 import org.blindrelay.reconcile.SnapshotIndex;
 import org.blindrelay.reconcile.Wire;
 import org.blindrelay.secrets.ContentKey;
@@ -35,7 +37,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class DocumentFetch {
   /** Beyond this much tail, a sync is the better way. */
-  private static final long MAX_TAIL_BYTES = 64 << 20;
+  private static final long MAX_TAIL_BYTES = Math.min(64 << 20, Footprint.LIMIT / 8);
 
   private final SyncHost host;
   private final Documents documents;
@@ -61,6 +63,14 @@ final class DocumentFetch {
 
   /** Fetches a document from its newest sound snapshot, or else from its history. */
   FetchResult fetch(Topic topic) {
+    try {
+      return fetchIfItFits(topic);
+    } catch (TooLargeException e) {
+      throw new NeedsSync("the document does not fit in memory when it is fetched alone");
+    }
+  }
+
+  private FetchResult fetchIfItFits(Topic topic) {
     DocumentSource source = source(topic);
     List<Statement> snapshots = snapshots(topic);
     Preview preview = null;
@@ -81,13 +91,20 @@ final class DocumentFetch {
     for (Statement snapshot : snapshots(null)) {
       Address address = SnapshotHeader.documentOf(snapshot);
       if (address != null) {
-        DocumentSource source = source(address.topic());
-        Preview preview =
-            holdsFrontier(source, SnapshotHeader.of(snapshot)) ? null : tryFrom(snapshot, source);
-        if (preview != null && preview.snapshot() != null) {
-          keep(source, preview);
-        }
+        fetchLong(snapshot, source(address.topic()));
       }
+    }
+  }
+
+  private void fetchLong(Statement snapshot, DocumentSource source) {
+    try {
+      Preview preview =
+          holdsFrontier(source, SnapshotHeader.of(snapshot)) ? null : tryFrom(snapshot, source);
+      if (preview != null && preview.snapshot() != null) {
+        keep(source, preview);
+      }
+    } catch (TooLargeException e) {
+      // The sync that is under way brings its history.
     }
   }
 
@@ -149,6 +166,10 @@ final class DocumentFetch {
             key,
             ids -> {
               getParts(ids, parts);
+              if (parts.values().stream().mapToLong(part -> part.encoded().length).sum()
+                  > Footprint.LIMIT / 4) {
+                throw TooLargeException.ofDocument();
+              }
               return preview.kept(ids);
             },
             name -> host.transact(() -> source.isName(name)));

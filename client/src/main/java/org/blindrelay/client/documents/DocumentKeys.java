@@ -1,6 +1,8 @@
 package org.blindrelay.client.documents;
 
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
 import org.blindrelay.format.Hash;
@@ -24,6 +26,18 @@ public final class DocumentKeys {
   /** Null means that the key has not arrived, and its changes must wait. */
   @Nullable DocumentKey key(Hash epoch) {
     return known.computeIfAbsent(epoch, lookUp);
+  }
+
+  /** Those of the changes whose keys have arrived. */
+  List<Change> decryptKnown(List<org.blindrelay.format.Change> changes, boolean held) {
+    List<Change> decrypted = new ArrayList<>(changes.size());
+    for (org.blindrelay.format.Change change : changes) {
+      DocumentKey key = key(change.context().epoch());
+      if (key != null) {
+        decrypted.add(decrypt(key, change, held));
+      }
+    }
+    return decrypted;
   }
 
   /** A change that does not decrypt under its epoch's key joins the history, with no effect. */

@@ -1,12 +1,16 @@
 package org.blindrelay.client.documents;
 
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.BiPredicate;
+import org.blindrelay.access.Role;
 import org.blindrelay.client.internal.Keyring;
 import org.blindrelay.client.sync.Outbox;
 import org.blindrelay.format.Change;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.PublicKey;
+import org.blindrelay.merge.ChangeSummary;
 import org.blindrelay.reconcile.Holdings;
 import org.blindrelay.secrets.ChangeCipher;
 import org.blindrelay.secrets.ContentKey;
@@ -95,10 +99,10 @@ final class DocumentSource {
     return shared.holdings().isAccessDamaged(address.space());
   }
 
-  /** Whether a published snapshot is by a member, and knows of the removals that we do. */
+  /** Whether a published snapshot's author may still write, and knew of the removals that we do. */
   boolean isCurrent(PublicKey author, SnapshotHeader header) {
-    return shared.holdings().access(address.space()).isMember(author)
-        && header.access().equals(settledAccess());
+    Role role = shared.holdings().access(address.space()).rights().role(author);
+    return role != null && role.includes(Role.WRITER) && header.access().equals(settledAccess());
   }
 
   /** Names the removals that this device knows of, whatever bundles it holds. */
@@ -113,6 +117,23 @@ final class DocumentSource {
 
   String nameOf(PublicKey device) {
     return shared.keyring().deviceName(address.space(), device);
+  }
+
+  /** The name that the first change to give one does, for a document that cannot be merged. */
+  Optional<String> firstName() {
+    List<String> names = new ArrayList<>();
+    visit(
+        0,
+        (bundle, slice) -> {
+          keys.decryptKnown(slice == null ? List.of() : slice.changes(), false)
+              .forEach(
+                  change ->
+                      ChangeSummary.name(change.plaintext())
+                          .filter(this::isName)
+                          .ifPresent(names::add));
+          return names.isEmpty();
+        });
+    return names.stream().findFirst();
   }
 
   boolean isName(String name) {

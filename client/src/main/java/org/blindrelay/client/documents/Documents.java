@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Random;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
@@ -24,6 +25,7 @@ import org.blindrelay.format.Signer;
 import org.blindrelay.format.Topic;
 import org.blindrelay.merge.ChangeSummary;
 import org.blindrelay.merge.SnapshotException;
+import org.blindrelay.merge.TooLargeException;
 import org.blindrelay.reconcile.Holdings;
 import org.blindrelay.secrets.ChangeCipher;
 import org.blindrelay.secrets.DocumentKey;
@@ -38,6 +40,7 @@ public final class Documents {
   final Committer committer;
   final Upkeep upkeep;
   final Previews previews;
+  final Uploads uploads;
 
   /** Told of a space when its first bundle arrives. Thread-safe. */
   final List<Consumer<Hash>> firstBundleListeners = new CopyOnWriteArrayList<>();
@@ -64,6 +67,7 @@ public final class Documents {
     committer = new Committer(shared, cache);
     upkeep = new Upkeep(shared, cache, signer);
     previews = new Previews(engine);
+    uploads = new Uploads(holdings);
     holdings.observe(this::arrived);
   }
 
@@ -113,12 +117,19 @@ public final class Documents {
           names.computeIfAbsent(
               change.document(),
               topic ->
-                  cache
-                      .with(address, loaded -> loaded.merged().name())
+                  nameOf(address)
                       .orElseGet(() -> ChangeSummary.name(plaintext).orElse(topic.brief())));
       lines.add(name + ": " + (key == null ? "no key yet" : ChangeSummary.describe(plaintext)));
     }
     return lines;
+  }
+
+  private Optional<String> nameOf(Address address) {
+    try {
+      return cache.with(address, loaded -> loaded.merged().name());
+    } catch (TooLargeException e) {
+      return new DocumentSource(shared, address).firstName();
+    }
   }
 
   /** Deletes this package's rows of a space, unsealed changes included. */

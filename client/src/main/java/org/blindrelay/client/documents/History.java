@@ -3,15 +3,12 @@ package org.blindrelay.client.documents;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.PriorityQueue;
-import java.util.Queue;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -22,11 +19,24 @@ import org.blindrelay.format.PublicKey;
 import org.blindrelay.merge.Change;
 import org.blindrelay.merge.ChangeSummary;
 import org.blindrelay.merge.Document;
-import org.blindrelay.secrets.DocumentKey;
+import org.blindrelay.merge.Footprint;
+import org.blindrelay.merge.TooLargeException;
 
-/** All of one document's changes, decrypted, for looking into its past. It needs no lock. */
+/**
+ * All of one document's changes, decrypted, for looking into its past. It needs no lock, and
+ * refuses to outgrow its share of the heap.
+ */
 final class History {
   private final Map<Hash, Change> changes = new LinkedHashMap<>();
+  private long bytes;
+
+  /** Throws if so much of a history may not be in memory. */
+  static void checkSize(long bytes) {
+    if (bytes > Footprint.LIMIT) {
+      throw new TooLargeException(
+          "the document's history", "work from its present value and latest changes");
+    }
+  }
 
   static History of(DocumentSource source) {
     return after(new SnapshotNote(0, null, Map.of()), source);
@@ -51,12 +61,11 @@ final class History {
 
   /** Adds those changes whose keys are known. A change is held only if every copy of it is. */
   void add(DocumentKeys keys, List<org.blindrelay.format.Change> encrypted, boolean held) {
-    for (org.blindrelay.format.Change change : encrypted) {
-      DocumentKey key = keys.key(change.context().epoch());
-      if (key != null) {
-        changes.merge(change.id(), keys.decrypt(key, change, held), (a, b) -> a.held() ? b : a);
-      }
+    for (Change change : keys.decryptKnown(encrypted, held)) {
+      changes.merge(change.id(), change, (a, b) -> a.held() ? b : a);
+      bytes += change.footprint();
     }
+    checkSize(bytes);
   }
 
   /** The changes in the order in which they were added. */
@@ -65,9 +74,13 @@ final class History {
   }
 
   List<Revision> revisions(Function<PublicKey, String> deviceNames) {
+    return revisions(inOrder(), deviceNames);
+  }
+
+  static List<Revision> revisions(List<Change> changes, Function<PublicKey, String> deviceNames) {
     Map<PublicKey, String> names = new HashMap<>();
     List<Revision> revisions = new ArrayList<>();
-    for (Change change : inOrder()) {
+    for (Change change : changes) {
       revisions.add(
           new Revision(
               change.id(),
@@ -80,29 +93,14 @@ final class History {
     return revisions;
   }
 
-  /** The changes whose past is complete, in a causal order that every device agrees on. */
+  /** The changes whose past is complete, in their {@link CausalOrder}. */
   List<Change> inOrder() {
-    Map<Hash, List<Change>> followers = new HashMap<>();
-    Map<Hash, Integer> lacking = new HashMap<>();
-    Queue<Change> ready = new PriorityQueue<>(Comparator.comparing(Change::id));
-    for (Change change : changes.values()) {
-      lacking.put(change.id(), change.dependencies().size());
-      for (Hash dependency : change.dependencies()) {
-        followers.computeIfAbsent(dependency, unused -> new ArrayList<>(1)).add(change);
-      }
-      if (change.dependencies().isEmpty()) {
-        ready.add(change);
-      }
-    }
+    List<Change> all = all();
+    CausalOrder order = new CausalOrder();
+    order.add(all, () -> all);
     List<Change> ordered = new ArrayList<>();
-    while (!ready.isEmpty()) {
-      Change next = ready.remove();
+    for (Change next = order.next(); next != null; next = order.next()) {
       ordered.add(next);
-      for (Change follower : followers.getOrDefault(next.id(), List.of())) {
-        if (lacking.merge(follower.id(), -1, Integer::sum) == 0) {
-          ready.add(follower);
-        }
-      }
     }
     return ordered;
   }

@@ -5,11 +5,14 @@ import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.blindrelay.client.documents.SnapshotShelf.Use;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.Change;
 import org.blindrelay.format.Encoder;
 import org.blindrelay.format.Hash;
 import org.blindrelay.merge.Document;
+import org.blindrelay.merge.Footprint;
+import org.blindrelay.merge.TooLargeException;
 import org.blindrelay.secrets.DocumentKey;
 import org.jspecify.annotations.Nullable;
 
@@ -18,7 +21,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>After {@link #refresh} it holds every readable bundle up to the end of the space's log, and
  * every unsealed change, under the current access records. It saves a local snapshot whenever
- * loading it again would otherwise replay much.
+ * loading it again would otherwise replay much. If it is too large for the heap, it is an {@link
+ * Document#outline}.
  */
 final class LoadedDocument {
   private static final int MIN_WORK_PER_SNAPSHOT = 1000;
@@ -26,9 +30,16 @@ final class LoadedDocument {
   /** Large states are saved less often, so that saving costs each change a constant. */
   private static final int SNAPSHOT_BYTES_PER_WORK = 256;
 
-  private static final int FIXED_BYTES = 8 << 10;
+  /** A replay stops for a snapshot after so much work, which frees the ids of its changes. */
+  private static final long MAX_UNSAVED_WORK = Footprint.LIMIT / 1024;
+
+  /** Its keys, its source and the empty collections. */
+  private static final int FIXED_BYTES = 4 << 10;
+
+  private static final int UNREAD_BYTES = 200;
 
   final DocumentSource source;
+  private final boolean isOutline;
   private final SnapshotShelf shelf;
   private Replay replay;
   private byte[] accessVersion;
@@ -42,19 +53,48 @@ final class LoadedDocument {
 
   private long snapshotBytes;
   private long workAtSnapshot;
+  private boolean keepsSnapshots = true;
 
-  LoadedDocument(DocumentSource source) {
+  private LoadedDocument(DocumentSource source, boolean isOutline) {
     this.source = source;
-    this.shelf = new SnapshotShelf(source, SnapshotShelf.Use.LOADING);
+    this.isOutline = isOutline;
+    this.shelf = new SnapshotShelf(source, isOutline ? Use.OUTLINE : Use.LOADING);
     this.accessVersion = source.accessVersion();
-    this.replay = new Replay(new Document(source::isName), source.keys);
+    this.replay = new Replay(empty(), source.keys);
     loadSnapshot();
   }
 
-  private void loadSnapshot() {
+  /** Loads as much as its snapshot holds. */
+  static LoadedDocument saved(DocumentSource source) {
+    return new LoadedDocument(source, Oversize.isKnown(source));
+  }
+
+  /** Loads its current state. Throws {@link TooLargeException} if not even an outline fits. */
+  static LoadedDocument current(DocumentSource source) {
+    if (!Oversize.isKnown(source)) {
+      try {
+        return new LoadedDocument(source, false).refresh();
+      } catch (TooLargeException e) {
+        Oversize.note(source);
+      }
+    }
+    return new LoadedDocument(source, true).refresh();
+  }
+
+  /** Whether it is an outline, and the whole may fit now that other changes are held. */
+  boolean deservesAnotherTry() {
+    return isOutline && !Arrays.equals(accessVersion, source.accessVersion());
+  }
+
+  private Document empty() {
+    Document empty = new Document(source::isName);
+    return isOutline ? empty.outline() : empty;
+  }
+
+  private boolean loadSnapshot() {
     SnapshotShelf.Saved saved = shelf.load();
     if (saved == null) {
-      return;
+      return false;
     }
     replay = saved.replay();
     snapshotBytes = Math.max(snapshotBytes, saved.bytes());
@@ -63,6 +103,7 @@ final class LoadedDocument {
     position = note.position();
     lastUnsealed = note.lastUnsealed();
     unread.putAll(note.unread());
+    return true;
   }
 
   Replay replay() {
@@ -73,13 +114,17 @@ final class LoadedDocument {
     return replay.merged();
   }
 
-  /** About how much memory this takes. */
+  /** At least its bytes in memory. */
   long bytes() {
-    return FIXED_BYTES + 4 * snapshotBytes + replay.appliedBytes();
+    return FIXED_BYTES + (long) UNREAD_BYTES * unread.size() + replay.footprint();
   }
 
-  void refresh() {
-    advance(Long.MAX_VALUE);
+  LoadedDocument refresh() {
+    boolean done = false;
+    while (!done) {
+      done = advance(MAX_UNSAVED_WORK);
+    }
+    return this;
   }
 
   /** Refreshes with about that much work at most, and returns whether it was enough. */
@@ -93,8 +138,7 @@ final class LoadedDocument {
       restart();
       done = catchUp(Long.MAX_VALUE);
     }
-    saveIfDue();
-    return done;
+    return saveIfDue() && done;
   }
 
   /** Applies a change that this device has just committed, without decrypting it again. */
@@ -124,6 +168,9 @@ final class LoadedDocument {
 
   List<String> warnings() {
     List<String> warnings = new ArrayList<>();
+    if (isOutline) {
+      warnings.add("its value is too large for this device's memory");
+    }
     long damaged = unread.values().stream().filter(Hash.ZERO::equals).count();
     if (damaged > 0) {
       warnings.add(damaged + " of its bundles are damaged on this device; sync to repair them");
@@ -135,7 +182,7 @@ final class LoadedDocument {
   }
 
   private void restart() {
-    replay = replay.restart(new Document(source::isName));
+    replay = replay.restart(empty());
     position = 0;
     unread.clear();
     lastUnsealed = null;
@@ -187,18 +234,23 @@ final class LoadedDocument {
     }
   }
 
-  private void saveIfDue() {
+  /** Returns false if the snapshot could not be read back, so that it must catch up again. */
+  private boolean saveIfDue() {
     long due = Math.max(MIN_WORK_PER_SNAPSHOT, snapshotBytes / SNAPSHOT_BYTES_PER_WORK);
-    if (replay.work() - workAtSnapshot >= due) {
-      Encoder note = new SnapshotNote(position, lastUnsealed, unread).encode();
-      snapshotBytes = shelf.save(replay, merged().snapshot(), note);
-      workAtSnapshot = replay.work();
-      if (snapshotBytes > 0) {
-        if (merged().changeCount() >= PublishedSnapshots.MIN_CHANGES) {
-          Upkeep.markDue(source.shared.holdings().store().engine(), source.address);
-        }
-        loadSnapshot(); // Frees the old history's memory, and keeps the next snapshot cheap.
-      }
+    if (!keepsSnapshots || replay.work() - workAtSnapshot < Math.min(due, MAX_UNSAVED_WORK)) {
+      return true;
     }
+    Encoder note = new SnapshotNote(position, lastUnsealed, unread).encode();
+    snapshotBytes = shelf.save(replay, merged().snapshot(), note);
+    workAtSnapshot = replay.work();
+    if (snapshotBytes > 0) {
+      if (!isOutline && merged().changeCount() >= PublishedSnapshots.MIN_CHANGES) {
+        Upkeep.markDue(source.shared.holdings().store().engine(), source.address);
+      }
+      // Frees the old history's memory, and keeps the next snapshot cheap.
+      restart();
+      keepsSnapshots = loadSnapshot();
+    }
+    return keepsSnapshots;
   }
 }

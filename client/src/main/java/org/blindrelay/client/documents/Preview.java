@@ -35,9 +35,7 @@ record Preview(
   Document merge(DocumentSource source) {
     Document merged;
     if (snapshot == null) {
-      LoadedDocument own = new LoadedDocument(source);
-      own.refresh();
-      merged = own.merged();
+      merged = LoadedDocument.current(source).merged();
     } else {
       SnapshotHeader header = SnapshotHeader.of(snapshot);
       ContentKey key = source.shared.keyring().key(snapshot.space(), header.epoch());

@@ -22,6 +22,7 @@ import org.blindrelay.format.Signer;
 import org.blindrelay.format.Statement;
 import org.blindrelay.format.Topic;
 import org.blindrelay.merge.Document;
+import org.blindrelay.merge.Footprint;
 import org.blindrelay.merge.Snapshot;
 import org.blindrelay.reconcile.Holdings;
 import org.blindrelay.reconcile.SnapshotIndex;
@@ -45,6 +46,9 @@ final class PublishedSnapshots {
   private static final int MIN_UNCOVERED_CHANGES = 1000;
   private static final int TYPICAL_CHANGE_BYTES = 64;
   private static final int MAX_FRONTIER_BUNDLES = 4096;
+
+  /** What planning a replay keeps of each bundle. */
+  private static final int POSITION_BYTES = 160;
 
   private final DocumentSource source;
   private final Engine engine;
@@ -196,6 +200,7 @@ final class PublishedSnapshots {
       resumed.catchUp(source.store());
       return goOn(purpose, replay, resumed.rest, resumed.leftOut);
     }
+    checkBundleCount();
     List<Long> unwanted = leftOut.get();
     if (unwanted == null) {
       return null;
@@ -206,6 +211,15 @@ final class PublishedSnapshots {
       rest = allPositions();
     }
     return goOn(purpose, replay, new ArrayDeque<>(rest), new HashSet<>(unwanted));
+  }
+
+  private void checkBundleCount() {
+    int tooMany = (int) Math.min(Integer.MAX_VALUE, Footprint.LIMIT / POSITION_BYTES + 1);
+    SpaceStore store = source.store();
+    if (store.end().position() >= tooMany) {
+      long bundles = store.positions(source.address.topic(), 0, tooMany).size();
+      History.checkSize(POSITION_BYTES * bundles);
+    }
   }
 
   private @Nullable Replay goOn(Hash purpose, Replay replay, Deque<Long> rest, Set<Long> leftOut) {

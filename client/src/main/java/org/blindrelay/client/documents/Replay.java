@@ -13,6 +13,8 @@ import org.blindrelay.format.Decoder;
 import org.blindrelay.format.Encoder;
 import org.blindrelay.format.Hash;
 import org.blindrelay.merge.Document;
+import org.blindrelay.merge.Footprint;
+import org.blindrelay.merge.TooLargeException;
 import org.blindrelay.secrets.DocumentKey;
 
 /**
@@ -23,8 +25,8 @@ import org.blindrelay.secrets.DocumentKey;
  * and must be {@link #restart}ed.
  */
 public final class Replay {
-  /** Roughly what the merge keeps of a change, besides its content. */
-  private static final int CHANGE_BYTES = 64;
+  /** An id in one of the sets and maps here. */
+  private static final int ID_BYTES = 168;
 
   /** Reading a bundle costs about as much as replaying this many changes. */
   private static final int BUNDLE_WORK = 8;
@@ -45,7 +47,6 @@ public final class Replay {
   private long bundleCount;
   private boolean spoiled;
   private long appliedChanges;
-  private long appliedBytes;
 
   public Replay(Document merged, DocumentKeys keys) {
     this.merged = merged;
@@ -109,7 +110,9 @@ public final class Replay {
     }
     merged.apply(change);
     appliedChanges++;
-    appliedBytes += CHANGE_BYTES + change.plaintext().length;
+    if (idBytes() > Footprint.LIMIT) {
+      throw TooLargeException.ofDocument();
+    }
   }
 
   boolean isSpoiled() {
@@ -172,8 +175,13 @@ public final class Replay {
     return appliedChanges + BUNDLE_WORK * bundleCount;
   }
 
-  long appliedBytes() {
-    return appliedBytes;
+  /** At least its bytes in memory. */
+  long footprint() {
+    return merged.footprint() + idBytes();
+  }
+
+  private long idBytes() {
+    return ID_BYTES * ((long) bundleOf.size() + frontier.size() + held.size() + neverHeld.size());
   }
 
   /** Writes what a snapshot of the merged document lacks to become this replay again. */

@@ -30,6 +30,10 @@ enum Rows {
   ACCESS_VERSION("sa"),
   /** A document and a published snapshot's id, to whether an audit found it true. */
   VERDICT("sv"),
+  /** A document, to the limit that it outgrew and the access version then. */
+  OVERSIZE("so"),
+  /** A space and a chunk, to the batch that it starts of an attachment not yet made. */
+  UPLOAD("da"),
   /** A document that has a preview. */
   HAS_PREVIEW("sh"),
   /** A document, to its preview. */

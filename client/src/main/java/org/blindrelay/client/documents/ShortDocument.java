@@ -10,6 +10,7 @@ import org.blindrelay.format.Change;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.Topic;
 import org.blindrelay.merge.Document;
+import org.blindrelay.merge.Footprint;
 import org.blindrelay.secrets.ChangeCipher;
 import org.blindrelay.secrets.ContentKey;
 import org.blindrelay.secrets.DocumentKey;
@@ -22,6 +23,9 @@ import org.jspecify.annotations.Nullable;
 final class ShortDocument {
   private static final int MAX_BUNDLES = 32;
   private static final int MAX_CHANGES = 256;
+
+  /** No byte of a change costs a document a kilobyte, so this much is never too large. */
+  private static final long MAX_BYTES = Footprint.LIMIT >> 10;
 
   private final Topic topic;
   private final ChangeCipher cipher;
@@ -58,6 +62,9 @@ final class ShortDocument {
       }
       document.epochKeys.put(slice.epoch(), key);
       document.changes.addAll(slice.changes());
+      if (document.bytes() > MAX_BYTES) {
+        return null;
+      }
     }
     return document;
   }

@@ -24,13 +24,22 @@ public final class SizedCache<K, V> {
 
   public void put(K key, V value, long size) {
     remove(key);
+    makeRoom(size);
+    entries.put(key, new Entry<>(value, size));
+    bytes += size;
+  }
+
+  /** Drops the newest entry too, if it is past the bound. */
+  public void trim() {
+    makeRoom(0);
+  }
+
+  private void makeRoom(long size) {
     Iterator<Entry<V>> oldest = entries.values().iterator();
     while (bytes + size > maxBytes && oldest.hasNext()) {
       bytes -= oldest.next().bytes;
       oldest.remove();
     }
-    entries.put(key, new Entry<>(value, size));
-    bytes += size;
   }
 
   public @Nullable V remove(K key) {

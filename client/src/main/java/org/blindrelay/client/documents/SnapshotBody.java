@@ -19,7 +19,9 @@ import org.blindrelay.format.Signer;
 import org.blindrelay.format.Statement;
 import org.blindrelay.format.Topic;
 import org.blindrelay.merge.Document;
+import org.blindrelay.merge.Footprint;
 import org.blindrelay.merge.Snapshot;
+import org.blindrelay.merge.TooLargeException;
 import org.blindrelay.reconcile.SnapshotIndex;
 import org.blindrelay.secrets.ChunkCipher;
 import org.blindrelay.secrets.ContentKey;
@@ -83,7 +85,7 @@ public record SnapshotBody(SnapshotHeader header, List<Hash> parts) {
   public static Document read(
       SnapshotHeader header, ContentKey key, Blob.Parts parts, Predicate<String> isName) {
     ChunkCipher cipher = ChunkCipher.forContent(key, header.manifestName());
-    Decoder in = new Decoder(bounded(header.manifest()).read(cipher, parts));
+    Decoder in = new Decoder(read(bounded(header.manifest()), cipher, parts));
     byte[] root = in.bytes();
     Map<Hash, Blob> sections = new HashMap<>();
     for (Hash digest : Snapshot.sectionsOf(root)) {
@@ -93,9 +95,19 @@ public record SnapshotBody(SnapshotHeader header, List<Hash> parts) {
     return Document.load(
         root,
         digest ->
-            Objects.requireNonNull(sections.get(digest))
-                .read(ChunkCipher.forContent(key, digest), parts),
+            read(
+                Objects.requireNonNull(sections.get(digest)),
+                ChunkCipher.forContent(key, digest),
+                parts),
         isName);
+  }
+
+  /** Its parts, its plaintext and a growing buffer are in memory together. */
+  private static byte[] read(Blob blob, ChunkCipher cipher, Blob.Parts parts) {
+    if (blob.bytes() > Footprint.LIMIT / 4) {
+      throw TooLargeException.ofDocument();
+    }
+    return blob.read(cipher, parts);
   }
 
   private static Blob bounded(Blob blob) {

@@ -29,7 +29,9 @@ final class SnapshotShelf {
     /** Loading: the newest state, unsealed changes included. */
     LOADING(0),
     /** Checking and making published snapshots: the state that the last one should have had. */
-    AUDITING(1);
+    AUDITING(1),
+    /** Loading all but the value of a document that is too large for the heap. */
+    OUTLINE(2);
 
     final int tag;
 
@@ -68,7 +70,7 @@ final class SnapshotShelf {
       return null;
     }
     Document merged = Document.load(in.bytes(), this::section, source::isName);
-    Replay replay = Replay.decode(in, merged, source.keys);
+    Replay replay = Replay.decode(in, use == Use.OUTLINE ? merged.outline() : merged, source.keys);
     for (Hash bundle : new TreeSet<>(in.hashes())) {
       Slice slice = source.slice(bundle);
       if (slice == null || !replay.apply(slice, source.isHeld(slice), 0)) {

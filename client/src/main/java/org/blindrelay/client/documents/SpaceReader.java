@@ -20,6 +20,7 @@ import org.blindrelay.merge.Conflict;
 import org.blindrelay.merge.Document;
 import org.blindrelay.merge.Json;
 import org.blindrelay.merge.SnapshotException;
+import org.blindrelay.merge.TooLargeException;
 import org.blindrelay.reconcile.SnapshotIndex;
 import org.blindrelay.store.Batch;
 import org.blindrelay.store.Engine;
@@ -33,8 +34,9 @@ public final class SpaceReader {
    * What a document shows.
    *
    * @param name null while no change gives it
-   * @param value null unless it exists
+   * @param value null unless it exists, and fits in memory
    * @param json the value as text, or nothing
+   * @param isTooLarge whether it exists, but its value does not fit
    * @param digest differs whenever anything that a reader can see does
    */
   public record Shown(
@@ -43,7 +45,17 @@ public final class SpaceReader {
       String json,
       DocumentStatus status,
       boolean hasConflicts,
-      Hash digest) {}
+      boolean isTooLarge,
+      Hash digest) {
+    public boolean exists() {
+      return value != null || isTooLarge;
+    }
+
+    /** The same document without its value, as when that is too large to index. */
+    public Shown tooLarge() {
+      return new Shown(name, null, "", status, false, true, digest);
+    }
+  }
 
   /**
    * A document that has been read from the store.
@@ -172,20 +184,31 @@ public final class SpaceReader {
     if (brief != null) {
       return new Reading(brief.bytes(), () -> show(brief.merge(), status, false));
     }
-    Shown shown = documents.show(address, false, merged -> show(merged, status, isPreview));
+    Shown shown = show(address, status, isPreview, view);
     return new Reading(shown.json().length(), () -> shown);
+  }
+
+  private Shown show(Address address, DocumentStatus status, boolean isPreview, LogView view) {
+    try {
+      return documents.show(address, false, merged -> show(merged, status, isPreview));
+    } catch (TooLargeException e) {
+      String name = new DocumentSource(shared, address).firstName().orElse(null);
+      return new Shown(
+          name, null, "", status, false, true, new Encoder().varint(view.end()).hash());
+    }
   }
 
   private static Shown show(Document merged, DocumentStatus status, boolean isPreview) {
     String name = merged.name().orElse(null);
     boolean exists = name != null && merged.exists() && !merged.isDeleted();
-    JsonObject value = exists ? merged.value() : null;
+    JsonObject value = exists && !merged.isOutline() ? merged.value() : null;
     String json = value == null ? "" : Json.print(value);
     List<Conflict> conflicts = value == null ? List.of() : conflicts(merged, isPreview);
     Encoder seen = new Encoder().string(json).u8(name == null ? 0 : 1).ids(merged.heads());
     seen.string(status.name()).string(conflicts.toString());
     merged.attachments().forEach((file, content) -> seen.string(file).bytes(content));
-    return new Shown(name, value, json, status, !conflicts.isEmpty(), seen.hash());
+    boolean isTooLarge = exists && value == null;
+    return new Shown(name, value, json, status, !conflicts.isEmpty(), isTooLarge, seen.hash());
   }
 
   /** A preview that lacks the authors of a conflict has one, and shows it as an empty one. */

@@ -25,7 +25,6 @@ import org.blindrelay.client.sync.SyncHost;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.FormatException;
 import org.blindrelay.format.Hash;
-import org.blindrelay.format.Part;
 import org.blindrelay.format.PublicKey;
 import org.blindrelay.merge.Rollback;
 import org.blindrelay.merge.Transaction;
@@ -33,6 +32,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The public handle. It takes the device's lock for each call, but never while streaming. */
 final class StoredDocument implements Document {
+  private static final int REVISION_BYTES = 256;
 
   private final Documents documents;
   private final SyncHost host;
@@ -223,7 +223,22 @@ final class StoredDocument implements Document {
 
   @Override
   public List<Revision> history() {
-    return locked(() -> History.of(withHistory()).revisions(this::nameOf));
+    List<Revision> all = new ArrayList<>();
+    history(
+        revision -> {
+          all.add(revision);
+          History.checkSize((long) REVISION_BYTES * all.size());
+        });
+    return all;
+  }
+
+  @Override
+  public void history(Consumer<Revision> reader) {
+    HistoryReader changes = locked(() -> new HistoryReader(withHistory()));
+    Supplier<List<Revision>> next = () -> History.revisions(changes.next(), this::nameOf);
+    for (List<Revision> some = locked(next); !some.isEmpty(); some = locked(next)) {
+      some.forEach(reader);
+    }
   }
 
   @Override
@@ -259,13 +274,10 @@ final class StoredDocument implements Document {
 
   @Override
   public Hash attach(String attachmentName, InputStream content) {
-    List<Part> unstored = new ArrayList<>();
-    Attachment attachment = chunks.encrypt(attachmentName, content, unstored);
-    return locked(
-        () -> {
-          chunks.store(unstored);
-          return attach(attachmentName, attachment);
-        });
+    try (Upload upload = new Upload(documents, host, space)) {
+      Attachment attachment = upload.encrypt(attachmentName, content);
+      return locked(() -> upload.commit(() -> attach(attachmentName, attachment)));
+    }
   }
 
   /** Commits an attachment whose parts are stored. Needs the lock. */

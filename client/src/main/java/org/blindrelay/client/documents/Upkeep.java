@@ -13,6 +13,7 @@ import org.blindrelay.format.Item;
 import org.blindrelay.format.Signer;
 import org.blindrelay.format.Statement;
 import org.blindrelay.merge.SnapshotException;
+import org.blindrelay.merge.TooLargeException;
 import org.blindrelay.reconcile.SnapshotIndex;
 import org.blindrelay.store.Batch;
 import org.blindrelay.store.Engine;
@@ -84,6 +85,8 @@ final class Upkeep {
       boolean again = false;
       try {
         again = !cache.advance(document) || !tend(document, mayPublish);
+      } catch (TooLargeException e) {
+        markDone(document); // A device with more memory audits and publishes its snapshots.
       } finally {
         if (!again) {
           pending.remove(document);
@@ -112,6 +115,10 @@ final class Upkeep {
     engine.write(Batch.recomputable().put(PRIVATE, Rows.DUE.key(document).toBytes(), new byte[0]));
   }
 
+  private void markDone(Address document) {
+    engine.write(Batch.recomputable().delete(PRIVATE, Rows.DUE.key(document).toBytes()));
+  }
+
   /** A removal or an admission outdates every snapshot in its space. */
   private void noticeRemovals(Hash space) {
     byte[] key = Rows.ACCESS_VERSION.key(space).toBytes();
@@ -126,6 +133,10 @@ final class Upkeep {
 
   /** Audits and publishes, and returns false if that takes another step. */
   private boolean tend(Address document, boolean mayPublish) {
+    if (cache.with(document, loaded -> loaded.merged().isOutline())) {
+      markDone(document);
+      return true;
+    }
     int changeCount = cache.with(document, loaded -> loaded.merged().changeCount());
     PublishedSnapshots snapshots =
         new PublishedSnapshots(new DocumentSource(shared, document), bookmark);
@@ -147,7 +158,7 @@ final class Upkeep {
     if (snapshots.isPaused() || (wanted && !canPublish)) {
       markDue(engine, document);
     } else {
-      engine.write(Batch.recomputable().delete(PRIVATE, Rows.DUE.key(document).toBytes()));
+      markDone(document);
     }
     bookmark = snapshots.bookmark();
     return !snapshots.isPaused();

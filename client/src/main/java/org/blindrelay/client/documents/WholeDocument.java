@@ -5,7 +5,6 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -15,13 +14,12 @@ import org.blindrelay.client.internal.Core;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.FormatException;
 import org.blindrelay.format.Hash;
-import org.blindrelay.format.Part;
 import org.blindrelay.merge.Transaction;
 import org.blindrelay.store.StoreException;
 import org.jspecify.annotations.Nullable;
 
 /** A document with its attachments as of one moment, to be copied out or replaced as a whole. */
-public final class WholeDocument {
+public final class WholeDocument implements AutoCloseable {
   /** A refusal that has left the document as it was. */
   public static final class Untouched extends BlindrelayException {
     private static final long serialVersionUID = 1;
@@ -32,14 +30,21 @@ public final class WholeDocument {
   }
 
   private record Version(
-      List<Hash> heads, boolean written, @Nullable JsonObject value, Map<String, byte[]> files) {}
+      List<Hash> heads,
+      boolean written,
+      @Nullable JsonObject value,
+      Map<String, byte[]> files,
+      long footprint) {}
+
+  private record Uploaded(Upload upload, String name, Attachment attachment) {}
 
   private final Core core;
   private final Hash space;
   private final StoredDocument document;
   private final AttachmentStore chunks;
   private final Version version;
-  private final Map<String, Attachment> uploads = new LinkedHashMap<>();
+  private final List<Upload> begun = new ArrayList<>();
+  private final List<Uploaded> uploads = new ArrayList<>();
 
   /** Reads the document, which need not exist. */
   public WholeDocument(Core core, Hash space, String name) {
@@ -54,7 +59,8 @@ public final class WholeDocument {
                     merged.heads(),
                     merged.exists(),
                     merged.exists() && !merged.isDeleted() ? merged.value() : null,
-                    merged.attachments()));
+                    merged.attachments(),
+                    merged.footprint()));
   }
 
   /** Throws {@link FormatException} if a document or an attachment cannot be called so. */
@@ -73,6 +79,11 @@ public final class WholeDocument {
     return version.value;
   }
 
+  /** What the document takes of the heap when it is loaded. */
+  public long footprint() {
+    return version.footprint;
+  }
+
   public Set<String> attachments() {
     return version.files.keySet();
   }
@@ -85,9 +96,10 @@ public final class WholeDocument {
 
   /** Stores an attachment's chunks, for {@link #write} to attach. Call it without the lock. */
   public void upload(String name, InputStream content) {
-    List<Part> unstored = new ArrayList<>();
-    uploads.put(name, chunks.encrypt(name, content, unstored));
-    core.run(() -> chunks.store(unstored));
+    Upload upload = new Upload(core.documents(), core, space);
+    begun.add(upload);
+    uploads.add(new Uploaded(upload, name, upload.encrypt(name, content)));
+    upload.storeRest();
   }
 
   /** Makes these edits, and attaches the uploads. The caller's transaction makes them one. */
@@ -107,6 +119,12 @@ public final class WholeDocument {
       throw new Untouched(String.valueOf(e.getMessage()));
     }
     edits.subList(1, edits.size()).forEach(edit -> document.commit(edit, List.of(), false));
-    uploads.forEach(document::attach);
+    uploads.forEach(one -> one.upload.commit(() -> document.attach(one.name, one.attachment)));
+  }
+
+  /** Deletes the uploads that were not attached. Call it outside any transaction. */
+  @Override
+  public void close() {
+    begun.forEach(Upload::close);
   }
 }

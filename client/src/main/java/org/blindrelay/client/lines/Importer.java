@@ -17,7 +17,9 @@ import org.blindrelay.client.internal.Core;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.FormatException;
 import org.blindrelay.format.Hash;
+import org.blindrelay.merge.Footprint;
 import org.blindrelay.merge.Json;
+import org.blindrelay.merge.TooLargeException;
 import org.blindrelay.merge.Transaction;
 import org.bouncycastle.crypto.digests.SHA256Digest;
 import org.bouncycastle.crypto.io.DigestOutputStream;
@@ -31,7 +33,9 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Importer {
   private static final int BATCH_DOCUMENTS = 256;
-  private static final int BATCH_BYTES = 1 << 20;
+
+  /** Of the heap, which a batch's lines take, and the values that they replace. */
+  private static final long BATCH_BYTES = Math.min(16 << 20, Footprint.LIMIT / 4);
 
   private record Ready(long line, WholeDocument document, List<Consumer<Transaction>> edits) {}
 
@@ -72,6 +76,8 @@ public final class Importer {
           ("the import stopped near line " + line + ": " + e.getMessage())
               + "\nImport the file again to go on; what is already there is passed over.",
           e);
+    } finally {
+      closeBatch();
     }
     problems.sort((a, b) -> Long.compare(a.line(), b.line()));
     return new ImportResult(imported, unchanged, refused, problems);
@@ -95,7 +101,7 @@ public final class Importer {
         skipsData = false;
         take(number, Form.ofExported(line));
       }
-    } catch (FormatException e) {
+    } catch (FormatException | TooLargeException e) {
       skipsData = true;
       if (number == 0 || number == lines.number()) {
         refuse(lines.number(), e.getMessage());
@@ -126,7 +132,15 @@ public final class Importer {
         && Json.equal(present, form.value())) {
       unchanged++;
     } else {
-      List<Consumer<Transaction>> edits = Pieces.of(form.value(), length);
+      List<Consumer<Transaction>> edits = Pieces.of(form.value(), length, document.footprint());
+      upload(form, document);
+      batch.add(new Ready(number, document, edits));
+      batchBytes += Footprint.of(form.value()) + document.footprint();
+    }
+  }
+
+  private void upload(Form form, WholeDocument document) throws IOException {
+    try {
       for (Map.Entry<String, DataLines> file : data(form).entrySet()) {
         if (options.checkOnly()) {
           Streams.drain(file.getValue());
@@ -134,8 +148,9 @@ public final class Importer {
           document.upload(file.getKey(), file.getValue());
         }
       }
-      batch.add(new Ready(number, document, edits));
-      batchBytes += length;
+    } catch (RuntimeException e) {
+      document.close();
+      throw e;
     }
   }
 
@@ -164,6 +179,11 @@ public final class Importer {
 
   private void commit() {
     core.run(() -> batch.forEach(this::write));
+    closeBatch();
+  }
+
+  private void closeBatch() {
+    batch.forEach(ready -> ready.document.close());
     batch.clear();
     batchBytes = 0;
   }

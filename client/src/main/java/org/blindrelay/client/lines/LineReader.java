@@ -51,8 +51,12 @@ final class LineReader {
       return again;
     }
     for (byte[] line; (line = line()) != null; ) {
-      FormatException.check(
-          line.length <= MAX_LINE_BYTES, "it is over 64 MiB; put each document on its own line");
+      if (line.length > MAX_LINE_BYTES) {
+        throw new FormatException(
+            "it is over "
+                + (MAX_LINE_BYTES >> 20)
+                + " MiB, the most that this device reads at once; put each document on its own line");
+      }
       String text = decode(line);
       if (!text.trim().isEmpty()) {
         return parse(text);

@@ -13,7 +13,9 @@ import org.blindrelay.format.FormatException;
 import org.blindrelay.format.PublicKey;
 import org.blindrelay.merge.Document;
 import org.blindrelay.merge.Draft;
+import org.blindrelay.merge.Footprint;
 import org.blindrelay.merge.Pointer;
+import org.blindrelay.merge.TooLargeException;
 import org.blindrelay.merge.Transaction;
 
 /**
@@ -38,8 +40,12 @@ final class Pieces {
 
   private Pieces() {}
 
-  /** Edits that make any document equal to the value. All have been tried on an empty one. */
-  static List<Consumer<Transaction>> of(JsonObject value, int printedBytes) {
+  /**
+   * Edits that make any document equal to the value. All have been tried on an empty one.
+   *
+   * @param presentBytes the footprint of the document that they are for
+   */
+  static List<Consumer<Transaction>> of(JsonObject value, int printedBytes, long presentBytes) {
     Consumer<Transaction> whole = edit -> edit.put(value);
     if (printedBytes <= SURELY_SMALL_BYTES
         || (printedBytes <= EDIT_BYTES && new Document().edit(whole).size() <= EDIT_BYTES)) {
@@ -50,8 +56,14 @@ final class Pieces {
     pieces.fill("", value);
     try {
       pieces.pack();
+    } catch (TooLargeException e) {
+      throw TooLargeException.ofDocument();
     } catch (BlindrelayException tooLarge) {
       throw new FormatException("one of its keys is too long to store; shorten it", tooLarge);
+    }
+    // A piece that was refused would leave the ones before it written.
+    if (presentBytes + pieces.trial.footprint() > Footprint.LIMIT / 10 * 7) {
+      throw TooLargeException.ofDocument();
     }
     return pieces.edits;
   }

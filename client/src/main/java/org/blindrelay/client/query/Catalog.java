@@ -1,5 +1,6 @@
 package org.blindrelay.client.query;
 
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashSet;
@@ -19,6 +20,8 @@ import org.blindrelay.format.Decoder;
 import org.blindrelay.format.Encoder;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.Topic;
+import org.blindrelay.merge.Footprint;
+import org.blindrelay.merge.TooLargeException;
 import org.blindrelay.store.Engine;
 import org.jspecify.annotations.Nullable;
 
@@ -34,8 +37,8 @@ final class Catalog {
   /** Bounds how long a step holds the lock. A bundle costs as much as a document. */
   private static final int STEP_DOCUMENTS = 512;
 
-  /** Bounds a step's memory. */
-  private static final int STEP_BYTES = 1 << 20;
+  /** Bounds a step's memory, of which a byte of JSON usually takes 30, and at worst 400. */
+  private static final long STEP_BYTES = Math.min(1 << 20, Footprint.LIMIT / 256);
 
   /** A step's rows lie all over the file, so an fsync for each would rewrite most of it. */
   private static final int STEPS_PER_SYNC = 16;
@@ -79,6 +82,23 @@ final class Catalog {
 
   Entry entry(int document) {
     return Entry.decode(rows.require(rows.key(Kind.ENTRY, document)));
+  }
+
+  /** The documents that exist, but that no query can judge in this much memory. */
+  BitSet tooLarge() {
+    return progress.passedLimit == 0
+        ? new BitSet()
+        : postings.find(Schema.TOO_LARGE, Values.NONE, Values.END);
+  }
+
+  /** The names of some documents, in order. */
+  List<String> names(BitSet documents) {
+    List<String> names = new ArrayList<>();
+    Postings.Walk walk = postings.walk(Postings.Span.whole(Schema.NAME), documents);
+    while (walk.next()) {
+      names.add(Values.decodeString(walk.value()));
+    }
+    return names;
   }
 
   /** Does a bounded amount of work, and returns whether the catalog is then right. */
@@ -141,6 +161,10 @@ final class Catalog {
     LogView now = reader.view();
     BitSet items = now.changedSince(progress.view);
     Set<Topic> documents = reader.changedOutsideLog(progress.view, now);
+    if (progress.passedLimit != 0 && progress.passedLimit < Footprint.LIMIT) {
+      tooLarge().stream().forEach(document -> documents.add(entry(document).topic()));
+      progress.passedLimit = 0;
+    }
     if (!schema.digest().equals(progress.indexes)) {
       progress.outdated = progress.documentCount;
       progress.round++;
@@ -212,7 +236,12 @@ final class Catalog {
 
   private Examined withTerms(
       Topic topic, int number, @Nullable Entry old, Shown shown, boolean wasRead) {
-    return new Examined(topic, number, old, shown, wasRead, schema.terms(shown));
+    try {
+      return new Examined(topic, number, old, shown, wasRead, schema.terms(shown));
+    } catch (TooLargeException e) {
+      Shown bare = shown.tooLarge();
+      return new Examined(topic, number, old, bare, wasRead, schema.terms(bare));
+    }
   }
 
   /** Brings one document's entry up to date. */
@@ -228,7 +257,10 @@ final class Catalog {
     int number = old == null ? progress.documentCount++ : examined.number;
     long place = old == null ? 0 : old.feedPlace();
     if (old == null || !old.digest().equals(shown.digest())) {
-      place = feed.append(place, new DocumentChange(name, shown.value() != null, shown.status()));
+      place = feed.append(place, new DocumentChange(name, shown.exists(), shown.status()));
+    }
+    if (shown.isTooLarge()) {
+      progress.passedLimit = Footprint.LIMIT;
     }
     relist(number, old == null ? Set.of() : new HashSet<>(old.terms()), terms);
     boolean keep =

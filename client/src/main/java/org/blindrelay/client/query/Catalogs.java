@@ -17,6 +17,7 @@ import org.blindrelay.client.documents.SpaceReader;
 import org.blindrelay.client.internal.Core;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.LruMap;
+import org.blindrelay.merge.Footprint;
 import org.blindrelay.store.Engine;
 import org.blindrelay.store.StoreException;
 
@@ -26,7 +27,7 @@ import org.blindrelay.store.StoreException;
  */
 final class Catalogs {
   private static final int MAX_OPEN = 64;
-  private static final long MAX_PAGE_BYTES = 32 << 20;
+  private static final long MAX_PAGE_BYTES = Math.min(32 << 20, Footprint.LIMIT / 4);
 
   private final Core core;
   private final Map<Hash, Catalog> open = new LruMap<>(MAX_OPEN);

@@ -32,7 +32,24 @@ record Entry(
 
   /** What the document showed. Its value must have been kept. */
   Shown shown() {
-    return new Shown(name, Json.parsePrinted(json), json, status, hasConflicts, digest);
+    return new Shown(name, Json.parsePrinted(json), json, status, hasConflicts, false, digest);
+  }
+
+  /** Without the terms that sorting does not need, which may be most of it. */
+  Entry forSorting() {
+    List<Term> keys = new ArrayList<>(terms);
+    keys.removeIf(term -> !term.sorts());
+    return new Entry(
+        topic, name, status, hasConflicts, digest, feedPlace, json, new ArrayList<>(keys));
+  }
+
+  /** About its bytes in memory. */
+  long footprint() {
+    long bytes = 256 + 2L * (name.length() + json.length());
+    for (Term term : terms) {
+      bytes += 64 + term.value().array.length;
+    }
+    return bytes;
   }
 
   Bytes sortKey(int index) {

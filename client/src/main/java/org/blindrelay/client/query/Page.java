@@ -12,7 +12,7 @@ import org.blindrelay.format.Encoder;
  */
 final class Page {
   private static final int SPLIT_BYTES = 8 << 10;
-  private static final int HEAP_BYTES_PER_ENTRY = 48;
+  private static final int HEAP_BYTES_PER_ENTRY = 60;
 
   final int number;
   final boolean isLeaf;

@@ -37,6 +37,9 @@ final class Progress {
 
   int lastPage;
 
+  /** The least limit on memory that a document which is listed as too large has passed, or 0. */
+  long passedLimit;
+
   boolean isDone() {
     return items.isEmpty() && documents.isEmpty() && outdated == 0;
   }
@@ -45,7 +48,7 @@ final class Progress {
     Encoder out = view.encode(new Encoder()).id(indexes);
     LogView.writeRuns(out, items);
     out.ids(documents).varint(round).varint(documentCount).varint(feedEnd);
-    return out.varint(root).varint(lastPage).varint(outdated).toBytes();
+    return out.varint(root).varint(lastPage).varint(outdated).varint(passedLimit).toBytes();
   }
 
   static Progress decode(byte[] encoded) {
@@ -63,6 +66,7 @@ final class Progress {
     progress.root = in.varint(Integer.MAX_VALUE);
     progress.lastPage = in.varint(Integer.MAX_VALUE);
     progress.outdated = in.remaining() == 0 ? 0 : in.varint(progress.documentCount);
+    progress.passedLimit = in.remaining() == 0 ? 0 : in.varint();
     return progress;
   }
 }

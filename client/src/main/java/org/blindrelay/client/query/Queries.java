@@ -16,12 +16,17 @@ import org.blindrelay.client.Watch;
 import org.blindrelay.client.internal.Core;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.Hash;
+import org.blindrelay.merge.Footprint;
 import org.blindrelay.merge.Json;
+import org.blindrelay.merge.TooLargeException;
 import org.jspecify.annotations.Nullable;
 
 /** Answers the queries and feeds of all of a device's spaces. Thread-safe. */
 public final class Queries implements AutoCloseable {
   private static final int LISTENER_PAGE = 1000;
+
+  /** A page ends early once its values take this much. A watcher holds two, and their text. */
+  private static final long MAX_PAGE_BYTES = Footprint.LIMIT / 2;
 
   private final Catalogs catalogs;
   private final Notifier notifier;
@@ -57,11 +62,9 @@ public final class Queries implements AutoCloseable {
     return catalogs.answer(
         space,
         catalog -> {
-          List<String> names = new ArrayList<>();
-          for (Postings.Walk walk = walk(catalog, Index.NAME, Filter.all()); walk.next(); ) {
-            names.add(Values.decodeString(walk.value()));
-          }
-          return names;
+          BitSet all = Selection.of(catalog, Filter.all());
+          all.or(catalog.tooLarge());
+          return catalog.names(all);
         });
   }
 
@@ -90,17 +93,33 @@ public final class Queries implements AutoCloseable {
     Sorter sorter = new Sorter(catalog, query);
     BitSet documents = Selection.of(catalog, query.filter());
     List<Entry> page = sorter.page(documents);
+    List<String> tooLarge = catalog.names(catalog.tooLarge());
     List<QueryResult.Row> rows = new ArrayList<>();
-    for (Entry entry : page.subList(0, Math.min(page.size(), query.limit()))) {
-      JsonObject value =
-          entry.json().isEmpty()
-              ? catalogs.reader(space).valueOf(entry.topic())
-              : Json.parsePrinted(entry.json());
-      rows.add(new QueryResult.Row(entry.name(), value, entry.status(), entry.hasConflicts()));
+    int taken = 0;
+    for (long bytes = 0; taken < sorter.pageSize() && bytes < MAX_PAGE_BYTES; ) {
+      Entry entry = page.get(taken++);
+      try {
+        JsonObject value =
+            entry.json().isEmpty()
+                ? catalogs.reader(space).valueOf(entry.topic())
+                : Json.parsePrinted(entry.json());
+        rows.add(new QueryResult.Row(entry.name(), value, entry.status(), entry.hasConflicts()));
+        bytes += Footprint.of(value);
+      } catch (TooLargeException e) {
+        tooLarge.add(entry.name()); // It was indexed with a larger heap.
+      }
     }
-    String next = page.size() > rows.size() ? sorter.cursor(page.get(rows.size() - 1)) : null;
+    String next = page.size() > taken ? sorter.cursor(page.get(taken - 1)) : null;
     List<String> warnings = catalogs.reader(space).warnings(catalog.view());
+    for (String name : tooLarge) {
+      warnings.add("document '" + name + "' is left out: it is too large for this device's memory");
+    }
     return new QueryResult(rows, documents.cardinality(), next, warnings);
+  }
+
+  /** Why the space's documents may lack some edits. */
+  public List<String> warnings(Hash space) {
+    return catalogs.answer(space, catalog -> catalogs.reader(space).warnings(catalog.view()));
   }
 
   public Changes changes(Hash space, @Nullable String token, int limit) {

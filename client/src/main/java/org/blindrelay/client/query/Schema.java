@@ -19,6 +19,8 @@ import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.Decoder;
 import org.blindrelay.format.Encoder;
 import org.blindrelay.format.Hash;
+import org.blindrelay.merge.Footprint;
+import org.blindrelay.merge.TooLargeException;
 import org.blindrelay.store.Batch;
 import org.blindrelay.store.Engine;
 import org.blindrelay.store.Keys;
@@ -28,6 +30,13 @@ record Schema(List<Index> declared) {
   static final int NAME = 0;
   static final int STATUS = 1;
   private static final int CONFLICTS = 2;
+
+  /** Lists the documents that no query can judge. They have a name, but no status. */
+  static final int TOO_LARGE = 127;
+
+  /** Each takes some 400 bytes of the heap while it is entered. */
+  private static final long MAX_TERMS = Footprint.LIMIT / 400;
+
   private static final List<String> BUILT_IN = List.of(Index.NAME, Index.STATUS, Index.CONFLICTS);
 
   /** A damaged row counts as no declaration, so that declaring again mends it. */
@@ -106,15 +115,22 @@ record Schema(List<Index> declared) {
     return place < 0 ? BUILT_IN.indexOf(name) : BUILT_IN.size() + place;
   }
 
-  /** All that a document is to be listed under: nothing, unless it exists. */
+  /**
+   * All that a document is to be listed under: nothing, unless it exists. Throws if that is too
+   * much for the heap.
+   */
   Set<Term> terms(Shown shown) {
     Set<Term> terms = new LinkedHashSet<>();
     String name = shown.name();
     JsonObject value = shown.value();
-    if (name == null || value == null) {
+    if (name == null || !shown.exists()) {
       return terms;
     }
     terms.add(new Term(NAME, new Bytes(Values.encode(name)), true));
+    if (value == null) {
+      terms.add(new Term(TOO_LARGE, new Bytes(Values.encode(name)), true));
+      return terms;
+    }
     terms.add(new Term(STATUS, new Bytes(Values.encode(Fields.valueOf(shown.status()))), true));
     byte[] conflicts = Values.encode(new JsonPrimitive(shown.hasConflicts()));
     terms.add(new Term(CONFLICTS, new Bytes(conflicts), true));
@@ -143,11 +159,17 @@ record Schema(List<Index> declared) {
     Fields.visit(index, document, found -> values.add(new Bytes(Values.encode(found))));
     terms.add(
         new Term(number, values.isEmpty() ? new Bytes(Values.NONE) : values.pollFirst(), true));
-    values.forEach(other -> terms.add(new Term(number, other, false)));
+    values.forEach(other -> add(new Term(number, other, false), terms));
   }
 
   private static void addWords(String text, int number, Set<Term> terms) {
-    Words.split(text, word -> terms.add(new Term(number, new Bytes(word.getBytes(UTF_8)), false)));
+    Words.split(text, word -> add(new Term(number, new Bytes(word.getBytes(UTF_8)), false), terms));
+  }
+
+  private static void add(Term term, Set<Term> terms) {
+    if (terms.add(term) && terms.size() > MAX_TERMS) {
+      throw TooLargeException.ofDocument();
+    }
   }
 
   private int placeOf(String name) {

@@ -11,6 +11,7 @@ import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.Decoder;
 import org.blindrelay.format.Encoder;
 import org.blindrelay.format.FormatException;
+import org.blindrelay.merge.Footprint;
 import org.blindrelay.store.Keys;
 import org.jspecify.annotations.Nullable;
 
@@ -27,7 +28,8 @@ final class Sorter {
   private final Catalog catalog;
   private final List<Query.Order> order;
   private final int[] indexes;
-  private final int wanted;
+  private int wanted;
+  private long foundBytes;
   private final List<Entry> found = new ArrayList<>();
 
   /** The sort keys of the previous page's last row. */
@@ -45,12 +47,25 @@ final class Sorter {
     after = parse(query.after());
   }
 
-  /** The page's entries, and one more if there is another page. */
+  /** The page's entries, and one more if there is another page. Long ones make a page short. */
   List<Entry> page(BitSet documents) {
     if (wanted > 0) {
       collect(documents, 0, !after.isEmpty());
     }
     return found.subList(0, Math.min(found.size(), wanted));
+  }
+
+  /** How many of those are the page's. */
+  int pageSize() {
+    return Math.max(0, Math.min(found.size(), wanted - 1));
+  }
+
+  private void add(Entry entry) {
+    found.add(entry);
+    foundBytes += entry.footprint();
+    if (foundBytes > Footprint.LIMIT / 4 && found.size() > 1) {
+      wanted = Math.min(wanted, found.size());
+    }
   }
 
   /**
@@ -61,11 +76,11 @@ final class Sorter {
   private void collect(BitSet documents, int level, boolean bounded) {
     if (documents.cardinality() <= FEW_DOCUMENTS) {
       documents.stream()
-          .mapToObj(catalog::entry)
+          .mapToObj(document -> catalog.entry(document).forSorting())
           .map(entry -> new Keyed(entry, keysOf(entry)))
           .filter(keyed -> !bounded || compare(keyed.keys, after) > 0)
           .sorted((a, b) -> compare(a.keys, b.keys))
-          .forEachOrdered(keyed -> found.add(keyed.entry));
+          .forEachOrdered(keyed -> add(keyed.entry));
       return;
     }
     boolean descending = order.get(level).descending();

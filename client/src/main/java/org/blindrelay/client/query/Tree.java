@@ -16,6 +16,9 @@ final class Tree {
   /** Names a page in the cache that all of a device's trees share. */
   record PageId(Hash space, int number) {}
 
+  /** A page takes several times as much of the heap as its row does. */
+  private static final int MAX_CHANGED_PAGES = 128;
+
   private final CatalogRows rows;
   private final SizedCache<PageId, Page> cache;
   private final Progress progress;
@@ -49,6 +52,9 @@ final class Tree {
       root = above;
     }
     progress.root = root.number;
+    if (changed.size() > MAX_CHANGED_PAGES) {
+      flush();
+    }
   }
 
   private void put(Page page, byte[] key, byte @Nullable [] value) {

@@ -1,0 +1,150 @@
+package org.blindrelay.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.stream.IntStream;
+import org.blindrelay.access.Role;
+import org.blindrelay.cli.port.Port;
+import org.blindrelay.cli.port.WithPort;
+import org.blindrelay.client.Document;
+import org.blindrelay.client.ImportOptions;
+import org.blindrelay.client.Space;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The real command with a tablet's heap, in spaces that a desktop with a large one has filled. */
+class SmallHeapTest extends WithPort {
+  private static final String TABLET =
+      """
+      export BLINDRELAY_HOME=tablet
+      BLINDRELAY_JAVA_OPTS+=' -Xmx128m -XX:+ExitOnOutOfMemoryError'
+      """;
+
+  @TempDir static Path dir;
+  private static Shell shell;
+
+  @BeforeAll
+  static void enrolTheTablet() throws IOException {
+    shell = new Shell(dir);
+    String request = shell.ok(TABLET + "blindrelay device request tablet");
+    Files.writeString(dir.resolve("invite"), port.admin.enroll(request));
+    shell.ok(TABLET + "blindrelay device join invite");
+  }
+
+  @Test
+  void reportsThatTogetherExceedTheHeapAreExportedQueriedAndImported() throws IOException {
+    String reports = lines(150, 1000);
+    share("reports", reports);
+    Files.writeString(dir.resolve("short"), lines(4000, 20).replace("report-", "short-"));
+
+    assertThat(shell.ok(TABLET + "blindrelay sync >&2; blindrelay export reports"))
+        .isEqualTo(reports);
+    assertThat(shell.json(TABLET + "blindrelay query reports --limit 149 --json").get("rows"))
+        .satisfies(rows -> assertThat(rows.getAsJsonArray()).hasSize(149));
+    assertThat(shell.ok(TABLET + "blindrelay import reports short --skip-bad")).contains("4,000");
+  }
+
+  @Test
+  void aHugeDocumentIsNamedAndDisablesNothingElse() {
+    String small = lines(1, 2);
+    Space space = share("mixed", small + line("huge", 100_000));
+    Shell.Result result =
+        shell.run(
+            TABLET
+                + """
+                blindrelay sync >&2
+                blindrelay doc list mixed
+                blindrelay query mixed | cut -f1
+                blindrelay doc get mixed huge || echo refused
+                blindrelay export mixed || echo incomplete
+                blindrelay doc delete mixed huge
+                blindrelay export mixed
+                blindrelay sync >&2
+                """);
+    assertThat(result.out())
+        .as(result.err())
+        .isEqualTo("huge\nreport-0000\nreport-0000\nrefused\n" + small + "incomplete\n" + small);
+    assertThat(result.status()).isZero();
+    assertThat(result.err())
+        .contains("warning: document 'huge' is left out: it is too large")
+        .contains("blindrelay: document 'huge' is left out: the document is too large");
+
+    Port.sync(port.admin);
+    assertThat(space.document("huge").isDeleted()).isTrue();
+    space.document("huge").restore();
+    Port.sync(port.admin);
+    String withMoreMemory = "BLINDRELAY_JAVA_OPTS=-Xmx2g blindrelay query mixed | cut -f1";
+    assertThat(
+            shell.ok(TABLET + "blindrelay sync >&2; blindrelay doc list mixed\n" + withMoreMemory))
+        .isEqualTo("huge\nreport-0000\nhuge\nreport-0000\n");
+  }
+
+  @Test
+  void aLongHistoryIsReadAndListed() {
+    Document log = share("long", "").document("log");
+    for (int i = 0; i < 200_000; i++) {
+      int reading = i;
+      log.edit(edit -> edit.set("/hours", reading));
+    }
+    Port.sync(port.admin);
+    String script =
+        """
+        blindrelay sync >&2
+        blindrelay doc history long log | wc -l
+        blindrelay doc get long log
+        """;
+    assertThat(shell.ok(TABLET + script).lines().map(String::strip))
+        .containsExactly("200000", "{\"hours\":199999}");
+  }
+
+  @Test
+  void tooLargeAnInputIsRefusedAndLeavesNothing() throws IOException {
+    share("inputs", "");
+    Files.writeString(dir.resolve("list"), "{\"a\":[" + "0,".repeat(1 << 20) + "0]}");
+    Files.writeString(dir.resolve("line"), line("huge", 100_000));
+    try (RandomAccessFile file = new RandomAccessFile(dir.resolve("film").toFile(), "rw")) {
+      file.setLength(Document.MAX_ATTACHMENT_BYTES + 1);
+    }
+    shell.fails(
+        Exit.FAILED,
+        TABLET
+            + """
+            blindrelay sync >&2
+            blindrelay doc put inputs d list || blindrelay import inputs line ||
+              blindrelay doc attach inputs d film film
+            """,
+        "blindrelay: the JSON is too large",
+        "line 1 of line: the JSON is too large",
+        "at most 1000000000 bytes");
+    assertThat(Files.size(dir.resolve("tablet/store.db"))).isLessThan(200_000_000);
+  }
+
+  private static Space share(String name, String lines) {
+    Space space = port.admin.createSpace(name);
+    space.importJsonLines(
+        new ByteArrayInputStream(lines.getBytes(UTF_8)), ImportOptions.defaults());
+    space.add("tablet", Role.WRITER);
+    Port.sync(port.admin);
+    return space;
+  }
+
+  private static String lines(int documents, int rows) {
+    return IntStream.range(0, documents)
+        .mapToObj(i -> line("report-%04d".formatted(i), rows))
+        .collect(joining());
+  }
+
+  private static String line(String name, int rows) {
+    return IntStream.range(0, rows)
+        .mapToObj(i -> "{\"frame\":\"F" + i + "\",\"mm\":12.5,\"note\":\"sound\"}")
+        .collect(joining(",", "{\"name\":\"" + name + "\",\"value\":{\"rows\":[", "]}}\n"));
+  }
+}

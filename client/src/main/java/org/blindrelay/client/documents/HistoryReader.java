@@ -1,0 +1,68 @@
+package org.blindrelay.client.documents;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.blindrelay.format.BlindrelayException;
+import org.blindrelay.format.Hash;
+import org.blindrelay.merge.Change;
+import org.blindrelay.merge.Footprint;
+
+/**
+ * Reads a document's changes in order, some at a time, as they were when it was made. Its memory
+ * follows the number of bundles, not of changes. Each call needs the lock.
+ */
+final class HistoryReader {
+  private static final int CHANGES_AT_ONCE = 1024;
+
+  private final DocumentSource source;
+  private final CausalOrder order = new CausalOrder();
+  private final SizedCache<Hash, List<Change>> decrypted = new SizedCache<>(Footprint.LIMIT / 2);
+
+  HistoryReader(DocumentSource source) {
+    this.source = source;
+    source.visit(
+        0,
+        (bundle, slice) -> {
+          if (slice != null && source.keys.key(slice.epoch()) != null) {
+            boolean held = source.isHeld(slice);
+            order.add(keep(slice, held), () -> changesOf(bundle, held));
+          }
+          return true;
+        });
+    List<Change> unsealed = source.keys.decryptKnown(source.unsealed(), false);
+    order.add(unsealed, () -> unsealed);
+  }
+
+  /** The next changes, or none at the end. */
+  List<Change> next() {
+    List<Change> changes = new ArrayList<>();
+    long bytes = 0;
+    while (changes.size() < CHANGES_AT_ONCE && bytes < Footprint.LIMIT / 8) {
+      Change change = order.next();
+      if (change == null) {
+        break;
+      }
+      changes.add(change);
+      bytes += change.footprint();
+    }
+    return changes;
+  }
+
+  private List<Change> changesOf(Hash bundle, boolean held) {
+    List<Change> known = decrypted.get(bundle);
+    if (known != null) {
+      return known;
+    }
+    Slice slice = source.slice(bundle);
+    if (slice == null || source.keys.key(slice.epoch()) == null) {
+      throw new BlindrelayException("part of the history went while it was read; sync, and retry");
+    }
+    return keep(slice, held);
+  }
+
+  private List<Change> keep(Slice slice, boolean held) {
+    List<Change> changes = source.keys.decryptKnown(slice.changes(), held);
+    decrypted.put(slice.bundle(), changes, changes.stream().mapToLong(Change::footprint).sum());
+    return changes;
+  }
+}

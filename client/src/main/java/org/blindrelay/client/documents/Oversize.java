@@ -1,0 +1,50 @@
+package org.blindrelay.client.documents;
+
+import static org.blindrelay.store.Engine.Table.PRIVATE;
+
+import java.util.Arrays;
+import org.blindrelay.format.Decoder;
+import org.blindrelay.format.Encoder;
+import org.blindrelay.merge.Footprint;
+import org.blindrelay.store.Batch;
+import org.blindrelay.store.Engine;
+
+/**
+ * Remembers that a document outgrew the heap, so that no call fills the memory to find that again.
+ * A larger heap, or a removal that may hold what was written, is worth another try.
+ */
+final class Oversize {
+  private Oversize() {}
+
+  static boolean isKnown(DocumentSource source) {
+    byte[] row = engine(source).getUnlessDamaged(PRIVATE, key(source));
+    if (row == null) {
+      return false;
+    }
+    Decoder in = new Decoder(row);
+    if (in.varint() >= Footprint.LIMIT && Arrays.equals(in.bytes(), source.accessVersion())) {
+      return true;
+    }
+    write(source, Batch.recomputable().delete(PRIVATE, key(source)));
+    return false;
+  }
+
+  static void note(DocumentSource source) {
+    byte[] row = new Encoder().varint(Footprint.LIMIT).bytes(source.accessVersion()).toBytes();
+    write(source, Batch.recomputable().put(PRIVATE, key(source), row));
+  }
+
+  private static void write(DocumentSource source, Batch batch) {
+    if (engine(source).hasRoom()) {
+      engine(source).write(batch);
+    }
+  }
+
+  private static byte[] key(DocumentSource source) {
+    return Rows.OVERSIZE.key(source.address).toBytes();
+  }
+
+  private static Engine engine(DocumentSource source) {
+    return source.shared.holdings().store().engine();
+  }
+}

@@ -1,0 +1,87 @@
+package org.blindrelay.client.documents;
+
+import static org.blindrelay.store.Engine.Table.PRIVATE;
+
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.blindrelay.format.Decoder;
+import org.blindrelay.format.Encoder;
+import org.blindrelay.format.Hash;
+import org.blindrelay.format.Part;
+import org.blindrelay.reconcile.Holdings;
+import org.blindrelay.store.Batch;
+import org.blindrelay.store.Engine;
+import org.blindrelay.store.Keys;
+import org.blindrelay.store.PartUses;
+
+/**
+ * The stored chunks that no change names yet. A row lists each batch of them, so those of an
+ * attachment that was refused, or cut short by a crash, can be deleted. Every attachment has its
+ * own key, so no other shares them. Needs the lock.
+ */
+final class Uploads {
+  private final Holdings holdings;
+  private final Engine engine;
+
+  /** The first chunk of each listed batch whose attachment may still be made. */
+  private final Set<Hash> underWay = new HashSet<>();
+
+  Uploads(Holdings holdings) {
+    this.holdings = holdings;
+    this.engine = holdings.store().engine();
+  }
+
+  /** Stores a batch of chunks, and returns their ids. */
+  List<Hash> store(Hash space, List<Part> parts) {
+    List<Hash> batch = new ArrayList<>();
+    parts.forEach(part -> batch.add(part.id()));
+    underWay.add(batch.get(0));
+    list(space, batch);
+    parts.forEach(holdings.store().space(space)::addPart);
+    return batch;
+  }
+
+  void list(Hash space, List<Hash> batch) {
+    engine.write(new Batch().put(PRIVATE, key(space, batch), new Encoder().ids(batch).toBytes()));
+  }
+
+  /** Call it before a change names the batch, so that no crash can leave both. */
+  void unlist(Hash space, List<Hash> batch) {
+    engine.write(new Batch().delete(PRIVATE, key(space, batch)));
+  }
+
+  /** Leaves a batch that is still listed to {@link #dropAbandoned}. */
+  void end(List<Hash> batch) {
+    underWay.remove(batch.get(0));
+  }
+
+  /** Deletes the abandoned chunks, a batch to a commit, which a nearly full disk has room for. */
+  void dropAbandoned() {
+    List<byte[]> keys = new ArrayList<>();
+    byte[] prefix = Rows.UPLOAD.key().toBytes();
+    engine.scanKeys(PRIVATE, prefix, Keys.after(prefix), keys::add);
+    boolean dropped = false;
+    for (byte[] key : keys) {
+      Decoder in = Rows.parse(key);
+      PartUses parts = new PartUses(holdings.store(), in.hash());
+      if (!underWay.contains(in.hash())) {
+        byte[] row = engine.getUnlessDamaged(PRIVATE, key);
+        if (row != null) {
+          new Decoder(row).hashes().forEach(parts::drop);
+        }
+        engine.write(new Batch().delete(PRIVATE, key));
+        engine.sync();
+        dropped = true;
+      }
+    }
+    if (dropped) {
+      engine.shrink();
+    }
+  }
+
+  private static byte[] key(Hash space, List<Hash> batch) {
+    return Rows.UPLOAD.key(space).id(batch.get(0)).toBytes();
+  }
+}
