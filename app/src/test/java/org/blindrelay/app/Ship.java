@@ -70,7 +70,8 @@ final class Ship implements AutoCloseable {
   /** Holds the device's lock until {@link #resume}, so that no call on it is answered. */
   void pause() {
     CompletableFuture<Void> paused = new CompletableFuture<>();
-    CompletableFuture<Void> until = resumed = new CompletableFuture<>();
+    CompletableFuture<Void> until = new CompletableFuture<>();
+    resumed = until;
     Consumer<Transaction> wait =
         edit -> {
           paused.complete(null);
@@ -90,7 +91,8 @@ final class Ship implements AutoCloseable {
   /** The shipmate's own app. */
   App serveShipmate() {
     Path its = home.resolveSibling("admin").resolve("app");
-    return shipmatesApp = new App(shipmate, its, new App.Options(null, false, List.of()));
+    shipmatesApp = new App(shipmate, its, new App.Options(null, false, List.of()));
+    return shipmatesApp;
   }
 
   Caller caller() {
