@@ -24,7 +24,8 @@ public final class Inspection {
     Path dir = Files.createTempDirectory("inspection");
     Unlock lock = Unlock.passphrase("correct horse battery staple".toCharArray());
     DeviceOptions options = DeviceOptions.defaults();
-    try (Device chief = Device.createOrganization(dir.resolve("chief"), lock, "Tidewater", options);
+    Path recoveryKey = dir.resolve("recovery-key.json"); // To be kept offline.
+    try (Device chief = Device.createOrganization(dir.resolve("chief"), lock, "Tidewater", recoveryKey, options);
         Device tablet = Device.request(dir.resolve("tablet"), lock, "tablet-1", options)) {
       tablet.join(chief.enroll(tablet.enrolmentRequest()));
       chief.createSpace("aurora").add("tablet-1", Role.WRITER);

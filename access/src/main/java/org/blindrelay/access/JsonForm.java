@@ -68,6 +68,10 @@ public final class JsonForm {
     return with(field, Hex.toHexString(value));
   }
 
+  public boolean has(String field) {
+    return fields.has(field);
+  }
+
   public String text(String field) {
     JsonElement value = fields.get(field);
     if (value == null || !value.isJsonPrimitive() || !value.getAsJsonPrimitive().isString()) {

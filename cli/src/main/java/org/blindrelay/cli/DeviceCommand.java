@@ -9,6 +9,7 @@ import org.blindrelay.client.EnrolledDevice;
 import org.blindrelay.client.OrganizationView;
 import org.blindrelay.client.SalvageReport;
 import org.blindrelay.client.Unlock;
+import org.blindrelay.client.internal.Names;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
@@ -49,8 +50,10 @@ final class DeviceCommand {
     OrganizationView.Request request = OrganizationView.readRequest(json);
     fingerprint.compare(request.name() + "'s", request.fingerprint());
     try (Device device = home.open()) {
-      Output.print(device.enroll(json));
-      Output.note("The organization's fingerprint is " + device.organization().fingerprint() + ".");
+      String invite = device.enroll(json);
+      Output.print(invite);
+      Output.note(
+          "The invite's fingerprint is " + OrganizationView.fingerprintOfInvite(invite) + ".");
     }
   }
 
@@ -60,7 +63,7 @@ final class DeviceCommand {
       @Mixin FingerprintCheck fingerprint)
       throws IOException {
     String invite = Input.text(file);
-    fingerprint.compare("The organization's", OrganizationView.fingerprintOfInvite(invite));
+    fingerprint.compare("The invite's", OrganizationView.fingerprintOfInvite(invite));
     home.run(device -> device.join(invite));
     Output.note("Joined. Once an administrator has added this device to a space, run 'sync'.");
   }
@@ -71,7 +74,7 @@ final class DeviceCommand {
     Table table = new Table("DEVICE", "ID", "STANDING");
     for (EnrolledDevice each : devices) {
       String standing = each.administrator() ? "administrator" : "enrolled";
-      table.row(each.name(), each.id().brief(), each.revoked() ? "revoked" : standing);
+      table.row(Names.shown(each.name()), each.id().brief(), each.revoked() ? "revoked" : standing);
     }
     report.print(devices, table.lines());
   }

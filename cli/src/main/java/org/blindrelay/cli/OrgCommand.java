@@ -4,8 +4,10 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import org.blindrelay.client.Device;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** Founds an organization and ties it to a cluster. */
@@ -26,11 +28,21 @@ final class OrgCommand {
         "Make this device the first administrator of a new organization.",
         "Prints the organization's public description, for the host."
       })
-  void create(@Parameters(paramLabel = "NAME", description = "Its name.") String name) {
+  void create(
+      @Parameters(paramLabel = "NAME", description = "Its name.") String name,
+      @Option(
+              names = "--recovery",
+              paramLabel = "FILE",
+              description =
+                  "A new file for the recovery key, best on a stick. Default: beside the device's folder.")
+          @Nullable Path recovery) {
+    Path file = recovery != null ? recovery : RecoveryCommand.newFileBeside(home.dir());
     try (Device device =
-        Device.createOrganization(home.dir(), home.newLock(), name, home.options())) {
+        Device.createOrganization(home.dir(), home.newLock(), name, file, home.options())) {
       Output.print(device.organizationJson());
-      Output.note("Once a cluster is connected, take the recovery key offline: 'recovery export'.");
+      Output.note(
+          (file + " has the only copy of the recovery key, locked with this passphrase.")
+              + " Move it offline, and keep the passphrase safe too.");
     }
   }
 
@@ -74,6 +86,7 @@ final class OrgCommand {
                   + ".")
               + SpaceCommand.SYNC_NEXT);
       device.organization().spacesOutOfReach().forEach(Output::warn);
+      device.organization().recoveryKeyRisks(name).forEach(Output::warn);
     }
   }
 }

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
@@ -21,9 +22,19 @@ final class RecoveryCommand {
     this.home = home;
   }
 
+  /** A name for a new organization's recovery file that no earlier one has. */
+  static Path newFileBeside(Path home) {
+    String stem = home.toAbsolutePath().normalize() + "-recovery-key";
+    Path file = Path.of(stem + ".json");
+    for (int number = 2; Files.exists(file, LinkOption.NOFOLLOW_LINKS); number++) {
+      file = Path.of(stem + "-" + number + ".json");
+    }
+    return file;
+  }
+
   @Command(
       description = {
-        "Move the recovery key from this device to a new file, to be kept offline.",
+        "If this device holds the recovery key, move it to a new file, to be kept offline.",
         "Whoever has the file can read and administer every space."
       })
   void export(@Parameters(paramLabel = "FILE", description = "It must not exist yet.") Path file)
@@ -40,12 +51,12 @@ final class RecoveryCommand {
   }
 
   @Command(description = "Make, in a new folder, a device that acts as the recovery key.")
-  void use(@Parameters(paramLabel = "FILE", description = "The exported key.") Path file)
+  void use(@Parameters(paramLabel = "FILE", description = "The recovery file.") Path file)
       throws IOException {
     Input.parse(file, key -> Device.recover(home.dir(), home.newLock(), key, home.options()))
         .close();
     Output.note(
-        "Run 'sync', then 'org revoke' for each lost device and 'org promote' for a new"
+        "Run 'org connect' and 'sync', then 'org revoke' for each lost device and 'org promote' for a new"
             + " administrator, and 'sync' again. Then delete "
             + home.dir()
             + ".");

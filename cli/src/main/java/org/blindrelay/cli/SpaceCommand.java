@@ -6,6 +6,7 @@ import org.blindrelay.access.Role;
 import org.blindrelay.client.Device;
 import org.blindrelay.client.Member;
 import org.blindrelay.client.Space;
+import org.blindrelay.client.internal.Names;
 import org.blindrelay.format.Hash;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -118,7 +119,7 @@ final class SpaceCommand {
     spaces.forEach(
         space ->
             table.row(
-                space.name,
+                Names.shown(space.name),
                 space.role == null ? "removed" : space.role,
                 space.followed ? "yes" : "no"));
     report.print(spaces, table.lines());
@@ -128,7 +129,9 @@ final class SpaceCommand {
   void members(@Mixin Name name, @Mixin Report report) {
     List<Member> members = home.get(device -> device.space(name.space).members());
     Table table = new Table("DEVICE", "ROLE", "GRANTED BY");
-    members.forEach(member -> table.row(member.name(), member.role(), member.grantedBy()));
+    members.forEach(
+        member ->
+            table.row(Names.shown(member.name()), member.role(), Names.shown(member.grantedBy())));
     report.print(members, table.lines());
   }
 }

@@ -29,14 +29,13 @@ class AccessCommandsTest {
   }
 
   private void enrolFromARoster() {
-    ok("as admin org create Tidewater > org.json");
+    ok("as admin org create Tidewater --recovery recovery.json > org.json");
     ok(
         "blindrelay cluster up --dir c --nodes 3 --org org.json --base-port "
             + LocalCluster.freeBasePort());
     ok(
         """
         as admin org connect c/cluster.json
-        as admin recovery export recovery.json
         as t1 device request t1 > t1.json
         as t2 device request t2 > t2.json 2> t2.err
         printf 'Device;Space;Role;Request;Fingerprint\\r\\nt1;aurora;Writer;t1.json;\\r\\n' > crew.csv
@@ -82,6 +81,7 @@ class AccessCommandsTest {
     ok(
         """
         as safe recovery use recovery.json
+        as safe org connect c/cluster.json
         as safe sync
         as safe org revoke admin --erase
         as safe org promote t2

@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.toList;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.security.SecureRandom;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.function.BiFunction;
@@ -14,6 +15,8 @@ import org.blindrelay.client.documents.Housekeeper;
 import org.blindrelay.client.internal.Core;
 import org.blindrelay.client.internal.DeviceHome;
 import org.blindrelay.client.internal.Names;
+import org.blindrelay.client.internal.RecoveryFile;
+import org.blindrelay.client.internal.RecoveryKit;
 import org.blindrelay.client.internal.Salvage;
 import org.blindrelay.client.query.Queries;
 import org.blindrelay.client.sync.Syncer;
@@ -59,16 +62,35 @@ public final class Device implements AutoCloseable {
 
   /**
    * Creates an organization in a new directory. The device, "admin", is its first administrator.
+   *
+   * @param recoveryFile a new file, to be kept offline, that gets the only copy of the recovery
+   *     key. If {@code unlock} is a passphrase, the file is locked with it.
+   */
+  public static Device createOrganization(
+      Path home, Unlock unlock, String name, Path recoveryFile, DeviceOptions options) {
+    RecoveryFile keeper = new RecoveryFile(recoveryFile, home, unlock.lock, new SecureRandom());
+    return found(home, unlock, name, keeper, options);
+  }
+
+  /**
+   * The same for a program that stores the recovery key in its own way. Until it has {@linkplain
+   * OrganizationView#exportRecoveryKey exported} the key, the device holds it, and says so.
    */
   public static Device createOrganization(
       Path home, Unlock unlock, String name, DeviceOptions options) {
+    return found(home, unlock, name, RecoveryKit.Keeper.ON_DEVICE, options);
+  }
+
+  private static Device found(
+      Path home, Unlock unlock, String name, RecoveryKit.Keeper keeper, DeviceOptions options) {
     String checked = Names.checked("organization", name);
     return start(
         home,
         unlock,
         options,
         true,
-        (engine, random) -> Core.createOrganization(engine, random, options.bundleLimit, checked));
+        (engine, random) ->
+            Core.createOrganization(engine, random, options.bundleLimit, checked, keeper));
   }
 
   /**
@@ -87,15 +109,18 @@ public final class Device implements AutoCloseable {
   /**
    * Creates, in a new directory, a device that acts as the organization's recovery key. After a
    * sync it administers every space. Delete the directory once it has done its job.
+   *
+   * @param unlock locks the new device, and opens the recovery file if that is locked
    */
   public static Device recover(
       Path home, Unlock unlock, String recoveryJson, DeviceOptions options) {
+    String kit = RecoveryKit.unlocked(recoveryJson, unlock.lock);
     return start(
         home,
         unlock,
         options,
         true,
-        (engine, random) -> Core.recover(engine, random, options.bundleLimit, recoveryJson));
+        (engine, random) -> Core.recover(engine, random, options.bundleLimit, kit));
   }
 
   /** Opens a device. The time this takes does not depend on what it holds. */
@@ -179,7 +204,7 @@ public final class Device implements AutoCloseable {
     return core.enroll(requestJson);
   }
 
-  /** Joins the organization, and pins the cluster, that an invite names. */
+  /** Joins the organization that an invite names, and pins its cluster unless one is pinned. */
   public void join(String inviteJson) {
     core.join(inviteJson);
   }
@@ -319,7 +344,15 @@ public final class Device implements AutoCloseable {
 
   /** What is unsaved or held here. It does not touch the network. */
   public DeviceStatus status() {
-    return core.status();
+    DeviceStatus status = core.status();
+    List<String> notices = new ArrayList<>(status.notices());
+    notices.addAll(core.with(RecoveryFile::notices));
+    return new DeviceStatus(
+        status.unackedChanges(),
+        status.unackedItems(),
+        status.spaces(),
+        status.heldChanges(),
+        notices);
   }
 
   /**

@@ -9,6 +9,7 @@ import org.blindrelay.client.internal.Core;
 import org.blindrelay.client.internal.EnrolmentRequest;
 import org.blindrelay.client.internal.Fingerprint;
 import org.blindrelay.client.internal.Invite;
+import org.blindrelay.client.internal.RecoveryFile;
 
 /** The organization as one device sees it. Most of this is for its administrators. Thread-safe. */
 public final class OrganizationView {
@@ -32,9 +33,12 @@ public final class OrganizationView {
     return one.replaceAll("[-\\s]", "").equalsIgnoreCase(other.replaceAll("[-\\s]", ""));
   }
 
-  /** Checks an invite, and returns the {@link #fingerprint} of the organization behind it. */
+  /**
+   * Checks an invite, and returns a fingerprint of all of it, the cluster included. Compare it with
+   * the one that the administrator gets from the same call.
+   */
   public static String fingerprintOfInvite(String inviteJson) {
-    return Fingerprint.of(Invite.fromJson(inviteJson).organization());
+    return Invite.fromJson(inviteJson).fingerprint();
   }
 
   /** The name that it was created with. */
@@ -99,6 +103,11 @@ public final class OrganizationView {
   /** Whether the recovery key is still on this device, where a thief could find it. */
   public boolean holdsRecoveryKey() {
     return administer(Administration::holdsRecoveryKey);
+  }
+
+  /** What revoking that device cannot close, if it may hold the recovery key. Mostly nothing. */
+  public List<String> recoveryKeyRisks(String deviceName) {
+    return core.with(parts -> RecoveryFile.risks(parts, deviceName));
   }
 
   /**

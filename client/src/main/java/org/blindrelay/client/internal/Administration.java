@@ -161,8 +161,8 @@ public final class Administration {
     ContentKey key = workspace.identity.recoveryKey();
     if (key == null) {
       throw new BlindrelayException(
-          "The recovery key is not on this device. Only the device that created the organization"
-              + " has it, and only until it is exported.");
+          "The recovery key is not on this device. It is in the file that 'org create' or an earlier"
+              + " 'recovery export' wrote.");
     }
     return new RecoveryKit(key, workspace.organization, workspace.identity.clusterJson()).toJson();
   }

@@ -38,6 +38,25 @@ final class ClusterPin {
     map = parsed;
   }
 
+  /**
+   * Writes the batch, and pins an invite's cluster unless one is pinned. Any administrator, revoked
+   * or not, can sign an invite, so it must move no device to other servers.
+   */
+  void pinIfNone(String clusterJson, Batch batch) {
+    if (clusterJson.isEmpty()) {
+      engine.write(batch);
+    } else if (identity.clusterJson().isEmpty()) {
+      pin(clusterJson, batch);
+    } else if (ClusterMapJson.parse(clusterJson).cluster().equals(map().cluster())) {
+      engine.write(batch);
+    } else {
+      throw new BlindrelayException(
+          "That invite names another cluster than the one that this device syncs with, so nothing"
+              + " was changed. If the organization has really moved, get its cluster.json from an"
+              + " administrator whom you trust, and run 'org connect'.");
+    }
+  }
+
   void adopt(ClusterMap other) {
     if (!other.equals(map())) {
       engine.write(Identity.putCluster(new Batch(), ClusterMapJson.print(other)));

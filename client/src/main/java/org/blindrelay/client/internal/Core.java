@@ -94,9 +94,15 @@ public final class Core implements SyncHost {
 
   /** Makes an organization and its first administrator, which is called "admin". */
   public static Core createOrganization(Engine store, Random random, int bundleLimit, String name) {
+    return createOrganization(store, random, bundleLimit, name, RecoveryKit.Keeper.ON_DEVICE);
+  }
+
+  /** The same, with the keeper of its recovery key. */
+  public static Core createOrganization(
+      Engine store, Random random, int bundleLimit, String name, RecoveryKit.Keeper keeper) {
     String checked = Names.checked("organization", name);
     Core core = fresh(store, random, bundleLimit, ContentKey.generate(random), FOUNDER_NAME);
-    core.run(() -> core.found(checked));
+    core.run(() -> core.found(checked, keeper));
     return core;
   }
 
@@ -122,7 +128,7 @@ public final class Core implements SyncHost {
   }
 
   /** Writes the identity and the directory's founding record in one batch. */
-  private void found(String name) {
+  private void found(String name, RecoveryKit.Keeper keeper) {
     DeviceSecrets root = new DeviceSecrets(ContentKey.generate(random));
     DeviceKeys recovery = Identity.keysOf(root);
     Credential credential =
@@ -130,7 +136,8 @@ public final class Core implements SyncHost {
     Founding founding = Founding.of("directory", identity, credential, recovery, List.of(), random);
     Organization organization = new Organization(name, recovery, founding.record().id());
     workspace = new Workspace(engine, identity, organization, random, bundleLimit);
-    Batch batch = Identity.putRecoveryKey(identity.putSelf(new Batch()), root.seed());
+    Batch batch = identity.putSelf(new Batch());
+    keeper.keep(new RecoveryKit(root.seed(), organization, ""), batch);
     Identity.putMembership(batch, organization, credential);
     workspace.directory.put(
         new DirectoryEntry(identity.name(), identity.keys(), credential, false), batch);
@@ -166,7 +173,7 @@ public final class Core implements SyncHost {
     return with(parts -> parts.administration.enroll(List.of(request)).get(0));
   }
 
-  /** Takes up an invite. Another from the same organization only renews the cluster's map. */
+  /** Takes up an invite. A device that has an organization or a cluster keeps them. */
   public void join(String inviteJson) {
     Invite invite = Invite.fromJson(inviteJson);
     if (!invite.device().equals(identity.id())) {
@@ -187,11 +194,7 @@ public final class Core implements SyncHost {
                     + joined.name()
                     + ". Make a new request from an empty directory.");
           }
-          if (invite.clusterJson().isEmpty()) {
-            engine.write(batch);
-          } else {
-            cluster.pin(invite.clusterJson(), batch);
-          }
+          cluster.pinIfNone(invite.clusterJson(), batch);
         });
   }
 

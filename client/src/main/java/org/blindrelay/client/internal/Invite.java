@@ -49,6 +49,11 @@ public record Invite(Organization organization, Credential credential, String cl
     return organization.authenticate(credential.encode(), new Verifier());
   }
 
+  /** Covers the organization, the cluster, the invited device and who vouches for it. */
+  public String fingerprint() {
+    return Fingerprint.of(digest());
+  }
+
   private Hash digest() {
     Encoder out = organization.encode(Domain.ENROLMENT.begin().string(KIND));
     return out.bytes(credential.encode()).string(clusterJson).hash();

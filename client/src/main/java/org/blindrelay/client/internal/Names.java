@@ -4,8 +4,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.text.Normalizer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
+import java.util.Locale;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
 import org.blindrelay.format.BlindrelayException;
@@ -21,15 +23,44 @@ public final class Names {
   public static final int MAX_BYTES = 100;
   private static final char QUALIFIER = '~';
 
+  /** Unicode's default ignorables that are no format characters, and the blank Braille cell. */
+  private static final int[][] BLANKS = {
+    {0x34f, 0x34f},
+    {0x115f, 0x1160},
+    {0x17b4, 0x17b5},
+    {0x180b, 0x180f},
+    {0x2065, 0x2065},
+    {0x2800, 0x2800},
+    {0x3164, 0x3164},
+    {0xfe00, 0xfe0f},
+    {0xffa0, 0xffa0},
+    {0xfff0, 0xfff8},
+    {0xe0000, 0xe0fff}
+  };
+
   private Names() {}
 
   /** Returns the name in the form in which it is stored, or throws if it cannot be one. */
   public static String checked(String what, String name) {
     String problem = problem(name);
+    if (problem == null && name.codePoints().anyMatch(Names::isInvisible)) {
+      problem = "contains an invisible character: " + shown(name);
+    }
     if (problem != null) {
       throw new BlindrelayException("That " + what + " name " + problem + ". Choose another.");
     }
     return normalized(name);
+  }
+
+  /** Spells out invisible characters, which a name from an earlier version may have. */
+  public static String shown(String name) {
+    return name.codePoints()
+        .mapToObj(
+            each ->
+                isInvisible(each)
+                    ? String.format(Locale.ROOT, "<U+%04X>", each)
+                    : String.valueOf(Character.toChars(each)))
+        .collect(Collectors.joining());
   }
 
   /** A name that another device chose, or the start of the id if it is unfit to show. */
@@ -82,6 +113,13 @@ public final class Names {
       return "starts or ends with white space";
     }
     return null;
+  }
+
+  /** Whether it shows as nothing, or as a plain space without being one. */
+  private static boolean isInvisible(int codePoint) {
+    return Character.getType(codePoint) == Character.FORMAT
+        || (Character.isSpaceChar(codePoint) && codePoint != ' ')
+        || Arrays.stream(BLANKS).anyMatch(range -> range[0] <= codePoint && codePoint <= range[1]);
   }
 
   private static boolean isUnprintable(int codePoint) {
