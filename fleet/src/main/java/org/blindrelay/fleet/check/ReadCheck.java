@@ -1,5 +1,7 @@
 package org.blindrelay.fleet.check;
 
+import static org.blindrelay.fleet.record.Violation.Kind.WRONG_READ;
+
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -86,10 +88,11 @@ final class ReadCheck {
     }
     String name = name(device, read.document());
     if (read.counter() != counter) {
-      violations.add(name + " with a counter of " + read.counter() + " instead of " + counter);
+      violations.add(
+          WRONG_READ, name + " with a counter of " + read.counter() + " instead of " + counter);
     }
     if (read.photos() != photos) {
-      violations.add(name + " with other photos than were attached");
+      violations.add(WRONG_READ, name + " with other photos than were attached");
     }
     Set<Integer> fields = new TreeSet<>(read.fields().keySet());
     fields.addAll(fieldWrites.keySet());
@@ -98,7 +101,8 @@ final class ReadCheck {
       Integer value = read.fields().get(field);
       List<Authored> held = fieldWrites.getOrDefault(field, List.of());
       if (value == null || !isCurrent(value, base.fields.get(field), held)) {
-        violations.add(name + " with field " + field + " missing, overwritten or never written");
+        violations.add(
+            WRONG_READ, name + " with field " + field + " missing, overwritten or never written");
       }
     }
     compare(readings, new Version(read.document(), edits), device, read, ", with the same changes");
@@ -150,6 +154,7 @@ final class ReadCheck {
     }
     if (!listed.equals(expected)) {
       violations.add(
+          WRONG_READ,
           "device %d lists %d documents in space %d, not the %d that it holds changes of"
               .formatted(device, listed.size(), ledger.space(), expected.size()));
     }
@@ -158,7 +163,8 @@ final class ReadCheck {
   private <K> void compare(Map<K, Reading> seen, K key, int device, Read read, String when) {
     Reading first = seen.putIfAbsent(key, new Reading(device, read.state()));
     if (first != null && first.state != read.state()) {
-      violations.add(name(device, read.document()) + " unlike device " + first.device + when);
+      violations.add(
+          WRONG_READ, name(device, read.document()) + " unlike device " + first.device + when);
     }
   }
 

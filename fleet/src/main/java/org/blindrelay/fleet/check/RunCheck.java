@@ -1,5 +1,7 @@
 package org.blindrelay.fleet.check;
 
+import static org.blindrelay.fleet.record.Violation.Kind.INCOMPLETE_RUN;
+
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -24,18 +26,21 @@ public final class RunCheck {
       worker.violations().forEach(violations::add);
       for (DeviceRecord device : worker.devices()) {
         if (devices.put(device.device(), device) != null) {
-          violations.add("two records describe device " + device.device());
+          violations.add(INCOMPLETE_RUN, "two records describe device " + device.device());
         }
         syncs.checkCompletion(device);
+        syncs.checkLosses(device);
       }
     }
     int faults = records.stream().mapToInt(worker -> worker.faults().size()).sum();
     if (faults != fleet.workload().faults().size()) {
-      violations.add(faults + " faults happened, of " + fleet.workload().faults().size());
+      violations.add(
+          INCOMPLETE_RUN, faults + " faults happened, of " + fleet.workload().faults().size());
     }
     int servers = records.stream().mapToInt(worker -> worker.servers().size()).sum();
     if (servers != fleet.workload().servers()) {
       violations.add(
+          INCOMPLETE_RUN,
           "the records describe " + servers + " servers, of " + fleet.workload().servers());
     }
     HistoryPlan plan = new HistoryPlan(fleet, fleet::isRead);
@@ -45,7 +50,6 @@ public final class RunCheck {
           syncs.check(ledger);
           new ReadCheck(fleet, ledger, Preloaded.of(plan, ledger.space()), violations).check();
         });
-    // Last, so that an overloaded run's many late syncs cannot crowd out a wrong answer.
     long deadline = Workload.nanos(fleet.workload().deadlineSeconds());
     devices.values().forEach(device -> syncs.checkDeadlines(device, deadline));
     checkComplete(fleet, devices, violations);
@@ -59,7 +63,7 @@ public final class RunCheck {
       DeviceRecord device = devices.get(number);
       if (device == null) {
         if (fleet.role(number) != Role.IDLE) {
-          violations.add("no record describes device " + number);
+          violations.add(INCOMPLETE_RUN, "no record describes device " + number);
         }
         continue;
       }
@@ -67,7 +71,7 @@ public final class RunCheck {
       boolean arrived = done.contains(Purpose.SECOND) && device.readsDone() != 0;
       if ((fleet.arrives(number) && !arrived)
           || (fleet.isSampled(number) && !done.contains(Purpose.FINAL))) {
-        violations.add("device " + number + " did not finish its syncs and reads");
+        violations.add(INCOMPLETE_RUN, "device " + number + " did not finish its syncs and reads");
       }
     }
   }

@@ -1,6 +1,11 @@
 package org.blindrelay.fleet.check;
 
 import static org.blindrelay.fleet.check.Violations.millis;
+import static org.blindrelay.fleet.record.Violation.Kind.FAILED_SYNC;
+import static org.blindrelay.fleet.record.Violation.Kind.FALSE_UP_TO_DATE;
+import static org.blindrelay.fleet.record.Violation.Kind.MISSED_DEADLINE;
+import static org.blindrelay.fleet.record.Violation.Kind.REPORTED_LOSS;
+import static org.blindrelay.fleet.record.Violation.Kind.WRONG_STORE;
 
 import java.util.List;
 import java.util.Locale;
@@ -26,10 +31,18 @@ final class SyncCheck {
     for (Sync sync : device.syncs()) {
       long took = sync.times().returned() - sync.times().due();
       if (sync.failure() != null) {
-        violations.add(name(device, sync) + " did not reach \"up to date\": " + sync.failure());
+        violations.add(
+            FAILED_SYNC, name(device, sync) + " did not reach \"up to date\": " + sync.failure());
       } else if (took > deadlineNanos) {
-        violations.add(name(device, sync) + " missed its deadline: " + millis(took));
+        violations.add(
+            MISSED_DEADLINE, name(device, sync) + " missed its deadline: " + millis(took));
       }
+    }
+  }
+
+  void checkLosses(DeviceRecord device) {
+    for (String loss : device.losses()) {
+      violations.add(REPORTED_LOSS, "device " + device.device() + " reported that " + loss);
     }
   }
 
@@ -41,9 +54,11 @@ final class SyncCheck {
       if (sync.failure() == null && times.completed() < lastStep) {
         String early = millis(lastStep - times.completed());
         violations.add(
+            FALSE_UP_TO_DATE,
             name(device, sync) + " claims completion " + early + " before its last step");
       } else if (times.completed() > times.returned()) {
-        violations.add(name(device, sync) + " claims completion after it returned");
+        violations.add(
+            FALSE_UP_TO_DATE, name(device, sync) + " claims completion after it returned");
       }
     }
   }
@@ -73,7 +88,7 @@ final class SyncCheck {
     int mark = sync.mark() + 1;
     for (int author : ledger.preloaded().bundles().keySet()) {
       if (ledger.held(device, mark, author) < 0) {
-        violations.add(claim + " without all the history by device " + author);
+        violations.add(FALSE_UP_TO_DATE, claim + " without all the history by device " + author);
         return;
       }
     }
@@ -86,6 +101,7 @@ final class SyncCheck {
       if (missedAck < sync.times().completed() - allowanceNanos) {
         String age = millis(sync.times().completed() - missedAck);
         violations.add(
+            FALSE_UP_TO_DATE,
             claim
                 + " without a bundle by device "
                 + author.device().device()
@@ -96,7 +112,9 @@ final class SyncCheck {
       digest += author.chain().digest(held);
     }
     if (digest != member.log().holdings().get(mark).digest()) {
-      violations.add(claim + ", but its store holds other bundles than their authors sealed");
+      violations.add(
+          FALSE_UP_TO_DATE,
+          claim + ", but its store holds other bundles than their authors sealed");
     }
   }
 
@@ -125,7 +143,9 @@ final class SyncCheck {
               ? author.chain().bundlesFor(member.log().holdings().get(sync.mark()).edits())
               : ledger.held(device, ashore, number);
       if (author.chain().allAcked(owed) > sync.times().completed() + allowanceNanos) {
-        violations.add(claim + " before all that it held by device " + number + " was acked");
+        violations.add(
+            FALSE_UP_TO_DATE,
+            claim + " before all that it held by device " + number + " was acked");
       }
     }
   }
@@ -135,6 +155,7 @@ final class SyncCheck {
     Holding theirs = partner.log().holdings().get(meeting.partnersMark());
     if (ours.digest() != theirs.digest()) {
       violations.add(
+          WRONG_STORE,
           "devices %d and %d differ in space %d after syncing at sea"
               .formatted(member.device().device(), meeting.partner(), member.log().space()));
     }

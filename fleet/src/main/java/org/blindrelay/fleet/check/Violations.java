@@ -1,28 +1,53 @@
 package org.blindrelay.fleet.check;
 
 import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
+import org.blindrelay.fleet.record.Violation;
+import org.blindrelay.fleet.record.Violation.Kind;
 
-/** Counts every failed check, and keeps the first few descriptions. */
+/**
+ * Counts every failed check by its kind, and keeps the first few of each, so that many missed
+ * deadlines cannot hide one wrong answer.
+ */
 public final class Violations {
-  private static final int MAX_KEPT = 100;
+  private static final int MAX_KEPT_OF_A_KIND = 20;
 
-  private final List<String> examples = new ArrayList<>();
-  private int count;
+  private final List<Violation> examples = new ArrayList<>();
+  private final Map<String, Integer> counts = new LinkedHashMap<>();
 
-  public synchronized void add(String description) {
-    if (count++ < MAX_KEPT) {
-      examples.add(description);
+  public Violations() {
+    List.of(Kind.values()).forEach(kind -> counts.put(kind.key(), 0));
+  }
+
+  public synchronized void add(Violation violation) {
+    if (counts.merge(violation.kind().key(), 1, Integer::sum) <= MAX_KEPT_OF_A_KIND) {
+      examples.add(violation);
     }
   }
 
-  public synchronized int count() {
-    return count;
+  void add(Kind kind, String description) {
+    add(new Violation(kind, description));
   }
 
+  public synchronized int count() {
+    return counts.values().stream().mapToInt(Integer::intValue).sum();
+  }
+
+  /** Every kind's count, the gravest first. */
+  public synchronized Map<String, Integer> byKind() {
+    return new LinkedHashMap<>(counts);
+  }
+
+  /** Descriptions, the gravest kind first. */
   public synchronized List<String> examples() {
-    return List.copyOf(examples);
+    return examples.stream()
+        .sorted(Comparator.comparing(Violation::kind))
+        .map(Violation::description)
+        .toList();
   }
 
   static String millis(long nanos) {

@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
  * Everything that one device did. A <em>mark</em> is a numbered moment at which the contents of its
  * store were noted, in all its spaces.
  *
+ * @param losses what any of its syncs said that the host had lost
  * @param readsDone when it finished the reads that follow its first sync, or 0
  * @param cpuNanos spent in the timed phase, on the thread that called the client
  * @param coreWaitNanos how long that thread waited for a core, from its arrival to up to date
@@ -19,6 +20,7 @@ public record DeviceRecord(
     List<Sync> syncs,
     List<Meeting> meetings,
     List<Read> reads,
+    List<String> losses,
     long readsDone,
     DeviceNetwork.Usage usage,
     long cpuNanos,

@@ -61,21 +61,21 @@ public final class SpaceLog {
     stored.add(new Event(bundle, at));
   }
 
-  public Audit audit(int device, Consumer<String> violations) {
+  public Audit audit(int device, Consumer<Violation> violations) {
     return new Audit(device, violations);
   }
 
   /** Takes the store's items in their order of arrival, and turns the notes into a record. */
   public final class Audit {
     private final int device;
-    private final Consumer<String> violations;
+    private final Consumer<Violation> violations;
     private final Tally tally = new Tally();
     private final List<Holding> holdings = new ArrayList<>();
     private final List<Sealed> bundles = new ArrayList<>();
     private long items;
     private int editsSealed;
 
-    private Audit(int device, Consumer<String> violations) {
+    private Audit(int device, Consumer<Violation> violations) {
       this.device = device;
       this.violations = violations;
     }
@@ -103,7 +103,9 @@ public final class SpaceLog {
       passMarks(items);
       if (holdings.size() < marks.size()) {
         violations.accept(
-            "device " + device + " no longer holds all that it had in space " + space);
+            new Violation(
+                Violation.Kind.WRONG_STORE,
+                "device " + device + " no longer holds all that it had in space " + space));
         passMarks(Long.MAX_VALUE);
       }
       return new SpaceRecord(space, holdings, bundles, writes, acks, stored, editsDue);

@@ -37,7 +37,7 @@ public record WorkerRecord(
     List<DeviceRecord> devices,
     List<Server> servers,
     List<Fault> faults,
-    List<String> violations) {
+    List<Violation> violations) {
 
   /**
    * A machine, and its use in the timed phase.

@@ -34,6 +34,7 @@ public final class FleetReport {
     json.addProperty("seed", fleet.workload().seed());
     json.add("overrides", GSON.toJsonTree(order.overrides()));
     json.addProperty("violations", violations.count());
+    json.add("violations_by_kind", GSON.toJsonTree(violations.byKind()));
     json.add("first_violations", GSON.toJsonTree(violations.examples()));
     json.addProperty("clock_allowance_ms", Samples.millis(allowance));
 
@@ -77,6 +78,9 @@ public final class FleetReport {
         .limit(SUMMARY_VIOLATIONS)
         .forEach(example -> text.append("VIOLATION: " + example + "\n"));
     text.append("violations: " + violations() + "\n");
+    violations.byKind().entrySet().stream()
+        .filter(kind -> kind.getValue() > 0)
+        .forEach(kind -> text.append("  " + kind.getKey() + ": " + kind.getValue() + "\n"));
     text.append(line("returning devices, to up to date", json.get("returning")));
     for (JsonElement element : json.getAsJsonArray("faults")) {
       JsonObject fault = element.getAsJsonObject();

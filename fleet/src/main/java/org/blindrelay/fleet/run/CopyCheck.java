@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.blindrelay.fleet.host.Clock;
+import org.blindrelay.fleet.record.Violation;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.Hash;
 
@@ -22,9 +23,9 @@ final class CopyCheck {
   record Owed(int node, int space, Hash spaceId, List<Hash> bundles) {}
 
   private final Inspection servers;
-  private final Consumer<String> violations;
+  private final Consumer<Violation> violations;
 
-  CopyCheck(Inspection servers, Consumer<String> violations) {
+  CopyCheck(Inspection servers, Consumer<Violation> violations) {
     this.servers = servers;
     this.violations = violations;
   }
@@ -40,8 +41,10 @@ final class CopyCheck {
     for (Owed debt : left) {
       if (reported.add(debt.node)) {
         violations.accept(
-            "server %d does not answer, or lacks acked bundles: %d of space %d, and perhaps more"
-                .formatted(debt.node, debt.bundles.size(), debt.space));
+            new Violation(
+                Violation.Kind.MISSING_COPY,
+                "server %d does not answer, or lacks acked bundles: %d of space %d, and perhaps more"
+                    .formatted(debt.node, debt.bundles.size(), debt.space)));
       }
     }
   }

@@ -11,6 +11,7 @@ import org.blindrelay.fleet.host.Clock;
 import org.blindrelay.fleet.host.Proc;
 import org.blindrelay.fleet.host.Tasks;
 import org.blindrelay.fleet.record.DeviceRecord.Purpose;
+import org.blindrelay.fleet.record.Violation;
 import org.blindrelay.fleet.workload.Draws;
 import org.blindrelay.fleet.workload.Fleet;
 import org.blindrelay.fleet.workload.Workload;
@@ -28,13 +29,13 @@ final class Storm {
   private final Workload.Storm settings;
   private final List<Tablet> live;
   private final List<Arrival> arrivals = new ArrayList<>();
-  private final Consumer<String> violations;
+  private final Consumer<Violation> violations;
   private final AtomicInteger arrived = new AtomicInteger();
   private final AtomicInteger upToDate = new AtomicInteger();
   private final AtomicInteger finished = new AtomicInteger();
   private final AtomicInteger liveEdits = new AtomicInteger();
 
-  Storm(Fleet fleet, List<Tablet> tablets, Consumer<String> violations) {
+  Storm(Fleet fleet, List<Tablet> tablets, Consumer<Violation> violations) {
     this.fleet = fleet;
     this.settings = fleet.workload().storm();
     this.violations = violations;

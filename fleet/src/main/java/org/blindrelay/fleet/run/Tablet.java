@@ -30,6 +30,7 @@ import org.blindrelay.fleet.record.DeviceRecord.Times;
 import org.blindrelay.fleet.record.Fingerprints;
 import org.blindrelay.fleet.record.SpaceLog;
 import org.blindrelay.fleet.record.SpaceRecord;
+import org.blindrelay.fleet.record.Violation;
 import org.blindrelay.fleet.workload.Fleet;
 import org.blindrelay.fleet.workload.Names;
 import org.blindrelay.fleet.workload.Workload;
@@ -54,6 +55,7 @@ final class Tablet implements AutoCloseable {
   private final List<Sync> syncs = new ArrayList<>();
   private final List<Meeting> meetings = new ArrayList<>();
   private final List<Read> reads = new ArrayList<>();
+  private final Set<String> losses = ConcurrentHashMap.newKeySet();
   private @Nullable Device device;
   private boolean subscribed;
   private int mark = -1;
@@ -139,8 +141,7 @@ final class Tablet implements AutoCloseable {
     long started = Clock.now();
     long left = due + Workload.nanos(kit.fleet().workload().deadlineSeconds()) - started;
     Duration timeout = Duration.ofNanos(Math.max(1_000_000, left));
-    SyncResult result =
-        device().sync(SyncOptions.defaults().withTimeout(timeout).withListener(watcher));
+    SyncResult result = syncNotingLosses(SyncOptions.defaults().withTimeout(timeout), watcher);
     long returned = Clock.now();
     mark();
     long completed = result.upToDate() ? Clock.fromNanoTime(result.completedNanos()) : 0;
@@ -153,6 +154,17 @@ final class Tablet implements AutoCloseable {
             result.changesSent(),
             result.changesReceived()));
     return result.upToDate();
+  }
+
+  /** Syncs during the set-up. */
+  SyncResult syncUntimed(SyncOptions options) {
+    return syncNotingLosses(options, new LossNotes());
+  }
+
+  private SyncResult syncNotingLosses(SyncOptions options, LossNotes listener) {
+    SyncResult result = device().sync(options.withListener(listener));
+    result.losses().forEach(loss -> losses.add("the host lost the acked item " + loss.item()));
+    return result;
   }
 
   /** Reads document 0 of the home space and of the first shared space. */
@@ -189,7 +201,7 @@ final class Tablet implements AutoCloseable {
   }
 
   /** Reads the whole of the open store, to see what it held at each mark. */
-  DeviceRecord audit(Map<PublicKey, Integer> authors, Consumer<String> violations) {
+  DeviceRecord audit(Map<PublicKey, Integer> authors, Consumer<Violation> violations) {
     Map<Hash, Space> known = new HashMap<>();
     device().spaces().forEach(space -> known.put(space.id(), space));
     List<SpaceRecord> records = new ArrayList<>();
@@ -203,7 +215,16 @@ final class Tablet implements AutoCloseable {
           records.add(audit.finish());
         });
     return new DeviceRecord(
-        number, records, syncs, meetings, reads, readsDone, usage, cpuNanos, coreWaitNanos);
+        number,
+        records,
+        syncs,
+        meetings,
+        reads,
+        List.copyOf(losses),
+        readsDone,
+        usage,
+        cpuNanos,
+        coreWaitNanos);
   }
 
   private static void audit(Item item, Map<PublicKey, Integer> authors, SpaceLog.Audit audit) {
@@ -226,8 +247,16 @@ final class Tablet implements AutoCloseable {
     spaces.clear();
   }
 
+  /** A loss without receipts, or one that a subscription finds, shows only as a warning. */
+  private class LossNotes implements SyncListener {
+    @Override
+    public void warning(String message) {
+      losses.add(message);
+    }
+  }
+
   /** Notes each bundle that the client reports, perhaps from a subscription's thread. */
-  private final class Notes implements SyncListener {
+  private final class Notes extends LossNotes {
     @Override
     public void acked(Item item) {
       SpaceLog log = logs.get(item.space());
@@ -249,7 +278,7 @@ final class Tablet implements AutoCloseable {
   }
 
   /** Notes the last steps of one sync. */
-  private final class Watcher implements SyncListener {
+  private final class Watcher extends LossNotes {
     private final SyncListener notes = subscribed ? new SyncListener() {} : new Notes();
     long lastAck;
     long lastStore;

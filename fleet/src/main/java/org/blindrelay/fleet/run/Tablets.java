@@ -25,6 +25,7 @@ import org.blindrelay.fleet.net.DeviceNetwork;
 import org.blindrelay.fleet.net.Line;
 import org.blindrelay.fleet.net.Traffic;
 import org.blindrelay.fleet.record.DeviceRecord;
+import org.blindrelay.fleet.record.Violation;
 import org.blindrelay.fleet.workload.Fleet;
 import org.blindrelay.fleet.workload.Fleet.Role;
 import org.blindrelay.fleet.workload.Workload;
@@ -61,7 +62,7 @@ final class Tablets implements AutoCloseable {
   }
 
   /** Runs a device's part. Whatever the client throws is a violation. */
-  static void guard(Tablet tablet, Consumer<String> violations, Runnable part) {
+  static void guard(Tablet tablet, Consumer<Violation> violations, Runnable part) {
     try {
       part.run();
     } catch (CancellationException stopped) {
@@ -69,11 +70,13 @@ final class Tablets implements AutoCloseable {
     } catch (RuntimeException e) {
       StackTraceElement[] trace = e.getStackTrace();
       violations.accept(
-          "device "
-              + tablet.number()
-              + " failed: "
-              + e
-              + (trace.length == 0 ? "" : " at " + trace[0]));
+          new Violation(
+              Violation.Kind.DEVICE_ERROR,
+              "device "
+                  + tablet.number()
+                  + " failed: "
+                  + e
+                  + (trace.length == 0 ? "" : " at " + trace[0])));
     }
   }
 
@@ -121,7 +124,7 @@ final class Tablets implements AutoCloseable {
     return acked;
   }
 
-  void compareSamples(Consumer<String> violations) {
+  void compareSamples(Consumer<Violation> violations) {
     forEach(
         "reading every document on the sampled devices",
         all.stream().filter(tablet -> fleet.isSampled(tablet.number())).toList(),
@@ -137,7 +140,7 @@ final class Tablets implements AutoCloseable {
   }
 
   /** Audits either the devices that take part in the final comparison, or the others. */
-  List<DeviceRecord> audit(boolean sampled, Consumer<String> violations) {
+  List<DeviceRecord> audit(boolean sampled, Consumer<Violation> violations) {
     Map<PublicKey, Integer> authors = kit.roster().numbers();
     List<DeviceRecord> records = Collections.synchronizedList(new ArrayList<>());
     forEach(
@@ -172,7 +175,7 @@ final class Tablets implements AutoCloseable {
     }
   }
 
-  private static void visit(Tablet tablet, Consumer<String> violations, Runnable part) {
+  private static void visit(Tablet tablet, Consumer<Violation> violations, Runnable part) {
     try (tablet) {
       guard(
           tablet,
@@ -188,7 +191,7 @@ final class Tablets implements AutoCloseable {
     try (tablet) {
       tablet.openUntimed();
       do {
-        SyncResult result = tablet.device().sync(PATIENT);
+        SyncResult result = tablet.syncUntimed(PATIENT);
         if (!result.upToDate()) {
           throw new BlindrelayException(
               "set-up failed: device " + tablet.number() + " cannot sync: " + result.problems());

@@ -21,6 +21,7 @@ import org.blindrelay.fleet.host.Tasks;
 import org.blindrelay.fleet.kit.Kit;
 import org.blindrelay.fleet.net.Traffic;
 import org.blindrelay.fleet.record.DeviceRecord;
+import org.blindrelay.fleet.record.Violation;
 import org.blindrelay.fleet.record.WorkerRecord;
 import org.blindrelay.fleet.record.WorkerRecord.Machine;
 import org.blindrelay.fleet.team.Team;
@@ -80,7 +81,7 @@ public final class Worker {
   private final Traffic traffic;
   private final BulkLoader loader;
   private final Tablets tablets;
-  private final List<String> violations = Collections.synchronizedList(new ArrayList<>());
+  private final List<Violation> violations = Collections.synchronizedList(new ArrayList<>());
 
   private Worker(Kit kit, Job job, Team team, Progress progress) {
     this.kit = kit;

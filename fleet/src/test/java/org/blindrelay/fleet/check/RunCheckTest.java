@@ -247,6 +247,20 @@ class RunCheckTest {
             "describe 0 servers");
   }
 
+  @Test
+  void aReportedLossFailsAndIsCountedApartFromManyLateSyncs() {
+    ann.losses.add("the host lacks data");
+    for (int i = 0; i < 200; i++) {
+      bob.sync(Purpose.SECOND, new Times(1, 1, 0, 0, 5, Long.MAX_VALUE));
+    }
+    Violations found = RunCheck.check(fleet, List.of(record(new Violations())), 0);
+    assertThat(found.byKind())
+        .containsEntry("reported_loss", 1)
+        .containsEntry("missed_deadline", 200)
+        .containsEntry("wrong_read", 0);
+    assertThat(found.examples()).contains("device 0 reported that the host lacks data");
+  }
+
   private List<String> violations(long allowance) {
     Violations violations = new Violations();
     WorkerRecord record = record(violations);

@@ -12,6 +12,7 @@ import org.blindrelay.fleet.record.DeviceRecord.Read;
 import org.blindrelay.fleet.record.DeviceRecord.Sync;
 import org.blindrelay.fleet.record.DeviceRecord.Times;
 import org.blindrelay.fleet.record.SpaceLog;
+import org.blindrelay.fleet.record.Violation;
 import org.blindrelay.fleet.workload.Edit.Kind;
 
 /** A make-believe device in space 0, which holds and claims whatever a test tells it to. */
@@ -23,6 +24,7 @@ final class Tablet {
 
   final List<Parcel> store = new ArrayList<>(List.of(HISTORY));
   final List<Sync> syncs = new ArrayList<>();
+  final List<String> losses = new ArrayList<>();
   final SpaceLog log = new SpaceLog(0);
   private final List<Read> reads = new ArrayList<>();
   private final List<Meeting> meetings = new ArrayList<>();
@@ -75,12 +77,12 @@ final class Tablet {
     reads.add(new Read(0, document, mark, counter, fields, photos, state));
   }
 
-  DeviceRecord finish(Consumer<String> violations) {
+  DeviceRecord finish(Consumer<Violation> violations) {
     SpaceLog.Audit audit = log.audit(number, violations);
     store.forEach(parcel -> audit.bundle(parcel.author, parcel.id, List.of(parcel.id)));
     DeviceNetwork.Usage usage = new DeviceNetwork.Usage(0, 0, 0);
     return new DeviceRecord(
-        number, List.of(audit.finish()), syncs, meetings, reads, 1, usage, 0, 0);
+        number, List.of(audit.finish()), syncs, meetings, reads, losses, 1, usage, 0, 0);
   }
 
   private int mark() {

@@ -22,7 +22,7 @@ class CopyCheckTest {
     AtomicInteger asked = new AtomicInteger();
     new CopyCheck(
             (node, space, ids) -> node == 2 && asked.incrementAndGet() < 3 ? ids : List.of(),
-            violations::add)
+            violation -> violations.add(violation.description()))
         .await(owed, Long.MAX_VALUE);
     assertThat(asked).hasValue(3);
     assertThat(violations).isEmpty();
@@ -37,7 +37,7 @@ class CopyCheckTest {
               }
               return node == 2 ? ids : List.of();
             },
-            violations::add)
+            violation -> violations.add(violation.description()))
         .await(owed, 0);
     assertThat(violations).hasSize(2);
     assertThat(String.join("\n", violations)).contains("server 1", "server 2");
