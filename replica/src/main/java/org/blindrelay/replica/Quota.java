@@ -27,8 +27,8 @@ final class Quota {
     this.maxBytes = maxBytes;
   }
 
-  /** Counts an object that is about to be stored, or throws {@link Refused}. */
-  void charge(int bytes) {
+  /** Stores an object and counts it, or throws {@link Refused}. One that is refused is free. */
+  void charge(int bytes, Runnable storing) {
     if (used < 0) {
       byte[] saved = store.meta(name);
       used = saved == null ? 0 : new Decoder(saved).varint();
@@ -38,6 +38,7 @@ final class Quota {
           Refusal.Reason.OVER_QUOTA,
           "this device is over its quota of " + maxBytes + " bytes; ask the operator to raise it");
     }
+    storing.run();
     used += bytes + BYTES_PER_OBJECT;
   }
 

@@ -166,8 +166,7 @@ final class Writes {
   private void takePart(Part part) {
     if (!space.holdsPart(part.id())) {
       require(isOrWasMember());
-      makeRoom(part.encoded());
-      space.addPart(part);
+      store(part.encoded(), () -> space.addPart(part));
     }
   }
 
@@ -191,8 +190,7 @@ final class Writes {
       replica.pullNow(space.id());
       return;
     }
-    makeRoom(item.encoded());
-    holdings.admit(item, new Batch());
+    store(item.encoded(), () -> holdings.admit(item, new Batch()));
     stored.addAdded(index);
     if (!addToReceipt(item.id(), space.position(item.id()))) {
       missingItems.add(item.id());
@@ -215,11 +213,11 @@ final class Writes {
     }
   }
 
-  private void makeRoom(byte[] body) {
+  private void store(byte[] body, Runnable storing) {
     if (!replica.shard.disk.hasRoom()) {
       throw new Refused(Refusal.Reason.DISK_FULL, "the server's disk is full; tell its operator");
     }
-    quota.charge(body.length);
+    quota.charge(body.length, storing);
   }
 
   private void sendReceipt(boolean withStored) {

@@ -9,9 +9,19 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import org.blindrelay.client.Device;
 import org.blindrelay.client.SyncOptions;
 import org.blindrelay.client.SyncResult;
+import org.blindrelay.format.ClusterMap;
+import org.blindrelay.format.Hash;
+import org.blindrelay.format.Item;
+import org.blindrelay.format.Signer;
+import org.blindrelay.format.Statement;
+import org.blindrelay.reconcile.Hellos;
+import org.blindrelay.reconcile.Wire;
+import org.blindrelay.wire.Frame;
+import org.blindrelay.wire.Put;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 
@@ -20,7 +30,8 @@ class QuotaTest {
   private static final String SETTING = "device_quota_bytes";
 
   @Test
-  void workOverTheQuotaWaitsOnItsDeviceUntilTheQuotaIsRaised(Vessel vessel) throws IOException {
+  void onlyStoredBytesCountAndWorkOverTheQuotaWaitsUntilItIsRaised(Vessel vessel)
+      throws IOException {
     Device tablet = vessel.board("tablet");
     Device other = vessel.board("other");
     byte[] video = Vessel.noise(5_000_000);
@@ -28,8 +39,10 @@ class QuotaTest {
 
     long usual = restartWithQuota(vessel, 1_000_000);
     try {
+      sendUnusableRecords(vessel, other, 1_000_000);
+      vessel.document(other, "small").attach("photo", Vessel.noise(300_000));
       vessel.countOne(other);
-      sync(other);
+      assertThat(other.sync(Vessel.PATIENTLY).problems()).as("refused items are free").isEmpty();
       SyncResult refused = tablet.sync(SyncOptions.defaults().withTimeout(Duration.ofSeconds(3)));
       assertThat(refused.upToDate()).isFalse();
       assertThat(refused.problems()).anyMatch(problem -> problem.contains("over its quota"));
@@ -42,6 +55,27 @@ class QuotaTest {
     assertThat(sync(tablet).changesSent()).isEqualTo(1);
     sync(other);
     assertThat(vessel.attachment(other, "large", "video")).isEqualTo(video);
+  }
+
+  /** Well signed, and with all that they need, so that only the last check refuses them. */
+  private static void sendUnusableRecords(Vessel vessel, Device device, int bytes) {
+    Hash space = vessel.space.id();
+    ClusterMap map = vessel.cluster.map();
+    Signer signer = device.core().signer();
+    byte[] payload = Vessel.noise(100_000);
+    Item record = Statement.access(space, signer, List.of(space), List.of(), payload);
+    Put.Builder put = Put.newBuilder().setSpace(Wire.bytes(space));
+    put.setEpoch(map.partitionOf(space).epoch()).addItems(Wire.bytes(record.encoded()));
+    int puts = bytes / payload.length;
+    try (Caller caller = new Caller(map.nodes().get(0))) {
+      caller.link.send(
+          Hellos.ofDevice(device.core().credential(), signer, map.nodes().get(0).tlsPin()));
+      for (int request = 1; request <= puts; request++) {
+        caller.link.send(Frame.newBuilder().setRequest(request).setPut(put).build());
+      }
+      caller.await(reply -> caller.replies.size() == puts * ClusterMap.REPLICAS);
+      assertThat(caller.replies).hasSize(puts * ClusterMap.REPLICAS).allMatch(Frame::hasRefusal);
+    }
   }
 
   /** Returns the quota as it was. */
