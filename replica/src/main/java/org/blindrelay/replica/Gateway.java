@@ -58,7 +58,9 @@ final class Gateway {
 
   /** The same for a courier, which acts as the device but has limits of its own. */
   Link.Listener courierSession(PublicKey device, long mapVersion, Link link) {
-    return new DeviceSession(this, device, Waybills.account(device), mapVersion, link);
+    PublicKey account = Waybills.account(device);
+    return new NoticeGate(
+        maps::current, link, back -> new DeviceSession(this, device, account, mapVersion, back));
   }
 
   /** Sends devices on, each once its running sync is over. May be called from any thread. */

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.blindrelay.cli.port.Port.sync;
 
+import com.google.protobuf.ByteString;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -33,6 +34,7 @@ import org.blindrelay.client.files.FrameWriter;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.ClusterMap;
 import org.blindrelay.format.Hash;
+import org.blindrelay.format.Notice;
 import org.blindrelay.format.Signer;
 import org.blindrelay.reconcile.Link;
 import org.blindrelay.reconcile.Wire;
@@ -199,6 +201,27 @@ class SyncFilesTest extends WithPort {
     assertThat(port.admin.status().unackedItems()).isZero();
     sync(ashore);
     assertThat(ashore.space("new").document("log").json()).isEqualTo("{\"n\":1}");
+  }
+
+  @Test
+  void aGranteeFindsItsSpaceThoughTheCourierLeftOutTheNotice() {
+    Device grantee = port.writer("uninformed");
+    sync(port.admin);
+    port.admin.createSpace("announced").add(grantee.name(), Role.READER);
+    port.admin.space("announced").document("log").put("{\"n\": 1}");
+    ByteString inbox = Wire.bytes(Notice.inboxOf(grantee.id()));
+    Path withoutNotice =
+        rewritten(
+            written(port.admin),
+            frames -> {
+              assertThat(frames.removeIf(each -> each.getPut().getSpace().equals(inbox))).isTrue();
+              return frames;
+            });
+
+    assertThat(port.admin.files().read(receiptsFor(withoutNotice)).changes()).isPositive();
+
+    sync(grantee);
+    assertThat(grantee.space("announced").document("log").json()).isEqualTo("{\"n\":1}");
   }
 
   @Test
