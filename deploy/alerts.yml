@@ -28,7 +28,7 @@ groups:
         annotations:
           summary: No peer has supplied a sound copy. The node's log names the object.
       - alert: DiskFailing
-        expr: increase(blindrelay_scrub_finds_total[1d]) > 0 or increase(blindrelay_store_reopenings_total[1d]) > 0
+        expr: increase(blindrelay_scrub_finds_total[1d]) > 0 or increase(blindrelay_store_reopenings_total[1d]) > 0 or blindrelay_rows_lost_total > 0
         annotations:
           summary: Read the node's log, and check its disk.
       - alert: ScrubOverdue

@@ -18,6 +18,7 @@ public enum Measure {
   FRAMES_RECEIVED(Kind.COUNT, "Frames that arrived over those links."),
   BYTES_RECEIVED(Kind.COUNT, "Bytes that arrived over those links, TLS included."),
   STORE_REOPENINGS(Kind.COUNT, "Times that the node started afresh after a disk failure or a bug."),
+  ROWS_LOST(Kind.COUNT, "Fsynced rows that a damaged log had lost, when the store was opened."),
   SCRUBBED_BYTES(Kind.COUNT, "Bytes that the scrub has checked."),
   SCRUB_FINDS(Kind.COUNT, "Damaged items and parts that the scrub has found."),
   RECLAIMED_PARTS(Kind.COUNT, "Parts deleted because nothing needed them.");

@@ -56,6 +56,8 @@ public final class RocksEngine implements Engine {
   private final RocksDB db;
   private final DiskRoom room;
   private final BlobSweep sweep;
+  private final SyncMark mark;
+  private final long lostRows;
   private final AtomicLong batchesWritten = new AtomicLong();
   private final Object syncLock = new Object();
   private volatile long batchesSynced;
@@ -66,13 +68,20 @@ public final class RocksEngine implements Engine {
     this.dir = dir;
     this.room = new DiskRoom(dir.toFile(), RESERVE_BYTES);
     try {
-      db = RocksDB.open(settings.database(), dir.toString(), settings.families(), families);
-    } catch (RocksDBException e) {
+      db = RocksDB.open(settings.recovering(dir), dir.toString(), settings.families(), families);
+    } catch (RocksDBException | IOException e) {
       unsynced.close();
       settings.close();
       throw failure(dir, e);
     }
     sweep = new BlobSweep(db, family(Table.BODIES));
+    try {
+      mark = new SyncMark(dir);
+    } catch (StoreException e) {
+      closeDatabase();
+      throw e;
+    }
+    lostRows = Math.max(0, mark.found - db.getLatestSequenceNumber());
   }
 
   /** Calling it runs this class's initializer. */
@@ -87,6 +96,14 @@ public final class RocksEngine implements Engine {
       throw new StoreException("cannot create the store " + dir + " (" + e + ")", e);
     }
     return new RocksEngine(absolute);
+  }
+
+  /**
+   * At least how many fsynced rows were missing when it opened, since its log was damaged. It then
+   * holds every batch from before the damage, and none from after.
+   */
+  public long lostRows() {
+    return lostRows;
   }
 
   @Override
@@ -145,6 +162,7 @@ public final class RocksEngine implements Engine {
       if (batchesSynced < needed) {
         checkUsable();
         long covered = batchesWritten.get();
+        long rows = db.getLatestSequenceNumber();
         try {
           db.flushWal(true);
         } catch (RocksDBException e) {
@@ -152,6 +170,7 @@ public final class RocksEngine implements Engine {
           syncFailed = true;
           throw failure(dir, e);
         }
+        mark.set(rows);
         batchesSynced = covered;
       }
     }
@@ -191,12 +210,17 @@ public final class RocksEngine implements Engine {
   public void close() {
     if (!closed) {
       closed = true;
-      families.forEach(ColumnFamilyHandle::close);
-      db.close();
-      sweep.close();
-      unsynced.close();
-      settings.close();
+      closeDatabase();
+      mark.close();
     }
+  }
+
+  private void closeDatabase() {
+    families.forEach(ColumnFamilyHandle::close);
+    db.close();
+    sweep.close();
+    unsynced.close();
+    settings.close();
   }
 
   private ColumnFamilyHandle family(Table table) {
@@ -215,11 +239,13 @@ public final class RocksEngine implements Engine {
     }
   }
 
-  private static boolean has(RocksDBException e, Status.Code code) {
-    return e.getStatus() != null && e.getStatus().getCode() == code;
+  private static boolean has(Exception failure, Status.Code code) {
+    return failure instanceof RocksDBException e
+        && e.getStatus() != null
+        && e.getStatus().getCode() == code;
   }
 
-  private static StoreException failure(Path dir, RocksDBException e) {
+  private static StoreException failure(Path dir, Exception e) {
     String advice =
         has(e, Status.Code.Corruption)
             ? "stop the node, move that directory away and start it again to rebuild from its peers"

@@ -1,6 +1,8 @@
 package org.blindrelay.store.rocksdb;
 
+import java.io.IOException;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
@@ -48,6 +50,8 @@ final class RocksSettings implements AutoCloseable {
         // Recovery keeps a prefix of the log, and fsyncs it into tables before anyone can read it.
         .setWalRecoveryMode(WALRecoveryMode.PointInTimeRecovery)
         .setAvoidFlushDuringRecovery(false)
+        // Tables of one family that were ahead of another's would fit no prefix of a damaged log.
+        .setAtomicFlush(true)
         .setMaxOpenFiles(MAX_OPEN_FILES)
         .setSkipStatsUpdateOnDbOpen(true)
         .setMaxManifestFileSize(8L << 20)
@@ -60,6 +64,11 @@ final class RocksSettings implements AutoCloseable {
         .setMaxLogFileSize(1L << 20)
         .setStatsDumpPeriodSec(0)
         .setStatsPersistPeriodSec(0);
+  }
+
+  /** The same, for opening a store whose log may be torn. */
+  DBOptions recovering(Path dir) throws IOException {
+    return database().setWalFilter(own(new GapFilter(GapFilter.blankLogs(dir))));
   }
 
   /** The column families for the index, the bodies and the private rows, in that order. */
