@@ -105,7 +105,7 @@ final class Reshaping {
           status.voters().contains(leaving) && 2 * status.votersReady() < status.voters().size();
       if ((asked || stuck) && !status.node(leaving).standing().isGone()) {
         progress.accept("declaring node " + leaving + " lost, since others wait for it");
-        attempt(() -> admin.lose(List.of(leaving), false));
+        attempt(() -> admin.lose(List.of(leaving), true));
       }
     }
   }

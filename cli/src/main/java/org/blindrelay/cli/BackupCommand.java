@@ -64,7 +64,24 @@ final class BackupCommand {
           @Nullable Integer id,
       @Mixin Report report) {
     Backup restored = new Backups(from).restore(new NodeDirectory(dir), id);
-    report.print(restored, "Restored " + describe(restored) + ". Start the node to catch up.");
+    report.print(
+        restored,
+        ("Restored " + describe(restored) + ". Start the node to catch up. It votes once a node")
+            + " that was not restored vouches for it; if none is left, see 'backup confirm'.");
+  }
+
+  @Command(
+      description = {
+        "Say that the whole cluster was restored, so that its nodes may vote again.",
+        "Run it for any one restored node, and only if no node of the cluster is left anywhere."
+      })
+  void confirm(
+      @Option(names = "--dir", required = true, paramLabel = "D", description = NODE_HELP)
+          Path dir) {
+    Output.note(
+        Backups.confirm(new NodeDirectory(dir))
+            ? "This node may vote, and will vouch for the other restored nodes."
+            : "This node was not waiting for that.");
   }
 
   private static String describe(Backup backup) {

@@ -244,7 +244,8 @@ final class MembershipCommands {
 
     @Option(
         names = "--accept-data-loss",
-        description = "Go on although some partition would lose two of its replicas.")
+        description =
+            "Go on although acked changes could be lost: some partition would be left without two voting replicas.")
     boolean acceptLoss;
 
     @Override

@@ -30,7 +30,9 @@ class MembershipTest {
     shell.fails(Exit.FAILED, lost + "0,1", "66 partitions would lose two", "--accept-data-loss");
     assertThat(mapVersion(shell)).isOne();
 
-    shell.ok("blindrelay cluster start --dir c --node 1; " + lost + "0");
+    shell.fails(Exit.FAILED, lost + "0", "no answer from node 1", "--accept-data-loss");
+    shell.ok("blindrelay cluster up --dir c; blindrelay cluster stop --dir c --node 0");
+    shell.ok(lost + "0");
     shell.ok("blindrelay cluster stop --dir c --node 1");
     int version = mapVersion(shell);
     shell.fails(Exit.FAILED, lost + "1", "66 partitions would lose two", "--accept-data-loss");
@@ -61,16 +63,22 @@ class MembershipTest {
         """
         kill -9 $(cat c/node-0/pid)
         blindrelay cluster stop --dir c --node 1
+        rm -r c/node-1/data
         blindrelay cluster start --dir c --node 1
         """);
     JsonObject stuck = shell.json("blindrelay cluster status --dir c --json");
     assertThat(stuck.get("map_version").getAsInt()).isOne();
     assertThat(stuck.get("waiting").getAsInt()).isPositive();
     assertThat(stuck.getAsJsonArray("troubles").toString()).contains("lost --node 0");
+    shell.fails(
+        Exit.FAILED,
+        "blindrelay cluster lost --dir c --node 0",
+        "node 1 has not caught up",
+        "--accept-data-loss");
 
     shell.ok(
         """
-        blindrelay cluster lost --dir c --node 0
+        blindrelay cluster lost --dir c --node 0 --accept-data-loss
         blindrelay cluster remove --dir c --node 0
         cp c/node-2/identity.json old.json
         blindrelay cluster rotate --dir c --node 2

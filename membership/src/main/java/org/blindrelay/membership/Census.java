@@ -1,6 +1,7 @@
 package org.blindrelay.membership;
 
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -12,12 +13,26 @@ import org.jspecify.annotations.Nullable;
 public final class Census {
   private final Map<Integer, Map<Integer, PartitionReport>> reports = new HashMap<>();
   private final Map<Integer, Long> silentSince = new HashMap<>();
+  private final Set<Integer> restored = new HashSet<>();
 
   public void heard(int node, List<PartitionReport> report) {
     Map<Integer, PartitionReport> byPartition = new HashMap<>();
     report.forEach(one -> byPartition.put(one.partition(), one));
     reports.put(node, byPartition);
     silentSince.remove(node);
+  }
+
+  public void setRestored(int node, boolean awaitsVouching) {
+    if (awaitsVouching) {
+      restored.add(node);
+    } else {
+      restored.remove(node);
+    }
+  }
+
+  /** Whether the node answers that it came from a backup, and nobody has vouched for it yet. */
+  boolean isRestored(int node) {
+    return answers(node) && restored.contains(node);
   }
 
   /** The node did not answer a question asked at that time, or cannot open its store. */

@@ -58,6 +58,7 @@ public record Trouble(
     private final List<Integer> lost = new ArrayList<>();
     private final List<Integer> silent = new ArrayList<>();
     private final List<Integer> behind = new ArrayList<>();
+    private final List<Integer> restored = new ArrayList<>();
     private int voting;
 
     Standing(Charter charter, Census census, int partition) {
@@ -67,6 +68,8 @@ public record Trouble(
       for (int node : map.partitions().get(partition).replicas()) {
         if (census.votes(node, partition, map)) {
           voting++;
+        } else if (!map.isGone(node) && census.isRestored(node)) {
+          restored.add(node);
         } else {
           (map.isGone(node) ? lost : census.answers(node) ? behind : silent).add(node);
         }
@@ -74,6 +77,14 @@ public record Trouble(
     }
 
     Trouble explain(Plan plan, boolean outage) {
+      if (!restored.isEmpty()) {
+        return of(
+            name(restored)
+                + " came from a backup, and no node that did not has vouched for the map",
+            "start any node that was not restored. Only if the whole cluster was lost, run"
+                + " 'blindrelay backup confirm' on one restored node's host",
+            "");
+      }
       if (!silent.isEmpty()) {
         int node = silent.stream().sorted().toList().get(0);
         String reason = "no answer from " + name(silent);
@@ -82,12 +93,9 @@ public record Trouble(
               behind.isEmpty()
                   ? reason
                   : reason + ", without which " + name(behind) + " cannot catch up after a restart",
-              ("start "
-                      + name(silent)
-                      + ". If node "
-                      + node
-                      + " is gone for good, declare it lost,")
-                  + " which gives up whatever only it holds",
+              ("start " + name(silent) + ". If node " + node + " is gone for good,")
+                  + " declare it lost. It may hold the only copy of an acked change, so that"
+                  + " takes --accept-data-loss",
               "lost --node " + node);
         }
         return charter.map().nodes().get(node).state() == ClusterMap.State.ACTIVE

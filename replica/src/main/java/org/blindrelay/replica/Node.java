@@ -49,6 +49,14 @@ public final class Node {
     /** The node has durably adopted a newer map, from its owner or from a peer. */
     default void adopted(ClusterMap map) {}
 
+    /**
+     * The oldest version of the map under which the node may start to vote. A node that was
+     * restored from a backup has none until its map is vouched for.
+     */
+    default long votesFromVersion() {
+      return 0;
+    }
+
     /** Called on the hot path. */
     default void measured(Measure what, long amount) {}
 

@@ -12,7 +12,7 @@ import org.blindrelay.format.ClusterMap;
 public record PartitionReport(int partition, long epoch, Phase phase, List<Integer> waitsFor) {
   /** The steps of a replica that starts, or that joins a partition, in order. */
   public enum Phase {
-    /** Its peers have yet to record its incarnation. */
+    /** Its peers have yet to record its incarnation, or nobody has vouched for a restored map. */
     ANNOUNCING,
     /** It is reading what its peers hold. A newcomer also needs them to be voting. */
     COPYING,

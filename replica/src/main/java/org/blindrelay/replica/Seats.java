@@ -31,6 +31,10 @@ final class Seats {
     this.map = map;
   }
 
+  long mapVersion() {
+    return map.version();
+  }
+
   Collection<Replica> replicas() {
     return replicas.values();
   }

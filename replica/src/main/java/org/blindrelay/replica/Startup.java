@@ -18,6 +18,8 @@ import org.blindrelay.replica.PartitionReport.Phase;
  * agreed on each other's incarnations, and it waits out the lease cap from then. They are a quorum
  * of the old replicas, so nothing more can be acked or read in an earlier epoch, and the move may
  * finish.
+ *
+ * <p>A node that was restored from a backup also waits until its map is vouched for.
  */
 final class Startup {
   private final Replica replica;
@@ -30,7 +32,7 @@ final class Startup {
   Startup(Replica replica, List<Follower> followers, Runnable vote) {
     this.replica = replica;
     this.followers = followers;
-    this.vote = vote;
+    this.vote = () -> onceVouchedFor(vote);
   }
 
   /** Takes whatever step the followers' progress allows. */
@@ -73,8 +75,20 @@ final class Startup {
     return copied == null;
   }
 
+  private void onceVouchedFor(Runnable then) {
+    if (isVouchedFor()) {
+      then.run();
+    } else {
+      replica.after(Follower.RETRY_MILLIS, () -> onceVouchedFor(then));
+    }
+  }
+
+  private boolean isVouchedFor() {
+    return replica.shard.seats.mapVersion() >= replica.shard.host.events().votesFromVersion();
+  }
+
   Phase phase() {
-    if (!replica.incarnations.isEstablished()) {
+    if (!replica.incarnations.isEstablished() || !isVouchedFor()) {
       return Phase.ANNOUNCING;
     }
     return waitsFor().isEmpty() ? Phase.SETTLING : Phase.COPYING;

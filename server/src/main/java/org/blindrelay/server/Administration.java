@@ -13,6 +13,7 @@ import org.blindrelay.format.ClusterMap;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.PublicKey;
 import org.blindrelay.membership.Charter;
+import org.blindrelay.membership.Endangered;
 import org.blindrelay.membership.Plan;
 import org.blindrelay.membership.Trouble;
 import org.blindrelay.reconcile.Wire;
@@ -109,7 +110,7 @@ public final class Administration {
   /**
    * Gives up on nodes, and on whatever only they hold.
    *
-   * @param acceptLoss whether to go on although two of some partition's replicas would be lost
+   * @param acceptLoss whether to go on although acked changes could be lost
    */
   public void lose(List<Integer> nodes, boolean acceptLoss) {
     ClusterStatus status = operator.status();
@@ -119,18 +120,13 @@ public final class Administration {
             "node " + node + " still runs; use 'cluster remove', or stop it for good first");
       }
     }
-    ClusterMap map = operator.charter().map();
-    long endangered =
-        map.partitions().stream()
-            .map(ClusterMap.Partition::replicas)
-            .filter(
-                replicas -> replicas.stream().anyMatch(n -> nodes.contains(n) && !map.isGone(n)))
-            .filter(all -> all.stream().filter(n -> nodes.contains(n) || map.isGone(n)).count() > 1)
-            .count();
-    if (endangered > 0 && !acceptLoss) {
+    List<String> risks =
+        new Endangered(operator.charter().map(), operator.census(), nodes).reasons();
+    if (!risks.isEmpty() && !acceptLoss) {
       throw new BlindrelayException(
-          (endangered + " partitions would lose two replicas or more, and with them any change")
-              + " that only those had acked; bring one back, or add --accept-data-loss");
+          ("declaring " + Trouble.name(nodes) + " lost can lose acked changes:\n  ")
+              + String.join("\n  ", risks)
+              + "\nBring the nodes back, or add --accept-data-loss.");
     }
     operator.order(Order.newBuilder().addAllLose(nodes));
   }

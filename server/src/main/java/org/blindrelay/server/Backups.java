@@ -18,8 +18,9 @@ import org.jspecify.annotations.Nullable;
  * A directory of one node's backups: its store as of several moments, and the newest copy of its
  * keys and settings. The copying runs in the caller's process, and the node goes on serving.
  *
- * <p>A restored store is an old disk, which every start of a node allows for. So a restore needs no
- * step of the protocol, and the nodes of a cluster need not be backed up at the same moment.
+ * <p>A restored store is an old disk, which every start of a node allows for. So the nodes of a
+ * cluster need not be backed up at the same moment. But several of them could agree on an old map,
+ * so each gets a {@link RestoreMark}.
  */
 public final class Backups {
   /** One backup. Its size counts the files that it shares with others. */
@@ -42,7 +43,7 @@ public final class Backups {
     if (dir.toAbsolutePath().normalize().startsWith(node.path().toAbsolutePath().normalize())) {
       throw new BlindrelayException(dir + " is inside the node's directory; choose another disk");
     }
-    Disk.attempt("create", dir, () -> Files.createDirectories(dir));
+    Disk.createFolder(dir);
     Supplier<Backup> copy =
         () -> {
           stores.list().forEach(earlier -> requireSame(earlier.label(), name));
@@ -77,8 +78,20 @@ public final class Backups {
             .reduce((older, newer) -> newer)
             .orElseThrow(
                 () -> new BlindrelayException(dir + " has no such backup; see 'backup list'"));
-    Disk.attempt("create", node.path(), () -> Files.createDirectories(node.path()));
+    Disk.createFolder(node.path());
     return exclusively(() -> locked(node.lock(), "the node", () -> restoreInto(node, backup)));
+  }
+
+  /**
+   * Says that the whole cluster was restored, so that no node is left to vouch for this one. It may
+   * be running or not, and will vouch for the others. Returns whether it was waiting for that.
+   */
+  public static boolean confirm(NodeDirectory node) {
+    ServerMain.config(node);
+    RestoreMark mark = new RestoreMark(node);
+    boolean waiting = mark.isSet();
+    mark.clear();
+    return waiting;
   }
 
   private Backup restoreInto(NodeDirectory node, Backup backup) {
@@ -91,6 +104,8 @@ public final class Backups {
     Path partial = node.path().resolve("data.partial");
     try {
       stores.restore(backup.id, partial);
+      Disk.sync(partial);
+      new RestoreMark(node).set();
       for (Path file : jsonFiles(files())) {
         Path target = node.path().resolve(file.getFileName());
         if (!Files.exists(target)) {
@@ -98,6 +113,7 @@ public final class Backups {
         }
       }
       Disk.attempt("replace", node.data(), () -> Files.move(partial, node.data(), ATOMIC_MOVE));
+      Disk.sync(node.path());
     } finally {
       Disk.deleteTree(partial);
     }

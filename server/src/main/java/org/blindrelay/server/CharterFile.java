@@ -68,7 +68,6 @@ final class CharterFile {
             charter.absent(),
             map);
     Disk.write(dir.resolve(NAME), GSON.toJson(text) + "\n");
-    Disk.sync(dir);
   }
 
   /** Also writes the map for devices to pin. */

@@ -4,6 +4,7 @@ import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.SYNC;
 import static java.nio.file.StandardOpenOption.WRITE;
+import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -41,16 +42,28 @@ public final class Disk {
     return attempt("read", file, () -> Files.readString(file));
   }
 
-  /** Replaces a file at once and whole. Only its owner can read it. */
+  /** Replaces a file at once, whole and durably. Only its owner can read it. */
   public static void write(Path file, String text) {
+    Path folder = requireNonNull(file.toAbsolutePath().getParent());
+    createFolder(folder);
     attempt(
         "write",
         file,
         () -> {
-          Path folder = Files.createDirectories(file.toAbsolutePath().getParent());
           Path partial = Files.createTempFile(folder, ".", ".partial");
           return Files.move(Files.writeString(partial, text, WRITE, SYNC), file, ATOMIC_MOVE);
         });
+    sync(folder);
+  }
+
+  /** Makes a folder and any that are missing above it, each durably. */
+  static void createFolder(Path folder) {
+    Path parent = folder.toAbsolutePath().getParent();
+    if (parent != null && !Files.isDirectory(folder)) {
+      createFolder(parent);
+      attempt("create", folder, () -> Files.createDirectories(folder));
+      sync(parent);
+    }
   }
 
   /** Takes a file's lock, if it is free. Closing the result releases it. */

@@ -199,6 +199,13 @@ public final class LocalCluster {
   /** Starts the nodes that are down, and returns once all have caught up. */
   public void up() {
     List<Integer> nodes = present();
+    if (nodes.stream().allMatch(node -> new RestoreMark(directory(node)).isSet())) {
+      throw new BlindrelayException(
+          "every node came from a backup, so none can vouch for the others. If the whole cluster"
+              + (" was lost, run 'blindrelay backup confirm --dir "
+                  + directory(nodes.get(0)).path())
+              + "' first");
+    }
     nodes.forEach(this::spawn);
     nodes.forEach(node -> process(node).awaitListening());
     nodes.forEach(node -> awaitServing(node, UP_LIMIT));

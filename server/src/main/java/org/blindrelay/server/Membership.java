@@ -37,6 +37,7 @@ final class Membership implements Steward.Host, AutoCloseable {
   private final Dialer dialer;
   private final Supervisor supervisor;
   private final Knowledge knowledge;
+  private final RestoreMark mark;
   private volatile boolean outdated;
   private volatile @Nullable Run run;
   private boolean closed;
@@ -52,6 +53,12 @@ final class Membership implements Steward.Host, AutoCloseable {
     this.dialer = dialer;
     this.supervisor = supervisor;
     this.knowledge = new Knowledge(charter, this::keep);
+    this.mark = new RestoreMark(directory);
+    if (mark.isSet()) {
+      Log.warn(
+          "this node came from a backup, and votes only once a node that did not vouches for its"
+              + " map. If the whole cluster was lost, run 'blindrelay backup confirm'");
+    }
   }
 
   synchronized void start() {
@@ -124,6 +131,17 @@ final class Membership implements Steward.Host, AutoCloseable {
   @Override
   public Keys makeKeys() {
     return directory.prepareNextIdentity();
+  }
+
+  @Override
+  public boolean isRestored() {
+    return mark.isSet();
+  }
+
+  @Override
+  public void vouchedFor(long version) {
+    mark.clear();
+    supervisor.vouchedFor(version);
   }
 
   @Override

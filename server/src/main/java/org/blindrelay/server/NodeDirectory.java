@@ -94,7 +94,6 @@ public record NodeDirectory(Path path) {
   /** Makes the keys that are to replace the node's own, unless it has, and names them. */
   Keys prepareNextIdentity() {
     Identity next = identityOnce(NEXT_IDENTITY_FILE);
-    Disk.sync(path);
     return Keys.newBuilder()
         .setKey(Wire.bytes(signer(next).publicKey()))
         .setTlsPin(Wire.bytes(tls(next).pin()))

@@ -43,6 +43,7 @@ public final class Operator implements AutoCloseable {
   private final Loops loops;
   private final Loop loop;
   private final Caller calls;
+  private Census census = new Census();
 
   /** Takes the key from the directory. */
   public Operator(Path dir) {
@@ -105,9 +106,15 @@ public final class Operator implements AutoCloseable {
       await(answered);
       watch.get(0).replies().values().forEach(Operator::requireAccepted);
       if (hasSameHosts(asked, charter().map())) {
+        census = watch.get(0).census();
         return ClusterStatus.of(dir, charter(), watch.get(0));
       }
     }
+  }
+
+  /** What the nodes said to the last call of {@link #status}. */
+  Census census() {
+    return census;
   }
 
   private static boolean hasSameHosts(ClusterMap before, ClusterMap after) {

@@ -40,6 +40,7 @@ final class Supervisor implements Runnable, Node.Events {
   private volatile CompletableFuture<@Nullable Throwable> interruption = new CompletableFuture<>();
   private volatile @Nullable NodeRun current;
   private volatile ClusterMap newestMap;
+  private volatile long votesFromVersion;
   private volatile boolean leaving;
   private volatile boolean stopping;
   private volatile boolean superseded;
@@ -51,6 +52,7 @@ final class Supervisor implements Runnable, Node.Events {
     this.settings = directory.settings();
     this.dialer = dialer;
     this.network = network;
+    this.votesFromVersion = new RestoreMark(directory).isSet() ? Long.MAX_VALUE : 0;
   }
 
   NodeSettings settings() {
@@ -130,6 +132,16 @@ final class Supervisor implements Runnable, Node.Events {
     return meters.totals();
   }
 
+  @Override
+  public long votesFromVersion() {
+    return votesFromVersion;
+  }
+
+  /** Lets a node that was restored from a backup vote, once it has this version of the map. */
+  void vouchedFor(long version) {
+    votesFromVersion = Math.min(votesFromVersion, version);
+  }
+
   /** Gives a decided map to the node, and to any that starts later. */
   void adopt(ClusterMap map) {
     newestMap = map;
@@ -153,6 +165,7 @@ final class Supervisor implements Runnable, Node.Events {
     interruption = ended;
     try (RocksEngine engine = RocksEngine.open(directory.data());
         Chores unusedChores = new Chores(engine, directory, meters)) {
+      reportLoss(engine.lostRows());
       NodeRun run =
           new NodeRun(config, meters.timing(engine), dialer, network, this, ended::complete);
       try {
@@ -168,6 +181,15 @@ final class Supervisor implements Runnable, Node.Events {
       }
     } catch (RuntimeException e) {
       return e;
+    }
+  }
+
+  private void reportLoss(long rows) {
+    if (rows > 0) {
+      meters.add(Measure.ROWS_LOST, rows);
+      Log.error(
+          ("the disk went back: the store's log is damaged, and at least " + rows + " fsynced rows")
+              + " are gone. The node catches up from its peers before it votes; check the disk");
     }
   }
 

@@ -18,11 +18,13 @@ import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.IntStream;
 import org.blindrelay.access.Role;
 import org.blindrelay.client.Device;
 import org.blindrelay.client.Document;
 import org.blindrelay.client.SyncListener;
 import org.blindrelay.client.SyncResult;
+import org.blindrelay.format.Hash;
 import org.blindrelay.server.Backups;
 import org.blindrelay.server.Disk;
 import org.blindrelay.server.NodeDirectory;
@@ -165,12 +167,40 @@ class OperationsTest {
             .filter(file -> file.toString().endsWith(".blob"))
             .max(Comparator.comparingLong(file -> file.toFile().length()))
             .orElseThrow();
-    try (RandomAccessFile file = new RandomAccessFile(blobs.toFile(), "rw")) {
-      file.seek(file.length() / 2);
+    flipABit(blobs, blobs.toFile().length() / 2);
+  }
+
+  private static void flipABit(Path path, long at) throws IOException {
+    try (RandomAccessFile file = new RandomAccessFile(path.toFile(), "rw")) {
+      file.seek(at);
       int sound = file.read();
-      file.seek(file.length() / 2);
+      file.seek(at);
       file.write(sound ^ 1);
     }
+  }
+
+  /** Late, since it leaves an error in the node's log. */
+  @Test
+  @Order(Integer.MAX_VALUE - 1)
+  void aNodeWhoseLogHasRottedSaysSoAndCatchesUp() throws Exception {
+    Device author = port.writer("log");
+    note(author, "log", "acked");
+    port.cluster.stop(2);
+    Path log =
+        Disk.tree(port.cluster.dataDir(2)).stream()
+            .filter(file -> file.toString().endsWith(".log"))
+            .max(Comparator.comparingLong(file -> file.toFile().length()))
+            .orElseThrow();
+    flipABit(log, 20);
+
+    port.cluster.up();
+
+    assertThat(port.cluster.logFile(2)).content().contains("the disk went back");
+    assertThat(CONSOLE.metric(2, "rows_lost_total")).isPositive();
+    List<Hash> items = new ArrayList<>();
+    author.space("log").inventory(item -> items.add(item.id()));
+    assertThat(items).isNotEmpty();
+    assertThat(port.cluster.missing(2, author.space("log").id(), items)).isEmpty();
   }
 
   @Test
@@ -253,6 +283,9 @@ class OperationsTest {
       Disk.deleteTree(node(node).path());
       backups.get(node).restore(node(node), null);
     }
+    assertThatThrownBy(port.cluster::up).hasMessageContaining("backup confirm");
+    IntStream.range(0, 3).forEach(port.cluster::start);
+    assertThat(Backups.confirm(node(1))).isTrue();
     port.cluster.up();
 
     Device newcomer = port.writer("all");

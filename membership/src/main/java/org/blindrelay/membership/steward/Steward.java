@@ -35,12 +35,19 @@ public final class Steward implements Callee.Service {
 
     /** Makes the keys that the node will take up once the map names them. */
     Keys makeKeys();
+
+    /** Whether the node came from a backup, and nobody has vouched for its map since. */
+    boolean isRestored();
+
+    /** A restored node may vote from now on, under this version of the map or a later one. */
+    void vouchedFor(long version);
   }
 
   private final int self;
   private final Hash tlsPin;
   private final Voter.Surroundings world;
   private final Host host;
+  private final Probation probation;
   private @Nullable Deliberation deliberation;
   private boolean doubtful;
   private boolean closed;
@@ -50,9 +57,11 @@ public final class Steward implements Callee.Service {
     this.tlsPin = tlsPin;
     this.world = world;
     this.host = host;
+    this.probation = new Probation(self, world, host, this::charterChanged);
   }
 
   public void start() {
+    probation.ask();
     charterChanged();
     world.loop().after(CHECK_MILLIS, this::check);
   }
@@ -72,7 +81,7 @@ public final class Steward implements Callee.Service {
       over.close();
       charter.voters().forEach(this::tell);
     }
-    if (deliberation == null && !closed && charter.voters().contains(self)) {
+    if (deliberation == null && !closed && probation.isOver() && charter.voters().contains(self)) {
       deliberation = new Deliberation(self, world);
     }
   }
@@ -96,7 +105,8 @@ public final class Steward implements Callee.Service {
     boolean operator = caller == Caller.OPERATOR;
     if (request.hasSurvey()) {
       Condition.Seat seat = deliberation == null ? Condition.Seat.NONE : deliberation.seat();
-      reply.accept(Note.newBuilder().setCondition(host.condition(operator).setSeat(seat)));
+      Condition.Builder condition = host.condition(operator).setRestored(!probation.isOver());
+      reply.accept(Note.newBuilder().setCondition(condition.setSeat(seat)));
     } else if (!operator && (request.hasOrder() || request.hasMakeKeys())) {
       reply.accept(Note.newBuilder().setRefusal("that needs the operator's key"));
     } else if (request.hasMakeKeys()) {

@@ -96,6 +96,7 @@ public final class Watch {
     replies.put(node, reply);
     if (reply.getCondition().getStoreOpen()) {
       census.heard(node, reply.getCondition().getSharesList().stream().map(Watch::read).toList());
+      census.setRestored(node, reply.getCondition().getRestored());
     } else {
       census.missed(node, askedMillis);
     }

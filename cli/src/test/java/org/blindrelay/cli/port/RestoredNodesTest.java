@@ -1,0 +1,71 @@
+package org.blindrelay.cli.port;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.blindrelay.cli.port.Port.sync;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import org.blindrelay.client.Device;
+import org.blindrelay.client.Document;
+import org.blindrelay.client.DocumentStatus;
+import org.blindrelay.server.Backups;
+import org.blindrelay.server.ClusterLayout;
+import org.blindrelay.server.LocalCluster;
+import org.blindrelay.server.Operator;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Old backups cannot pass for a cluster that has gone on elsewhere. */
+class RestoredNodesTest {
+  private static final List<Integer> FOUNDERS = List.of(0, 1, 2);
+
+  /** Twice the lease cap, after which a restarted node would vote. */
+  private static final Duration TIME_TO_VOTE = Duration.ofSeconds(8);
+
+  @TempDir Path dir;
+
+  @Test
+  void threeNodesThatComeBackFromBackupsSaveNothingAndSayNothingIsCurrent() throws IOException {
+    try (Port port = new Port(dir)) {
+      Device away = port.writer("ship");
+      Device ashore = port.writer("ship");
+      LocalCluster ghosts = restoreElsewhere(dir.resolve("cluster"), dir.resolve("ghosts"));
+      ashore.space("ship").document("acked").put("{}");
+      sync(ashore);
+      port.cluster.down(); // To the three and the tablet, this is the same as if it had moved.
+
+      Document log = away.space("ship").document("log");
+      log.put("{}");
+      try (Operator operator = new Operator(dir.resolve("ghosts"))) {
+        FOUNDERS.forEach(ghosts::start);
+        assertThat(away.sync(Port.SYNC.withTimeout(TIME_TO_VOTE)).upToDate()).isFalse();
+        assertThat(log.status()).isNotEqualTo(DocumentStatus.SAVED);
+        assertThat(operator.status().canChangeMap()).isFalse();
+        assertThat(operator.status().troubles())
+            .singleElement()
+            .matches(trouble -> trouble.remedy().contains("backup confirm"));
+      } finally {
+        ghosts.down();
+      }
+
+      port.cluster.up();
+      sync(away);
+      assertThat(away.space("ship").documents()).containsExactlyInAnyOrder("acked", "log");
+    }
+  }
+
+  private LocalCluster restoreElsewhere(Path cluster, Path copy) throws IOException {
+    for (int node : FOUNDERS) {
+      Backups backups = new Backups(dir.resolve("backups-" + node));
+      backups.create(ClusterLayout.node(cluster, node), 1, 1 << 30);
+      backups.restore(ClusterLayout.node(copy, node), null);
+    }
+    for (String file : List.of("cluster.json", "operator.key")) {
+      Files.copy(cluster.resolve(file), copy.resolve(file));
+    }
+    return LocalCluster.open(copy, LocalCluster.Options.defaults().withOwned(true));
+  }
+}

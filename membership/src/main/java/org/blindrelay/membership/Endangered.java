@@ -1,0 +1,65 @@
+package org.blindrelay.membership;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SortedSet;
+import java.util.TreeSet;
+import org.blindrelay.format.ClusterMap;
+
+/**
+ * The partitions that could lose acked changes if some nodes were declared lost.
+ *
+ * <p>An acked change is on two of three replicas. So one replica can be given up safely only while
+ * both others vote: one that does not may come back with an empty or old disk, and nobody can tell.
+ */
+public final class Endangered {
+  private final SortedSet<Integer> silent = new TreeSet<>();
+  private final SortedSet<Integer> behind = new TreeSet<>();
+  private int losingTwo;
+  private int leftInDoubt;
+
+  public Endangered(ClusterMap map, Census census, List<Integer> lost) {
+    for (int number = 0; number < map.partitions().size(); number++) {
+      int partition = number;
+      List<Integer> replicas = map.partitions().get(partition).replicas();
+      if (replicas.stream().noneMatch(node -> lost.contains(node) && !map.isGone(node))) {
+        continue;
+      }
+      List<Integer> left =
+          replicas.stream().filter(node -> !lost.contains(node) && !map.isGone(node)).toList();
+      List<Integer> doubtful =
+          left.stream().filter(node -> !census.votes(node, partition, map)).toList();
+      if (left.size() < 2) {
+        losingTwo++;
+      } else if (!doubtful.isEmpty()) {
+        leftInDoubt++;
+        doubtful.forEach(node -> (census.answers(node) ? behind : silent).add(node));
+      }
+    }
+  }
+
+  /** Why acked changes could be lost, in words. Empty if none can. */
+  public List<String> reasons() {
+    List<String> reasons = new ArrayList<>();
+    if (losingTwo > 0) {
+      reasons.add(
+          (losingTwo + " partitions would lose two replicas or more, and with them any change")
+              + " that only those had acked");
+    }
+    List<String> doubts = new ArrayList<>();
+    if (!silent.isEmpty()) {
+      doubts.add("there is no answer from " + Trouble.name(List.copyOf(silent)));
+    }
+    if (!behind.isEmpty()) {
+      String verb = behind.size() == 1 ? " has" : " have";
+      doubts.add(Trouble.name(List.copyOf(behind)) + verb + " not caught up since a restart");
+    }
+    if (leftInDoubt > 0) {
+      reasons.add(
+          ("in " + leftInDoubt + " partitions " + String.join(", and ", doubts))
+              + "; if such a disk is empty or old, the only copy of an acked change may be on"
+              + " the node that you give up");
+    }
+    return reasons;
+  }
+}
