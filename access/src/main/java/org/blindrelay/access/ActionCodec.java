@@ -14,8 +14,8 @@ import org.blindrelay.access.Action.Request;
 import org.blindrelay.access.Action.Rotate;
 import org.blindrelay.format.Decoder;
 import org.blindrelay.format.Encoder;
-import org.blindrelay.format.FormatException;
 import org.blindrelay.format.Hash;
+import org.blindrelay.format.NewerFormatException;
 import org.blindrelay.format.PublicKey;
 
 /** An action's one encoding: a tag, then its fields in order. */
@@ -63,8 +63,7 @@ final class ActionCodec {
       case REPAIR -> new Repair(epochs(in), in.hash());
       case ADMIT -> new Admit(in.hashes());
       case NOTE -> new Note(epochs(in), in.bytes());
-      default ->
-          throw new FormatException("an access record is of an unknown kind; is this build old?");
+      default -> throw new NewerFormatException("an access record");
     };
   }
 

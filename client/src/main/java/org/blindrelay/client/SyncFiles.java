@@ -13,6 +13,7 @@ import org.blindrelay.client.sync.FileOutput;
 import org.blindrelay.client.sync.FileReceipts;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.FormatException;
+import org.blindrelay.format.NewerFormatException;
 import org.blindrelay.wire.Frame;
 
 /**
@@ -54,6 +55,8 @@ public final class SyncFiles {
       return first.hasHello()
           ? new FileIntake(core, file).read()
           : new FileReceipts(core).read(file);
+    } catch (NewerFormatException e) {
+      throw new BlindrelayException(file + " cannot be read: " + e.getMessage() + ".", e);
     } catch (FormatException e) {
       throw new BlindrelayException(
           (file + " is another organization's or cluster's, or was altered: " + e.getMessage())

@@ -1,7 +1,7 @@
 package org.blindrelay.format;
 
 /** Bytes that are malformed, over a limit, not in their one encoding, or wrongly signed. */
-public final class FormatException extends BlindrelayException {
+public class FormatException extends BlindrelayException {
   private static final long serialVersionUID = 1;
 
   public FormatException(String message) {

@@ -43,7 +43,7 @@ public sealed interface Item permits Bundle, Statement, Notice {
       case Bundle.TAG -> BundleCodec.decode(space, encoded);
       case Statement.ACCESS_TAG, Statement.SNAPSHOT_TAG -> Statement.decode(space, encoded);
       case Notice.TAG -> Notice.decode(space, encoded);
-      default -> throw new FormatException("an item is of an unknown kind; is this build too old?");
+      default -> throw new NewerFormatException("an item");
     };
   }
 }

@@ -14,6 +14,7 @@ import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.Arrays;
 import org.blindrelay.format.BlindrelayException;
+import org.blindrelay.format.NewerFormatException;
 import org.blindrelay.reconcile.Link;
 import org.blindrelay.wire.Frame;
 import org.jspecify.annotations.Nullable;
@@ -23,6 +24,9 @@ import org.jspecify.annotations.Nullable;
  * all that. The hash only shows damage. What the frames hold is checked by its own signatures.
  */
 public final class FrameReader implements AutoCloseable {
+  private static final String NAME = "blindrelay sync file ";
+  private static final String VERSION = "1\n";
+
   private final Path file;
   private final MessageDigest digest = newDigest();
   private final DataInputStream in;
@@ -56,8 +60,8 @@ public final class FrameReader implements AutoCloseable {
   /** Returns null at the end, which it checks. */
   public @Nullable Frame next() {
     try {
-      if (!started && !Arrays.equals(read(magic().length), magic())) {
-        throw new BlindrelayException(file + " is no sync file of this version of blindrelay.");
+      if (!started) {
+        checkFirstLine();
       }
       started = true;
       int length = in.readInt();
@@ -77,6 +81,15 @@ public final class FrameReader implements AutoCloseable {
       throw spoilt("is damaged");
     } catch (IOException e) {
       throw unreadable(e);
+    }
+  }
+
+  private void checkFirstLine() throws IOException {
+    String line = new String(read(magic().length), US_ASCII);
+    if (!line.startsWith(NAME)) {
+      throw new BlindrelayException(file + " is no sync file of blindrelay.");
+    } else if (!line.equals(NAME + VERSION)) {
+      throw new NewerFormatException(file.toString());
     }
   }
 
@@ -105,7 +118,7 @@ public final class FrameReader implements AutoCloseable {
   }
 
   static byte[] magic() {
-    return "blindrelay sync file 1\n".getBytes(US_ASCII);
+    return (NAME + VERSION).getBytes(US_ASCII);
   }
 
   static MessageDigest newDigest() {

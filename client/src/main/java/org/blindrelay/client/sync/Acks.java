@@ -40,6 +40,7 @@ final class Acks {
   private final SyncListener listener;
   private final Map<Hash, Entry> confirmed = new LinkedHashMap<>();
   private final Set<Hash> rejectedOnce = new HashSet<>();
+  private final Set<Hash> withheldOnce = new HashSet<>();
   private final Set<Hash> neverSent = new HashSet<>();
   private final Set<Hash> warnedSpaces = new LinkedHashSet<>();
   private final Map<Hash, Item> kept = new HashMap<>();
@@ -133,6 +134,26 @@ final class Acks {
     }
   }
 
+  /**
+   * A quorum has left out of its answer some items. If it had just acked one, the host is hiding
+   * it. Once may be a restore; the second time is final.
+   */
+  void unlisted(Hash space, List<Hash> items) {
+    if (items.stream().anyMatch(confirmed::containsKey)) {
+      String problem = "the host withholds data of space " + host.describe(space);
+      if (withheldOnce.add(space)) {
+        warn(problem + ": it acks items, and leaves them out of its answers");
+      } else {
+        refused.put(space, problem + "; tell your administrator");
+      }
+    }
+  }
+
+  private void warn(String warning) {
+    warnings.add(warning);
+    listener.warning(warning);
+  }
+
   /** The cluster lacks an item that is damaged here. For a removed device that is final. */
   void unreadable(Entry entry) {
     if (entry.kind() != Outbox.Kind.CACHE && isRemovedFrom(entry.space())) {
@@ -176,14 +197,13 @@ final class Acks {
     if (!receipts.isEmpty()) {
       losses.add(new Loss(entry.space(), entry.id(), receipts));
     }
-    boolean suspect = !receipts.isEmpty() || wasOnTwoReplicas(entry);
+    boolean suspect = Receipts.exist(engine(), entry.id()) || wasOnTwoReplicas(entry);
     if (suspect && entry.kind() != Outbox.Kind.NOTICE && warnedSpaces.add(entry.space())) {
-      String warning =
+      warn(
           "the host lacks data of space "
               + host.describe(entry.space())
-              + " that it had before, as if restored from a backup; uploading it again";
-      warnings.add(warning);
-      listener.warning(warning);
+              + " that it had before, as if it withheld it or was restored from a backup;"
+              + " uploading it again");
     }
     Entry unsaved = entry.withSaved(false);
     engine().write(host.outbox().put(new Batch(), unsaved));

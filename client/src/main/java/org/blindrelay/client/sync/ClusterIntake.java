@@ -20,6 +20,7 @@ final class ClusterIntake extends DeviceIntake {
 
   private record Failure(Hash space, String cause) {}
 
+  final Acks acks;
   private final Tally tally;
   private final Shelf shelf;
   private final Forecheck forecheck;
@@ -31,6 +32,7 @@ final class ClusterIntake extends DeviceIntake {
   ClusterIntake(Round round, Findings findings, boolean linkHasDropped) {
     super(round.host);
     this.forecheck = round.forecheck;
+    this.acks = findings.acks;
     this.tally = findings.tally;
     this.shelf = findings.shelf;
     this.linkHasDropped = linkHasDropped;

@@ -74,6 +74,11 @@ final class Download {
     return nonce;
   }
 
+  /** A round that takes leases uploads nothing, so every ack came before it asked. */
+  boolean followsAllAcks() {
+    return leaseMillis > 0;
+  }
+
   List<SpaceDownload> spaces() {
     return spaces;
   }

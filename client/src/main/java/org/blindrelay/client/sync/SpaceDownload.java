@@ -182,6 +182,9 @@ final class SpaceDownload {
     }
     List<Hash> unlisted = unlisted(listed, lengthWhenAsked).collect(toList());
     unlisted.forEach(id -> round.host.outbox().doubt(space, id));
+    if (download.followsAllAcks()) {
+      intake.acks.unlisted(space, unlisted);
+    }
     return unlisted.isEmpty();
   }
 
