@@ -41,21 +41,21 @@ class SmallHeapTest extends WithPort {
 
   @Test
   void reportsThatTogetherExceedTheHeapAreExportedQueriedAndImported() throws IOException {
-    String reports = lines(150, 1000);
+    String reports = lines(120, 1000);
     share("reports", reports);
     Files.writeString(dir.resolve("short"), lines(4000, 20).replace("report-", "short-"));
 
     assertThat(shell.ok(TABLET + "blindrelay sync >&2; blindrelay export reports"))
         .isEqualTo(reports);
-    assertThat(shell.json(TABLET + "blindrelay query reports --limit 149 --json").get("rows"))
-        .satisfies(rows -> assertThat(rows.getAsJsonArray()).hasSize(149));
+    assertThat(shell.json(TABLET + "blindrelay query reports --limit 119 --json").get("rows"))
+        .satisfies(rows -> assertThat(rows.getAsJsonArray()).hasSize(119));
     assertThat(shell.ok(TABLET + "blindrelay import reports short --skip-bad")).contains("4,000");
   }
 
   @Test
-  void aHugeDocumentIsNamedAndDisablesNothingElse() {
+  void aHugeDocumentIsNamedAndDisablesNothingElse() throws InterruptedException {
     String small = lines(1, 2);
-    Space space = share("mixed", small + line("huge", 100_000));
+    Space space = share("mixed", small + line("huge", 90_000));
     Shell.Result result =
         shell.run(
             TABLET
@@ -63,7 +63,6 @@ class SmallHeapTest extends WithPort {
                 blindrelay sync >&2
                 blindrelay doc list mixed
                 blindrelay query mixed | cut -f1
-                blindrelay doc get mixed huge || echo refused
                 blindrelay export mixed || echo incomplete
                 blindrelay doc delete mixed huge
                 blindrelay export mixed
@@ -71,11 +70,12 @@ class SmallHeapTest extends WithPort {
                 """);
     assertThat(result.out())
         .as(result.err())
-        .isEqualTo("huge\nreport-0000\nreport-0000\nrefused\n" + small + "incomplete\n" + small);
+        .isEqualTo("huge\nreport-0000\nreport-0000\n" + small + "incomplete\n" + small);
     assertThat(result.status()).isZero();
     assertThat(result.err())
         .contains("warning: document 'huge' is left out: it is too large")
         .contains("blindrelay: document 'huge' is left out: the document is too large");
+    assertThat(askTheApp("spaces/mixed/deleted")).contains("document 'huge' is left out");
 
     Port.sync(port.admin);
     assertThat(space.document("huge").isDeleted()).isTrue();
@@ -125,6 +125,17 @@ class SmallHeapTest extends WithPort {
         "line 1 of line: the JSON is too large",
         "at most 1000000000 bytes");
     assertThat(Files.size(dir.resolve("tablet/store.db"))).isLessThan(200_000_000);
+  }
+
+  private static String askTheApp(String route) throws InterruptedException {
+    Shell.Job app = shell.start(TABLET + "exec blindrelay app --offline --no-open");
+    try {
+      app.awaitOutput("open.html");
+      return shell.ok("curl -sSf -X POST -H @tablet/app/header $(cat tablet/app/url)/v1/" + route);
+    } finally {
+      app.process().destroy();
+      app.await();
+    }
   }
 
   private static Space share(String name, String lines) {

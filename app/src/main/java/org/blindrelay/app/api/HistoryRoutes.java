@@ -8,12 +8,13 @@ import com.google.gson.JsonObject;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
-import java.util.ArrayList;
-import java.util.Collections;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.blindrelay.app.http.Call;
 import org.blindrelay.app.http.Fields;
 import org.blindrelay.app.http.HttpError;
@@ -22,11 +23,14 @@ import org.blindrelay.app.http.Routes;
 import org.blindrelay.client.Revision;
 import org.blindrelay.client.Version;
 import org.blindrelay.format.Hash;
+import org.blindrelay.merge.Footprint;
+import org.blindrelay.merge.TooLargeException;
 
 /** Reading one document's past. */
 final class HistoryRoutes {
   private static final int MAX_REVISIONS = 10_000;
   private static final int MAX_VERSIONS = 100;
+  private static final int REVISION_BYTES = 256;
 
   /** A page of a history, and the heads of that very history. */
   private record Past(List<Revision> revisions, int total, Set<Hash> heads) {}
@@ -47,14 +51,23 @@ final class HistoryRoutes {
     Fields wanted = call.parameters("skip", "limit");
     int skip = wanted.number("skip", 0, 999_999_999, 0);
     int limit = wanted.number("limit", 1, MAX_REVISIONS, 100);
-    List<Revision> all = new ArrayList<>(targets.document(call).history());
+    Deque<Revision> latest = new ArrayDeque<>();
     Set<Hash> heads = new LinkedHashSet<>();
-    for (Revision revision : all) {
-      revision.dependencies().forEach(heads::remove);
-      heads.add(revision.id());
-    }
-    Collections.reverse(all);
-    return new Past(all.stream().skip(skip).limit(limit).toList(), all.size(), heads);
+    AtomicInteger total = new AtomicInteger();
+    targets
+        .document(call)
+        .history(
+            revision -> {
+              revision.dependencies().forEach(heads::remove);
+              heads.add(revision.id());
+              latest.addFirst(revision);
+              if (total.incrementAndGet() > skip + limit) {
+                latest.removeLast();
+              } else if (latest.size() > Footprint.LIMIT / REVISION_BYTES) {
+                throw new TooLargeException("that much of the history", "skip fewer changes");
+              }
+            });
+    return new Past(latest.stream().skip(skip).toList(), total.get(), heads);
   }
 
   private Object version(Call call) {

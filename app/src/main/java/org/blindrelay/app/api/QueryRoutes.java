@@ -4,6 +4,7 @@ import static org.blindrelay.app.api.Targets.SPACE;
 
 import com.google.gson.JsonObject;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -17,6 +18,8 @@ import org.blindrelay.client.Index;
 import org.blindrelay.client.Query;
 import org.blindrelay.client.QueryResult;
 import org.blindrelay.client.Space;
+import org.blindrelay.merge.Footprint;
+import org.blindrelay.merge.TooLargeException;
 
 /** Indexes, queries and the change feed of one space. */
 final class QueryRoutes {
@@ -71,7 +74,9 @@ final class QueryRoutes {
     String order = body.text("order_by").orElse(Index.NAME);
     query = body.flag("descending") ? query.orderByDescending(order) : query.orderBy(order);
     query = body.text("after").map(query::after).orElse(query);
-    return select(body, targets.space(call).query(query));
+    QueryResult result = targets.space(call).query(query);
+    result.rows().forEach(row -> select(body, row));
+    return result;
   }
 
   private QueryResult deleted(Call call) throws IOException {
@@ -79,9 +84,19 @@ final class QueryRoutes {
     int limit = body.number("limit", 1, MAX_ROWS, USUAL_ROWS);
     Space space = targets.space(call);
     List<String> names = space.deletedDocuments();
-    List<QueryResult.Row> rows =
-        names.stream().limit(limit).map(space::document).map(QueryRoutes::lastVersion).toList();
-    return select(body, new QueryResult(rows, names.size(), null, List.of()));
+    List<QueryResult.Row> rows = new ArrayList<>();
+    List<String> warnings = new ArrayList<>();
+    long bytes = 0;
+    for (int i = 0; i < Math.min(limit, names.size()) && bytes < Footprint.LIMIT / 2; i++) {
+      try {
+        QueryResult.Row row = select(body, lastVersion(space.document(names.get(i))));
+        rows.add(row);
+        bytes += Footprint.of(row.value());
+      } catch (TooLargeException e) {
+        warnings.add("document '" + names.get(i) + "' is left out: " + e.getMessage());
+      }
+    }
+    return new QueryResult(rows, names.size(), null, warnings);
   }
 
   private static QueryResult.Row lastVersion(Document document) {
@@ -89,10 +104,9 @@ final class QueryRoutes {
     return new QueryResult.Row(document.name(), value, document.status(), false);
   }
 
-  private static QueryResult select(Fields body, QueryResult result) {
-    body.texts("select")
-        .ifPresent(kept -> result.rows().forEach(row -> row.value().keySet().retainAll(kept)));
-    return result;
+  private static QueryResult.Row select(Fields body, QueryResult.Row row) {
+    body.texts("select").ifPresent(row.value().keySet()::retainAll);
+    return row;
   }
 
   private Object count(Call call) throws IOException {

@@ -255,6 +255,23 @@ class SnapshotsTest extends WithPort {
   }
 
   @Test
+  void aDemotedWritersSnapshotIsNeverShown() {
+    String space = "demoted";
+    Device honest = publisher(space);
+    Runnable demote =
+        () -> {
+          Port.sync(port.admin);
+          port.admin.space(space).add("demoted-2", Role.READER);
+          Port.sync(port.admin);
+        };
+    publishForged(space, UnaryOperator.identity(), demote);
+
+    Device newcomer = port.newcomer(space, Role.READER);
+    assertThat(newcomer.fetch(space, NAME, SYNC).snapshotAuthor()).isNotEqualTo("demoted-2");
+    assertThat(document(newcomer, space).json()).isEqualTo(document(honest, space).json());
+  }
+
+  @Test
   void aSnapshotThatDoesNotDecryptIsRejected() {
     String space = "garbled";
     Device honest = publisher(space);
@@ -293,12 +310,19 @@ class SnapshotsTest extends WithPort {
 
   /** Signs a snapshot of the real history's bundles, with one more field in its value. */
   private void publishForged(String spaceName, UnaryOperator<ContentKey> bodyKey) {
+    publishForged(spaceName, bodyKey, () -> {});
+  }
+
+  /** The same, after something has happened of which the liar hears, but takes no notice. */
+  private void publishForged(String spaceName, UnaryOperator<ContentKey> bodyKey, Runnable before) {
     Device liar = port.restart(port.writer(spaceName));
     Core core = liar.core();
     Hash space = liar.space(spaceName).id();
+    ChangeContext context = core.transact(() -> core.keyring().writeContext(space));
+    before.run();
+    liar.sync(SYNC.withAccessOnly(true));
     core.run(
         () -> {
-          ChangeContext context = core.keyring().writeContext(space);
           ContentKey key = core.keyring().key(space, context.epoch());
           Topic topic = core.keyring().topic(space, NAME);
           DocumentKey documentKey = DocumentKey.of(key, topic);
@@ -324,7 +348,11 @@ class SnapshotsTest extends WithPort {
               SnapshotBody.write(
                   replay,
                   replay.merged().snapshot(),
-                  new SnapshotBody.Setting(topic, context.epoch(), bodyKey.apply(key), new byte[0]),
+                  new SnapshotBody.Setting(
+                      topic,
+                      context.epoch(),
+                      bodyKey.apply(key),
+                      core.keyring().settledAccessVersion(space)),
                   core.holdings().store().space(space)::addPart);
           core.outbox().publish(body.sign(context, core.signer(), Hash.ZERO), new Batch());
         });

@@ -97,13 +97,21 @@ export function reportList({ onOpen, onNew, statusOf }) {
       }
       declared.add(asked);
     }
-    return call('POST', path('spaces', asked, 'query'), {
+    const query = {
       where: { index: 'app-words', matches: search.value.toWellFormed(), ...FILTERS[filter] },
       order_by: 'app-date',
       descending: true,
-      limit,
       select,
-    });
+    };
+    // Long reports make a page short.
+    const found = new Map();
+    let page;
+    do {
+      const rest = { limit: Math.max(limit - found.size, 1), after: page?.next };
+      page = await call('POST', path('spaces', asked, 'query'), { ...query, ...rest });
+      for (const row of page.rows) found.set(row.name, row);
+    } while (page.next && found.size < limit);
+    return { ...page, rows: [...found.values()] };
   }
 
   function tally(total) {
