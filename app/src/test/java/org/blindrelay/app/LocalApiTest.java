@@ -69,6 +69,12 @@ class LocalApiTest {
     JsonObject view = api.get(DOCS + "race");
     assertThat(view.get("value").toString()).contains("\"The hull is sound\"");
     assertThat(view.get("conflicts").toString()).contains("/bow", "admin", "tablet-1");
+
+    String id = column(view, "conflicts", "id").get(0);
+    api.ok("POST", DOCS + "race/resolve", "{'conflict': '" + id + "', 'choice': 1}");
+    JsonObject settled = api.get(DOCS + "race");
+    assertThat(settled.getAsJsonArray("conflicts")).isEmpty();
+    assertThat(settled.get("value")).isNotEqualTo(view.get("value"));
   }
 
   @Test

@@ -4,10 +4,8 @@ import com.google.gson.JsonObject;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
-import org.blindrelay.client.Conflict;
 import org.blindrelay.client.Device;
 import org.blindrelay.client.Document;
 import org.blindrelay.client.Revision;
@@ -29,6 +27,8 @@ import picocli.CommandLine.Parameters;
     description = "Read and edit documents, online or not.",
     addMethodSubcommands = false)
 @Verbs({
+  DocConflictCommands.Conflicts.class,
+  DocConflictCommands.Resolve.class,
   DocEditCommands.Status.class,
   DocEditCommands.Undo.class,
   DocEditCommands.Redo.class,
@@ -152,12 +152,6 @@ final class DocCommand {
     home.run(device -> target.in(device).restore());
   }
 
-  @Command(description = "Show values that were written to one place at once, the winner first.")
-  void conflicts(@Mixin Target target, @Mixin Report report) {
-    List<Conflict> conflicts = read(target, Document::conflicts);
-    report.print(conflicts, describe(conflicts));
-  }
-
   @Command(description = "Show who changed what, oldest first.")
   void history(@Mixin Target target, @Mixin Report report) {
     Listing listing = new Listing(report, null);
@@ -212,25 +206,12 @@ final class DocCommand {
     report.print(names, names);
   }
 
-  static List<String> describe(List<Conflict> conflicts) {
-    List<String> lines = new ArrayList<>();
-    for (Conflict conflict : conflicts) {
-      lines.add(conflict.pointer());
-      String fate = "shown";
-      for (Conflict.Value value : conflict.values()) {
-        lines.add("  " + fate + "  " + Json.print(value.value()) + "  by " + value.author());
-        fate = "other";
-      }
-    }
-    return lines;
-  }
-
   static String describe(Revision revision) {
     String held = revision.held() ? "  (held)" : "";
     return revision.id().brief() + "  " + revision.author() + "  " + revision.summary() + held;
   }
 
-  private <T> T read(Target target, Function<Document, T> reader) {
+  <T> T read(Target target, Function<Document, T> reader) {
     return home.get(device -> read(target.in(device), reader));
   }
 

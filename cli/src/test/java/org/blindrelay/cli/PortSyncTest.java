@@ -113,6 +113,17 @@ class PortSyncTest {
     assertThat(both.lines().distinct()).singleElement().asString().contains("\"rail\":2");
     assertThat(shell.ok("blindrelay --home t1 doc conflicts aurora deck"))
         .contains("/paint", "\"red\"  by tablet-1", "\"grey\"  by t2");
+    String id =
+        shell
+            .ok("blindrelay --home t1 doc conflicts aurora deck")
+            .lines()
+            .findFirst()
+            .orElseThrow();
+    shell.ok("blindrelay --home t1 doc resolve aurora deck " + id.replaceAll(".* ", "") + " 1");
+    assertThat(shell.ok("blindrelay --home t1 doc conflicts aurora deck")).isEmpty();
+    assertThat(shell.ok("blindrelay --home t1 doc get aurora deck"))
+        .isNotIn(both.lines().map(line -> line + "\n").toList());
+    shell.ok("for home in t1 t2; do blindrelay --home $home sync; done");
   }
 
   private static int unacked(String home) {

@@ -5,12 +5,29 @@ import java.util.List;
 import org.blindrelay.format.Hash;
 
 /**
- * Concurrent writes to one place in a document.
+ * Concurrent edits of one place in a document that do not add up. {@link Document#resolve} settles
+ * any of them.
  *
- * @param pointer the place, as a JSON Pointer
- * @param values the value that the document shows, then the others
+ * @param id the same on every device, for as long as the same edits compete
+ * @param pointer the place, as a JSON Pointer; for a removed list item, the list's and {@code /-}
+ * @param index where a removed list item would come back, or else -1
+ * @param values what the document shows, then the other outcomes
  */
-public record Conflict(String pointer, List<Value> values) {
-  /** One of the writes, with the name of the device that made it. */
-  public record Value(JsonElement value, String author, Hash change) {}
+public record Conflict(String id, Kind kind, String pointer, int index, List<Value> values) {
+  /** What the edits were. */
+  public enum Kind {
+    /** Different values were written. */
+    VALUE,
+    /** The same words of a text were changed. Each value is the whole text. */
+    TEXT,
+    /** Something was removed, and edited inside. */
+    REMOVED
+  }
+
+  /**
+   * One outcome, with the name of the device whose edit it is.
+   *
+   * @param removed whether the outcome is that there is no value
+   */
+  public record Value(JsonElement value, boolean removed, String author, Hash change) {}
 }

@@ -134,8 +134,14 @@ public interface Document {
 
   boolean canRedo();
 
-  /** The places where concurrent writes disagree. A new write to such a place resolves it. */
+  /** The places where concurrent edits do not add up, each with the outcomes to choose from. */
   List<Conflict> conflicts();
+
+  /**
+   * Settles a conflict, by its id, in favour of the value with this index; 0 keeps what shows. It
+   * is refused if the conflict has been settled, or has changed, since it was listed.
+   */
+  Hash resolve(String conflict, int choice);
 
   /** The changes that no other follows. Devices with equal heads hold equal histories. */
   List<Hash> heads();

@@ -35,18 +35,19 @@ final class Ancestry {
     this.budget = baseBudget;
   }
 
-  /** Whether the newest node depends on this older one, directly or not. */
-  boolean newestFollows(int node) {
+  /** Whether a node depends on one with a lower number, directly or not. */
+  boolean follows(int later, int node) {
     Lines lines = graph.allLines();
     while (budget >= 0 && chainOfLine.size() < lines.count()) {
       index(lines, chainOfLine.size());
     }
     if (budget < 0) {
       reachOfLine.clear();
-      return walk.newestFollows(lines, node);
+      return walk.follows(lines, later, node);
     }
     int chain = chainOfLine.get(lines.lineOf(node));
-    return chain == chainOfLine.last() || node < reachOfLine.get(lines.count() - 1).bound(chain);
+    int line = lines.lineOf(later);
+    return chain == chainOfLine.get(line) || node < reachOfLine.get(line).bound(chain);
   }
 
   private void index(Lines lines, int line) {

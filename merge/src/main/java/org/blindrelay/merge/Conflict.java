@@ -6,11 +6,29 @@ import org.blindrelay.format.Hash;
 import org.blindrelay.format.PublicKey;
 
 /**
- * Different values that were written to one place concurrently. Any new write to it resolves them.
+ * Concurrent edits of one place that do not add up. {@link Resolution} settles any of them.
  *
+ * @param id the same on every device, for as long as the same changes compete
+ * @param pointer for a removed list item, the list's pointer and {@code /-}
+ * @param index where a removed list item would come back, or else -1
  * @param values the one that shows comes first
  */
-public record Conflict(String pointer, List<Conflict.Value> values) {
-  /** One of the competing values, and the change that wrote it. */
-  public record Value(JsonElement value, PublicKey author, Hash change) {}
+public record Conflict(
+    String id, Kind kind, String pointer, int index, List<Conflict.Value> values) {
+  /** What the edits were. */
+  public enum Kind {
+    /** Different values were written. */
+    VALUE,
+    /** The same words of a text were changed. Each value is the whole text. */
+    TEXT,
+    /** Something was removed, and edited inside. */
+    REMOVED
+  }
+
+  /**
+   * One of the competing outcomes, and the change behind it.
+   *
+   * @param removed whether the outcome is that there is no value
+   */
+  public record Value(JsonElement value, boolean removed, PublicKey author, Hash change) {}
 }

@@ -1,87 +1,184 @@
 package org.blindrelay.merge;
 
 import com.google.gson.JsonElement;
+import com.google.gson.JsonNull;
+import com.google.gson.JsonPrimitive;
 import java.util.ArrayList;
-import java.util.EnumSet;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import org.blindrelay.merge.Slot.Write;
+import org.blindrelay.format.Domain;
+import org.blindrelay.format.Encoder;
+import org.blindrelay.merge.Conflict.Kind;
+import org.blindrelay.merge.Suspects.AtSlot;
+import org.blindrelay.merge.Suspects.GoneItem;
+import org.blindrelay.merge.Suspects.Suspect;
+import org.jspecify.annotations.Nullable;
 
-/** Walks the visible value and lists the slots that have more than one distinct candidate. */
+/**
+ * Lists a document's conflicts. A walk over the state finds the places that may have one, and only
+ * if something was removed at one of them is the history read.
+ */
 final class ConflictFinder {
+  private static final int ID_DIGITS = 16;
+
+  /** A conflict, and its place. */
+  record Finding(Conflict conflict, Path path) {}
+
   private final History history;
-  private final List<Conflict> found = new ArrayList<>();
+  private final List<Finding> found = new ArrayList<>();
+
+  /** The places whose removal is reported, which covers all that was removed inside them. */
+  private final Set<Path> removals = new HashSet<>();
 
   private ConflictFinder(History history) {
     this.history = history;
   }
 
-  static List<Conflict> find(SharedMap root, History history) {
+  /** Without a past, it leaves out the conflicts and values that only the history can tell. */
+  static List<Finding> find(State state, History history, @Nullable Past past) {
     ConflictFinder finder = new ConflictFinder(history);
-    finder.visit("", root);
+    List<Suspect> suspects = Suspects.in(state.wholeValue(), history);
+    List<Path> places = new ArrayList<>();
+    for (Suspect suspect : suspects) {
+      if (past != null && !suspect.editors().isEmpty()) {
+        places.add(suspect.path());
+      }
+    }
+    Recall recall = past == null ? null : state.recall(places, history, past);
+    suspects.forEach(suspect -> finder.examine(suspect, recall));
     return finder.found;
   }
 
-  private void visit(String pointer, SharedMap map) {
-    map.entries().forEach(entry -> visit(Pointer.child(pointer, entry.getKey()), entry.getValue()));
-  }
-
-  private void visit(String pointer, Slot slot) {
-    report(pointer, slot);
-    if (slot.type() == ValueType.MAP) {
-      visit(pointer, slot.map());
-    } else if (slot.type() == ValueType.LIST) {
-      int index = 0;
-      for (Slot item : slot.list().slots()) {
-        visit(pointer + "/" + index++, item);
-      }
+  private void examine(Suspect suspect, @Nullable Recall recall) {
+    Path path = suspect.path();
+    boolean isRecalled = recall != null && !suspect.editors().isEmpty();
+    for (int length = 1; length < path.length; length++) {
+      isRecalled &= !removals.contains(path.prefix(length));
+    }
+    Removed removed = null;
+    if (recall != null && isRecalled) {
+      removed =
+          suspect instanceof GoneItem
+              ? Removed.item(path, suspect.editors(), recall, history)
+              : Removed.value(path, suspect.editors(), recall, history);
+    }
+    if (suspect instanceof AtSlot at) {
+      examine(at, removed);
+    } else if (suspect instanceof GoneItem item && removed != null && removed.isChanged()) {
+      Sequence positions = item.list().sequence();
+      int index =
+          positions.contains(removed.position()) ? positions.indexOf(removed.position()) : 0;
+      List<Conflict.Value> values = List.of(removal(removed), whole(removed));
+      report(Kind.REMOVED, path, item.listPointer() + "/-", index, values);
     }
   }
 
-  private void report(String pointer, Slot slot) {
-    // Each distinct value with its latest writer, the winner first.
-    Map<Value, Integer> written = new LinkedHashMap<>();
-    Set<ValueType> unwritten = EnumSet.copyOf(Slot.CONTAINERS);
-    for (int i = slot.writes().size() - 1; i >= 0; i--) {
-      Write write = slot.writes().get(i);
-      written.putIfAbsent(write.value(), write.node());
-      unwritten.remove(write.value().type());
-    }
-    List<Container> survivors = new ArrayList<>();
-    for (ValueType type : Slot.CONTAINERS) {
-      Container container = unwritten.contains(type) ? slot.visible(type) : null;
-      if (container != null) {
-        survivors.add(container);
+  private void examine(AtSlot at, @Nullable Removed removed) {
+    Slot slot = at.slot();
+    TextReview review = at.review();
+    if (!slot.isVisible()) {
+      if (removed != null && removed.isChanged()) {
+        report(
+            Kind.REMOVED, at.path(), at.pointer(), -1, List.of(removal(removed), whole(removed)));
       }
-    }
-    if (written.size() + survivors.size() < 2) {
       return;
     }
     List<Conflict.Value> values = new ArrayList<>();
-    written.forEach((value, node) -> values.add(candidate(slot.toJson(value), node)));
-    survivors.forEach(container -> values.add(candidate(container.toJson(), latest(container))));
-    Set<String> printed = new HashSet<>();
-    List<Conflict.Value> distinct = new ArrayList<>();
-    for (Conflict.Value value : values) {
-      if (printed.add(Json.print(value.value()))) {
-        distinct.add(value);
+    // Each distinct value with its latest writer, the winner first.
+    Map<Value, Integer> written = new LinkedHashMap<>();
+    for (int i = slot.writes().size() - 1; i >= 0; i--) {
+      written.putIfAbsent(slot.writes().get(i).value(), slot.writes().get(i).node());
+    }
+    if (written.size() > 1 || !at.editors().isEmpty()) {
+      written.forEach((value, node) -> values.add(candidate(slot.toJson(value), node)));
+    }
+    List<Container> survivors = slot.survivors();
+    boolean isOffered =
+        removed != null
+            && !Json.equal(removed.value(), slot.toJson())
+            && (removed.isChanged() || written.isEmpty());
+    // The whole value stands for what is left of it, unless that is what shows.
+    for (Container survivor : survivors) {
+      if (removed != null && survivors.size() == 1 && !written.isEmpty()) {
+        break;
+      }
+      List<Integer> writers = new ArrayList<>();
+      survivor.forEachWriter(writers::add);
+      values.add(candidate(survivor.toJson(), history.latest(writers)));
+    }
+    if (removed != null && isOffered) {
+      if (review != null && !review.stranded.isEmpty()) {
+        values.add(candidate(new JsonPrimitive(review.overwritten()), review.overwrite));
+      }
+      values.add(whole(removed));
+      if (written.isEmpty()) {
+        values.add(removal(removed));
       }
     }
-    if (distinct.size() > 1) {
-      found.add(new Conflict(pointer, distinct));
+    Kind kind = isOffered && written.isEmpty() ? Kind.REMOVED : Kind.VALUE;
+    if (!report(kind, at.path(), at.pointer(), -1, values)) {
+      examineText(at);
     }
+  }
+
+  private void examineText(AtSlot at) {
+    TextReview review = at.review();
+    if (review != null && !review.clashes.isEmpty()) {
+      List<Conflict.Value> values = new ArrayList<>();
+      List<Integer> sides = new ArrayList<>();
+      for (TextReview.Version version : review.versions()) {
+        values.add(candidate(new JsonPrimitive(version.text()), version.node()));
+        sides.add(version.node());
+      }
+      values.add(0, candidate(at.slot().toJson(), history.latest(sides)));
+      report(Kind.TEXT, at.path(), at.pointer(), -1, values);
+    }
+  }
+
+  /** Reports nothing, and returns false, unless the values differ. */
+  private boolean report(
+      Kind kind, Path path, String pointer, int index, List<Conflict.Value> values) {
+    Set<String> printed = new HashSet<>();
+    List<Conflict.Value> distinct = new ArrayList<>(values);
+    distinct.removeIf(value -> !printed.add(value.removed() ? "" : Json.print(value.value())));
+    if (distinct.size() < 2) {
+      return false;
+    }
+    found.add(
+        new Finding(new Conflict(id(kind, path, distinct), kind, pointer, index, distinct), path));
+    if (kind == Kind.REMOVED) {
+      removals.add(path);
+    }
+    return true;
+  }
+
+  private String id(Kind kind, Path path, List<Conflict.Value> values) {
+    Encoder name = new Encoder().string(kind.name());
+    for (Path step = path; step.length > 0; step = step.prefix(step.length - 1)) {
+      if (step.key != null) {
+        name.u8(0).string(step.key);
+      } else {
+        name.u8(1).id(history.ids.id(Ids.node(step.item))).varint(Ids.code(step.item));
+      }
+    }
+    values.forEach(value -> name.id(value.change()));
+    return Domain.SNAPSHOT.begin().raw(name.toBytes()).hash().toString().substring(0, ID_DIGITS);
   }
 
   private Conflict.Value candidate(JsonElement value, int node) {
-    return new Conflict.Value(value, history.ids.author(node), history.ids.id(node));
+    return new Conflict.Value(value, false, history.ids.author(node), history.ids.id(node));
   }
 
-  private int latest(Container container) {
-    List<Integer> writers = new ArrayList<>();
-    container.forEachWriter(writers::add);
-    return writers.stream().max(history::compare).orElseThrow(IllegalStateException::new);
+  private Conflict.Value whole(Removed removed) {
+    return candidate(removed.value(), removed.editor());
+  }
+
+  private Conflict.Value removal(Removed removed) {
+    int node = removed.remover();
+    return new Conflict.Value(
+        JsonNull.INSTANCE, true, history.ids.author(node), history.ids.id(node));
   }
 }

@@ -1,6 +1,7 @@
 package org.blindrelay.merge;
 
 import com.google.gson.JsonElement;
+import java.util.List;
 import java.util.function.IntConsumer;
 
 /** A slot's map, list, text or counter. It is identified by its path, not by who created it. */
@@ -19,8 +20,17 @@ interface Container {
   /** Reports the changes that wrote its visible content. */
   void forEachWriter(IntConsumer action);
 
+  /** Reports at least every change which {@link #clear} would remove something of. */
+  default void forEachNode(IntConsumer action) {
+    forEachWriter(action);
+  }
+
+  /** Reports the changes that edited a list item, anywhere inside, that has been removed. */
+  default void forEachLostEdit(IntConsumer action) {}
+
   /** Its bytes in memory, as if all of its merge metadata had been read. */
   long footprint();
 
-  void write(StateWriter out);
+  /** Writes it, given the writes of its slot. */
+  void write(StateWriter out, List<Slot.Write> writes);
 }

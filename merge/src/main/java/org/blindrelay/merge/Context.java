@@ -25,13 +25,22 @@ final class Context {
     return new Context(history, history.size() - 1, held, null);
   }
 
+  /** For a change whose operations are replayed apart from the state. */
+  static Context of(History history, int node, boolean held) {
+    return new Context(history, node, held, null);
+  }
+
   static Context trial(History history) {
     return new Context(history, history.size(), false, new ArrayList<>());
   }
 
   /** Whether that node is this change or lies in its past. */
   boolean saw(int other) {
-    return isTrial() || history.newestSaw(other);
+    return history.saw(node, other);
+  }
+
+  boolean sawEverything() {
+    return isTrial() || (node == history.size() - 1 && history.hasOneHead());
   }
 
   /** Whether this change is that one, or comes after it in the total order. */

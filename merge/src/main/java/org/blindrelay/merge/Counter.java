@@ -10,6 +10,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.function.IntConsumer;
 import org.blindrelay.format.Decoder;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The increments to a slot that no write has seen. Each is kept apart, because a write that forked
@@ -19,6 +20,10 @@ final class Counter implements Container {
   private record Increment(int node, BigDecimal amount) {}
 
   private Lazy<List<Increment>> increments = Lazy.of(new ArrayList<>());
+
+  /** Those that have outlived a write, which are no longer among the others. */
+  private @Nullable Chains<Increment> survivors;
+
   private BigDecimal sum = BigDecimal.ZERO;
 
   static Counter read(StateReader in) {
@@ -43,9 +48,11 @@ final class Counter implements Container {
   }
 
   @Override
-  public void write(StateWriter out) {
-    List<Increment> sorted = new ArrayList<>(increments.get());
-    sorted.sort(Comparator.comparingInt(increment -> out.numbering.of(increment.node())));
+  public void write(StateWriter out, List<Slot.Write> writes) {
+    List<Increment> sorted = all();
+    sorted.sort(
+        Comparator.<Increment>comparingInt(increment -> out.numbering.of(increment.node()))
+            .thenComparing(Increment::amount));
     out.root.string(ExactNumber.format(sum));
     out.detail(
         detail -> {
@@ -73,22 +80,34 @@ final class Counter implements Container {
   @Override
   public void clear(Context context) {
     Lazy<List<Increment>> old = increments;
+    Chains<Increment> oldSurvivors = survivors;
     BigDecimal oldSum = sum;
-    List<Increment> kept = new ArrayList<>();
-    BigDecimal keptSum = BigDecimal.ZERO;
-    for (Increment increment : old.get()) {
-      if (!context.saw(increment.node())) {
-        kept.add(increment);
-        keptSum = keptSum.add(increment.amount());
-      }
+    if (context.sawEverything()) {
+      survivors = null;
+      sum = BigDecimal.ZERO;
+    } else {
+      Chains<Increment> all =
+          survivors != null ? survivors : new Chains<>(context.history, add -> {});
+      old.get().forEach(increment -> all.add(increment, increment.node()));
+      all.removeSeen(context).forEach(seen -> sum = sum.subtract(seen.amount()));
+      survivors = all.isEmpty() ? null : all;
     }
-    increments = Lazy.of(kept);
-    sum = keptSum;
+    increments = Lazy.of(new ArrayList<>());
     context.onUndo(
         () -> {
           increments = old;
+          survivors = oldSurvivors;
           sum = oldSum;
         });
+  }
+
+  private List<Increment> all() {
+    List<Increment> all = new ArrayList<>();
+    if (survivors != null) {
+      survivors.forEach(all::add);
+    }
+    all.addAll(increments.get());
+    return all;
   }
 
   JsonElement addedTo(BigDecimal base) {
@@ -107,19 +126,20 @@ final class Counter implements Container {
 
   @Override
   public boolean isEmpty() {
-    return increments.isRead() && increments.get().isEmpty();
+    return survivors == null && increments.isRead() && increments.get().isEmpty();
   }
 
   @Override
   public void forEachWriter(IntConsumer action) {
-    increments.get().forEach(increment -> action.accept(increment.node()));
+    all().forEach(increment -> action.accept(increment.node()));
   }
 
   @Override
   public long footprint() {
     long bytes = (long) Footprint.COUNTER + sum.precision() + increments.unreadFootprint();
     if (increments.isRead()) {
-      for (Increment increment : increments.get()) {
+      bytes += survivors == null ? 0 : survivors.footprint();
+      for (Increment increment : all()) {
         bytes += Footprint.INCREMENT + 4L * increment.amount().precision();
       }
     }

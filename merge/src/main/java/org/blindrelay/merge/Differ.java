@@ -88,11 +88,30 @@ final class Differ {
     for (int i = 0; i < had.size(); i++) {
       starts[i + 1] = starts[i] + had.get(i).codePointCount(0, had.get(i).length());
     }
-    for (Alignment.Gap gap : Alignment.gapsFromEnd(had, words)) {
+    for (Alignment.Gap gap : phrases(Alignment.gapsFromEnd(had, words), had)) {
       int at = starts[gap.oldStart()];
       List<String> inserted = words.subList(gap.newStart(), gap.newStart() + gap.newLength());
       editor.splice(
           text, at, starts[gap.oldStart() + gap.oldLength()] - at, String.join("", inserted));
     }
+  }
+
+  /** Joins the gaps that only a space parts, so that a rewritten phrase is replaced as one. */
+  private static List<Alignment.Gap> phrases(List<Alignment.Gap> gapsFromEnd, List<String> had) {
+    List<Alignment.Gap> phrases = new ArrayList<>();
+    for (Alignment.Gap gap : gapsFromEnd) {
+      int end = gap.oldStart() + gap.oldLength();
+      Alignment.Gap next = phrases.isEmpty() ? null : phrases.get(phrases.size() - 1);
+      if (next != null && next.oldStart() == end + 1 && had.get(end).equals(" ")) {
+        int oldLength = gap.oldLength() + 1 + next.oldLength();
+        int newLength = gap.newLength() + 1 + next.newLength();
+        phrases.set(
+            phrases.size() - 1,
+            new Alignment.Gap(gap.oldStart(), oldLength, gap.newStart(), newLength));
+      } else {
+        phrases.add(gap);
+      }
+    }
+    return phrases;
   }
 }

@@ -12,15 +12,13 @@ import org.blindrelay.format.Hash;
 
 /** The start of a snapshot's root: the format's version and the digests of the sections. */
 record Directory(Hash graph, Hash details, List<Hash> pages) {
-  private static final int VERSION = 1;
-
   static Directory read(Decoder in) {
-    check(in.u8() == VERSION, "its format is unknown to this version");
+    check(in.u8() == Snapshot.VERSION, "its format is unknown to this version");
     return new Directory(in.hash(), in.hash(), in.hashes());
   }
 
   void write(Encoder out) {
-    out.u8(VERSION).id(graph).id(details).ids(pages);
+    out.u8(Snapshot.VERSION).id(graph).id(details).ids(pages);
   }
 
   List<Hash> digests() {

@@ -39,7 +39,7 @@ import org.jspecify.annotations.Nullable;
 public final class Document {
   private static final int EMPTY_BYTES = 2 << 10;
 
-  private final History history;
+  final History history;
   private final State state;
   private final Sections sections;
   private final IntBinaryOperator resolver;
@@ -68,7 +68,7 @@ public final class Document {
     this.history = history;
     this.state = state;
     this.sections = sections;
-    this.resolver = history::resolve;
+    this.resolver = (distance, rank) -> history.resolve(history.size() - 1, distance, rank);
     this.footprint =
         new Footprint(limit, state::footprint, () -> history.footprint() + waiting.footprint());
     footprint.check();
@@ -91,7 +91,7 @@ public final class Document {
    * At least its bytes in memory. It costs each operation a constant, however often it is asked.
    */
   public long footprint() {
-    return EMPTY_BYTES + footprint.bytes();
+    return EMPTY_BYTES + footprint.bytes() + state.recallFootprint();
   }
 
   public static Document load(byte[] root, Snapshot.Source source) {
@@ -119,7 +119,7 @@ public final class Document {
   public Snapshot snapshot() {
     checkIdle();
     Numbering numbering = new Numbering(history);
-    StateWriter out = new StateWriter(numbering);
+    StateWriter out = new StateWriter(history, numbering);
     history.write(out.root, numbering);
     state.write(out);
     Map<Hash, byte[]> written = new HashMap<>();
@@ -215,9 +215,23 @@ public final class Document {
     return attachments;
   }
 
-  /** The places in the value that have competing values, in document order. */
+  /** The conflicts in the value, in document order. */
+  public List<Conflict> conflicts(Past past) {
+    return conflictsWith(past);
+  }
+
+  /**
+   * The conflicts that the state alone tells. Of something that was removed or overwritten while
+   * others edited it, it knows only what is left.
+   */
   public List<Conflict> conflicts() {
-    return ConflictFinder.find(state().wholeValue(), history);
+    return conflictsWith(null);
+  }
+
+  private List<Conflict> conflictsWith(@Nullable Past past) {
+    List<Conflict> conflicts = new ArrayList<>();
+    ConflictFinder.find(state(), history, past).forEach(found -> conflicts.add(found.conflict()));
+    return conflicts;
   }
 
   /** The applied changes on which no other depends, in ascending order. */

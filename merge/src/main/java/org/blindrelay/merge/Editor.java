@@ -54,6 +54,10 @@ final class Editor {
     return new Location(state().wholeValue());
   }
 
+  History history() {
+    return context.history;
+  }
+
   List<Operation> operations() {
     return operations;
   }
@@ -140,11 +144,19 @@ final class Editor {
     if (slot.text().length() != length) {
       throw new SnapshotException(new FormatException("a string contradicts its merge metadata"));
     }
-    Place place = slot.text().sequence().placeAt(at);
+    // Inside what it replaces, so that it stays in order with what others type at either end.
+    Place place = slot.text().sequence().placeAt(delete > 1 ? at + 1 : at);
     erase(string.path, slot.text(), at, delete);
     if (!insert.isEmpty()) {
       emit(Kind.TYPE, string.path, place, Ids.START, Value.string(Json.checkText(insert)));
     }
+  }
+
+  /** Edits a text after one of its elements without changing it, which settles a clash there. */
+  void touch(Location text, long element) {
+    Place place = text.slot().text().sequence().placeAfter(element);
+    long typed = emit(Kind.TYPE, text.path, place, Ids.START, Value.string(" "));
+    emit(Kind.ERASE_ONE, text.path, Place.after(typed), typed, Value.NULL);
   }
 
   /** Erases the conflicting values that a splice would otherwise bring into the shown text. */

@@ -2,6 +2,7 @@ package org.blindrelay.merge;
 
 import static org.blindrelay.format.FormatException.check;
 
+import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
@@ -43,7 +44,7 @@ final class History {
   private final Map<Hash, Head> heads;
   private final Ancestry ancestry;
   private final Levels levels;
-  private int newestDepth;
+  private long questions;
   private Hash missing = Hash.ZERO;
 
   History() {
@@ -141,7 +142,6 @@ final class History {
     heads.put(change.id(), new Head(size(), depth));
     graph.add(parents, depth);
     ids.add(change.id(), change.author());
-    newestDepth = depth;
     return Outcome.ADDED;
   }
 
@@ -151,10 +151,44 @@ final class History {
   }
 
   /** Whether this node is the newest one or lies in its past. */
-  boolean newestSaw(int node) {
+  private boolean newestSaw(int node) {
     return heads.size() == 1
         || node >= graph.newestLineStart()
-        || (node <= graph.newestLineFollows() && ancestry.newestFollows(node));
+        || (node <= graph.newestLineFollows() && ancestry.follows(size() - 1, node));
+  }
+
+  /** Whether the second node is the first or lies in its past. An edit in the making saw all. */
+  boolean saw(int node, int other) {
+    questions++;
+    if (node == other || node >= size()) {
+      return true;
+    }
+    if (other > node) {
+      return false;
+    }
+    return node == size() - 1 && node >= graph.covered
+        ? newestSaw(other)
+        : ancestry.follows(node, other);
+  }
+
+  /** How often {@link #saw} was asked, which measures merging's work without a clock. */
+  long questions() {
+    return questions;
+  }
+
+  /** Whether the newest node has all others in its past. */
+  boolean hasOneHead() {
+    return heads.size() == 1;
+  }
+
+  /** Whether no two changes are concurrent. */
+  boolean isLinear() {
+    return heads.size() <= 1 && graph.allLines().count() <= 1;
+  }
+
+  /** The last of some nodes in the total order. */
+  int latest(Collection<Integer> nodes) {
+    return Collections.max(nodes, this::compare);
   }
 
   /** The total order. The node {@link #size} stands for an edit in the making, and is last. */
@@ -168,21 +202,22 @@ final class History {
   }
 
   /**
-   * Finds the change that the newest one names: of those in its past that lie {@code distance}
-   * above it, the one with this rank by hash. Nothing outside its past has such a name.
+   * Finds the change that another one names: of those in its past that lie {@code distance} above
+   * it, the one with this rank by hash. Nothing outside its past has such a name.
    */
-  int resolve(int distance, int rank) {
-    int newest = size() - 1;
-    if (rank == 0 && distance <= newest - graph.newestLineStart()) {
-      return newest - distance;
+  int resolve(int node, int distance, int rank) {
+    boolean isNewest = node == size() - 1 && node >= graph.covered;
+    if (rank == 0 && distance <= (isNewest ? node - graph.newestLineStart() : 0)) {
+      return node - distance;
     }
-    if (distance > 0 && distance <= newestDepth) {
-      IntList level = levels.at(newestDepth - distance);
-      if (heads.size() == 1 && rank < level.size()) {
+    int depth = graph.depth(node);
+    if (distance > 0 && distance <= depth) {
+      IntList level = levels.at(depth - distance);
+      if (isNewest && heads.size() == 1 && rank < level.size()) {
         return level.get(rank);
       }
       for (int i = 0, seen = 0; i < level.size(); i++) {
-        if (newestSaw(level.get(i)) && seen++ == rank) {
+        if (saw(node, level.get(i)) && seen++ == rank) {
           return level.get(i);
         }
       }

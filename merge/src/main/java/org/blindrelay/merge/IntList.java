@@ -52,6 +52,11 @@ final class IntList {
     System.arraycopy(values, from, target, at, length);
   }
 
+  /** Some of the values, as the code points of a string. */
+  String codePoints(int from, int length) {
+    return new String(values, from, length);
+  }
+
   /** In a strictly ascending list, the index of the last value at most {@code value}, or -1. */
   int floor(int value) {
     int found = Arrays.binarySearch(values, 0, size, value);

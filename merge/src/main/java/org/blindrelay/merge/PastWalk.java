@@ -3,8 +3,8 @@ package org.blindrelay.merge;
 import java.util.Arrays;
 
 /**
- * The past of the newest line, found by walking the graph. Its memory is linear in the graph
- * whatever the shape, but it costs a walk over all of it whenever changes switch to another branch.
+ * The past of one line, found by walking the graph. Its memory is linear in the graph whatever the
+ * shape, but it costs a walk over all of it whenever changes switch to another branch.
  */
 final class PastWalk {
   /** By line: its nodes below this are in the past. Zero if none is. */
@@ -20,9 +20,9 @@ final class PastWalk {
     firstEdges.add(0);
   }
 
-  boolean newestFollows(Lines lines, int node) {
-    if (walkedLine != lines.count() - 1) {
-      walk(lines, lines.count() - 1);
+  boolean follows(Lines lines, int later, int node) {
+    if (walkedLine != lines.lineOf(later)) {
+      walk(lines, lines.lineOf(later));
     }
     int line = lines.lineOf(node);
     return line == walkedLine || node < bounds[line];

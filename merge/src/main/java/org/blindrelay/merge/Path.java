@@ -1,5 +1,6 @@
 package org.blindrelay.merge;
 
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** An immutable route from a document's root: map keys, and list items named by id. */
@@ -51,6 +52,20 @@ final class Path {
       }
     }
     return shared;
+  }
+
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return other instanceof Path path
+        && item == path.item
+        && Objects.equals(key, path.key)
+        && Objects.equals(parent, path.parent);
+  }
+
+  @Override
+  public int hashCode() {
+    return 31 * Objects.hashCode(parent)
+        + (key == null ? Long.hashCode(item * 0x9e3779b97f4a7c15L) : key.hashCode());
   }
 
   /** As a JSON Pointer, with a star for each list item. */

@@ -12,6 +12,16 @@ import org.jspecify.annotations.Nullable;
  * hidden but never removed, since an edit from any time in the past may yet name one.
  */
 final class Sequence {
+  /** Is given the ids from one up to, but without, another. */
+  interface IdRange {
+    void accept(long from, long to);
+  }
+
+  /** Is given visible elements that are about to be hidden, and where their content starts. */
+  interface Hiding {
+    void accept(long id, int length, int content);
+  }
+
   /** The hidden element {@link Ids#START}. */
   final Span start;
 
@@ -62,7 +72,11 @@ final class Sequence {
 
   /** Where to insert for the new element to get this index. This choice prevents interleaving. */
   Place placeAt(int index) {
-    long left = index == 0 ? Ids.START : idAt(index - 1);
+    return placeAfter(index == 0 ? Ids.START : idAt(index - 1));
+  }
+
+  /** Where to insert for the new element to come right after one that exists. */
+  Place placeAfter(long left) {
     Span span = requireNonNull(find(left));
     if (left < span.lastId()) {
       return new Place(left + 1, true);
@@ -122,20 +136,38 @@ final class Sequence {
    * Hides what the change saw between two elements that exist, both included. A seed may appear
    * between them at any time, so a range covers either its first element's seed, or no seed.
    */
-  void erase(long first, long last, Context context) {
+  void erase(long first, long last, Hiding hiding, Context context) {
     Span firstSpan = startingAt(first);
     Span lastSpan = endingAt(last);
     int from = tree.indexOf(firstSpan);
     int to = tree.indexOf(lastSpan) + lastSpan.visibleLength();
-    hideSeen(from, to, Ids.seedNode(first), context);
+    hideSeen(from, to, Ids.seedNode(first), hiding, context);
+  }
+
+  /** Visits the hidden elements between two that exist, both included. */
+  void forEachHidden(long first, long last, IdRange action) {
+    Span firstSpan = requireNonNull(find(first));
+    Span lastSpan = requireNonNull(find(last));
+    Span span = firstSpan;
+    for (int left = tree.ordinal(lastSpan) - tree.ordinal(firstSpan);
+        left >= 0 && span != null;
+        left--) {
+      long from = span.holds(first) ? first : span.id;
+      long to = span.holds(last) ? last + 1 : span.id + span.length;
+      if (!span.visible && from < to) {
+        action.accept(from, to);
+      }
+      span = span.next;
+    }
   }
 
   /** Hides everything that the change saw. */
   void clear(Context context) {
-    hideSeen(0, visibleLength(), null, context);
+    hideSeen(0, visibleLength(), null, (id, length, content) -> {}, context);
   }
 
-  private void hideSeen(int from, int to, @Nullable Integer onlySeed, Context context) {
+  private void hideSeen(
+      int from, int to, @Nullable Integer onlySeed, Hiding hiding, Context context) {
     int index = from;
     for (int left = to - from; left > 0; ) {
       Span span = tree.at(index);
@@ -143,6 +175,7 @@ final class Sequence {
       int seen = onlySeed == null || onlySeed == Ids.seedNode(span.id) ? seen(span, context) : 0;
       if (seen > 0) {
         recent = span;
+        hiding.accept(span.id, seen, span.start);
         setVisible(span.id, seen, false, context);
       }
       index += length - seen;

@@ -11,14 +11,16 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntConsumer;
+import java.util.function.ObjIntConsumer;
 import org.blindrelay.format.Decoder;
 import org.blindrelay.merge.Operation.Kind;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A slot's list. An item keeps its id and its slot for life; a move only gives it a new position in
  * the {@link Sequence}, and the latest move wins. A removed item is forgotten, so its removal wins
- * over concurrent edits and moves. A position is visible exactly while an item with a visible slot
- * stands there.
+ * over concurrent edits and moves; only who made those edits is kept, for the conflict. A position
+ * is visible exactly while an item with a visible slot stands there.
  */
 final class SharedList implements Container {
   /** One entry of the list. */
@@ -27,6 +29,7 @@ final class SharedList implements Container {
     final Slot slot;
     final long position;
     private boolean shown;
+    private Editors editors = Editors.NONE;
 
     private Item(long id, long position, Slot slot, boolean shown) {
       this.id = id;
@@ -60,6 +63,12 @@ final class SharedList implements Container {
   /** What the other slots take meanwhile. */
   private long hiddenBytes;
 
+  /** By the id of a removed item, the edits inside it that none of its removals saw. */
+  private Map<Long, Editors> lostEdits = Map.of();
+
+  /** The ids by the changes that made or edited them, once many have outlived an overwrite. */
+  private @Nullable Chains<Long> survivors;
+
   static SharedList read(StateReader in, int depth) {
     SharedList list = new SharedList();
     List<Slot> hidden = new ArrayList<>();
@@ -68,6 +77,10 @@ final class SharedList implements Container {
       (slot.isVisible() ? list.loaded : hidden).add(slot);
     }
     hidden.forEach(slot -> list.hiddenBytes += Footprint.ITEM + slot.footprint());
+    for (int i = in.root.count(); i > 0; i--) {
+      in.count(Footprint.ITEM);
+      list.putLostEdits(in.id(in.root), Editors.read(in.root, in));
+    }
     list.body = in.detail(detail -> list.readBody(detail, in, hidden));
     return list;
   }
@@ -77,10 +90,13 @@ final class SharedList implements Container {
     for (int i = 0; i < loaded.size(); i++) {
       long position = parts.sequence().idAt(i);
       long id = detail.varint(1) == 0 ? position : in.id(detail);
-      parts.add(new Item(id, position, loaded.get(i), true));
+      Item item = new Item(id, position, loaded.get(i), true);
+      item.editors = Editors.read(detail, in);
+      parts.add(item);
     }
     for (Slot slot : hidden) {
       Item item = new Item(in.id(detail), in.id(detail), slot, false);
+      item.editors = Editors.read(detail, in);
       check(parts.sequence().contains(item.position), "a list item has no position");
       parts.add(item);
     }
@@ -91,7 +107,7 @@ final class SharedList implements Container {
   }
 
   @Override
-  public void write(StateWriter out) {
+  public void write(StateWriter out, List<Slot.Write> writes) {
     List<Item> items = shownItems();
     body.get().byId().values().stream()
         .filter(item -> !item.shown)
@@ -99,6 +115,14 @@ final class SharedList implements Container {
         .forEachOrdered(items::add);
     out.root.varint(items.size());
     items.forEach(item -> item.slot.write(out));
+    out.root.varint(lostEdits.size());
+    lostEdits.entrySet().stream()
+        .sorted(Comparator.comparingLong(lost -> out.renumber(lost.getKey())))
+        .forEachOrdered(
+            lost -> {
+              out.id(out.root, lost.getKey());
+              lost.getValue().write(out.root, out.numbering);
+            });
     out.detail(
         detail -> {
           SequenceCodec.write(sequence(), detail, out.numbering);
@@ -111,6 +135,7 @@ final class SharedList implements Container {
             } else {
               detail.varint(0);
             }
+            item.editors.write(detail, out.numbering);
           }
         });
   }
@@ -155,36 +180,120 @@ final class SharedList implements Container {
         slot.set(operation.value(), context);
       }
       add(new Item(position, position, slot, false), context);
+      noteForOverwrites(position, context);
       return;
     }
     Item item = body.get().byId().get(operation.subject());
     if (item != null && !context.held && context.isAfter(Ids.node(item.position))) {
       remove(item, context);
-      add(new Item(item.id, position, item.slot, false), context);
+      Item moved = new Item(item.id, position, item.slot, false);
+      moved.editors = item.editors;
+      add(moved, context);
     }
   }
 
   /** Applies an operation whose path leads through one of these items at step {@code steps}. */
   void descend(long id, Operation operation, int steps, Context context) {
-    Item item = body.get().byId().get(id);
-    if (item == null) {
+    if (operation.kind() == Kind.REMOVE && steps == operation.path().length) {
+      if (!context.held) {
+        forget(id, context);
+      }
       return;
     }
-    if (operation.kind() != Kind.REMOVE || steps < operation.path().length) {
+    Item item = body.get().byId().get(id);
+    if (item != null) {
       item.slot.apply(operation, steps, context);
       show(item, item.slot.isVisible(), context);
-    } else if (!context.held) {
-      remove(item, context);
     }
+    if (context.held || context.node == Ids.node(id)) {
+      return;
+    }
+    if (item != null) {
+      Editors old = item.editors;
+      item.editors = old.with(context);
+      context.onUndo(() -> item.editors = old);
+    } else if (sequence().contains(id) && id != Ids.START) {
+      setLostEdits(id, lostEdits.getOrDefault(id, Editors.NONE).with(context), context);
+    }
+    noteForOverwrites(id, context);
   }
 
   @Override
   public void clear(Context context) {
-    for (Item item : new ArrayList<>(body.get().byId().values())) {
-      if (context.saw(Ids.node(item.id))) {
-        remove(item, context);
+    for (long id : survivors == null || context.isTrial() ? ids() : survivors.removeSeen(context)) {
+      if (context.saw(Ids.node(id))) {
+        forget(id, context);
       }
     }
+    int left = body.get().byId().size() + lostEdits.size();
+    if (survivors == null && left > Chains.WORTHWHILE && !context.isTrial()) {
+      survivors = new Chains<>(context.history, this::forEachIdAndNode);
+    }
+  }
+
+  /**
+   * Removes an item, or removes it again, and keeps the edits to it that this change did not see.
+   */
+  private void forget(long id, Context context) {
+    setLostEdits(id, editorsOf(id).unseenBy(context), context);
+    Item item = body.get().byId().get(id);
+    if (item != null) {
+      remove(item, context);
+    }
+  }
+
+  /** Those of the items, and of the removed ones with lost edits. */
+  private List<Long> ids() {
+    List<Long> ids = new ArrayList<>(body.get().byId().keySet());
+    ids.addAll(lostEdits.keySet());
+    return ids;
+  }
+
+  private Editors editorsOf(long id) {
+    Item item = body.get().byId().get(id);
+    return item != null ? item.editors : lostEdits.getOrDefault(id, Editors.NONE);
+  }
+
+  private void forEachIdAndNode(ObjIntConsumer<Long> action) {
+    for (Long id : ids()) {
+      action.accept(id, Ids.node(id));
+      editorsOf(id).forEach(node -> action.accept(id, node));
+    }
+  }
+
+  private void noteForOverwrites(long id, Context context) {
+    if (survivors != null && !context.isTrial()) {
+      survivors.add(id, context.node);
+      survivors = survivors.hasDoubled() ? null : survivors;
+    }
+  }
+
+  private void setLostEdits(long id, Editors editors, Context context) {
+    Editors old = lostEdits.getOrDefault(id, Editors.NONE);
+    if (!old.isEmpty() || !editors.isEmpty()) {
+      putLostEdits(id, editors);
+      context.onUndo(() -> putLostEdits(id, old));
+    }
+  }
+
+  private void putLostEdits(long id, Editors editors) {
+    lostEdits = lostEdits.isEmpty() ? new HashMap<>() : lostEdits;
+    lostEdits.compute(id, (key, old) -> editors.isEmpty() ? null : editors);
+  }
+
+  Map<Long, Editors> lostEdits() {
+    return lostEdits;
+  }
+
+  @Override
+  public void forEachLostEdit(IntConsumer action) {
+    lostEdits.values().forEach(editors -> editors.forEach(action));
+    slots().forEach(slot -> slot.forEachLostEdit(null, action));
+  }
+
+  @Override
+  public void forEachNode(IntConsumer action) {
+    forEachIdAndNode((id, node) -> action.accept(node));
   }
 
   @Override
@@ -217,10 +326,13 @@ final class SharedList implements Container {
     }
     if (body.isRead()) {
       for (Item item : body.get().byId().values()) {
-        bytes += Footprint.ITEM + item.slot.footprint();
+        bytes += Footprint.ITEM + item.slot.footprint() + item.editors.footprint();
       }
     }
-    return Footprint.SEQUENCE + bytes;
+    for (Editors editors : lostEdits.values()) {
+      bytes += Footprint.ITEM + editors.footprint();
+    }
+    return Footprint.SEQUENCE + bytes + (survivors == null ? 0 : survivors.footprint());
   }
 
   List<Item> shownItems() {

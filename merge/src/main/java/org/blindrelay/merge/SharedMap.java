@@ -7,12 +7,16 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiConsumer;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Slots by key. A slot that holds nothing is dropped at once, so removed keys cost nothing. */
 final class SharedMap implements Container {
   private final Map<String, Slot> slots = new HashMap<>();
+
+  /** The keys by the changes that wrote in them, once many have outlived an overwrite. */
+  private @Nullable Chains<String> survivors;
 
   static SharedMap read(StateReader in, int depth) {
     in.count(Footprint.MAP);
@@ -24,7 +28,7 @@ final class SharedMap implements Container {
   }
 
   @Override
-  public void write(StateWriter out) {
+  public void write(StateWriter out, List<Slot.Write> writes) {
     out.root.varint(slots.size());
     for (Map.Entry<String, Slot> entry : sortedEntries()) {
       out.root.string(entry.getKey());
@@ -55,16 +59,30 @@ final class SharedMap implements Container {
     }
     slot.apply(operation, steps, context);
     dropIfEmpty(key, slot, context);
+    if (survivors != null && !context.isTrial()) {
+      survivors.add(key, context.node);
+      survivors = survivors.hasDoubled() ? null : survivors;
+    }
   }
 
   @Override
   public void clear(Context context) {
-    new HashMap<>(slots)
-        .forEach(
-            (key, slot) -> {
-              slot.clear(context);
-              dropIfEmpty(key, slot, context);
-            });
+    for (String key :
+        survivors == null || context.isTrial()
+            ? new ArrayList<>(slots.keySet())
+            : survivors.removeSeen(context)) {
+      Slot slot = slots.get(key);
+      if (slot != null) {
+        slot.clear(context);
+        dropIfEmpty(key, slot, context);
+      }
+    }
+    if (survivors == null && slots.size() > Chains.WORTHWHILE && !context.isTrial()) {
+      survivors =
+          new Chains<>(
+              context.history,
+              add -> slots.forEach((key, slot) -> slot.forEachNode(node -> add.accept(key, node))));
+    }
   }
 
   @Override
@@ -91,11 +109,26 @@ final class SharedMap implements Container {
 
   @Override
   public long footprint() {
-    long bytes = Footprint.MAP;
+    long bytes = Footprint.MAP + (survivors == null ? 0 : survivors.footprint());
     for (Map.Entry<String, Slot> entry : slots.entrySet()) {
       bytes += Footprint.ENTRY + Footprint.of(entry.getKey()) + entry.getValue().footprint();
     }
     return bytes;
+  }
+
+  @Override
+  public void forEachNode(IntConsumer action) {
+    slots.values().forEach(slot -> slot.forEachNode(action));
+  }
+
+  @Override
+  public void forEachLostEdit(IntConsumer action) {
+    slots.values().forEach(slot -> slot.forEachLostEdit(null, action));
+  }
+
+  /** Visits the slots by key, with those that show nothing. */
+  void forEachSlot(BiConsumer<String, Slot> action) {
+    sortedEntries().forEach(entry -> action.accept(entry.getKey(), entry.getValue()));
   }
 
   private List<Map.Entry<String, Slot>> sortedEntries() {

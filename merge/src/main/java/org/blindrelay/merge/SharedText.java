@@ -5,7 +5,9 @@ import com.google.gson.JsonPrimitive;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.NavigableMap;
 import java.util.function.IntConsumer;
+import java.util.function.Supplier;
 import org.blindrelay.format.Decoder;
 import org.blindrelay.merge.Operation.Kind;
 import org.jspecify.annotations.Nullable;
@@ -29,11 +31,18 @@ final class SharedText implements Container {
   /** The visible text, if known. Always known while the body is unread. */
   private @Nullable String content;
 
+  private Erasures erasures = new Erasures();
+
+  /** Whether it is known to have no conflict. */
+  private boolean quiet;
+
   static SharedText read(StateReader in) {
     SharedText text = new SharedText();
     String content = in.root.string();
     text.content = content;
     text.body = in.detail(detail -> readBody(detail, in, content));
+    text.erasures = Erasures.read(in);
+    text.quiet = in.root.varint(1) == 1;
     return text;
   }
 
@@ -49,7 +58,7 @@ final class SharedText implements Container {
   }
 
   @Override
-  public void write(StateWriter out) {
+  public void write(StateWriter out, List<Slot.Write> writes) {
     List<HeldSeed> heldSeeds = new ArrayList<>();
     for (HeldSeed held : body.get().heldSeeds()) {
       heldSeeds.add(new HeldSeed(out.numbering.of(held.seed()), out.numbering.of(held.namedBy())));
@@ -61,6 +70,36 @@ final class SharedText implements Container {
           SequenceCodec.write(sequence(), detail, out.numbering);
           heldSeeds.forEach(held -> detail.varint(held.seed()).varint(held.namedBy()));
         });
+    NavigableMap<Long, Erasures.Piece> erased = erasures.pieces(sequence(), out.history);
+    Erasures.write(erased, out);
+    out.root.varint(review(writes, out.history, () -> erased) == null ? 1 : 0);
+  }
+
+  /** What is in conflict, given the writes of its slot, or null if nothing is. */
+  @Nullable TextReview review(List<Slot.Write> writes, History history) {
+    return review(writes, history, () -> erasures.pieces(sequence(), history));
+  }
+
+  private @Nullable TextReview review(
+      List<Slot.Write> writes,
+      History history,
+      Supplier<NavigableMap<Long, Erasures.Piece>> erased) {
+    if (quiet || isEmpty() || history.isLinear()) {
+      return null;
+    }
+    TextReview review =
+        new TextReview(sequence(), body.get().codePoints(), erased.get(), writes, history);
+    quiet = review.isQuiet();
+    return quiet ? null : review;
+  }
+
+  /** Call when anything changes that a review depends on. */
+  void reviewAgain(Context context) {
+    boolean old = quiet;
+    quiet = false;
+    if (context.isTrial()) {
+      context.onUndo(() -> quiet = old);
+    }
   }
 
   Sequence sequence() {
@@ -87,7 +126,11 @@ final class SharedText implements Container {
     } else if (operation.kind() != Kind.ADOPT
         && prepare(operation.subject(), slot, context)
         && !context.held) {
-      parts.sequence().erase(operation.place().element(), operation.subject(), context);
+      long first = operation.place().element();
+      Sequence.Hiding record =
+          (id, length, start) -> erasures.hid(id, length, parts.codePoints(), start, context);
+      parts.sequence().erase(first, operation.subject(), record, context);
+      erasures.erased(first, operation.subject(), context);
     }
   }
 
@@ -95,6 +138,10 @@ final class SharedText implements Container {
   public void clear(Context context) {
     if (isVisible()) {
       changing(context).sequence().clear(context);
+    }
+    if (!erasures.isEmpty()) {
+      erasures.clear(context);
+      reviewAgain(context);
     }
   }
 
@@ -138,8 +185,9 @@ final class SharedText implements Container {
   @Override
   public void forEachWriter(IntConsumer action) {
     for (Span span = sequence().start; span != null; span = span.next) {
-      if (span.visible) {
-        action.accept(Ids.node(span.lastId()));
+      int nodes = Ids.isKeystroke(span.id) ? span.visibleLength() : span.visible ? 1 : 0;
+      for (int i = 0; i < nodes; i++) {
+        action.accept(Ids.node(span.id + i));
       }
     }
   }
@@ -147,16 +195,29 @@ final class SharedText implements Container {
   @Override
   public long footprint() {
     if (!body.isRead()) {
-      return Footprint.SEQUENCE + body.unreadFootprint() + Footprint.of(content());
+      return Footprint.SEQUENCE
+          + erasures.footprint()
+          + body.unreadFootprint()
+          + Footprint.of(content());
     }
     long erased = (long) body.get().codePoints().size() - length();
-    long metadata = sequence().footprint() + Footprint.ENTRY * (long) body.get().heldSeeds().size();
+    long metadata =
+        erasures.footprint()
+            + sequence().footprint()
+            + Footprint.ENTRY * (long) body.get().heldSeeds().size();
     return Footprint.SEQUENCE + metadata + Footprint.CHARACTER * erased + Footprint.of(content());
+  }
+
+  @Override
+  public void forEachNode(IntConsumer action) {
+    forEachWriter(action);
+    erasures.forEachInserter(action);
   }
 
   private Body changing(Context context) {
     Body parts = body.get();
     content = null;
+    reviewAgain(context);
     if (context.isTrial()) {
       context.onUndo(() -> content = null);
     }

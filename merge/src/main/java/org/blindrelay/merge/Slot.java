@@ -79,7 +79,7 @@ final class Slot {
     }
     for (Container container : containers) {
       if (container != null && !container.isEmpty()) {
-        container.write(out);
+        container.write(out, writes);
       }
     }
   }
@@ -226,6 +226,40 @@ final class Slot {
     return bytes;
   }
 
+  void forEachNode(IntConsumer action) {
+    writes.forEach(write -> action.accept(write.node()));
+    for (Container container : containers) {
+      if (container != null) {
+        container.forEachNode(action);
+      }
+    }
+  }
+
+  /** As {@link Container#forEachLostEdit}, for every container but that of one type. */
+  void forEachLostEdit(@Nullable ValueType except, IntConsumer action) {
+    for (int index = 0; index < containers.length; index++) {
+      Container container = containers[index];
+      if (container != null && CONTAINERS.get(index) != except) {
+        container.forEachLostEdit(action);
+      }
+    }
+  }
+
+  /** The containers that have content although no write of their type is left. */
+  List<Container> survivors() {
+    List<Container> survivors = new ArrayList<>(0);
+    for (int index = 0; index < containers.length; index++) {
+      ValueType type = CONTAINERS.get(index);
+      Container container = containers[index];
+      if (container != null
+          && writes.stream().noneMatch(write -> write.value().type() == type)
+          && container.isVisible()) {
+        survivors.add(container);
+      }
+    }
+    return survivors;
+  }
+
   SharedMap map() {
     return at(MAP) instanceof SharedMap map ? map : put(MAP, new SharedMap());
   }
@@ -271,6 +305,9 @@ final class Slot {
   private void replace(List<Write> changed, Context context) {
     List<Write> old = writes;
     writes = changed;
+    if (at(TEXT) instanceof SharedText text) {
+      text.reviewAgain(context);
+    }
     if (context.isTrial()) {
       context.onUndo(() -> writes = old);
     }

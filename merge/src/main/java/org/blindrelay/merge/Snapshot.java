@@ -13,6 +13,9 @@ import org.blindrelay.format.Hash;
  * one snapshot to the next, so store only the ones that you lack.
  */
 public final class Snapshot {
+  /** The first byte of a root. A snapshot of another version is of no use, and is made again. */
+  public static final int VERSION = 2;
+
   /** Supplies sections by digest, at any time in the life of the loaded document. */
   @FunctionalInterface
   public interface Source {

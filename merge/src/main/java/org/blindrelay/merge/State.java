@@ -2,6 +2,7 @@ package org.blindrelay.merge;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.List;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -15,6 +16,7 @@ final class State {
   private final Predicate<String> isName;
   private @Nullable String name;
   private boolean exists;
+  private @Nullable Recall recall;
 
   /** Whether operations on the value are passed over. */
   boolean isOutline;
@@ -39,8 +41,8 @@ final class State {
   void write(StateWriter out) {
     out.root.varint(exists ? 1 : 0).string(name == null ? "" : name);
     deletions.write(out);
-    attachments.write(out);
-    value.write(out);
+    attachments.write(out, List.of());
+    value.write(out, List.of());
   }
 
   void apply(Operation operation, Context context) {
@@ -53,8 +55,25 @@ final class State {
         if (!isOutline) {
           descend(value, operation, context);
         }
+        if (recall != null && !context.isTrial()) {
+          recall.follow(operation, context);
+        }
       }
     }
+  }
+
+  /** The operations at these places, or null if there are no places. It is kept for next time. */
+  @Nullable Recall recall(List<Path> places, History history, Past past) {
+    if (places.isEmpty()) {
+      recall = null;
+    } else if (recall == null || !recall.covers(places)) {
+      recall = new Recall(history, places, past);
+    }
+    return recall;
+  }
+
+  long recallFootprint() {
+    return recall == null ? 0 : recall.footprint();
   }
 
   /** The value, unless this is an outline. */

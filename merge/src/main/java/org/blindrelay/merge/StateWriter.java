@@ -8,8 +8,10 @@ final class StateWriter {
   final Encoder root = new Encoder();
   final Encoder details = new Encoder();
   final Numbering numbering;
+  final History history;
 
-  StateWriter(Numbering numbering) {
+  StateWriter(History history, Numbering numbering) {
+    this.history = history;
     this.numbering = numbering;
   }
 

@@ -35,11 +35,13 @@ class AncestryTest {
       pasts.add(past);
       graph.add(parents, depth);
       if (random.nextBoolean()) {
-        BitSet answers = new BitSet();
-        for (int older = 0; older < node; older++) {
-          answers.set(older, ancestry.newestFollows(older));
+        for (int later : new int[] {node, random.nextInt(node + 1)}) {
+          BitSet answers = new BitSet();
+          for (int older = 0; older < later; older++) {
+            answers.set(older, ancestry.follows(later, older));
+          }
+          assertThat(answers).isEqualTo(pasts.get(later));
         }
-        assertThat(answers).isEqualTo(past);
       }
     }
   }

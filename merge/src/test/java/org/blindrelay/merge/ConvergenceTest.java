@@ -71,6 +71,30 @@ class ConvergenceTest {
         });
   }
 
+  @Test
+  void anyChoiceSettlesItsConflictAndGivesTheChosenValue() {
+    Seeds.forEach(
+        150,
+        random -> {
+          Device device = new Device("settler");
+          (random.nextBoolean() ? RandomHistory.honest(random) : RandomHistory.hostile(random))
+              .forEach(device::receive);
+          for (int round = 0; round < 50 && !device.conflicts().isEmpty(); round++) {
+            Conflict conflict = device.conflicts().get(random.nextInt(device.conflicts().size()));
+            int choice = random.nextInt(conflict.values().size());
+            Conflict.Value chosen = conflict.values().get(choice);
+            device.resolve(conflict, choice);
+            assertThat(device.conflicts()).extracting(Conflict::id).doesNotContain(conflict.id());
+            if (!chosen.removed()) {
+              String pointer = conflict.pointer().replaceAll("-$", "" + conflict.index());
+              assertThat(device.document.get(pointer).map(Json::print))
+                  .contains(Json.print(chosen.value()));
+            }
+          }
+          assertThat(device.conflicts()).isEmpty();
+        });
+  }
+
   private static void checkOrders(List<Change> changes, Random random, boolean reload) {
     Document expected = Device.replay(changes);
     for (int order = 0; order < 3; order++) {
@@ -80,6 +104,9 @@ class ConvergenceTest {
       Document document = new Document();
       for (Change change : delivery) {
         document.apply(change);
+        if (random.nextInt(20) == 0) {
+          document.conflicts(delivery::forEach);
+        }
         if (reload && random.nextInt(10) == 0) {
           List<Change> waiting = document.waiting();
           document = Device.reload(document);
@@ -88,7 +115,8 @@ class ConvergenceTest {
       }
       assertThat(document.hasWaiting()).isFalse();
       assertThat(Device.json(document)).isEqualTo(Device.json(expected));
-      assertThat(document.conflicts()).isEqualTo(expected.conflicts());
+      assertThat(document.conflicts(delivery::forEach))
+          .isEqualTo(expected.conflicts(changes::forEach));
       assertThat(document.snapshot().root()).isEqualTo(expected.snapshot().root());
     }
   }

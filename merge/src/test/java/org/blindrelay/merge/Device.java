@@ -92,6 +92,14 @@ final class Device {
     }
   }
 
+  List<Conflict> conflicts() {
+    return document.conflicts(log.values()::forEach);
+  }
+
+  Change resolve(Conflict conflict, int choice) {
+    return edit(new Resolution(conflict.id(), choice, log.values()::forEach));
+  }
+
   String string(String pointer) {
     return document.get(pointer).orElseThrow().getAsString();
   }

@@ -16,8 +16,8 @@ class MapRulesTest extends TwoDevices {
     assertThat(conflict.pointer()).isEqualTo("/hull");
     assertThat(conflict.values())
         .containsExactlyInAnyOrder(
-            new Conflict.Value(Json.parse("\"pitted\""), a.key, first.id()),
-            new Conflict.Value(Json.parse("\"sound\""), b.key, second.id()));
+            new Conflict.Value(Json.parse("\"pitted\""), false, a.key, first.id()),
+            new Conflict.Value(Json.parse("\"sound\""), false, b.key, second.id()));
     assertThat(a.document.get("/hull")).contains(conflict.values().get(0).value());
     assertThat(Device.reload(a.document).conflicts()).containsExactly(conflict);
   }

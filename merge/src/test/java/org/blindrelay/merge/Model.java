@@ -134,14 +134,13 @@ final class Model {
       characters(path).forEach(character -> add(Kind.ERASE, path, null).subject = character);
       add(Kind.ADOPT, path, null).subject = plain.get();
     }
-    for (Fact character : characters(path).subList(splice.at(), splice.at() + splice.delete())) {
-      add(Kind.ERASE, path, null).subject = character;
-    }
-    int index = splice.at();
+    List<Fact> erased = characters(path).subList(splice.at(), splice.at() + splice.delete());
+    int index = splice.at() + (splice.delete() > 1 ? 1 : 0);
     for (int codePoint : splice.insert().codePoints().toArray()) {
       place(Kind.CHARACTER, path, characters(path), index++).value =
           new JsonPrimitive(Character.toString(codePoint));
     }
+    erased.forEach(character -> add(Kind.ERASE, path, null).subject = character);
   }
 
   /** Fugue: a right child of the left neighbour if it has none, else a left child of the next. */

@@ -20,6 +20,8 @@ abstract class TwoDevices {
     Device.syncAll(List.of(a, b));
     assertThat(b.document.snapshot().root()).isEqualTo(a.document.snapshot().root());
     assertThat(Device.json(Device.reload(b.document))).isEqualTo(a.json());
+    assertThat(Device.reload(b.document).conflicts(b.log.values()::forEach))
+        .isEqualTo(a.conflicts());
     return a.json();
   }
 }

@@ -47,6 +47,7 @@ final class DocumentRoutes {
     routes.add("POST", DOCUMENT + "/edits", this::edit);
     routes.add(
         "POST", DOCUMENT + "/restore", call -> new Written(targets.document(call).restore()));
+    routes.add("POST", DOCUMENT + "/resolve", this::resolve);
     routes.add("POST", DOCUMENT + "/undo", this::undo);
     routes.add("POST", DOCUMENT + "/redo", call -> new Written(targets.document(call).redo()));
   }
@@ -103,6 +104,14 @@ final class DocumentRoutes {
       throw HttpError.badRequest("an edit is a \"patch\" or goes \"back_to\"; leave one out");
     }
     return document.backTo(version.get());
+  }
+
+  private Written resolve(Call call) throws IOException {
+    Document document = targets.existing(call);
+    Fields body = call.fields("conflict", "choice");
+    body.required("choice");
+    int choice = body.number("choice", 0, 999_999_999, 0);
+    return new Written(document.resolve(body.requiredText("conflict"), choice));
   }
 
   private Written undo(Call call) throws IOException {

@@ -108,7 +108,9 @@ final class PublishedSnapshots {
     if (changeCount < MIN_CHANGES) {
       return false;
     }
-    List<Statement> newest = newest();
+    // Otherwise devices of two versions would replace each other's snapshots without end.
+    List<Statement> newest = new ArrayList<>(newest());
+    newest.removeIf(statement -> !SnapshotHeader.isOfThisVersion(statement));
     if (newest.isEmpty() || verdict(newest.get(0)) != Verdict.TRUE) {
       return true;
     }

@@ -5,12 +5,14 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import org.blindrelay.format.Change;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.Topic;
 import org.blindrelay.merge.Document;
 import org.blindrelay.merge.Footprint;
+import org.blindrelay.merge.Past;
 import org.blindrelay.secrets.ChangeCipher;
 import org.blindrelay.secrets.ContentKey;
 import org.blindrelay.secrets.DocumentKey;
@@ -73,15 +75,18 @@ final class ShortDocument {
     return changes.stream().mapToInt(change -> change.ciphertext().length).sum();
   }
 
-  Document merge() {
+  /** Merges it, and hands the result and its history to the reader. */
+  <T> T merge(BiFunction<Document, Past, T> reader) {
     Map<Hash, DocumentKey> own = new HashMap<>();
     epochKeys.forEach((epoch, key) -> own.put(epoch, DocumentKey.of(key, topic)));
     DocumentKeys keys = new DocumentKeys(cipher.fork(), own::get);
     Document merged = new Document(name -> DocumentNames.isOf(topic, name, topics));
+    List<org.blindrelay.merge.Change> opened = new ArrayList<>();
     for (Change change : changes) {
       DocumentKey key = Objects.requireNonNull(own.get(change.context().epoch()));
-      merged.apply(keys.decrypt(key, change, false));
+      opened.add(keys.decrypt(key, change, false));
     }
-    return merged;
+    opened.forEach(merged::apply);
+    return reader.apply(merged, opened::forEach);
   }
 }

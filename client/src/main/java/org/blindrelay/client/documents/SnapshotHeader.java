@@ -11,6 +11,7 @@ import org.blindrelay.format.FormatException;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.Statement;
 import org.blindrelay.format.Topic;
+import org.blindrelay.merge.Snapshot;
 import org.blindrelay.reconcile.SnapshotIndex;
 import org.jspecify.annotations.Nullable;
 
@@ -34,7 +35,7 @@ public record SnapshotHeader(
     Blob manifest) {
 
   /** Covers the merge's snapshot encoding too. Other versions are ignored, never called false. */
-  private static final int VERSION = 1;
+  private static final int VERSION = Snapshot.VERSION;
 
   static Hash accessOf(byte[] accessVersion) {
     return Domain.SNAPSHOT.begin().raw(accessVersion).hash();

@@ -58,7 +58,10 @@ final class SnapshotShelf {
     return engine.getUnlessDamaged(PRIVATE, rootKey(document, Use.LOADING)) != null;
   }
 
-  /** Returns null if there is none, or if other bundles may be held now than were then. */
+  /**
+   * Returns null if there is none of this version, or if other bundles may be held now than were
+   * then.
+   */
   @Nullable Saved load() {
     byte[] row = engine.getUnlessDamaged(PRIVATE, rootKey());
     if (row == null) {
@@ -69,7 +72,11 @@ final class SnapshotShelf {
     if (!Arrays.equals(in.bytes(), source.accessVersion())) {
       return null;
     }
-    Document merged = Document.load(in.bytes(), this::section, source::isName);
+    byte[] root = in.bytes();
+    if (root.length == 0 || root[0] != Snapshot.VERSION) {
+      return null;
+    }
+    Document merged = Document.load(root, this::section, source::isName);
     Replay replay = Replay.decode(in, use == Use.OUTLINE ? merged.outline() : merged, source.keys);
     for (Hash bundle : new TreeSet<>(in.hashes())) {
       Slice slice = source.slice(bundle);

@@ -19,6 +19,7 @@ import org.blindrelay.format.Topic;
 import org.blindrelay.merge.Conflict;
 import org.blindrelay.merge.Document;
 import org.blindrelay.merge.Json;
+import org.blindrelay.merge.Past;
 import org.blindrelay.merge.SnapshotException;
 import org.blindrelay.merge.TooLargeException;
 import org.blindrelay.reconcile.SnapshotIndex;
@@ -182,7 +183,8 @@ public final class SpaceReader {
             ? null
             : ShortDocument.read(new DocumentSource(shared, address));
     if (brief != null) {
-      return new Reading(brief.bytes(), () -> show(brief.merge(), status, false));
+      return new Reading(
+          brief.bytes(), () -> brief.merge((merged, past) -> show(merged, past, status, false)));
     }
     Shown shown = show(address, status, isPreview, view);
     return new Reading(shown.json().length(), () -> shown);
@@ -190,7 +192,8 @@ public final class SpaceReader {
 
   private Shown show(Address address, DocumentStatus status, boolean isPreview, LogView view) {
     try {
-      return documents.show(address, false, merged -> show(merged, status, isPreview));
+      Past past = new StoredPast(new DocumentSource(shared, address), isPreview);
+      return documents.show(address, false, merged -> show(merged, past, status, isPreview));
     } catch (TooLargeException e) {
       String name = new DocumentSource(shared, address).firstName().orElse(null);
       return new Shown(
@@ -198,12 +201,12 @@ public final class SpaceReader {
     }
   }
 
-  private static Shown show(Document merged, DocumentStatus status, boolean isPreview) {
+  private static Shown show(Document merged, Past past, DocumentStatus status, boolean isPreview) {
     String name = merged.name().orElse(null);
     boolean exists = name != null && merged.exists() && !merged.isDeleted();
     JsonObject value = exists && !merged.isOutline() ? merged.value() : null;
     String json = value == null ? "" : Json.print(value);
-    List<Conflict> conflicts = value == null ? List.of() : conflicts(merged, isPreview);
+    List<Conflict> conflicts = value == null ? List.of() : conflicts(merged, past, isPreview);
     Encoder seen = new Encoder().string(json).u8(name == null ? 0 : 1).ids(merged.heads());
     seen.string(status.name()).string(conflicts.toString());
     merged.attachments().forEach((file, content) -> seen.string(file).bytes(content));
@@ -211,15 +214,15 @@ public final class SpaceReader {
     return new Shown(name, value, json, status, !conflicts.isEmpty(), isTooLarge, seen.hash());
   }
 
-  /** A preview that lacks the authors of a conflict has one, and shows it as an empty one. */
-  private static List<Conflict> conflicts(Document merged, boolean isPreview) {
+  /** A conflict that cannot be read just now still counts, as an empty one. */
+  private static List<Conflict> conflicts(Document merged, Past past, boolean isPreview) {
     try {
-      return merged.conflicts();
-    } catch (SnapshotException e) {
-      if (isPreview) {
-        return List.of(new Conflict("", List.of()));
+      return merged.conflicts(past);
+    } catch (SnapshotException | StoredPast.Unavailable | TooLargeException e) {
+      if (e instanceof SnapshotException && !isPreview) {
+        throw e;
       }
-      throw e;
+      return List.of(new Conflict("", Conflict.Kind.VALUE, "", -1, List.of()));
     }
   }
 

@@ -26,6 +26,7 @@ import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.FormatException;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.PublicKey;
+import org.blindrelay.merge.Resolution;
 import org.blindrelay.merge.Rollback;
 import org.blindrelay.merge.Transaction;
 import org.jspecify.annotations.Nullable;
@@ -204,16 +205,26 @@ final class StoredDocument implements Document {
     return viewExisting(
         merged -> {
           List<Conflict> conflicts = new ArrayList<>();
-          for (org.blindrelay.merge.Conflict conflict : merged.conflicts()) {
+          for (org.blindrelay.merge.Conflict found : merged.conflicts(past())) {
             List<Conflict.Value> values = new ArrayList<>();
-            conflict
-                .values()
-                .forEach(
-                    v -> values.add(new Conflict.Value(v.value(), nameOf(v.author()), v.change())));
-            conflicts.add(new Conflict(conflict.pointer(), values));
+            for (org.blindrelay.merge.Conflict.Value v : found.values()) {
+              values.add(
+                  new Conflict.Value(v.value(), v.removed(), nameOf(v.author()), v.change()));
+            }
+            Conflict.Kind kind = Conflict.Kind.valueOf(found.kind().name());
+            conflicts.add(new Conflict(found.id(), kind, found.pointer(), found.index(), values));
           }
           return conflicts;
         });
+  }
+
+  @Override
+  public Hash resolve(String conflict, int choice) {
+    return locked(() -> edit(new Resolution(conflict, choice, past())));
+  }
+
+  private StoredPast past() {
+    return new StoredPast(source(), documents.preview(address()) != null);
   }
 
   @Override

@@ -21,6 +21,7 @@ import org.blindrelay.format.Encoder;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.Topic;
 import org.blindrelay.merge.Footprint;
+import org.blindrelay.merge.Snapshot;
 import org.blindrelay.merge.TooLargeException;
 import org.blindrelay.store.Engine;
 import org.jspecify.annotations.Nullable;
@@ -164,6 +165,11 @@ final class Catalog {
     if (progress.passedLimit != 0 && progress.passedLimit < Footprint.LIMIT) {
       tooLarge().stream().forEach(document -> documents.add(entry(document).topic()));
       progress.passedLimit = 0;
+    }
+    if (progress.mergeVersion != Snapshot.VERSION) {
+      items.set(1, now.end() + 1);
+      documents.addAll(reader.changedOutsideLog(LogView.empty(), now));
+      progress.mergeVersion = Snapshot.VERSION;
     }
     if (!schema.digest().equals(progress.indexes)) {
       progress.outdated = progress.documentCount;

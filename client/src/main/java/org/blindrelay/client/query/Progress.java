@@ -40,6 +40,9 @@ final class Progress {
   /** The least limit on memory that a document which is listed as too large has passed, or 0. */
   long passedLimit;
 
+  /** The version of the merge that told the entries' conflicts. */
+  int mergeVersion;
+
   boolean isDone() {
     return items.isEmpty() && documents.isEmpty() && outdated == 0;
   }
@@ -48,7 +51,8 @@ final class Progress {
     Encoder out = view.encode(new Encoder()).id(indexes);
     LogView.writeRuns(out, items);
     out.ids(documents).varint(round).varint(documentCount).varint(feedEnd);
-    return out.varint(root).varint(lastPage).varint(outdated).varint(passedLimit).toBytes();
+    out.varint(root).varint(lastPage).varint(outdated).varint(passedLimit);
+    return out.varint(mergeVersion).toBytes();
   }
 
   static Progress decode(byte[] encoded) {
@@ -67,6 +71,7 @@ final class Progress {
     progress.lastPage = in.varint(Integer.MAX_VALUE);
     progress.outdated = in.remaining() == 0 ? 0 : in.varint(progress.documentCount);
     progress.passedLimit = in.remaining() == 0 ? 0 : in.varint();
+    progress.mergeVersion = in.remaining() == 0 ? 0 : in.varint(Integer.MAX_VALUE);
     return progress;
   }
 }

@@ -1,0 +1,37 @@
+package org.blindrelay.client.documents;
+
+import java.util.function.Consumer;
+import org.blindrelay.format.BlindrelayException;
+import org.blindrelay.merge.Change;
+import org.blindrelay.merge.Past;
+
+/** A document's history, read from the store one bundle at a time. It needs the lock. */
+record StoredPast(DocumentSource source, boolean isPreview) implements Past {
+  /** The device cannot read the history just now. */
+  static final class Unavailable extends BlindrelayException {
+    private static final long serialVersionUID = 1;
+
+    private Unavailable(String message) {
+      super(message);
+    }
+  }
+
+  @Override
+  public void forEach(Consumer<Change> action) {
+    if (isPreview) {
+      throw new Unavailable("that needs the document's history; sync to get it");
+    }
+    source.visit(
+        0,
+        (bundle, slice) -> {
+          if (slice != null) {
+            source.keys.decryptKnown(slice.changes(), source.isHeld(slice)).forEach(action);
+          } else if (!source.store().holds(bundle)) {
+            throw new Unavailable(
+                "part of the document's history is damaged on this device; sync to repair it");
+          }
+          return true;
+        });
+    source.keys.decryptKnown(source.unsealed(), false).forEach(action);
+  }
+}

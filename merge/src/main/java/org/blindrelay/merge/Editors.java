@@ -1,0 +1,61 @@
+package org.blindrelay.merge;
+
+import java.util.Arrays;
+import java.util.function.IntConsumer;
+import org.blindrelay.format.Decoder;
+import org.blindrelay.format.Encoder;
+
+/** The changes that last edited inside a list item. None of them saw another. Immutable. */
+final class Editors {
+  static final Editors NONE = new Editors(new int[0]);
+
+  private final int[] nodes;
+
+  private Editors(int[] nodes) {
+    this.nodes = nodes;
+  }
+
+  static Editors read(Decoder from, StateReader in) {
+    int[] nodes = new int[from.count()];
+    Arrays.setAll(nodes, i -> in.node(from));
+    return nodes.length == 0 ? NONE : new Editors(nodes);
+  }
+
+  void write(Encoder out, Numbering numbering) {
+    out.varint(nodes.length);
+    Arrays.stream(nodes).map(numbering::of).sorted().forEachOrdered(out::varint);
+  }
+
+  Editors unseenBy(Context context) {
+    int[] unseen = new int[nodes.length];
+    int count = 0;
+    for (int node : nodes) {
+      if (!context.saw(node)) {
+        unseen[count++] = node;
+      }
+    }
+    return count == 0 ? NONE : new Editors(Arrays.copyOf(unseen, count));
+  }
+
+  Editors with(Context context) {
+    if (nodes.length > 0 && nodes[nodes.length - 1] == context.node) {
+      return this;
+    }
+    int[] unseen = unseenBy(context).nodes;
+    int[] all = Arrays.copyOf(unseen, unseen.length + 1);
+    all[unseen.length] = context.node;
+    return new Editors(all);
+  }
+
+  boolean isEmpty() {
+    return nodes.length == 0;
+  }
+
+  void forEach(IntConsumer action) {
+    Arrays.stream(nodes).forEach(action);
+  }
+
+  long footprint() {
+    return isEmpty() ? 0 : 40 + 4L * nodes.length;
+  }
+}

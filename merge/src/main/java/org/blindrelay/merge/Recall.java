@@ -1,0 +1,143 @@
+package org.blindrelay.merge;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import org.blindrelay.merge.Operation.Kind;
+
+/**
+ * Every operation at some places in a document, read back from its history. The state forgets what
+ * was removed, and only a conflict needs it again. Once read, this follows new changes.
+ */
+final class Recall {
+  /** An operation, and its change. */
+  record Step(Operation operation, int node, boolean held) {
+    /** The key or list item that it writes, removes, inserts, moves or edits. */
+    Path target() {
+      return switch (operation.kind()) {
+        case INSERT -> operation.path().item(operation.id());
+        case MOVE -> operation.path().item(operation.subject());
+        default -> operation.path();
+      };
+    }
+
+    /** Whether it removes or overwrites that place, or something that holds it. */
+    boolean clears(Path place) {
+      return !held && isClearing(operation) && operation.path().length <= place.length;
+    }
+  }
+
+  private final History history;
+  private final Map<Path, List<Step>> steps = new HashMap<>();
+
+  /** For each place that holds some of those above, their lists. */
+  private final Map<Path, List<List<Step>>> enclosed = new HashMap<>();
+
+  private long bytes;
+
+  Recall(History history, Collection<Path> places, Past past) {
+    this.history = history;
+    Set<Path> topKeys = new HashSet<>();
+    for (Path place : new HashSet<>(places)) {
+      List<Step> list = new ArrayList<>();
+      steps.put(place, list);
+      topKeys.add(place.prefix(1));
+      for (int length = 1; length < place.length; length++) {
+        enclosed.computeIfAbsent(place.prefix(length), unused -> new ArrayList<>()).add(list);
+      }
+    }
+    Map<Integer, List<Step>> byNode = new TreeMap<>();
+    past.forEach(
+        change -> {
+          if (ChangeSummary.operations(change.plaintext()).stream()
+              .anyMatch(operation -> topKeys.contains(operation.path().prefix(1)))) {
+            read(change, byNode);
+          }
+        });
+    byNode.values().forEach(change -> change.forEach(this::add));
+  }
+
+  private void read(Change change, Map<Integer, List<Step>> byNode) {
+    int node = history.ids.find(change.id(), OperationReader.pageHint(change.plaintext()));
+    if (node == ChangeIds.ABSENT) {
+      return;
+    }
+    List<Step> wanted = new ArrayList<>(1);
+    for (Operation operation :
+        OperationReader.read(
+            change.plaintext(), node, (distance, rank) -> history.resolve(node, distance, rank))) {
+      Step step = new Step(operation, node, change.held());
+      if (!listsFor(step).isEmpty()) {
+        wanted.add(step);
+        count(step);
+      }
+    }
+    if (!wanted.isEmpty()) {
+      byNode.merge(node, wanted, (a, b) -> a.get(0).held() ? b : a);
+    }
+  }
+
+  /** Takes an operation of a change that has just been applied. */
+  void follow(Operation operation, Context context) {
+    Step step = new Step(operation, context.node, context.held);
+    if (add(step)) {
+      bytes += footprint(step);
+    }
+  }
+
+  private boolean add(Step step) {
+    List<List<Step>> lists = listsFor(step);
+    lists.forEach(list -> list.add(step));
+    bytes += 6L * lists.size();
+    return !lists.isEmpty();
+  }
+
+  private void count(Step step) {
+    bytes += footprint(step);
+    if (bytes > Footprint.LIMIT) {
+      throw new TooLargeException("the history of a conflict", "write to the place to settle it");
+    }
+  }
+
+  private List<List<Step>> listsFor(Step step) {
+    Kind kind = step.operation().kind();
+    List<List<Step>> lists = new ArrayList<>();
+    if (kind.hasPath() && kind != Kind.ATTACH && kind != Kind.DETACH) {
+      for (Path path = step.target(); path.length > 0; path = path.prefix(path.length - 1)) {
+        if (steps.containsKey(path)) {
+          lists.add(steps.get(path));
+        }
+      }
+      if (isClearing(step.operation())) {
+        lists.addAll(enclosed.getOrDefault(step.target(), List.of()));
+      }
+    }
+    return lists;
+  }
+
+  private static boolean isClearing(Operation operation) {
+    return operation.kind() == Kind.SET || operation.kind() == Kind.REMOVE;
+  }
+
+  boolean covers(Collection<Path> places) {
+    return steps.keySet().containsAll(places);
+  }
+
+  /** In a causal order: those at or below the place, and those that clear something above it. */
+  List<Step> at(Path place) {
+    return steps.getOrDefault(place, List.of());
+  }
+
+  long footprint() {
+    return bytes;
+  }
+
+  private static long footprint(Step step) {
+    return 256 + Footprint.of(step.operation().value().text());
+  }
+}

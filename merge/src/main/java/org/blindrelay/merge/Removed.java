@@ -1,0 +1,105 @@
+package org.blindrelay.merge;
+
+import com.google.gson.JsonElement;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Predicate;
+import org.blindrelay.merge.Operation.Kind;
+import org.blindrelay.merge.Recall.Step;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A value that was removed or overwritten while others edited inside it, rebuilt from its history.
+ *
+ * @param value as it would be had it not been removed
+ * @param isChanged whether that differs from what the remover saw
+ * @param position where a list item last stood
+ */
+record Removed(JsonElement value, boolean isChanged, int editor, int remover, long position) {
+  /** A list item that is gone. Null if no change in effect made or removed it. */
+  static @Nullable Removed item(Path item, Set<Integer> editors, Recall recall, History history) {
+    List<Step> steps = recall.at(item);
+    Predicate<Step> removes =
+        step ->
+            step.clears(item)
+                && (step.operation().path().length < item.length
+                    || step.operation().kind() == Kind.REMOVE)
+                && history.saw(step.node(), Ids.node(item.item))
+                && (step.node() != Ids.node(item.item) || step.operation().kind() == Kind.REMOVE);
+    return rebuild(item, steps, editors, removes, removes, history);
+  }
+
+  /** A value of which only these editors' work is left. Null if nobody removed the rest. */
+  static @Nullable Removed value(Path place, Set<Integer> editors, Recall recall, History history) {
+    List<Step> steps = recall.at(place);
+    Set<Integer> makers = new TreeSet<>();
+    Set<Integer> removers = new TreeSet<>();
+    for (Step step : steps) {
+      int node = step.node();
+      if (step.clears(place)
+          && editors.stream().anyMatch(editor -> !history.saw(editor, node))
+          && removers.stream().noneMatch(remover -> history.saw(node, remover))
+          && makers.stream().anyMatch(maker -> maker != node && history.saw(node, maker))) {
+        removers.add(node);
+      }
+      if (!step.held() && step.target().length >= place.length) {
+        makers.add(node);
+      }
+    }
+    // What followed a removal belongs to whatever took the value's place.
+    return rebuild(
+        place,
+        steps,
+        editors,
+        step -> step.clears(place) && removers.contains(step.node()),
+        step -> removers.stream().anyMatch(remover -> history.saw(step.node(), remover)),
+        history);
+  }
+
+  private static @Nullable Removed rebuild(
+      Path place,
+      List<Step> steps,
+      Set<Integer> editors,
+      Predicate<Step> removes,
+      Predicate<Step> isLeftOut,
+      History history) {
+    List<Step> kept = new ArrayList<>(steps);
+    kept.removeIf(isLeftOut);
+    JsonElement value = replay(place, kept, history);
+    int remover = steps.stream().filter(removes).map(Step::node).min(history::compare).orElse(-1);
+    if (remover < 0 || value == null) {
+      return null;
+    }
+    long position = place.item;
+    for (Step step : kept) {
+      if (!step.held()
+          && step.operation().kind() == Kind.MOVE
+          && step.target().length == place.length
+          && history.compare(step.node(), Ids.node(position)) >= 0) {
+        position = step.operation().id();
+      }
+    }
+    kept.removeIf(step -> !history.saw(remover, step.node()));
+    JsonElement seen = replay(place, kept, history);
+    boolean isChanged = seen == null || !Json.equal(seen, value);
+    return new Removed(value, isChanged, history.latest(editors), remover, position);
+  }
+
+  private static @Nullable JsonElement replay(Path place, List<Step> steps, History history) {
+    Slot slot = new Slot();
+    for (Step step : steps) {
+      Operation operation = step.operation();
+      Context context = Context.of(history, step.node(), step.held());
+      if (operation.path().length >= place.length) {
+        slot.apply(operation, place.length, context);
+      } else if (step.clears(place)) {
+        slot.clear(context);
+      } else if (operation.kind() == Kind.INSERT && !step.held()) {
+        slot.set(operation.value(), context);
+      }
+    }
+    return slot.isVisible() ? slot.toJson() : null;
+  }
+}

@@ -1,0 +1,85 @@
+package org.blindrelay.merge;
+
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import org.blindrelay.format.BlindrelayException;
+import org.blindrelay.merge.ConflictFinder.Finding;
+import org.blindrelay.merge.Operation.Kind;
+
+/** The edit that settles a conflict in favour of one of its values. */
+public final class Resolution implements Consumer<Transaction> {
+  private final String id;
+  private final int choice;
+  private final Past past;
+
+  /** The choice is an index into the conflict's values. */
+  public Resolution(String id, int choice, Past past) {
+    this.id = id;
+    this.choice = choice;
+    this.past = past;
+  }
+
+  @Override
+  public void accept(Transaction transaction) {
+    Editor editor = transaction.editor;
+    Finding finding =
+        ConflictFinder.find(editor.state(), editor.history(), past).stream()
+            .filter(found -> found.conflict().id().equals(id))
+            .findFirst()
+            .orElseThrow(
+                () ->
+                    Pointer.error(
+                        id,
+                        "is no conflict of this document now; it may be settled, or have changed."
+                            + " List the conflicts again"));
+    List<Conflict.Value> values = finding.conflict().values();
+    if (choice < 0 || choice >= values.size()) {
+      throw new BlindrelayException(
+          "that conflict has no value " + choice + "; choose from 0 to " + (values.size() - 1));
+    }
+    editor.atomically(() -> settle(editor, finding.conflict(), finding.path(), values.get(choice)));
+  }
+
+  private static void settle(Editor editor, Conflict conflict, Path path, Conflict.Value chosen) {
+    if (conflict.kind() == Conflict.Kind.TEXT) {
+      settleText(editor, editor.root().require(conflict.pointer()), chosen.value().getAsString());
+      return;
+    }
+    Location parent = editor.root().require(Pointer.parent(conflict.pointer()));
+    if (conflict.index() >= 0) {
+      // Removing it again, now that its edits have been seen, ends the conflict.
+      editor.emit(Kind.REMOVE, path, Value.NULL);
+      if (!chosen.removed()) {
+        editor.insert(parent, conflict.index(), chosen.value());
+      }
+    } else if (chosen.removed()) {
+      editor.remove(parent, path);
+    } else {
+      editor.set(path, chosen.value());
+    }
+  }
+
+  /**
+   * Splices by letters, not by words. That mostly only erases, so two devices that make the same
+   * choice agree, and typing elsewhere in the text still merges.
+   */
+  private static void settleText(Editor editor, Location text, String wanted) {
+    SharedText shared = text.slot().text();
+    int[] letters = wanted.codePoints().toArray();
+    for (Alignment.Gap gap : Alignment.gapsFromEnd(letters(shared.content()), letters(wanted))) {
+      String typed = new String(letters, gap.newStart(), gap.newLength());
+      editor.splice(text, gap.oldStart(), gap.oldLength(), typed);
+    }
+    // Each round leaves fewer places whose last edit is not this one.
+    for (TextReview review = shared.review(text.slot().writes(), editor.history());
+        review != null && !review.clashes.isEmpty();
+        review = shared.review(text.slot().writes(), editor.history())) {
+      review.clashes.forEach(clash -> editor.touch(text, clash.anchor));
+    }
+  }
+
+  private static List<Integer> letters(String text) {
+    return text.codePoints().boxed().collect(Collectors.toList());
+  }
+}

@@ -1,0 +1,93 @@
+package org.blindrelay.merge;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Walks the state for the places that may have a conflict. In a document that has none, it reads no
+ * section of a snapshot.
+ */
+final class Suspects {
+  /** One such place. */
+  sealed interface Suspect {
+    Path path();
+
+    /** The changes that edited inside something there that was removed or overwritten. */
+    Set<Integer> editors();
+  }
+
+  /** A key, which may show nothing, or a list item that shows. */
+  record AtSlot(
+      Path path, Set<Integer> editors, String pointer, Slot slot, @Nullable TextReview review)
+      implements Suspect {}
+
+  /** A removed item of a list that shows. */
+  record GoneItem(Path path, Set<Integer> editors, String listPointer, SharedList list)
+      implements Suspect {}
+
+  private final History history;
+  private final List<Suspect> found = new ArrayList<>();
+
+  private Suspects(History history) {
+    this.history = history;
+  }
+
+  /** In document order, with a list's removed items after the others. */
+  static List<Suspect> in(SharedMap root, History history) {
+    Suspects suspects = new Suspects(history);
+    suspects.visit(root, "", () -> Path.ROOT);
+    return suspects.found;
+  }
+
+  /** Paths are made only when needed, since a list item's id lies in a section. */
+  private void visit(SharedMap map, String pointer, Supplier<Path> path) {
+    map.forEachSlot(
+        (key, slot) -> visit(slot, Pointer.child(pointer, key), () -> path.get().key(key)));
+  }
+
+  private void visit(Slot slot, String pointer, Supplier<Path> path) {
+    ValueType type = slot.type();
+    Set<Integer> editors = new TreeSet<>();
+    slot.survivors().forEach(survivor -> survivor.forEachWriter(editors::add));
+    slot.forEachLostEdit(slot.writes().isEmpty() ? null : type, editors::add);
+    TextReview review = type == ValueType.TEXT ? slot.text().review(slot.writes(), history) : null;
+    if (review != null) {
+      editors.addAll(review.stranded);
+    }
+    if (hasRivals(slot) || !editors.isEmpty() || review != null) {
+      found.add(new AtSlot(path.get(), editors, pointer, slot, review));
+    }
+    if (type == ValueType.MAP) {
+      visit(slot.map(), pointer, path);
+    } else if (type == ValueType.LIST) {
+      visit(slot.list(), pointer, path);
+    }
+  }
+
+  private static boolean hasRivals(Slot slot) {
+    return slot.writes().size() > 1
+        && slot.writes().stream().anyMatch(write -> !write.value().equals(slot.winner().value()));
+  }
+
+  private void visit(SharedList list, String pointer, Supplier<Path> path) {
+    List<Slot> slots = new ArrayList<>(list.slots());
+    for (int i = 0; i < slots.size(); i++) {
+      int index = i;
+      visit(slots.get(i), pointer + "/" + i, () -> path.get().item(list.itemAt(index).id));
+    }
+    List<Long> gone = new ArrayList<>(list.lostEdits().keySet());
+    gone.sort(
+        Comparator.<Long, Integer>comparing(Ids::node, history::compare)
+            .thenComparingInt(Ids::code));
+    for (long id : gone) {
+      Set<Integer> editors = new TreeSet<>();
+      list.lostEdits().getOrDefault(id, Editors.NONE).forEach(editors::add);
+      found.add(new GoneItem(path.get().item(id), editors, pointer, list));
+    }
+  }
+}

@@ -1,0 +1,224 @@
+package org.blindrelay.merge;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Predicate;
+import org.blindrelay.format.PublicKey;
+import org.blindrelay.merge.Erasures.Piece;
+
+/**
+ * Finds what a merged text says that none of its authors wrote.
+ *
+ * <p>It goes through the text from one shown separator to the next, with all that was erased there.
+ * If the last edits of such a place are concurrent, a {@link Stretch} tells whether they clash. So
+ * any later edit of the place settles it.
+ */
+final class TextReview {
+  /** More concurrent edits of one place than this are not told apart. */
+  private static final int MAX_SIDES = 16;
+
+  /** So many runs on each side of a place decide whether it has a clash. */
+  private static final int REACH = 128;
+
+  /** The whole text, with the words that clash as one author left them. */
+  record Version(String text, int node) {}
+
+  final List<Stretch> clashes = new ArrayList<>();
+
+  /** The changes that typed into a text which a concurrent write was replacing. */
+  final Set<Integer> stranded = new TreeSet<>();
+
+  /** That write. */
+  int overwrite = -1;
+
+  private final History history;
+  private final List<Run> runs = new ArrayList<>();
+
+  /** The first change whose characters were overwritten, or -1. */
+  private int firstOverwritten = -1;
+
+  TextReview(
+      Sequence sequence,
+      IntList codePoints,
+      NavigableMap<Long, Piece> erased,
+      List<Slot.Write> writes,
+      History history) {
+    this.history = history;
+    readRuns(sequence, codePoints, erased);
+    for (int i = writes.size() - 1; i >= Math.max(writes.size() - MAX_SIDES, 0); i--) {
+      if (stranded.isEmpty() && writes.get(i).value().type() == ValueType.TEXT) {
+        findStranded(writes.get(i).node());
+      }
+    }
+    for (int from = 0, to = 0; from <= runs.size(); from = ++to) {
+      while (to < runs.size() && !(runs.get(to).isShown() && runs.get(to).separates)) {
+        to++;
+      }
+      examine(from, to);
+    }
+  }
+
+  boolean isQuiet() {
+    return clashes.isEmpty() && stranded.isEmpty();
+  }
+
+  /** Joins what edits and snapshots happened to cut, so that every device has the same runs. */
+  private void readRuns(Sequence sequence, IntList codePoints, NavigableMap<Long, Piece> erased) {
+    Run.Joiner joiner = new Run.Joiner(runs);
+    for (Span span = sequence.start.next; span != null; span = span.next) {
+      if (span.visible) {
+        int step = Ids.isKeystroke(span.id) ? 1 : span.length;
+        for (int i = 0; i < span.length; i += step) {
+          joiner.add(span.id + i, step, codePoints.codePoints(span.start + i, step), Run.SHOWN);
+        }
+        continue;
+      }
+      long next = span.id;
+      for (Piece piece : Erasures.within(erased, span.id, span.id + span.length).values()) {
+        noteOverwritten(next, piece.id);
+        joiner.add(piece.id, piece.length, piece.text(), piece.erasers);
+        next = piece.id + piece.length;
+      }
+      noteOverwritten(next, span.id + span.length);
+    }
+    joiner.finish();
+  }
+
+  private void noteOverwritten(long from, long to) {
+    if (from < to
+        && !Ids.continuesSeed(from)
+        && (firstOverwritten < 0 || history.compare(Ids.node(from), firstOverwritten) < 0)) {
+      firstOverwritten = Ids.node(from);
+    }
+  }
+
+  private void findStranded(int write) {
+    if (firstOverwritten < 0
+        || write == firstOverwritten
+        || !history.saw(write, firstOverwritten)) {
+      return;
+    }
+    for (Run run : runs) {
+      int typist = run.inserter();
+      if (run.isShown() && areConcurrent(typist, write) && history.saw(typist, firstOverwritten)) {
+        stranded.add(typist);
+        overwrite = write;
+      }
+    }
+  }
+
+  private void examine(int from, int to) {
+    List<Integer> last = latest(Stretch.editsOf(runs.subList(from, to)));
+    // Someone may have typed the separator itself into what another erased.
+    for (int edge : new int[] {from - 1, to}) {
+      if (edge >= 0 && edge < runs.size()) {
+        int typist = runs.get(edge).inserter();
+        if (!last.isEmpty() && last.stream().allMatch(node -> areConcurrent(node, typist))) {
+          last.add(typist);
+        }
+      }
+    }
+    if (last.size() < 2) {
+      return;
+    }
+    int done = clashes.isEmpty() ? 0 : clashes.get(clashes.size() - 1).to;
+    if (from >= done && stretch(from, to, last, REACH, done).clashes()) {
+      clashes.add(stretch(from, to, last, runs.size(), done));
+    }
+  }
+
+  /** Widens a place as far as the separators that all of its editors knew. */
+  private Stretch stretch(int from, int to, List<Integer> last, int reach, int floor) {
+    Predicate<Run> bounds =
+        run ->
+            run.isShown()
+                && run.separates
+                && last.stream().allMatch(node -> history.saw(node, run.inserter()));
+    int start = from;
+    int end = to;
+    while (start > Math.max(from - reach, floor) && !bounds.test(runs.get(start - 1))) {
+      start--;
+    }
+    while (end < runs.size() && end - to < reach && !bounds.test(runs.get(end))) {
+      end++;
+    }
+    return new Stretch(runs, start, end, runs.get(from).id, last, history);
+  }
+
+  /** Those of the changes that no other of them saw, latest first. */
+  private List<Integer> latest(List<Integer> nodes) {
+    List<Integer> latest = new ArrayList<>(2);
+    nodes.sort((a, b) -> history.compare(b, a));
+    for (int node : nodes) {
+      if (latest.size() < MAX_SIDES && !anySaw(latest, node)) {
+        latest.add(node);
+      }
+    }
+    return latest;
+  }
+
+  private boolean anySaw(List<Integer> nodes, int node) {
+    for (int other : nodes) {
+      if (history.saw(other, node)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private boolean areConcurrent(int a, int b) {
+    return !history.saw(a, b) && !history.saw(b, a);
+  }
+
+  /** The text without what was stranded in it. */
+  String overwritten() {
+    StringBuilder text = new StringBuilder();
+    runs.stream()
+        .filter(run -> run.isShown() && !stranded.contains(run.inserter()))
+        .forEachOrdered(run -> text.append(run.text));
+    return text.toString();
+  }
+
+  /** One for each author, and more for an author whose own edits clash. */
+  List<Version> versions() {
+    Map<List<Object>, Map<Stretch, Integer>> sidesByAuthor = new LinkedHashMap<>();
+    for (Stretch clash : clashes) {
+      Map<PublicKey, Integer> counts = new LinkedHashMap<>();
+      for (int side : clash.sides) {
+        PublicKey author = history.ids.author(side);
+        sidesByAuthor
+            .computeIfAbsent(
+                List.of(author, counts.merge(author, 1, Integer::sum)),
+                unused -> new LinkedHashMap<>())
+            .put(clash, side);
+      }
+    }
+    List<Version> versions = new ArrayList<>();
+    sidesByAuthor.values().stream()
+        .limit(MAX_SIDES)
+        .forEachOrdered(sides -> versions.add(version(sides)));
+    return versions;
+  }
+
+  private Version version(Map<Stretch, Integer> sides) {
+    StringBuilder text = new StringBuilder();
+    int next = 0;
+    for (Map.Entry<Stretch, Integer> side : sides.entrySet()) {
+      appendShown(runs.subList(next, side.getKey().from), text);
+      text.append(side.getKey().versionOf(side.getValue()));
+      next = side.getKey().to;
+    }
+    appendShown(runs.subList(next, runs.size()), text);
+    return new Version(text.toString(), history.latest(sides.values()));
+  }
+
+  private static void appendShown(Collection<Run> runs, StringBuilder text) {
+    runs.stream().filter(Run::isShown).forEachOrdered(run -> text.append(run.text));
+  }
+}

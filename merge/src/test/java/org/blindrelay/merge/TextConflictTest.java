@@ -1,0 +1,192 @@
+package org.blindrelay.merge;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class TextConflictTest extends TwoDevices {
+  /** How a device turns its text into another. */
+  private enum Style {
+    SAVE,
+    SPLICE,
+    KEYSTROKES
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          Plate thickness 12 mm. | Plate thickness 9 mm.       | Plate thickness 8 mm.
+          Plate thickness 12 mm. | Plate thickness 9 mm.       | Plate thickness 9 mm.
+          Plate thickness 12 mm. | Plate thickness 22 mm.      | Plate thickness 13 mm.
+          Plate thickness 12 mm. | Plate thickness 2 mm.       | Plate thickness 1 mm.
+          Plate thickness 12 mm. | Plate thickness 120 mm.     | Plate thickness 125 mm.
+          Plate thickness 12 mm. | Plate thickness 12.5 mm.    | Plate thickness 9 mm.
+          Plate 12.5 mm.         | Plate 9.5 mm.               | Plate 12.8 mm.
+          Plate 12 mm.           | Plate about 9 or so mm.     | Plate very nearly 8 mm.
+          Hull fine. Deck 12 mm. | Hull fine.                  | Hull fine. Deck 8 mm.
+          Hull fine. No leak.    | Hull fine.                  | Hull fine. No big leak.
+          Kjøl på Ålesund        | Kjøl på Ålgård              | Kjøl på Ølesund
+          """)
+  void changesToTheSameWordsOfferEachAuthorsVersion(String base, String first, String second) {
+    for (Style style : Style.values()) {
+      for (int choice = 0; choice < 2; choice++) {
+        diverge(base, first, second, style);
+        Conflict conflict = only();
+        assertThat(conflict.kind()).isEqualTo(Conflict.Kind.TEXT);
+        assertThat(texts(conflict).get(0)).isEqualTo(a.string("/t"));
+        assertThat(texts(conflict).stream().skip(1)).containsOnly(first, second);
+        a.resolve(conflict, choice);
+        merged();
+        assertThat(b.string("/t")).isEqualTo(texts(conflict).get(choice));
+        assertThat(b.conflicts()).isEmpty();
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          Plate 12 mm.       | Sheet 12 mm.      | Plate 8 mm.        | Sheet 8 mm.
+          one two six        | one six           | one two 3          | one 3
+          one two three four | one four          | one two            | one
+          one two three      | one three         | one three          | one three
+          weld is bad        | weld is fine      | weld is bad today  | weld is fine today
+          weld is bad.       | weld is fine.     | weld is bad. Redo. | weld is fine. Redo.
+          船体良好           | 甲板良好          | 船体不良           | 甲板不良
+          """)
+  void changesToDifferentWordsMergeQuietly(String base, String first, String second, String both) {
+    for (Style style : Style.values()) {
+      diverge(base, first, second, style);
+      assertThat(a.string("/t").strip()).as("%s", style).isEqualTo(both);
+      assertThat(a.conflicts()).as("%s", style).isEmpty();
+    }
+  }
+
+  @Test
+  void aVersionKeepsEverythingElseThatWasMergedOrTypedSince() {
+    diverge("Plate 12 mm, weld ok", "Plate 9 mm, weld ok", "Plate 8 mm, weld bad", Style.SAVE);
+    a.edit(edit -> edit.splice("/t", 8, 0, " (worn)"));
+    assertThat(only().values().stream().skip(1).map(v -> v.author() + v.value().getAsString()))
+        .containsExactlyInAnyOrder(
+            a.key + "Plate 9 (worn) mm, weld bad", b.key + "Plate 8 (worn) mm, weld bad");
+  }
+
+  @Test
+  void retypingTheWordOrWritingTheFieldSettlesIt() {
+    diverge("12 mm", "9 mm", "8 mm", Style.SPLICE);
+    a.put("{'t':'7 mm'}");
+    b.edit(edit -> edit.set("/t", "7 mm"));
+    assertThat(a.conflicts()).isEmpty();
+    assertThat(b.conflicts()).isEmpty();
+  }
+
+  @Test
+  void devicesThatSettleAlikeAgreeAndThoseThatDoNotConflictAgain() {
+    diverge("is 12 mm", "is 9 mm", "is 8 mm", Style.SPLICE);
+    b.resolve(only(), 1);
+    a.resolve(only(), 1);
+    merged();
+    assertThat(a.conflicts()).isEmpty();
+
+    diverge("is 12 mm", "is 9 mm", "is 8 mm", Style.SPLICE);
+    b.resolve(only(), 2);
+    a.resolve(only(), 1);
+    merged();
+    assertThat(texts(only())).contains("is 9 mm", "is 8 mm");
+  }
+
+  @Test
+  void typingIntoATextThatAnotherOverwroteOffersBothWhole() {
+    for (boolean typesOn : new boolean[] {false, true}) {
+      start("{'t':'Plate 12 mm'}");
+      a.edit(edit -> edit.set("/t", "Renewed"));
+      a.edit(edit -> edit.splice("/t", 7, 0, typesOn ? "." : ""));
+      b.edit(edit -> edit.splice("/t", 6, 2, "8"));
+      merged();
+      assertThat(texts(only())).contains(typesOn ? "Renewed." : "Renewed", "Plate 8 mm");
+    }
+  }
+
+  @Test
+  void editsToDifferentWordsNeverConflictHoweverOftenTheyAreMerged() {
+    Seeds.forEach(60, this::editOwnWords);
+  }
+
+  private void editOwnWords(Random random) {
+    List<String> words = new ArrayList<>(IntStream.range(0, 8).mapToObj(i -> "w" + i).toList());
+    shareText(String.join(" ", words));
+    for (int round = 0; round < 6; round++) {
+      Device[] owners =
+          words.stream().map(word -> random.nextBoolean() ? a : b).toArray(Device[]::new);
+      for (int step = 0; step < 6; step++) {
+        int i = random.nextInt(words.size());
+        String[] own = owners[i].string("/t").split(" ");
+        own[i] = "w".repeat(random.nextInt(2)) + random.nextInt(200);
+        words.set(i, own[i]);
+        change(owners[i], String.join(" ", own), Style.values()[random.nextInt(3)]);
+      }
+      merged();
+      assertThat(a.string("/t")).isEqualTo(String.join(" ", words));
+      assertThat(a.conflicts()).isEmpty();
+    }
+  }
+
+  private void shareText(String text) {
+    start("{'t':''}");
+    a.edit(edit -> edit.splice("/t", 0, 0, text));
+    merged();
+  }
+
+  private void diverge(String base, String first, String second, Style style) {
+    shareText(base);
+    change(a, first, style);
+    change(b, second, style);
+    merged();
+  }
+
+  private static void change(Device device, String wanted, Style style) {
+    String had = device.string("/t");
+    int at = 0;
+    while (at < Math.min(had.length(), wanted.length()) && had.charAt(at) == wanted.charAt(at)) {
+      at++;
+    }
+    int from = at;
+    int kept = 0;
+    while (kept < Math.min(had.length(), wanted.length()) - from
+        && had.charAt(had.length() - 1 - kept) == wanted.charAt(wanted.length() - 1 - kept)) {
+      kept++;
+    }
+    int erased = had.length() - kept - from;
+    String typed = wanted.substring(from, wanted.length() - kept);
+    switch (style) {
+      case SAVE -> device.put("{'t':'" + wanted + "'}");
+      case SPLICE -> device.edit(edit -> edit.splice("/t", from, erased, typed));
+      case KEYSTROKES -> {
+        IntStream.range(0, erased)
+            .forEach(i -> device.edit(edit -> edit.splice("/t", from + erased - 1 - i, 1, "")));
+        IntStream.range(0, typed.length())
+            .forEach(
+                i -> device.edit(edit -> edit.splice("/t", from + i, 0, "" + typed.charAt(i))));
+      }
+    }
+  }
+
+  private Conflict only() {
+    assertThat(a.conflicts()).as(a.json()).hasSize(1);
+    return a.conflicts().get(0);
+  }
+
+  private static List<String> texts(Conflict conflict) {
+    return conflict.values().stream().map(value -> value.value().getAsString()).toList();
+  }
+}
