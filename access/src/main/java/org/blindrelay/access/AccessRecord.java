@@ -128,6 +128,11 @@ public final class AccessRecord {
     return mayWrapTo(device) ? Wraps.find(device, parts, wrapRoot, store) : null;
   }
 
+  /** The sheets of its wrapped keys, or the nodes above them. None if they lie in the record. */
+  public List<Hash> parts() {
+    return parts;
+  }
+
   List<Hash> partsFor(PublicKey device) {
     return mayWrapTo(device) ? Wraps.route(device, parts, wrapRoot) : List.of();
   }

@@ -23,7 +23,11 @@ public final class Credential {
   public static final Credential OF_RECOVERY_KEY = new Credential(List.of());
 
   @SuppressWarnings("ArrayRecordComponent") // Never compared.
-  private record Certificate(PublicKey device, boolean administrator, byte[] signature) {}
+  record Certificate(PublicKey device, boolean administrator, byte[] signature) {
+    Hash id(PublicKey root) {
+      return certificateId(root, device, administrator);
+    }
+  }
 
   private final List<Certificate> chain;
 
@@ -58,13 +62,33 @@ public final class Credential {
         "this administrator is 15 appointments away from the recovery key. Appoint the next one"
             + " from an earlier administrator, or with the recovery key.");
     List<Certificate> longer = new ArrayList<>(chain);
-    byte[] signature = issuer.sign(digest(root, device, administrator));
+    byte[] signature = issuer.sign(certificateId(root, device, administrator));
     longer.add(new Certificate(device, administrator, signature));
     return new Credential(longer);
   }
 
   public boolean isAdministrator() {
     return chain.isEmpty() || chain.get(chain.size() - 1).administrator;
+  }
+
+  /** The device that it is for. This checks nothing. */
+  public PublicKey holder(PublicKey root) {
+    return chain.isEmpty() ? root : chain.get(chain.size() - 1).device;
+  }
+
+  /** The ids of the certificates in this chain that an administrator signed. */
+  public List<Hash> signedBy(PublicKey administrator, PublicKey root) {
+    List<Hash> ids = new ArrayList<>();
+    for (int i = 1; i < chain.size(); i++) {
+      if (chain.get(i - 1).device.equals(administrator)) {
+        ids.add(chain.get(i).id(root));
+      }
+    }
+    return ids;
+  }
+
+  List<Certificate> certificates() {
+    return chain;
   }
 
   /** The administrator who signed the last certificate. */
@@ -82,7 +106,7 @@ public final class Credential {
     boolean mayIssue = true;
     for (Certificate link : chain) {
       check(mayIssue, "a credential was issued by a device that is no administrator");
-      Hash digest = digest(root, link.device, link.administrator);
+      Hash digest = link.id(root);
       Hash memo = Domain.CERTIFICATE.begin().id(holder).id(digest).raw(link.signature).hash();
       if (verified.get(memo) == null) {
         check(
@@ -98,7 +122,8 @@ public final class Credential {
     return holder;
   }
 
-  private static Hash digest(PublicKey root, PublicKey device, boolean administrator) {
+  /** What the issuer of a certificate signs, and how a revocation names one that it keeps. */
+  public static Hash certificateId(PublicKey root, PublicKey device, boolean administrator) {
     return Domain.CERTIFICATE.begin().id(root).id(device).u8(administrator ? 1 : 0).hash();
   }
 }

@@ -1,10 +1,16 @@
 package org.blindrelay.cli;
 
+import static java.util.Objects.requireNonNull;
+
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.List;
+import org.blindrelay.access.RevocationEntry.Erase;
 import org.blindrelay.client.Device;
+import org.blindrelay.client.OrganizationView;
+import org.blindrelay.format.BlindrelayException;
+import org.blindrelay.format.Hash;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -70,23 +76,70 @@ final class OrgCommand {
     }
   }
 
-  @Command(description = "Remove a device from every space, and bar it from new grants.")
+  @Command(description = "Shut a lost device out of the organization, and of every space.")
   void revoke(
       @Parameters(paramLabel = "DEVICE", description = "Its name.") String name,
-      @Mixin Removal removal) {
+      @Mixin Removal removal,
+      @Option(names = "--force", description = "With --erase: erase its unsent work too.")
+          boolean force) {
+    if (force && !removal.erase) {
+      throw new BlindrelayException("--force goes with --erase.");
+    }
+    Erase erase = force ? Erase.ALWAYS : removal.erase ? Erase.UNLESS_UNSENT : Erase.NO;
     try (Device device = home.open()) {
-      removal.syncFirst(device);
-      List<String> spaces = device.organization().revoke(name, removal.erase);
-      Output.print(spaces);
-      Output.note(
-          ("Revoked "
-                  + name
-                  + ", and removed it from "
-                  + Output.count(spaces.size(), "space")
-                  + ".")
-              + SpaceCommand.SYNC_NEXT);
-      device.organization().spacesOutOfReach().forEach(Output::warn);
-      device.organization().recoveryKeyRisks(name).forEach(Output::warn);
+      OrganizationView organization = device.organization();
+      if (!removal.trySync(device)
+          && organization.devices().stream()
+              .anyMatch(each -> each.administrator() && each.name().equals(name))) {
+        Output.warn(
+            "this device has not just synced. Devices and spaces that it does not know "
+                + (name + " to have set up are shut out too."));
+      }
+      Output.print(organization.revoke(name, erase));
+      Output.note("Revoked " + name + "." + SpaceCommand.SYNC_NEXT);
+      organization.recoveryKeyRisks(name).forEach(Output::warn);
+      for (String appointee : organization.appointedBy(name)) {
+        Output.warn(appointee + " was promoted by " + name + ", and is still an administrator.");
+      }
+    }
+  }
+
+  @Command(description = "Undo a revocation. Only the recovery key can.")
+  void reinstate(@Parameters(paramLabel = "DEVICE", description = "Its name.") String name) {
+    home.run(device -> device.organization().reinstate(name));
+    Output.note(
+        "Reinstated "
+            + name
+            + ". Promote it, or add it to its spaces, again."
+            + SpaceCommand.SYNC_NEXT);
+  }
+
+  /** What an administrator vouches for. */
+  static final class Vouched {
+    @Option(
+        names = "--space",
+        paramLabel = "SPACE",
+        description = "A space that a revoked administrator founded, by name or id.")
+    @Nullable String space;
+
+    @Option(
+        names = "--device",
+        paramLabel = "DEVICE",
+        description = "A device that a revoked administrator tried to revoke.")
+    @Nullable String device;
+  }
+
+  @Command(description = "Clear a space or a device that a revocation has left in doubt.")
+  void vouch(@ArgGroup(multiplicity = "1") Vouched vouched) {
+    try (Device device = home.open()) {
+      if (vouched.space == null) {
+        device.organization().vouchForDevice(requireNonNull(vouched.device));
+      } else {
+        boolean isId = vouched.space.matches("[0-9a-f]{64}");
+        Hash id = isId ? Hash.fromHex(vouched.space) : device.space(vouched.space).id();
+        device.organization().vouchForSpace(id);
+      }
+      Output.note("Vouched for it." + SpaceCommand.SYNC_NEXT);
     }
   }
 }

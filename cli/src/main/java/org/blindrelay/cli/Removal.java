@@ -24,16 +24,17 @@ final class Removal {
 
   /** Fetches the device's saved edits, so that the removal keeps them in effect. */
   void syncFirst(Device device) {
-    if (offline || !isUpToDate(device)) {
+    if (!trySync(device)) {
       Output.warn(
           "this device has not just synced. Saved edits that it has not seen will be held until"
               + " admitted; see 'space held'.");
     }
   }
 
-  private boolean isUpToDate(Device device) {
+  /** Returns whether the device is now up to date. */
+  boolean trySync(Device device) {
     try {
-      return device.sync(SyncOptions.defaults().withTimeout(timeout)).upToDate();
+      return !offline && device.sync(SyncOptions.defaults().withTimeout(timeout)).upToDate();
     } catch (BlindrelayException e) {
       Output.warn(String.valueOf(e.getMessage()));
       return false;

@@ -4,12 +4,14 @@ import static java.util.stream.Collectors.toList;
 
 import java.util.List;
 import java.util.function.Function;
+import org.blindrelay.access.RevocationEntry.Erase;
 import org.blindrelay.client.internal.Administration;
 import org.blindrelay.client.internal.Core;
 import org.blindrelay.client.internal.EnrolmentRequest;
 import org.blindrelay.client.internal.Fingerprint;
 import org.blindrelay.client.internal.Invite;
 import org.blindrelay.client.internal.RecoveryFile;
+import org.blindrelay.format.Hash;
 
 /** The organization as one device sees it. Most of this is for its administrators. Thread-safe. */
 public final class OrganizationView {
@@ -82,19 +84,48 @@ public final class OrganizationView {
   }
 
   /**
-   * Removes a device from every space that this one administers, and bars it from new grants. Sync
-   * first, as for {@link Space#remove}. Returns the names of the spaces that it was removed from.
+   * Shuts a device out for good. Once that is saved, no server and no informed shipmate deals with
+   * it, and administrators remove it from each space as they sync, keeping all its saved work. Sync
+   * first if it is an administrator: only those of its enrolments and spaces that are known here
+   * stay in good standing. Returns the names of the spaces that this device will remove it from.
    *
-   * @param erase whether to ask the device to erase them when it learns of it
+   * @param erase whether to ask the device to erase its spaces, unless they have unsent work
    */
   public List<String> revoke(String deviceName, boolean erase) {
-    return administer(administration -> administration.revoke(deviceName, erase));
+    return revoke(deviceName, erase ? Erase.UNLESS_UNSENT : Erase.NO);
+  }
+
+  /** The same, with the choice of erasing unsent work too. */
+  public List<String> revoke(String deviceName, Erase erase) {
+    return core.with(parts -> parts.revoker().revoke(deviceName, erase));
+  }
+
+  /** The other administrators whom a device appointed. Revoking it leaves them in place. */
+  public List<String> appointedBy(String deviceName) {
+    return core.with(parts -> parts.revoker().appointedBy(deviceName));
   }
 
   /**
-   * One sentence for each space on this device that {@link #revoke} and {@link #promote} leave as
-   * it is: this device does not administer it, or its download has not yet brought the grant or a
-   * key.
+   * Undoes a device's revocation, which only the recovery key can. It must then be promoted, or
+   * added to its spaces, again.
+   */
+  public void reinstate(String deviceName) {
+    core.run(() -> core.workspace().revoker().reinstate(deviceName));
+  }
+
+  /** Lets members write in a space that a revoked administrator founded, and that was not kept. */
+  public void vouchForSpace(Hash space) {
+    core.run(() -> core.workspace().revoker().vouchForSpace(space));
+  }
+
+  /** Dismisses revocations of a device whose authors had been revoked before they arrived. */
+  public void vouchForDevice(String deviceName) {
+    core.run(() -> core.workspace().revoker().vouchForDevice(deviceName));
+  }
+
+  /**
+   * One sentence for each space on this device that {@link #promote} leaves as it is: this device
+   * does not administer it, or its download has not yet brought the grant or a key.
    */
   public List<String> spacesOutOfReach() {
     return administer(Administration::spacesOutOfReach);

@@ -8,6 +8,8 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import org.blindrelay.access.Credential;
+import org.blindrelay.access.RevocationEntry;
 import org.blindrelay.format.ClusterMap;
 import org.blindrelay.format.FormatException;
 import org.blindrelay.format.Hash;
@@ -16,6 +18,7 @@ import org.blindrelay.format.PublicKey;
 import org.blindrelay.reconcile.Link;
 import org.blindrelay.reconcile.Loop;
 import org.blindrelay.reconcile.Refused;
+import org.blindrelay.reconcile.RevocationWire;
 import org.blindrelay.reconcile.Wire;
 import org.blindrelay.wire.Ask;
 import org.blindrelay.wire.Frame;
@@ -44,6 +47,8 @@ final class DeviceSession implements Link.Listener, Admission.Waiter {
   final PublicKey account;
 
   final Link link;
+  private final Credential credential;
+  private final RevocationService revocations;
   private final Gateway gateway;
   private final Loop loop;
   private final Deque<Frame> held = new ArrayDeque<>();
@@ -65,14 +70,24 @@ final class DeviceSession implements Link.Listener, Admission.Waiter {
 
   private long heldBytes;
   private long syncingSince;
+  private int awaitedAcks;
   private boolean inLine;
   private boolean admitted;
   private boolean throttled;
   private boolean busy;
   private boolean idle = true;
   private boolean sentOn;
+  private boolean shutOut;
 
-  DeviceSession(Gateway gateway, PublicKey device, PublicKey account, long mapVersion, Link link) {
+  DeviceSession(
+      Gateway gateway,
+      PublicKey device,
+      Credential credential,
+      PublicKey account,
+      long mapVersion,
+      Link link) {
+    this.credential = credential;
+    this.revocations = gateway.neighbours.revocations;
     this.gateway = gateway;
     this.mapVersion = mapVersion;
     this.loop = gateway.loop;
@@ -82,14 +97,31 @@ final class DeviceSession implements Link.Listener, Admission.Waiter {
     this.pulses =
         new Pulses(
             loop,
-            pulse -> send(Frame.newBuilder().setPulse(pulse.setHolding(!held.isEmpty()))),
+            pulse ->
+                send(
+                    Frame.newBuilder()
+                        .setPulse(pulse.setHolding(!held.isEmpty() || awaitedAcks > 0))),
             () -> asked.forEach(gateway::watch));
   }
 
   @Override
   public void opened(Link opened, Hash tlsPin) {
     number = gateway.register(this);
+    leaveIfShutOut();
     leaveUnlessSyncing();
+  }
+
+  /** If the device is shut out, tells it so, and serves nothing more. */
+  void leaveIfShutOut() {
+    RevocationEntry by = revocations.list().shutOutBy(credential);
+    if (by != null && !shutOut) {
+      shutOut = true;
+      sentOn = true;
+      held.clear();
+      gateway.admission.leave(this);
+      link.send(RevocationWire.refusal(credential, by, revocations.list()).build());
+      link.finish();
+    }
   }
 
   /** If the node is stopping, sends the device on, unless that would break off its sync. */
@@ -122,7 +154,7 @@ final class DeviceSession implements Link.Listener, Admission.Waiter {
 
   @Override
   public void received(Link from, Frame frame) {
-    if (sentOn) {
+    if (sentOn || revocations.isAnswered(frame.getRevocations())) {
       return;
     }
     setIdle(frame.getRelease().getIdle());
@@ -176,7 +208,7 @@ final class DeviceSession implements Link.Listener, Admission.Waiter {
 
   private Frame onBehalf(Frame.Builder request) {
     request.clearReplica().setNode(gateway.self).setSession(number);
-    request.setMapVersion(gateway.maps.current().version());
+    gateway.neighbours.stamp(request);
     request.setLineWaitMs(gateway.admission.waitMillis());
     return request.setDevice(Wire.bytes(device)).build();
   }
@@ -185,6 +217,9 @@ final class DeviceSession implements Link.Listener, Admission.Waiter {
     Frame request = onBehalf(frame.toBuilder());
     if (request.hasRelease()) {
       release(request);
+      return;
+    } else if (request.hasRevocations()) {
+      compareRevocations(request);
       return;
     }
     ClusterMap map = gateway.maps.current();
@@ -229,6 +264,18 @@ final class DeviceSession implements Link.Listener, Admission.Waiter {
           }
         });
     updateBusy();
+  }
+
+  private void compareRevocations(Frame request) {
+    awaitedAcks++;
+    revocations.serveDevice(
+        account,
+        request.getRevocations(),
+        reply -> {
+          awaitedAcks--;
+          gateway.allowance(account).spend(RequestCost.ofBytes(reply.build()), loop.nowMillis());
+          send(reply.setRequest(request.getRequest()).setNode(gateway.self));
+        });
   }
 
   private void noteLease(int node, Frame request) {
@@ -310,7 +357,9 @@ final class DeviceSession implements Link.Listener, Admission.Waiter {
   }
 
   private void send(Frame.Builder frame) {
-    pulses.spoke();
-    link.send(frame.build());
+    if (!shutOut) {
+      pulses.spoke();
+      link.send(frame.build());
+    }
   }
 }

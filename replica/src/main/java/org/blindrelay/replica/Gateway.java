@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.blindrelay.access.Credential;
 import org.blindrelay.format.LruMap;
 import org.blindrelay.format.PublicKey;
 import org.blindrelay.reconcile.Link;
@@ -48,19 +49,23 @@ final class Gateway {
             shards.standing::votesEverywhere,
             () -> lag.isBehind(loop.nowMillis()) || admission.isSwamped());
     this.neighbours =
-        new Neighbours(config, environment, maps, shards, this::fromReplica, this::lost);
+        new Neighbours(
+            config, environment, maps, shards, this::fromReplica, this::lost, this::dismissRevoked);
   }
 
   /** Returns the listener for an authenticated device, to be called on the gateway's loop. */
-  Link.Listener session(PublicKey device, long mapVersion, Link link) {
-    return new DeviceSession(this, device, device, mapVersion, link);
+  Link.Listener session(PublicKey device, Credential credential, long mapVersion, Link link) {
+    return new DeviceSession(this, device, credential, device, mapVersion, link);
   }
 
   /** The same for a courier, which acts as the device but has limits of its own. */
-  Link.Listener courierSession(PublicKey device, long mapVersion, Link link) {
+  Link.Listener courierSession(
+      PublicKey device, Credential credential, long mapVersion, Link link) {
     PublicKey account = Waybills.account(device);
     return new NoticeGate(
-        maps::current, link, back -> new DeviceSession(this, device, account, mapVersion, back));
+        maps::current,
+        link,
+        back -> new DeviceSession(this, device, credential, account, mapVersion, back));
   }
 
   /** Sends devices on, each once its running sync is over. May be called from any thread. */
@@ -78,6 +83,10 @@ final class Gateway {
   void sendOn(Link link) {
     events.measured(Measure.DEVICES_SENT_ON, 1);
     reception.sendOn(link);
+  }
+
+  private void dismissRevoked() {
+    new ArrayList<>(sessions.values()).forEach(DeviceSession::leaveIfShutOut);
   }
 
   private void noteIfEmpty() {

@@ -3,6 +3,8 @@ package org.blindrelay.replica;
 import static org.blindrelay.format.FormatException.check;
 
 import com.google.protobuf.ByteString;
+import java.util.function.Consumer;
+import org.blindrelay.access.Credential;
 import org.blindrelay.format.ClusterMap;
 import org.blindrelay.format.FormatException;
 import org.blindrelay.format.Hash;
@@ -14,6 +16,7 @@ import org.blindrelay.reconcile.Link;
 import org.blindrelay.reconcile.Loop;
 import org.blindrelay.reconcile.LoopListener;
 import org.blindrelay.reconcile.Refused;
+import org.blindrelay.reconcile.RevocationWire;
 import org.blindrelay.reconcile.Waybills;
 import org.blindrelay.reconcile.Wire;
 import org.blindrelay.wire.Frame;
@@ -33,6 +36,7 @@ final class Inbound implements Link.Listener {
   private final Gateway gateway;
   private final Shards shards;
   private final Verifier verifier;
+  private final RevocationService revocations;
   private Link.@Nullable Listener deviceSession;
   private @Nullable PublicKey nodeKey;
   private Hash tlsPin = Hash.ZERO;
@@ -46,6 +50,7 @@ final class Inbound implements Link.Listener {
     this.gateway = gateway;
     this.shards = shards;
     this.verifier = shards.verifier;
+    this.revocations = gateway.neighbours.revocations;
   }
 
   @Override
@@ -68,6 +73,11 @@ final class Inbound implements Link.Listener {
     } else if (!turnedAway && gateway.reception.sendsOn(frame.getHello())) {
       turnedAway = true;
       gateway.sendOn(link);
+    } else if (!turnedAway
+        && frame.getHello().hasDeviceCredential()
+        && !revocations.gossip.isCaughtUp()) {
+      turnedAway = true;
+      Reception.sendOn(link, "it has just started, and has reached no other node");
     } else if (!turnedAway) {
       authenticate(link, frame);
     }
@@ -85,7 +95,13 @@ final class Inbound implements Link.Listener {
     } else if (frame.getInspect().getTotals()) {
       NodeStatus.Builder totals = NodeStatus.newBuilder().putAllTotals(gateway.events.totals());
       link.send(Frame.newBuilder().setRequest(frame.getRequest()).setNodeStatus(totals).build());
+    } else if (!map.isGone(node) && frame.hasRevocations()) {
+      Consumer<Frame.Builder> reply =
+          out ->
+              link.send(out.setRequest(frame.getRequest()).setSession(frame.getSession()).build());
+      gatewayLoop.execute(() -> revocations.serveNode(frame.getRevocations(), reply));
     } else if (!map.isGone(node)) {
+      revocations.heard(node, frame.getRevocationsHash());
       gateway.neighbours.news.heard(node, frame.getMapVersion());
       if (!frame.getDevice().isEmpty()) {
         gateway.admission.heardOfWait(frame.getLineWaitMs());
@@ -130,14 +146,24 @@ final class Inbound implements Link.Listener {
       } else if (frame.getHello().getCourier()) {
         PublicKey device = Waybills.sender(frame.getHello(), config.organization(), verifier);
         Link.Listener session =
-            gateway.courierSession(device, Math.max(1, frame.getMapVersion()), link);
-        deviceSession =
-            new CourierSession(device, new LoopListener(gatewayLoop, session), verifier);
+            gateway.courierSession(
+                device,
+                RevocationWire.credential(frame.getHello()),
+                Math.max(1, frame.getMapVersion()),
+                link);
+        Link.Listener onLoop = new LoopListener(gatewayLoop, session);
+        deviceSession = new CourierSession(device, onLoop, verifier);
         deviceSession.opened(link, tlsPin);
+        if (frame.getKnownRevocations().getEntriesCount() > 0) {
+          onLoop.received(
+              link, Frame.newBuilder().setRevocations(frame.getKnownRevocations()).build());
+        }
       } else {
         PublicKey device = Hellos.device(frame.getHello(), config.organization(), tlsPin, verifier);
         long version = Math.max(1, frame.getMapVersion());
-        deviceSession = new LoopListener(gatewayLoop, gateway.session(device, version, link));
+        Credential credential = RevocationWire.credential(frame.getHello());
+        deviceSession =
+            new LoopListener(gatewayLoop, gateway.session(device, credential, version, link));
         deviceSession.opened(link, tlsPin);
       }
     } catch (FormatException e) {

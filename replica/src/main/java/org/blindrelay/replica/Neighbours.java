@@ -26,6 +26,7 @@ final class Neighbours {
 
   final Peers peers;
   final MapFollower news;
+  final RevocationService revocations;
   private final Loop loop;
   private final Node.Events events;
   private final Maps maps;
@@ -46,14 +47,16 @@ final class Neighbours {
       Maps maps,
       Shards shards,
       BiConsumer<Integer, Frame> forDevice,
-      IntConsumer lost) {
+      IntConsumer lost,
+      Runnable revocationsChanged) {
     this.loop = environment.gateway();
     this.events = environment.events();
     this.maps = maps;
     this.shards = shards;
     this.forDevice = forDevice;
-    this.peers =
-        new Peers(config, environment, maps, this::received, lost.andThen(node -> noteIfCutOff()));
+    this.revocations =
+        new RevocationService(config.self(), loop, maps, shards, this::send, revocationsChanged);
+    this.peers = new Peers(config, environment, maps, this::received, lost.andThen(this::lost));
     this.news = new MapFollower(config, environment, maps, this::send, this::adopted);
     this.random = environment.random();
     this.scout = new Scout(new Search(), loop, environment.dialer(), SCOUT_EVERY_MILLIS);
@@ -83,6 +86,7 @@ final class Neighbours {
           started = true;
           seat(maps.current());
           news.askStranger();
+          revocations.gossip.catchUp();
         });
   }
 
@@ -91,8 +95,19 @@ final class Neighbours {
     loop.execute(() -> send(node, frame));
   }
 
-  private void send(int node, Frame.Builder frame) {
-    peers.send(node, frame.setMapVersion(maps.current().version()).build());
+  private boolean send(int node, Frame.Builder frame) {
+    return peers.send(node, stamp(frame).build());
+  }
+
+  /** Lets the node that gets a frame notice if either of the two is behind. */
+  Frame.Builder stamp(Frame.Builder frame) {
+    frame.setRevocationsHash(shards.revocations.shortHash());
+    return frame.setMapVersion(maps.current().version());
+  }
+
+  private void lost(int node) {
+    revocations.gossip.lost(node);
+    noteIfCutOff();
   }
 
   private void received(int node, Frame frame) {
@@ -105,7 +120,7 @@ final class Neighbours {
       shards.dispatch(frame, reply -> {});
     } else if (frame.hasNodeStatus()) {
       departures.answered(node, frame);
-    } else {
+    } else if (!revocations.gossip.received(frame)) {
       forDevice.accept(node, frame);
     }
   }

@@ -77,9 +77,10 @@ public final class Node {
 
   public Node(Config config, Engine engine, Environment environment) {
     Maps maps = new Maps(engine, config.map(), environment);
+    KnownRevocations revocations = new KnownRevocations(engine, config.organization(), environment);
     this.config = config;
     this.environment = environment;
-    this.shards = new Shards(config, environment, maps);
+    this.shards = new Shards(config, environment, maps, revocations);
     this.gateway = new Gateway(config, environment, maps, shards);
     shards.open(engine, gateway.neighbours::sendSoon);
   }

@@ -39,6 +39,7 @@ final class Replica {
   final Holdings holdings;
   final Incarnations incarnations;
   final Scrub scrub;
+  final Cutoffs cutoffs;
   private final int partition;
   private final long process;
   private final FeedServer feed;
@@ -62,6 +63,7 @@ final class Replica {
     Store store = new Store(shard.disk, partition, shard.tails);
     this.holdings = new Holdings(store, config.organization(), shard.host.verifier());
     this.scrub = new Scrub(holdings, shard.host.events());
+    this.cutoffs = new Cutoffs(this);
     List<Integer> peers = quorums.peersOf(slot);
     this.incarnations =
         new Incarnations(quorums.placement(), slot, peers, process, store.meta(INCARNATIONS));
@@ -283,6 +285,7 @@ final class Replica {
   private void added(Item item) {
     shard.watchers.added(holdings, item);
     feed.grew();
+    cutoffs.added(item);
     if (!tidyDue) {
       tidyDue = true;
       after(TIDY_MILLIS, this::tidy);

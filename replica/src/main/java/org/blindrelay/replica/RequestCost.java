@@ -29,6 +29,7 @@ final class RequestCost {
         + frame.getRead().getAsksCount()
         + frame.getPut().getItemsCount()
         + frame.getPut().getPartsCount()
+        + frame.getRevocations().getEntriesCount()
         + frame.getDescend().getPathsCount()
         + idBytes / (Hash.BYTES * IDS_PER_OBJECT)
         + ofBytes(frame);

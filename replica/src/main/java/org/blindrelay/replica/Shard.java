@@ -40,7 +40,8 @@ final class Shard {
       Node.Events events,
       BiConsumer<Integer, Frame.Builder> sendToPeer,
       Standing standing,
-      Verifier verifier) {}
+      Verifier verifier,
+      KnownRevocations revocations) {}
 
   final Host host;
   final Loop loop;
@@ -134,7 +135,12 @@ final class Shard {
       reply.accept(Frame.newBuilder().setNodeStatus(status));
     } else {
       PublicKey device = PublicKey.fromBytes(frame.getDevice().toByteArray());
-      if (frame.hasRead()) {
+      if (host.revocations.list().isRevoked(device)) {
+        // Its gateway has yet to hear, or the request was already on its way.
+        throw new Refused(Refusal.Reason.UNAUTHENTICATED, "the device was revoked");
+      } else if (!frame.getLocate().getRevoked().isEmpty()) {
+        reply.accept(replica(spaceOf(frame)).cutoffs.answer(device, frame.getLocate()));
+      } else if (frame.hasRead()) {
         new Reads(this, device, frame, reply).answer();
       } else if (frame.hasPut()) {
         new Writes(replica(spaceOf(frame)), device, frame.getPut(), reply).accept();

@@ -41,6 +41,7 @@ import org.blindrelay.wire.Release;
  */
 final class Shards {
   final Standing standing;
+  final KnownRevocations revocations;
 
   /** One for the node, so that a device's key is validated once and not in every partition. */
   final Verifier verifier = new Verifier();
@@ -53,7 +54,9 @@ final class Shards {
   private final AtomicInteger adopting = new AtomicInteger();
   private Set<Integer> leftOver = Set.of();
 
-  Shards(Node.Config config, Node.Environment environment, Maps maps) {
+  Shards(
+      Node.Config config, Node.Environment environment, Maps maps, KnownRevocations revocations) {
+    this.revocations = revocations;
     this.config = config;
     this.environment = environment;
     this.maps = maps;
@@ -63,7 +66,8 @@ final class Shards {
   void open(Engine engine, BiConsumer<Integer, Frame.Builder> sendToPeer) {
     long process = environment.random().nextLong();
     Shard.Host host =
-        new Shard.Host(config, process, environment.events(), sendToPeer, standing, verifier);
+        new Shard.Host(
+            config, process, environment.events(), sendToPeer, standing, verifier, revocations);
     DiskSyncer syncer = new DiskSyncer(engine, environment.disk());
     environment.shards().forEach(loop -> shards.add(new Shard(host, loop, engine, syncer)));
     leftOver = new HashSet<>(Erasure.partitionsOn(engine));

@@ -137,12 +137,10 @@ class StorageControlTest extends WithPort {
     sync(port.admin);
     Space space = port.admin.space("crew");
     space.freeStorage();
-    assertThatThrownBy(() -> port.admin.organization().revoke(leaver.name(), false))
-        .hasMessageContaining("still in crew");
     space.follow();
     assertThatThrownBy(() -> space.remove(leaver.name())).hasMessageContaining("sync first");
     sync(port.admin);
-    port.admin.organization().revoke(leaver.name(), false);
+    space.remove(leaver.name());
     assertThat(space.held()).isEmpty();
     assertThat(space.document("log").json()).isEqualTo("{\"n\":1}");
   }

@@ -7,6 +7,7 @@ import static org.blindrelay.wire.Frame.BodyCase.ANSWER;
 import static org.blindrelay.wire.Frame.BodyCase.HELLO;
 import static org.blindrelay.wire.Frame.BodyCase.READ;
 import static org.blindrelay.wire.Frame.BodyCase.RELEASE;
+import static org.blindrelay.wire.Frame.BodyCase.REVOCATIONS;
 
 import java.nio.file.Path;
 import java.security.SecureRandom;
@@ -32,6 +33,7 @@ class SyncCostTest {
       Core core = Core.request(new MemoryEngine(), new SecureRandom(), 64, "idle");
       core.join(port.admin.enroll(core.enrolmentRequest()));
       List.of("ship", "yard", "class").forEach(space -> fill(port.admin, space));
+      revokeMany(port.admin);
       sync(port.admin);
       // The first sync fetches, and on a busy machine any other may outlast its lease and repeat.
       List<Wiretap> syncs = new ArrayList<>();
@@ -42,9 +44,19 @@ class SyncCostTest {
       }
       Wiretap idle = syncs.stream().min(Comparator.comparing(SyncCostTest::bytes)).orElseThrow();
 
-      assertThat(idle.sent).extracting(Frame::getBodyCase).containsExactly(HELLO, READ, RELEASE);
+      assertThat(idle.sent)
+          .extracting(Frame::getBodyCase)
+          .containsExactly(HELLO, REVOCATIONS, READ, RELEASE);
       assertThat(idle.received).extracting(Frame::getBodyCase).containsOnly(ANSWER);
       assertThat(bytes(idle)).isLessThan(2000);
+    }
+  }
+
+  private static void revokeMany(Device admin) {
+    for (int i = 0; i < 100; i++) {
+      Core lost = Core.request(new MemoryEngine(), new SecureRandom(), 64, "lost-" + i);
+      admin.enroll(lost.enrolmentRequest());
+      admin.organization().revoke("lost-" + i, false);
     }
   }
 

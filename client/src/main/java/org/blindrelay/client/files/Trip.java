@@ -100,7 +100,7 @@ final class Trip {
       } else if (frame.getRefusal().getReason() == Refusal.Reason.UNAUTHENTICATED) {
         throw new BlindrelayException(
             ("the cluster does not accept that file (" + Wire.detail(frame.getRefusal()) + ").")
-                + " It is another organization's, or was altered.");
+                + " Its writer is revoked or of another organization, or it was altered.");
       } else if (parcel != null) {
         parcel.heard(frame);
       } else {

@@ -1,13 +1,14 @@
 package org.blindrelay.client.internal;
 
-import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.toList;
 
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.blindrelay.access.Credential;
 import org.blindrelay.access.Role;
 import org.blindrelay.client.EnrolledDevice;
@@ -17,7 +18,7 @@ import org.blindrelay.format.PublicKey;
 import org.blindrelay.secrets.ContentKey;
 import org.blindrelay.store.Batch;
 
-/** What administrators of the organization do: enrol, appoint and revoke devices. */
+/** What administrators of the organization do: enrol and appoint devices. */
 public final class Administration {
   private final Workspace workspace;
   private final Directory directory;
@@ -36,6 +37,7 @@ public final class Administration {
     Credential own = directory.requireAdministrator();
     Map<String, PublicKey> byName = new HashMap<>();
     Map<PublicKey, String> byId = new HashMap<>();
+    Set<PublicKey> enteredHere = new HashSet<>();
     Batch batch = new Batch();
     for (EnrolmentRequest request : requests) {
       PublicKey id = request.keys().id();
@@ -44,7 +46,7 @@ public final class Administration {
         throw new BlindrelayException(
             "Two of the requests share the name or the key of " + request.name() + ".");
       }
-      if (isNew(request)) {
+      if (isNew(request) || !isEnteredHere(id, enteredHere)) {
         directory.put(new DirectoryEntry(request.name(), request.keys(), null, false), batch);
       }
     }
@@ -58,6 +60,14 @@ public final class Administration {
               .toJson(workspace.identity.signer()));
     }
     return invites;
+  }
+
+  /** A revocation keeps the devices that its target entered, so each enroller enters its own. */
+  private boolean isEnteredHere(PublicKey device, Set<PublicKey> entered) {
+    if (entered.add(workspace.identity.id())) {
+      directory.enteredBy(workspace.identity.id()).forEach(entry -> entered.add(entry.keys().id()));
+    }
+    return entered.contains(device);
   }
 
   private boolean isNew(EnrolmentRequest request) {
@@ -92,50 +102,6 @@ public final class Administration {
     spaces.forEach(space -> workspace.membership(space).grant(List.of(entry.as(Role.ADMIN))));
     workspace.membership(workspace.organization.directory()).grant(List.of(entry.as(Role.ADMIN)));
     return spaces.size();
-  }
-
-  /**
-   * Removes a device from every space administered here, and bars it from new grants. Returns the
-   * names of those spaces. Running it again finishes an interrupted revocation.
-   */
-  public List<String> revoke(String name, boolean erase) {
-    directory.requireAdministrator();
-    DirectoryEntry entry = enrolled(name);
-    PublicKey device = entry.keys().id();
-    if (device.equals(workspace.identity.id())) {
-      throw new BlindrelayException("A device cannot revoke itself. Ask another administrator.");
-    }
-    // The directory goes first, so that the revocation is shared under a key that the device lacks.
-    removeFrom(workspace.organization.directory(), device, erase);
-    DirectoryEntry revoked = new DirectoryEntry(entry.name(), entry.keys(), null, true);
-    workspace.engine.write(directory.put(revoked, new Batch()));
-    List<String> removedFrom = new ArrayList<>();
-    List<String> behind = new ArrayList<>();
-    for (Hash space : administeredSpaces()) {
-      String label = requireNonNull(workspace.spaces.current(space)).label();
-      if (workspace.coverage.isBehind(space)
-          && workspace.membership(space).isWorthRemoving(device)) {
-        behind.add(label);
-      } else if (removeFrom(space, device, erase)) {
-        removedFrom.add(label);
-      }
-    }
-    if (!behind.isEmpty()) {
-      workspace.engine.sync();
-      throw new BlindrelayException(
-          (name + " is revoked, but is still in " + String.join(", ", behind))
-              + ", which this device had unfollowed. Follow those, sync, and revoke it again.");
-    }
-    return removedFrom;
-  }
-
-  private boolean removeFrom(Hash space, PublicKey device, boolean erase) {
-    Membership membership = workspace.membership(space);
-    boolean worthIt = membership.isWorthRemoving(device);
-    if (worthIt) {
-      membership.removeDevices(List.of(device), erase);
-    }
-    return worthIt;
   }
 
   /** Every enrolled device, in order of name. */
@@ -181,7 +147,7 @@ public final class Administration {
     return entry;
   }
 
-  private DirectoryEntry enrolled(String name) {
+  DirectoryEntry enrolled(String name) {
     DirectoryEntry entry = directory.find(name);
     if (entry == null) {
       throw new BlindrelayException(
@@ -202,7 +168,7 @@ public final class Administration {
     return own.issue(workspace.identity.signer(), root, device, administrator);
   }
 
-  /** One sentence for each space here that {@link #revoke} and {@link #promote} leave as it is. */
+  /** One sentence for each space here that this device cannot administer. */
   public List<String> spacesOutOfReach() {
     return workspace.spaces.all().stream()
         .filter(state -> !isAdministered(state))

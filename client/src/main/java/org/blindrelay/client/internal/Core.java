@@ -15,6 +15,8 @@ import org.blindrelay.client.documents.Documents;
 import org.blindrelay.client.sync.DeviceLock;
 import org.blindrelay.client.sync.Following;
 import org.blindrelay.client.sync.Outbox;
+import org.blindrelay.client.sync.Removals;
+import org.blindrelay.client.sync.RevocationStore;
 import org.blindrelay.client.sync.SyncActivity;
 import org.blindrelay.client.sync.SyncHost;
 import org.blindrelay.format.BlindrelayException;
@@ -193,6 +195,8 @@ public final class Core implements SyncHost {
                 "This device already belongs to another organization, "
                     + joined.name()
                     + ". Make a new request from an empty directory.");
+          } else if (workspace().trust.renews(invite.credential(), identity.credential())) {
+            Identity.putMembership(batch, joined, invite.credential());
           }
           cluster.pinIfNone(invite.clusterJson(), batch);
         });
@@ -253,6 +257,16 @@ public final class Core implements SyncHost {
   @Override
   public Following following() {
     return with(parts -> parts.following);
+  }
+
+  @Override
+  public RevocationStore revocations() {
+    return with(parts -> parts.revocations);
+  }
+
+  @Override
+  public Removals removals() {
+    return with(parts -> parts.revokedMembers);
   }
 
   @Override

@@ -24,20 +24,27 @@ import org.jspecify.annotations.Nullable;
 public final class DeviceKeyring implements Keyring {
   private static final int MAX_CACHED_SPACES = 256;
 
-  /** The context that follows from one state of a space's records. */
-  private record Choice(Object stamp, ChangeContext context) {}
+  /** The context that follows from one state of a space's records and of the revocations. */
+  private record Choice(Object stamp, Hash revocations, ChangeContext context) {}
 
   private final Holdings holdings;
   private final PublicKey self;
   private final EpochKeys keys;
   private final Recorder recorder;
   private final Coverage coverage;
+  private final Trust trust;
   private final Holds holds;
   private final MemberNames names;
   private final Map<Hash, Choice> choices = new LruMap<>(MAX_CACHED_SPACES);
 
   DeviceKeyring(
-      Holdings holdings, PublicKey self, EpochKeys keys, Recorder recorder, Coverage coverage) {
+      Holdings holdings,
+      PublicKey self,
+      EpochKeys keys,
+      Recorder recorder,
+      Coverage coverage,
+      Trust trust) {
+    this.trust = trust;
     this.coverage = coverage;
     this.holdings = holdings;
     this.self = self;
@@ -51,7 +58,10 @@ public final class DeviceKeyring implements Keyring {
   public ChangeContext writeContext(Hash space) {
     SpaceAccess access = holdings.access(space);
     Choice choice = choices.get(space);
-    if (choice == null || !choice.stamp.equals(access.stamp())) {
+    if (choice == null
+        || !choice.stamp.equals(access.stamp())
+        || !choice.revocations.equals(trust.list().hash())) {
+      trust.requireWritable(space);
       if (!coverage.isFollowed(space)) {
         throw new BlindrelayException(
             "This device does not follow that space. Follow it and sync, then edit.");
@@ -60,7 +70,7 @@ public final class DeviceKeyring implements Keyring {
       Hash epoch = currentEpoch(access);
       ChangeContext context =
           ChangeContext.of(space, self, grant, epoch == null ? recorder.rotate(space) : epoch);
-      choice = new Choice(holdings.access(space).stamp(), context);
+      choice = new Choice(holdings.access(space).stamp(), trust.list().hash(), context);
       choices.put(space, choice);
     }
     return choice.context;
@@ -76,7 +86,7 @@ public final class DeviceKeyring implements Keyring {
   }
 
   private @Nullable Hash currentEpoch(SpaceAccess access) {
-    List<AccessRecord> epochs = access.epochs();
+    List<AccessRecord> epochs = trust.safeEpochs(access);
     for (int i = epochs.size() - 1; i >= 0; i--) {
       AccessRecord epoch = epochs.get(i);
       if (access.rights().isLive(epoch.author(), epoch.authority())

@@ -54,11 +54,13 @@ final class Directory {
     SpaceState state = workspace.spaces.current(space);
     return state != null
         && state.role() == Role.ADMIN
-        && workspace.identity.credential().isAdministrator();
+        && workspace.identity.credential().isAdministrator()
+        && workspace.revocations.list().shutOutBy(workspace.identity.credential()) == null;
   }
 
   /** Returns this device's credential, or throws unless it administers the organization. */
   Credential requireAdministrator() {
+    workspace.trust.requireWritable(space);
     if (!isAdministrator()) {
       throw new BlindrelayException(
           "This device is not an administrator of the organization. Use one that is; or have one"
@@ -68,6 +70,11 @@ final class Directory {
   }
 
   @Nullable DirectoryEntry get(PublicKey device) {
+    DirectoryEntry entry = stored(device);
+    return entry == null ? null : entry.under(workspace.revocations.list());
+  }
+
+  private @Nullable DirectoryEntry stored(PublicKey device) {
     byte[] row = engine.get(PRIVATE, Rows.DEVICE.key(device));
     return row == null ? null : DirectoryEntry.decode(new Decoder(row));
   }
@@ -91,16 +98,39 @@ final class Directory {
   }
 
   List<DirectoryEntry> all() {
-    return decode(Rows.DEVICE.values(engine));
+    List<DirectoryEntry> all = new ArrayList<>(decode(Rows.DEVICE.values(engine)));
+    all.replaceAll(entry -> entry.under(workspace.revocations.list()));
+    return all;
+  }
+
+  /** The entries that an administrator has shared: those whom it enrolled or appointed. */
+  List<DirectoryEntry> enteredBy(PublicKey administrator) {
+    SpaceAccess access = workspace.holdings.access(space);
+    List<DirectoryEntry> entries = new ArrayList<>();
+    for (AccessRecord record : access.records()) {
+      if (record.author().equals(administrator)
+          && record.action() instanceof Action.Note note
+          && access.rights().stands(record.id())) {
+        ContentKey key = workspace.keys.key(space, note.epochs().get(0));
+        entries.addAll(key == null ? List.of() : open(note, key));
+      }
+    }
+    return entries;
+  }
+
+  private static List<DirectoryEntry> open(Action.Note note, ContentKey key) {
+    return Sealed.DIRECTORY_ENTRIES.openList(key, note.sealedEntries(), DirectoryEntry::decode);
   }
 
   List<Grantee> administrators() {
     List<Grantee> administrators = new ArrayList<>();
-    entriesOf(Rows.ADMINISTRATOR.values(engine))
+    entriesOf(Rows.ADMINISTRATOR.values(engine)).stream()
+        .filter(DirectoryEntry::administers)
         .forEach(entry -> administrators.add(entry.as(Role.ADMIN)));
     return administrators;
   }
 
+  /** The devices whose entries say that they were revoked, even if reinstated since. */
   Set<PublicKey> revoked() {
     return Rows.REVOKED.values(engine).stream()
         .map(PublicKey::fromBytes)
@@ -151,9 +181,7 @@ final class Directory {
         if (key == null) {
           done = Math.min(done, i);
         } else {
-          Sealed.DIRECTORY_ENTRIES
-              .openList(key, note.sealedEntries(), DirectoryEntry::decode)
-              .forEach(this::absorb);
+          open(note, key).forEach(this::absorb);
         }
       }
     }
@@ -196,16 +224,15 @@ final class Directory {
 
   private DirectoryEntry merge(DirectoryEntry entry, Batch batch) {
     PublicKey id = entry.keys().id();
-    DirectoryEntry known = get(id);
+    DirectoryEntry known = stored(id);
     DirectoryEntry merged = known == null ? entry : known.mergedWith(entry);
     batch.put(PRIVATE, Rows.DEVICE.key(id), merged.encode(new Encoder()).toBytes());
     batch.put(PRIVATE, Rows.DEVICE_NAME.key(blind(merged.name()), id), id.toBytes());
-    if (merged.administers()) {
+    if (merged.appointment() != null) {
       batch.put(PRIVATE, Rows.ADMINISTRATOR.key(id), id.toBytes());
-    } else if (merged.revoked()) {
-      batch
-          .delete(PRIVATE, Rows.ADMINISTRATOR.key(id))
-          .put(PRIVATE, Rows.REVOKED.key(id), id.toBytes());
+    }
+    if (merged.revoked()) {
+      batch.put(PRIVATE, Rows.REVOKED.key(id), id.toBytes());
     }
     return merged;
   }

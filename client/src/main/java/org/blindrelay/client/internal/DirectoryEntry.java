@@ -2,6 +2,7 @@ package org.blindrelay.client.internal;
 
 import org.blindrelay.access.Credential;
 import org.blindrelay.access.DeviceKeys;
+import org.blindrelay.access.RevocationList;
 import org.blindrelay.access.Role;
 import org.blindrelay.client.EnrolledDevice;
 import org.blindrelay.format.Decoder;
@@ -37,6 +38,12 @@ record DirectoryEntry(
         keys,
         appointment != null ? appointment : later.appointment,
         revoked || later.revoked);
+  }
+
+  /** The revocation list has the last word on any device that it names. */
+  DirectoryEntry under(RevocationList list) {
+    boolean out = list.isRevoked(keys.id()) || (revoked && !list.names(keys.id()));
+    return new DirectoryEntry(name, keys, appointment, out);
   }
 
   boolean administers() {

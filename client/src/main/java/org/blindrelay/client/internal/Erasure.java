@@ -6,6 +6,8 @@ import java.util.ArrayList;
 import java.util.List;
 import org.blindrelay.access.AccessRecord;
 import org.blindrelay.access.Action;
+import org.blindrelay.access.RevocationEntry;
+import org.blindrelay.access.RevocationEntry.Erase;
 import org.blindrelay.access.Rights;
 import org.blindrelay.client.documents.SpaceReader;
 import org.blindrelay.format.BlindrelayException;
@@ -34,7 +36,7 @@ public final class Erasure {
     SpaceState state = workspace.spaces.current(space);
     if (state == null) {
       return;
-    } else if (!wasRemoved(state)) {
+    } else if (!wasRemoved(state) && !workspace.trust.list().isRevoked(workspace.identity.id())) {
       throw new BlindrelayException(
           "This device has not been removed from "
               + state.label()
@@ -51,7 +53,7 @@ public final class Erasure {
     workspace.holdings.access(space).rights().removals().forEach(each -> removals.add(each.id()));
     Batch batch = new Batch();
     batch.put(PRIVATE, Rows.ERASED.key(space), new Encoder().ids(removals).toBytes());
-    for (Rows rows : List.of(Rows.KEY, Rows.KEPT, Rows.HELD)) {
+    for (Rows rows : List.of(Rows.KEY, Rows.KEPT, Rows.HELD, Rows.REVOKED_MEMBERS)) {
       rows.deleteAll(engine, batch, space);
     }
     workspace.coverage.forget(batch, space);
@@ -67,9 +69,13 @@ public final class Erasure {
   /** Erases the spaces whose removals ask for it and that hold no unsaved work. Names them. */
   public List<String> obeyRemovals() {
     List<String> erased = new ArrayList<>();
+    Erase asked = askedByRevocation();
     for (SpaceState state : workspace.spaces.all()) {
-      if (wasRemoved(state) && isOrdered(state.id()) && unsaved(state.id()) == 0) {
-        erase(state.id(), false);
+      boolean ordered =
+          asked != Erase.NO
+              || (wasRemoved(state) && isOrdered(state.id(), workspace.identity.id()));
+      if (ordered && (asked == Erase.ALWAYS || unsaved(state.id()) == 0)) {
+        erase(state.id(), true);
         erased.add(state.label());
       }
     }
@@ -96,12 +102,26 @@ public final class Erasure {
             .isEmpty();
   }
 
-  private boolean isOrdered(Hash space) {
+  /** A shipmate's word is not enough, since the cluster may yet find the revocation late. */
+  private Erase askedByRevocation() {
+    Erase asked = Erase.NO;
+    for (RevocationEntry entry : workspace.trust.list().revocationsOf(workspace.identity.id())) {
+      Erase erase = ((RevocationEntry.Revoke) entry.content()).erase();
+      if (erase.compareTo(asked) > 0 && !workspace.revocations.unacked().contains(entry)) {
+        asked = erase;
+      }
+    }
+    return asked;
+  }
+
+  /** Whether a removal asks the device to erase the space. */
+  boolean isOrdered(Hash space, PublicKey device) {
     Rights rights = workspace.holdings.access(space).rights();
-    PublicKey self = workspace.identity.id();
-    List<AccessRecord> grants = rights.allGrants(self);
-    return rights.endings(self, grants.get(grants.size() - 1).id()).stream()
-        .anyMatch(each -> ((Action.Remove) each.action()).erase() && !rights.isInCycle(each.id()));
+    List<AccessRecord> grants = rights.allGrants(device);
+    return !grants.isEmpty()
+        && rights.endings(device, grants.get(grants.size() - 1).id()).stream()
+            .anyMatch(
+                each -> ((Action.Remove) each.action()).erase() && !rights.isInCycle(each.id()));
   }
 
   private long unsaved(Hash space) {

@@ -1,5 +1,7 @@
 package org.blindrelay.client.internal;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
@@ -36,8 +38,28 @@ final class KeptBundles {
     this.store = workspace.holdings.store().space(space);
   }
 
+  /**
+   * All of a device's bundles but the late ones. If this device lacks the space's bundles, the
+   * replicas' heads are named.
+   */
+  List<Hash> before(PublicKey device, Collection<Hash> late, Collection<Hash> replicasHeads) {
+    if (!workspace.coverage.isBehind(store.id())) {
+      return requireNonNull(of(List.of(device), late).get(device));
+    }
+    List<Hash> listed = new ArrayList<>(replicasHeads);
+    listed.subList(0, Math.max(0, listed.size() - MAX_HEADS)).clear();
+    if (listed.size() > 1) {
+      listed.add(store.id());
+    }
+    return listed;
+  }
+
   Map<PublicKey, List<Hash>> of(Collection<PublicKey> devices) {
-    Map<PublicKey, Set<Hash>> heads = heads(devices);
+    return of(devices, Set.of());
+  }
+
+  private Map<PublicKey, List<Hash>> of(Collection<PublicKey> devices, Collection<Hash> leftOut) {
+    Map<PublicKey, Set<Hash>> heads = heads(devices, leftOut);
     BitSet unsaved = workspace.outbox.unsavedPositions(store.id());
     List<Hash> damaged = damaged();
     Map<PublicKey, List<Hash>> kept = new TreeMap<>();
@@ -50,7 +72,7 @@ final class KeptBundles {
   }
 
   /** For each device, the heads of its bundles that are in effect here and can be read. */
-  private Map<PublicKey, Set<Hash>> heads(Collection<PublicKey> devices) {
+  private Map<PublicKey, Set<Hash>> heads(Collection<PublicKey> devices, Collection<Hash> leftOut) {
     Map<PublicKey, Set<Hash>> heads = new TreeMap<>();
     devices.forEach(device -> heads.put(device, new LinkedHashSet<>()));
     Set<Hash> unreadable =
@@ -60,7 +82,7 @@ final class KeptBundles {
         0,
         (id, header) -> {
           Set<Hash> own = heads.get(header.context().author());
-          if (own == null || workspace.keyring.isHeld(id, header)) {
+          if (own == null || leftOut.contains(id) || workspace.keyring.isHeld(id, header)) {
             return;
           }
           if (unreadable.contains(id) || unreadable.contains(header.previous())) {

@@ -82,7 +82,8 @@ final class KeyRepairs {
   }
 
   private void send(AccessRecord repaired, List<Hash> epochs, List<DeviceKeys> to) {
-    if (!epochs.isEmpty() && !to.isEmpty()) {
+    if (!epochs.isEmpty()
+        && !to.stream().allMatch(each -> workspace.trust.withholdsKeysFrom(each.id()))) {
       Wraps wraps = workspace.recorder.wrap(space, workspace.keys.keys(space, epochs), to);
       workspace.recorder.record(
           space, new Action.Repair(epochs, repaired.id()), wraps, new Batch());

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -48,7 +49,7 @@ public final class Membership {
     List<Member> members = new ArrayList<>();
     for (PublicKey device : access.rights().everGranted()) {
       Role role = access.rights().role(device);
-      if (role != null && !isRecoveryKey(device)) {
+      if (role != null && !isRecoveryKey(device) && !workspace.trust.list().isRevoked(device)) {
         Hash grant = requireNonNull(Recorder.grantOf(access, device, role));
         members.add(
             new Member(nameOf(device), device, role, nameOf(access.record(grant).author())));
@@ -149,10 +150,26 @@ public final class Membership {
       recordRemovals(
           devices,
           (device, kept) -> new Action.Remove(device, kept, disputedRecords(device), erase));
-      // Overruling can revive a removal of this very device. The next writer then starts the epoch.
-      if (Recorder.grantOf(access(), workspace.identity.id(), Role.WRITER) != null) {
-        workspace.recorder.rotate(space);
-      }
+      rotateIfAble();
+    }
+  }
+
+  /** Removes a revoked device, so that of all its items just the late ones lose effect. */
+  void removeRevoked(PublicKey device, Collection<Hash> late, Collection<Hash> replicasHeads) {
+    List<Hash> kept = new KeptBundles(workspace, space).before(device, late, replicasHeads);
+    Set<Hash> overruled = new LinkedHashSet<>(late);
+    overruled.removeIf(id -> !access().has(id));
+    overruled.addAll(disputedRecords(device));
+    Action removal =
+        new Action.Remove(device, kept, lastOf(new ArrayList<>(overruled), MAX_LISTED_IDS), false);
+    workspace.recorder.record(space, removal, Wrapping.NONE, new Batch());
+    rotateIfAble();
+  }
+
+  /** Overruling can revive a removal of this very device. The next writer then starts the epoch. */
+  private void rotateIfAble() {
+    if (Recorder.grantOf(access(), workspace.identity.id(), Role.WRITER) != null) {
+      workspace.recorder.rotate(space);
     }
   }
 

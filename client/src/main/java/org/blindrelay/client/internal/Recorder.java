@@ -31,10 +31,13 @@ final class Recorder {
   private final Holdings holdings;
   private final Outbox outbox;
   private final EpochKeys keys;
+  private final Trust trust;
   private final Signer signer;
   private final Random random;
 
-  Recorder(Holdings holdings, Outbox outbox, EpochKeys keys, Signer signer, Random random) {
+  Recorder(
+      Holdings holdings, Outbox outbox, EpochKeys keys, Trust trust, Signer signer, Random random) {
+    this.trust = trust;
     this.holdings = holdings;
     this.outbox = outbox;
     this.keys = keys;
@@ -86,8 +89,11 @@ final class Recorder {
         "This device lacks the key of that space. Sync, let another member sync, and sync again.");
   }
 
+  /** Leaves out any device that the revocation list withholds keys from. */
   Wraps wrap(Hash space, List<ContentKey> wrapped, List<DeviceKeys> to) {
-    return Wrapping.wrap(space, signer.publicKey(), wrapped, to, random);
+    List<DeviceKeys> trusted = new ArrayList<>(to);
+    trusted.removeIf(device -> trust.withholdsKeysFrom(device.id()));
+    return Wrapping.wrap(space, signer.publicKey(), wrapped, trusted, random);
   }
 
   /** Starts an epoch that follows every record here, and wraps its key to the current members. */

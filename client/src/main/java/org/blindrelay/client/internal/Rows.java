@@ -29,10 +29,12 @@ enum Rows {
   DEVICE('i'),
   /** A blinded name and a device that has it. */
   DEVICE_NAME('e'),
-  /** A device that administers the organization. */
+  /** A device that was appointed to administer the organization. */
   ADMINISTRATOR('a'),
   /** A device that was revoked. */
   REVOKED('v'),
+  /** A space, to the revoked devices that this one must remove from it. */
+  REVOKED_MEMBERS('M'),
   /** A device, to a directory entry that has not been shared yet. */
   UNSHARED('p');
 

@@ -57,6 +57,10 @@ public record SpaceState(
     return new SpaceState(id, 0, name, role, lacksKeys, hasRemovals, closesDemotions);
   }
 
+  SpaceState named(String other) {
+    return new SpaceState(id, examined, other, role, lacksKeys, hasRemovals, closesDemotions);
+  }
+
   /** The name, or the start of the id while that is unknown. */
   public String label() {
     return name.isEmpty() ? id.brief() : name;

@@ -24,10 +24,12 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The spaces on this device, by name. A name stays with the first space that had it here, so a
- * later space cannot take another's edits; the later one is called {@code name~id}.
+ * later space cannot take another's edits; the later one is called {@code name~id}. Only a space
+ * that a revocation has put in doubt gives up its name.
  */
 public final class Spaces {
   private static final byte[] FEED_POSITION = Rows.config("feed");
+  private static final byte[] REVOCATIONS_SEEN = Rows.config("revocations");
   private static final int FEED_PAGE_ENTRIES = 256;
 
   private final Workspace workspace;
@@ -43,7 +45,8 @@ public final class Spaces {
     String name = Names.checked("space", proposed);
     Credential credential = workspace.directory.requireAdministrator();
     catchUp();
-    if (named(name) != null) {
+    Hash namesake = named(name);
+    if (namesake != null && !workspace.trust.doubts(namesake)) {
       throw new BlindrelayException("There already is a space called " + name + ".");
     }
     Founding founding =
@@ -117,8 +120,21 @@ public final class Spaces {
     catchUp();
   }
 
-  /** Examines the spaces whose access records have changed since the last call. */
+  /**
+   * Examines the spaces whose access records have changed since the last call, or all if the
+   * revocation list has.
+   */
   void catchUp() {
+    byte[] seen = engine.get(PRIVATE, REVOCATIONS_SEEN);
+    Hash revocations = workspace.revocations.list().hash();
+    if (!revocations.equals(seen == null ? Hash.ZERO : Hash.fromBytes(seen))) {
+      Batch batch = new Batch().put(PRIVATE, REVOCATIONS_SEEN, revocations.toBytes());
+      for (byte[] row : Rows.SPACE.values(engine)) {
+        SpaceState state = SpaceState.decode(row).unexamined();
+        batch.put(PRIVATE, Rows.SPACE.key(state.id()), state.encode());
+      }
+      engine.write(batch.delete(PRIVATE, FEED_POSITION));
+    }
     byte[] row = engine.get(PRIVATE, FEED_POSITION);
     long position = row == null ? 0 : new Decoder(row).varint();
     Store store = workspace.holdings.store();
@@ -182,6 +198,8 @@ public final class Spaces {
     } else if (name.isEmpty()) {
       name = claimName(access, batch);
     }
+    name = takeNameFromImpostor(space, name, batch);
+    workspace.revokedMembers.review(access, batch);
     SpaceState state =
         new SpaceState(
             space,
@@ -209,6 +227,21 @@ public final class Spaces {
     }
     batch.put(PRIVATE, nameKey(name), space.toBytes());
     return name;
+  }
+
+  /** Returns the space's name, which is now the plain one if a doubted space had that. */
+  private String takeNameFromImpostor(Hash space, String name, Batch batch) {
+    String plain = Names.base(name);
+    Hash holder = plain.equals(name) ? null : named(plain);
+    SpaceState impostor = holder != null && workspace.trust.doubts(holder) ? stored(holder) : null;
+    if (impostor == null || workspace.trust.doubts(space)) {
+      return name;
+    }
+    SpaceState renamed = impostor.named(Names.qualified(plain, impostor.id()));
+    batch.put(PRIVATE, Rows.SPACE.key(renamed.id()), renamed.encode());
+    batch.put(PRIVATE, nameKey(renamed.name()), renamed.id().toBytes());
+    batch.put(PRIVATE, nameKey(plain), space.toBytes()).delete(PRIVATE, nameKey(name));
+    return plain;
   }
 
   private @Nullable Hash named(String name) {

@@ -8,7 +8,6 @@ import java.util.TreeSet;
 import org.blindrelay.access.AccessRecord;
 import org.blindrelay.access.Rights;
 import org.blindrelay.access.Role;
-import org.blindrelay.access.SpaceAccess;
 import org.blindrelay.client.DeviceStatus;
 import org.blindrelay.client.HeldEdits;
 import org.blindrelay.format.Hash;
@@ -24,7 +23,7 @@ public final class Standing {
 
   public DeviceStatus status() {
     List<String> notices = new ArrayList<>();
-    Set<PublicKey> revoked = workspace.directory.revoked();
+    RevocationNotices.add(workspace, notices);
     Set<Hash> damaged = new HashSet<>();
     workspace.holdings.store().damage(Integer.MAX_VALUE).forEach(each -> damaged.add(each.space()));
     long held = 0;
@@ -37,24 +36,26 @@ public final class Standing {
       }
       if (space.role() != null) {
         reportNamesake(space, notices);
-        reportRevokedMembers(space, revoked, notices);
       }
       if (space.hasRemovals()) {
         held += reportRemovals(space, notices);
       }
     }
     int spaces = workspace.spaces.list().size();
-    return new DeviceStatus(
-        unackedChanges(), workspace.outbox.unackedItems(), spaces, held, notices);
+    return new DeviceStatus(unackedChanges(), unackedItems(), spaces, held, notices);
   }
 
   public long unackedChanges() {
     return workspace.outbox.unackedChanges() + workspace.documents.unsealedChanges();
   }
 
+  private long unackedItems() {
+    return workspace.outbox.unackedItems() + workspace.revocations.unacked().size();
+  }
+
   /** Whether an edit, a grant or a shipmate's work waits for an ack. */
   public boolean hasUnsent() {
-    return workspace.documents.unsealedChanges() > 0 || workspace.outbox.unackedItems() > 0;
+    return workspace.documents.unsealedChanges() > 0 || unackedItems() > 0;
   }
 
   /** One message for each key that this device needs and lacks. */
@@ -74,28 +75,13 @@ public final class Standing {
     return messages;
   }
 
-  /** Two administrators may choose one name, and a revoked one can still found a look-alike. */
+  /** Two administrators may choose one name. */
   private void reportNamesake(SpaceState space, List<String> notices) {
     String base = Names.base(space.name());
-    if (!base.equals(space.name())) {
+    if (!base.equals(space.name()) && !workspace.trust.doubts(space.id())) {
       notices.add(
           ("Two spaces are called " + base + ". The later one is " + space.name() + " here.")
               + " Ask an administrator which is yours; 'space members' shows who is in each.");
-    }
-  }
-
-  /** A grant can race a revocation, in a space where there was nothing to remove yet. */
-  private void reportRevokedMembers(
-      SpaceState space, Set<PublicKey> revoked, List<String> notices) {
-    if (!revoked.isEmpty()) {
-      SpaceAccess access = workspace.holdings.access(space.id());
-      for (PublicKey device : access.rights().everGranted()) {
-        if (revoked.contains(device) && access.isMember(device)) {
-          notices.add(
-              (workspace.keyring.deviceName(space.id(), device) + " was revoked, but is still in ")
-                  + (space.label() + ". Remove it with 'space remove'."));
-        }
-      }
     }
   }
 

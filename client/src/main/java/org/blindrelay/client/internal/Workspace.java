@@ -8,6 +8,7 @@ import org.blindrelay.client.coverage.Coverage;
 import org.blindrelay.client.documents.Documents;
 import org.blindrelay.client.sync.Following;
 import org.blindrelay.client.sync.Outbox;
+import org.blindrelay.client.sync.RevocationStore;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.Bundle;
 import org.blindrelay.format.Hash;
@@ -24,6 +25,9 @@ public final class Workspace {
   final Random random;
   final Holdings holdings;
   final Outbox outbox;
+  final RevocationStore revocations;
+  final Trust trust;
+  final RevokedMembers revokedMembers;
   final EpochKeys keys;
   final Recorder recorder;
   final DeviceKeyring keyring;
@@ -42,12 +46,15 @@ public final class Workspace {
     this.random = random;
     holdings = new Holdings(new Store(engine, 0), organization);
     outbox = new Outbox(holdings);
+    revocations = new RevocationStore(holdings);
+    trust = new Trust(holdings, revocations, identity.id());
+    revokedMembers = new RevokedMembers(this);
     keys = new EpochKeys(holdings, identity.secrets());
-    recorder = new Recorder(holdings, outbox, keys, identity.signer(), random);
+    recorder = new Recorder(holdings, outbox, keys, trust, identity.signer(), random);
     spaces = new Spaces(this);
     following = new Following(holdings, identity.id(), spaces::isKnownMember);
     coverage = following.coverage();
-    keyring = new DeviceKeyring(holdings, identity.id(), keys, recorder, coverage);
+    keyring = new DeviceKeyring(holdings, identity.id(), keys, recorder, coverage, trust);
     documents = new Documents(holdings, outbox, keyring, identity.signer(), random, bundleLimit);
     directory = new Directory(this);
     administration = new Administration(this);
@@ -63,6 +70,10 @@ public final class Workspace {
 
   public Administration administration() {
     return administration;
+  }
+
+  public Revoker revoker() {
+    return new Revoker(this);
   }
 
   public Erasure erasure() {
@@ -97,7 +108,7 @@ public final class Workspace {
   /** Forgets everything that is cached in memory. */
   void reload() {
     holdings.reload();
-
+    revocations.reload();
     keyring.reload();
     documents.reload();
   }

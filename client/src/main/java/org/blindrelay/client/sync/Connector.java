@@ -346,6 +346,7 @@ final class Connector implements Link.Listener {
     }
     expectPulseIn(Math.min(frame.getPulse().getNextMs(), IDLE_CHECK_MILLIS));
     if (frame.hasRefusal() && frame.getRefusal().getReason() == Refusal.Reason.UNAUTHENTICATED) {
+      host.revocations().turnedAway(frame.getRefusal());
       drop(Wire.detail(frame.getRefusal()), true);
     } else if (frame.getRefusal().getReason() == Refusal.Reason.GO_ELSEWHERE) {
       hasHadItsWait |= isHeld;

@@ -11,9 +11,11 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.blindrelay.access.Credential;
 import org.blindrelay.access.SpaceAccess;
 import org.blindrelay.client.FileResult;
 import org.blindrelay.client.files.FrameReader;
+import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.Bundle;
 import org.blindrelay.format.FormatException;
 import org.blindrelay.format.Hash;
@@ -23,6 +25,7 @@ import org.blindrelay.format.PublicKey;
 import org.blindrelay.format.Statement;
 import org.blindrelay.format.Verifier;
 import org.blindrelay.reconcile.Holdings;
+import org.blindrelay.reconcile.RevocationWire;
 import org.blindrelay.reconcile.Waybills;
 import org.blindrelay.reconcile.Wire;
 import org.blindrelay.store.SpaceStore;
@@ -60,13 +63,32 @@ public final class FileIntake {
     try (FrameReader reader = new FrameReader(file)) {
       List<Put> some = new ArrayList<>();
       for (Frame frame = reader.next(); frame != null; frame = reader.next()) {
-        if (frame.hasPut() && some.add(frame.getPut()) && some.size() == PUTS_PER_TURN) {
+        if (frame.hasHello()) {
+          takePass(frame);
+        } else if (frame.hasPut() && some.add(frame.getPut()) && some.size() == PUTS_PER_TURN) {
           take(some);
         }
       }
       take(some);
     }
     return new FileResult(FileResult.Kind.WORK, changes, List.copyOf(problems));
+  }
+
+  private void takePass(Frame pass) {
+    Credential writer = RevocationWire.credential(pass.getHello());
+    boolean shutOut =
+        host.transact(
+            () -> {
+              RevocationStore revocations = host.revocations();
+              if (revocations.list().shutOutBy(writer) == null) {
+                revocations.takeFromShipmate(pass.getKnownRevocations());
+              }
+              return revocations.list().shutOutBy(writer) != null;
+            });
+    if (shutOut) {
+      throw new BlindrelayException(
+          "The device that wrote " + file + " is shut out by a revocation. No work was taken.");
+    }
   }
 
   private void survey() {

@@ -11,6 +11,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import org.blindrelay.access.Chunks;
+import org.blindrelay.access.RevocationList;
 import org.blindrelay.client.FileResult;
 import org.blindrelay.client.sync.Outbox.Entry;
 import org.blindrelay.format.Bundle;
@@ -18,6 +19,7 @@ import org.blindrelay.format.Hash;
 import org.blindrelay.format.Item;
 import org.blindrelay.format.Topic;
 import org.blindrelay.reconcile.Holdings;
+import org.blindrelay.reconcile.RevocationWire;
 import org.blindrelay.reconcile.Waybills;
 import org.blindrelay.reconcile.Wire;
 import org.blindrelay.store.SpaceStore;
@@ -44,7 +46,9 @@ public final class FileOutput {
   /** Writes the outbox, and all of some spaces. */
   public FileResult write(List<Hash> whole) {
     host.seal();
-    out.accept(Waybills.pass(host.credential(), host.signer()));
+    Frame.Builder pass = Waybills.pass(host.credential(), host.signer()).toBuilder();
+    RevocationList list = host.transact(() -> host.revocations().list());
+    out.accept(pass.setKnownRevocations(RevocationWire.newest(list)).build());
     host.transact(() -> select(whole)).forEach(this::writeSpace);
     return new FileResult(FileResult.Kind.WORK, changes, List.copyOf(problems));
   }

@@ -53,6 +53,7 @@ final class Pass implements Download.Events {
   private final ClusterIntake intake;
   private final Download download;
   private final Upload upload;
+  private final RevocationRound revocations;
   private final ReadAhead readAhead;
   private final int leaseMillis;
   private long sentAt;
@@ -84,6 +85,7 @@ final class Pass implements Download.Events {
             this::jobDone);
     long receiptWait = rounds.pacing.receiptWaitMillis(round);
     upload = new Upload(round, acks, pending, receiptWait, readAhead::stop);
+    revocations = new RevocationRound(round);
     boolean mayBeLast = pending.isEmpty() && damage.isEmpty();
     leaseMillis = mayBeLast ? rounds.pacing.leaseMillis(round, spaces.size()) : 0;
   }
@@ -99,6 +101,7 @@ final class Pass implements Download.Events {
     leased = leaseMillis > 0;
     sentAt = round.nowMillis();
     round.onEnd(this::release);
+    revocations.start();
     download.start(leaseMillis, watch);
     upload.start();
     new Repairs(round, intake, this::jobDone).start(damage);
@@ -123,7 +126,7 @@ final class Pass implements Download.Events {
   @Override
   public void done() {
     readAhead.start();
-    jobDone();
+    revocations.afterDownload(leaseMillis > 0 ? download.spaces() : List.of(), this::jobDone);
   }
 
   private void jobDone() {
@@ -143,7 +146,10 @@ final class Pass implements Download.Events {
         .filter(SpaceDownload::isTurnedAway)
         .forEach(each -> findings.closedSpaces.add(each.space()));
     boolean settled =
-        upload.allAcked() && spaces.containsAll(followed()) && acks.pending(false).isEmpty();
+        upload.allAcked()
+            && revocations.isSettled()
+            && spaces.containsAll(followed())
+            && acks.pending(false).isEmpty();
     boolean complete = download.spaces().stream().allMatch(SpaceDownload::isComplete);
     if (settled && complete && leaseMillis > 0 && !accounted) {
       acks.doubtConfirmed();

@@ -10,6 +10,9 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
+import org.blindrelay.access.Credential;
+import org.blindrelay.access.RevocationEntry;
+import org.blindrelay.access.RevocationList;
 import org.blindrelay.access.SpaceAccess;
 import org.blindrelay.client.PeerSyncResult;
 import org.blindrelay.client.SyncOptions;
@@ -26,6 +29,7 @@ import org.blindrelay.reconcile.Loop;
 import org.blindrelay.reconcile.Pull;
 import org.blindrelay.reconcile.Refused;
 import org.blindrelay.reconcile.Responder;
+import org.blindrelay.reconcile.RevocationWire;
 import org.blindrelay.reconcile.Wire;
 import org.blindrelay.wire.Frame;
 import org.blindrelay.wire.Refusal;
@@ -66,6 +70,7 @@ public final class PeerSync implements Link.Listener {
   private @Nullable Link link;
   private Hash tlsPin = Hash.ZERO;
   private @Nullable PublicKey peer;
+  private @Nullable Credential credential;
   private int turnsSent;
   private int turnsHeard;
   private boolean pulling;
@@ -98,7 +103,8 @@ public final class PeerSync implements Link.Listener {
   public void opened(Link opened, Hash pin) {
     link = opened;
     tlsPin = pin;
-    opened.send(Hellos.ofDevice(host.credential(), host.signer(), pin));
+    Frame.Builder hello = Hellos.ofDevice(host.credential(), host.signer(), pin).toBuilder();
+    send(hello.setKnownRevocations(RevocationWire.marks(host.revocations().list())));
   }
 
   @Override
@@ -108,9 +114,14 @@ public final class PeerSync implements Link.Listener {
     }
     try {
       if (frame.getRefusal().getReason() == Refusal.Reason.UNAUTHENTICATED) {
+        host.revocations().takeFromShipmate(RevocationStore.proofIn(frame.getRefusal()));
         fail("the other device turned this one away: " + Wire.detail(frame.getRefusal()));
       } else if (peer == null) {
         greet(frame);
+      } else if (turnAwayIfShutOut()) {
+        return;
+      } else if (frame.hasRevocations()) {
+        host.revocations().takeFromShipmate(frame.getRevocations());
       } else if (frame.hasShare()) {
         heard(peer, frame.getShare());
       } else if (Responder.serves(frame)) {
@@ -136,8 +147,26 @@ public final class PeerSync implements Link.Listener {
       send(Wire.refusal(Refusal.Reason.UNAUTHENTICATED, String.valueOf(e.getMessage())));
       throw e;
     }
-    host.seal();
-    share(peer);
+    credential = RevocationWire.credential(hello.getHello());
+    if (!turnAwayIfShutOut()) {
+      if (hello.hasKnownRevocations()) {
+        RevocationWire.pagesFor(hello.getKnownRevocations(), host.revocations().list())
+            .forEach(this::send);
+      }
+      host.seal();
+      share(peer);
+    }
+  }
+
+  /** Asked before each frame, since this device may learn of a revocation at any time. */
+  private boolean turnAwayIfShutOut() {
+    RevocationList list = host.revocations().list();
+    RevocationEntry by = list.shutOutBy(requireNonNull(credential));
+    if (by != null) {
+      send(RevocationWire.refusal(credential, by, list));
+      fail("the other device is shut out by a revocation");
+    }
+    return by != null;
   }
 
   private void share(PublicKey with) {

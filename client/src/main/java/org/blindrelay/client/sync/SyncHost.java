@@ -30,6 +30,10 @@ public interface SyncHost {
 
   Following following();
 
+  RevocationStore revocations();
+
+  Removals removals();
+
   /** This one needs no transaction. */
   SyncActivity syncActivity();
 

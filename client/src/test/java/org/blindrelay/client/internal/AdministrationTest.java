@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import org.blindrelay.access.RevocationEntry.Erase;
 import org.blindrelay.access.Role;
 import org.blindrelay.client.EnrolledDevice;
 import org.blindrelay.format.BlindrelayException;
@@ -93,14 +94,14 @@ class AdministrationTest {
   }
 
   @Test
-  void aGrantThatRacesARevocationIsReported() {
+  void aGrantThatRacesARevocationIsReportedAndUndone() {
     office.enrol("tablet");
     Core deputy = office.administrator("deputy");
     assertThat(revoke(admin, "tablet")).isEmpty();
     deputy.grant(office.space, Map.of("tablet", Role.WRITER));
     office.carry(deputy, admin);
-    assertThat(admin.status().notices()).singleElement().asString().contains("still in aurora");
-    assertThat(revoke(admin, "tablet")).containsExactly("aurora");
+    assertThat(admin.status().notices()).singleElement().asString().contains("it from aurora");
+    completeRemovals(admin);
     assertThat(admin.status().notices()).isEmpty();
   }
 
@@ -154,7 +155,16 @@ class AdministrationTest {
   }
 
   private static List<String> revoke(Core by, String name) {
-    return by.with(parts -> parts.administration.revoke(name, false));
+    List<String> spaces = by.with(parts -> parts.revoker().revoke(name, Erase.NO));
+    completeRemovals(by);
+    return spaces;
+  }
+
+  /** As a sync would in which the replicas call nothing late. */
+  private static void completeRemovals(Core by) {
+    by.run(
+        () ->
+            by.removals().due().forEach(due -> by.removals().complete(due, List.of(), List.of())));
   }
 
   private static List<String> names(Core device) {

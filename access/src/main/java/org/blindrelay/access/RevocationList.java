@@ -1,0 +1,207 @@
+package org.blindrelay.access;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.blindrelay.access.RevocationEntry.Reinstate;
+import org.blindrelay.access.RevocationEntry.Revoke;
+import org.blindrelay.access.RevocationEntry.Vouch;
+import org.blindrelay.format.Domain;
+import org.blindrelay.format.Hash;
+import org.blindrelay.format.PublicKey;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Who is shut out of an organization, as a function of a set of entries. Every node and every
+ * device holds all of them. Immutable.
+ *
+ * <p>A revocation is <em>in force</em> unless it is late or the recovery key has annulled it. It
+ * stays so whatever becomes of its issuer. It <em>cuts</em> the certificates and spaces that its
+ * target made, but for those that it keeps. A device is <em>shut out</em> if it is revoked, or if
+ * any certificate in its credential is cut.
+ */
+public final class RevocationList {
+  private final Organization organization;
+  private final Map<Hash, RevocationEntry> byId;
+  private final List<RevocationEntry> ordered;
+  private final List<Hash> runningHashes = new ArrayList<>();
+  private final Map<PublicKey, List<RevocationEntry>> inForce = new HashMap<>();
+  private final Map<PublicKey, List<RevocationEntry>> doubts = new HashMap<>();
+  private final Map<PublicKey, Integer> reinstatements = new HashMap<>();
+  private final Map<Hash, List<Credential>> vouchers = new HashMap<>();
+  private final Set<PublicKey> named = new HashSet<>();
+
+  /** An empty list. */
+  public RevocationList(Organization organization) {
+    this(organization, Map.of());
+  }
+
+  private RevocationList(Organization organization, Map<Hash, RevocationEntry> byId) {
+    this.organization = organization;
+    this.byId = byId;
+    this.ordered = new ArrayList<>(byId.values());
+    ordered.sort(Comparator.comparing(RevocationEntry::sequence).thenComparing(e -> e.id()));
+    runningHashes.add(Hash.ZERO);
+    Set<Hash> annulled = new HashSet<>();
+    for (RevocationEntry entry : ordered) {
+      Hash before = runningHashes.get(runningHashes.size() - 1);
+      runningHashes.add(
+          Domain.REVOCATION_LIST
+              .begin()
+              .id(before)
+              .id(entry.id())
+              .u8(entry.isLate() ? 1 : 0)
+              .hash());
+      if (entry.content() instanceof Reinstate reinstate && !entry.isLate()) {
+        annulled.addAll(reinstate.revocations());
+        reinstatements.merge(reinstate.device(), 1, Integer::sum);
+      } else if (entry.content() instanceof Vouch vouch && !entry.isLate()) {
+        vouchers.computeIfAbsent(vouch.subject(), id -> new ArrayList<>()).add(entry.credential());
+      }
+    }
+    for (RevocationEntry entry : ordered) {
+      if (entry.content() instanceof Revoke revoke) {
+        named.add(revoke.device());
+        if (!annulled.contains(entry.id())) {
+          (entry.isLate() ? doubts : inForce)
+              .computeIfAbsent(revoke.device(), id -> new ArrayList<>())
+              .add(entry);
+        }
+      }
+    }
+    doubts.forEach((device, entries) -> entries.removeIf(entry -> isDismissed(device, entry)));
+    doubts.values().removeIf(List::isEmpty);
+  }
+
+  /** A late answer to one's own revoker needs no dismissing. */
+  private boolean isDismissed(PublicKey device, RevocationEntry late) {
+    return isRevoked(device)
+        || vouchers.containsKey(late.id())
+        || revocationsOf(late.issuer()).stream().anyMatch(each -> each.issuer().equals(device));
+  }
+
+  /** This list with verified entries added. Each takes the place of any that has its id. */
+  public RevocationList with(Collection<RevocationEntry> entries) {
+    if (entries.isEmpty()) {
+      return this;
+    }
+    Map<Hash, RevocationEntry> all = new HashMap<>(byId);
+    entries.forEach(entry -> all.put(entry.id(), entry));
+    return new RevocationList(organization, all);
+  }
+
+  /** Whether an entry is new here, or is in force while this list has it as late. */
+  public boolean lacks(RevocationEntry entry) {
+    RevocationEntry held = byId.get(entry.id());
+    return held == null || (held.isLate() && !entry.isLate());
+  }
+
+  /** An entry as it is to be taken from a device: late, if its issuer is already shut out. */
+  public RevocationEntry judged(RevocationEntry entry) {
+    return shutOutBy(entry.credential()) == null ? entry : entry.asLate(organization);
+  }
+
+  /** A revocation that shuts out the holder of a verified credential, or null. */
+  public @Nullable RevocationEntry shutOutBy(Credential credential) {
+    List<RevocationEntry> own = revocationsOf(credential.holder(root()));
+    return own.isEmpty()
+        ? cutBy(credential)
+        : Collections.max(own, Comparator.comparing(each -> ((Revoke) each.content()).erase()));
+  }
+
+  private @Nullable RevocationEntry cutBy(Credential credential) {
+    PublicKey issuer = root();
+    for (Credential.Certificate certificate : credential.certificates()) {
+      RevocationEntry cut = isRevoked(issuer) ? cutBy(issuer, certificate.id(root())) : null;
+      if (cut != null) {
+        return cut;
+      }
+      issuer = certificate.device();
+    }
+    return null;
+  }
+
+  private @Nullable RevocationEntry cutBy(PublicKey maker, Hash made) {
+    for (RevocationEntry entry : revocationsOf(maker)) {
+      if (((Revoke) entry.content()).cuts(made)) {
+        return entry;
+      }
+    }
+    return null;
+  }
+
+  /** The administrators on whose word a space may be written to: its founder, and any voucher. */
+  public List<PublicKey> sponsors(Hash space, Credential founder) {
+    List<Credential> all = new ArrayList<>(vouchers.getOrDefault(space, List.of()));
+    all.add(founder);
+    List<PublicKey> sponsors = new ArrayList<>();
+    for (Credential credential : all) {
+      PublicKey sponsor = credential.holder(root());
+      if (cutBy(credential) == null && cutBy(sponsor, space) == null) {
+        sponsors.add(sponsor);
+      }
+    }
+    return sponsors;
+  }
+
+  public boolean isRevoked(PublicKey device) {
+    return inForce.containsKey(device);
+  }
+
+  /** The revocations of a device that are in force. */
+  public List<RevocationEntry> revocationsOf(PublicKey device) {
+    return Collections.unmodifiableList(inForce.getOrDefault(device, List.of()));
+  }
+
+  /**
+   * By device, the late revocations that no administrator has upheld or dismissed. Their issuers
+   * may have been honest, so such a device gets no new keys.
+   */
+  public Map<PublicKey, List<RevocationEntry>> doubts() {
+    return Collections.unmodifiableMap(doubts);
+  }
+
+  public boolean withholdsKeysFrom(PublicKey device) {
+    return isRevoked(device) || doubts.containsKey(device);
+  }
+
+  /** Whether any revocation names the device, in force or not. */
+  public boolean names(PublicKey device) {
+    return named.contains(device);
+  }
+
+  /** Names the device's present time out, which is another after each reinstatement. */
+  public Hash term(PublicKey device) {
+    int earlier = reinstatements.getOrDefault(device, 0);
+    return Domain.REVOCATION_TERM.begin().id(device).varint(earlier).hash();
+  }
+
+  /** All entries, in the one order that every holder of the same set has. */
+  public List<RevocationEntry> entries() {
+    return Collections.unmodifiableList(ordered);
+  }
+
+  /** A hash of the first so many entries. */
+  public Hash hashOfFirst(int count) {
+    return runningHashes.get(count);
+  }
+
+  /** A hash of the whole list, which is zero if it is empty. */
+  public Hash hash() {
+    return hashOfFirst(ordered.size());
+  }
+
+  public Organization organization() {
+    return organization;
+  }
+
+  private PublicKey root() {
+    return organization.recovery().id();
+  }
+}

@@ -1,0 +1,96 @@
+package org.blindrelay.client.internal;
+
+import static org.blindrelay.store.Engine.Table.PRIVATE;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import org.blindrelay.access.AccessRecord;
+import org.blindrelay.access.RevocationList;
+import org.blindrelay.access.Rights;
+import org.blindrelay.access.Role;
+import org.blindrelay.access.SpaceAccess;
+import org.blindrelay.client.sync.Removals;
+import org.blindrelay.format.Decoder;
+import org.blindrelay.format.Encoder;
+import org.blindrelay.format.Hash;
+import org.blindrelay.format.PublicKey;
+import org.blindrelay.store.Batch;
+
+/** Keeps track of the revoked devices that this one must still remove from its spaces. */
+final class RevokedMembers implements Removals {
+  private final Workspace workspace;
+
+  RevokedMembers(Workspace workspace) {
+    this.workspace = workspace;
+  }
+
+  /** Call it whenever the space's records or the revocation list have changed. */
+  void review(SpaceAccess access, Batch batch) {
+    RevocationList list = workspace.revocations.list();
+    if (!list.entries().isEmpty()) {
+      Set<PublicKey> due = dueIn(access, list);
+      byte[] key = Rows.REVOKED_MEMBERS.key(access.space());
+      if (due.isEmpty()) {
+        batch.delete(PRIVATE, key);
+      } else {
+        batch.put(PRIVATE, key, new Encoder().id(access.space()).ids(due).toBytes());
+      }
+    }
+  }
+
+  /** Removing a device again settles any dispute that it is part of. */
+  private Set<PublicKey> dueIn(SpaceAccess access, RevocationList list) {
+    Set<PublicKey> due = new TreeSet<>();
+    Rights rights = access.rights();
+    PublicKey self = workspace.identity.id();
+    if (rights.role(self) == Role.ADMIN
+        && !list.isRevoked(self)
+        && !workspace.keys.newest(access).isEmpty()) {
+      for (PublicKey device : rights.everGranted()) {
+        if (list.isRevoked(device) && access.isMember(device)) {
+          due.add(device);
+        }
+      }
+      for (AccessRecord removal : rights.removals()) {
+        if (list.isRevoked(removal.author()) && rights.isInCycle(removal.id())) {
+          due.add(removal.author());
+        }
+      }
+    }
+    return due;
+  }
+
+  @Override
+  public void listRevokedInDirectory() {
+    workspace.spaces.catchUp();
+    workspace.revoker().listRevokedInDirectory();
+  }
+
+  @Override
+  public List<Due> due() {
+    List<Due> due = new ArrayList<>();
+    if (!workspace.revocations.list().entries().isEmpty()) {
+      workspace.spaces.catchUp();
+      for (byte[] row : Rows.REVOKED_MEMBERS.values(workspace.engine)) {
+        Decoder in = new Decoder(row);
+        Hash space = in.hash();
+        for (int left = in.count(); left > 0; left--) {
+          due.add(new Due(space, in.publicKey()));
+        }
+      }
+    }
+    return due;
+  }
+
+  @Override
+  public void complete(Due due, Collection<Hash> late, Collection<Hash> heads) {
+    SpaceAccess access = workspace.holdings.access(due.space());
+    if (!workspace.holdings.isAccessDamaged(due.space())
+        && dueIn(access, workspace.revocations.list()).contains(due.device())) {
+      workspace.membership(due.space()).removeRevoked(due.device(), late, heads);
+    }
+  }
+}
