@@ -2,6 +2,7 @@ package org.blindrelay.app;
 
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 import org.blindrelay.app.api.LocalApi;
 import org.blindrelay.app.http.LocalServer;
 import org.blindrelay.app.http.Pages;
@@ -32,9 +33,16 @@ public final class App implements AutoCloseable {
   /** Starts serving. The folder gets the address and the token, and is made private. */
   public App(Device device, Path dir, Options options) {
     folder = new AppFolder(dir);
-    api = new LocalApi(device, options.online());
+    List<String> notices = new CopyOnWriteArrayList<>();
+    api = new LocalApi(device, options.online(), notices);
     try {
-      server = listen(folder, options.port());
+      int last = folder.lastPort();
+      server = listen(folder.key(), options.port(), last);
+      if (last != 0 && last != server.port()) {
+        notices.add(
+            ("the app last ran on port " + last + ", and a browser keeps unsent edits by port;")
+                + (" if the page then warned of any, start the app once with --port " + last));
+      }
     } catch (RuntimeException e) {
       api.close();
       throw e;
@@ -48,12 +56,10 @@ public final class App implements AutoCloseable {
     }
   }
 
-  private static LocalServer listen(AppFolder folder, @Nullable Integer port) {
-    String key = folder.key();
+  private static LocalServer listen(String key, @Nullable Integer port, int last) {
     if (port != null) {
       return new LocalServer(port, key);
     }
-    int last = folder.lastPort();
     try {
       return new LocalServer(last, key);
     } catch (BlindrelayException taken) {

@@ -127,6 +127,8 @@ class GuardTest {
         new ServerSocket(caller.url.getPort(), 1, InetAddress.getLoopbackAddress())) {
       ship.serve();
       assertThat(ship.caller().url.getPort()).isNotEqualTo(other.getLocalPort());
+      assertThat(ship.caller().get("/v1/status").get("notices").toString())
+          .contains("--port " + other.getLocalPort());
     }
     assertThat(ship.caller().get(SURVEY).toString()).contains("pitted");
   }

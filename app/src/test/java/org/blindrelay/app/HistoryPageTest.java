@@ -60,6 +60,41 @@ class HistoryPageTest extends OpenSurvey {
   }
 
   @Test
+  void goingBackLeavesAShipmatesEditOnItsOwnFinding() {
+    ship.theirs(SURVEY).edit(edit -> edit.remove("/findings/1"));
+    ship.theirs(SURVEY).edit(edit -> edit.insert("/findings", 1, finding("c", "Oil leak")));
+    ship.meet();
+    eventually(() -> assertThat(value(browser.field("/findings/1/text"))).isEqualTo("Oil leak"));
+    ship.theirs(SURVEY).edit(edit -> edit.splice("/findings/1/text", 8, 0, " at coupling"));
+    ship.theirs(SURVEY).edit(edit -> edit.set("/findings/1/closed", true));
+
+    browser.press("History");
+    browser.press("Created the report");
+    browser.press("Go back to this version");
+    eventually(() -> assertThat(stored("/findings/1/text")).isEqualTo("Cracked weld"));
+    ship.meet();
+    assertThat(ship.ours(SURVEY).get("/findings/1").orElseThrow().toString())
+        .isEqualTo("{\"id\":\"b\",\"severity\":\"major\",\"text\":\"Cracked weld\"}");
+  }
+
+  @Test
+  void aLongHistoryIsPagedAndASpellOfTypingOpensIntoItsEdits() {
+    for (int i = 0; i < 35; i++) {
+      int hours = i;
+      ship.theirs(SURVEY).edit(edit -> edit.set("/hours", hours));
+    }
+    ship.theirs(SURVEY).edit(edit -> edit.splice("/notes", 0, 0, "Keel bent. "));
+    ship.theirs(SURVEY).edit(edit -> edit.splice("/notes", 0, 11, ""));
+    ship.meet();
+    browser.press("History");
+    browser.press("Typed in Notes");
+    browser.press("List its 2 edits");
+    browser.awaitText(".history", "Notes: removed “Keel bent.”");
+    browser.press("Show earlier changes");
+    browser.awaitText(".history", "/hours: 0 → 1\nadmin\n/hours: 0\nadmin\nCreated the report");
+  }
+
+  @Test
   void goingBackRestoresPhotos() {
     ship.theirs(SURVEY).attach("bow.raw", new byte[1]);
     ship.theirs(SURVEY).edit(edit -> edit.detach("bow.raw"));

@@ -25,7 +25,7 @@ class UnsentWorkTest extends OpenSurvey {
     browser.field("/notes").sendKeys(" Keel bent.");
     assertThat(browser.find(".state").getText()).containsAnyOf("Storing", "Not stored yet");
     assertThat(browser.find(".row .badges").getText()).containsAnyOf("Storing", "Not stored yet");
-    assertThat(browser.find(".sync").getText()).containsAnyOf("Storing", "Not stored yet");
+    assertThat(browser.find(".sync").getText()).containsAnyOf("storing", "Not stored yet");
     browser.awaitText(".unsent-warning", "This browser keeps");
     browser.screenshot("paused");
     browser.driver.get("about:blank");
@@ -36,11 +36,12 @@ class UnsentWorkTest extends OpenSurvey {
 
   @Test
   void twentyPhotosAndANoteSurviveAReloadAtOnce() throws IOException {
-    byte[] content = new byte[3_000_000];
+    byte[] content = new byte[9_000_000];
     new Random(1).nextBytes(content);
     List<Path> photos = new ArrayList<>();
     for (int i = 0; i < 20; i++) {
-      photos.add(Files.write(dir.resolve("IMG_" + i + ".raw"), content));
+      byte[] photo = Arrays.copyOf(content, i == 19 ? content.length : 3_000_000);
+      photos.add(Files.write(dir.resolve("IMG_" + i + ".raw"), photo));
     }
     WebElement notes = browser.field("/notes");
     ship.pause();
@@ -54,7 +55,8 @@ class UnsentWorkTest extends OpenSurvey {
     for (String name : ship.ours(SURVEY).attachments()) {
       ByteArrayOutputStream stored = new ByteArrayOutputStream();
       ship.ours(SURVEY).attachment(name, stored);
-      assertThat(Arrays.equals(stored.toByteArray(), content)).isTrue();
+      byte[] picked = Files.readAllBytes(dir.resolve(name.substring(name.indexOf("IMG_"))));
+      assertThat(Arrays.equals(stored.toByteArray(), picked)).as(name).isTrue();
     }
     awaitStored();
     eventually(() -> assertThat(drafts()).isEmpty());
@@ -81,6 +83,27 @@ class UnsentWorkTest extends OpenSurvey {
     assertThat(ship.ours(SURVEY).attachments()).isEmpty();
     assertThat(ship.ours(SURVEY).json()).doesNotContain("defect");
     assertThat(ship.ours(SURVEY).history()).anyMatch(r -> r.summary().equals("set /hull/plating"));
+  }
+
+  @Test
+  void aDraftInTheFirstFormatIsSentAndAPhotoThatItLacksIsNamed() {
+    browser.driver.executeScript(
+        """
+        const [seen, id] = [arguments[0], crypto.randomUUID()];
+        const draft = {
+          space: 'aurora', name: 'survey', value: { title: 'Annual survey' }, seen: [seen],
+          patches: [[{ op: 'splice', path: '/notes', at: 0, delete: 0, insert: 'Seen: ' }]],
+          files: [{ name: 'bow.raw', id: `${id}/1` }, { name: 'keel.raw', id: `${id}/2` }],
+        };
+        return import('/js/storage.js').then(async ({ askKeeper }) => {
+          await askKeeper('put', `${id}/2`, new Blob(['Keel']));
+          await askKeeper('put', id, new Blob([JSON.stringify(draft)]));
+        });""",
+        ship.ours(SURVEY).heads().get(0).toString());
+    browser.driver.navigate().refresh();
+    browser.awaitText(".photo", "keel.raw");
+    assertThat(stored("/notes")).isEqualTo("Seen: Bow sound. Stern dry.");
+    browser.awaitText(".unsent-warning", "bow.raw was stored. Add it again.");
   }
 
   @Test

@@ -1,5 +1,6 @@
 package org.blindrelay.app.api;
 
+import java.util.List;
 import java.util.Map;
 import org.blindrelay.app.http.Routes;
 import org.blindrelay.client.BackgroundOptions;
@@ -12,7 +13,8 @@ public final class LocalApi implements AutoCloseable {
   private final EventStreams events;
   private final BackgroundSync sync;
 
-  public LocalApi(Device device, boolean online) {
+  /** The status shows the notices, as they are then, beside the device's own. */
+  public LocalApi(Device device, boolean online, List<String> notices) {
     events = new EventStreams(device);
     SyncWatcher watcher = new SyncWatcher(this::sync);
     sync =
@@ -22,7 +24,7 @@ public final class LocalApi implements AutoCloseable {
                 .withListener(watcher)
                 .withStateListener(state -> events.statusChanged()));
     Targets targets = new Targets(device);
-    SyncRoutes syncRoutes = new SyncRoutes(device, sync, watcher);
+    SyncRoutes syncRoutes = new SyncRoutes(device, sync, watcher, notices);
     syncRoutes.addTo(routes);
     new DocumentRoutes(targets).addTo(routes);
     new HistoryRoutes(targets).addTo(routes);

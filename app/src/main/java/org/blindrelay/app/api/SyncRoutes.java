@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.stream.Stream;
 import org.blindrelay.access.Role;
 import org.blindrelay.app.http.Call;
 import org.blindrelay.app.http.HttpError;
@@ -45,8 +46,10 @@ final class SyncRoutes {
   private final Device device;
   private final BackgroundSync sync;
   private final SyncWatcher watcher;
+  private final List<String> notices;
 
-  SyncRoutes(Device device, BackgroundSync sync, SyncWatcher watcher) {
+  SyncRoutes(Device device, BackgroundSync sync, SyncWatcher watcher, List<String> notices) {
+    this.notices = notices;
     this.watcher = watcher;
     this.device = device;
     this.sync = sync;
@@ -65,7 +68,7 @@ final class SyncRoutes {
         device.spaces().stream().map(space -> new SpaceInfo(space.name(), space.role())).toList(),
         status.unackedChanges(),
         status.heldChanges(),
-        status.notices(),
+        Stream.concat(status.notices().stream(), notices.stream()).toList(),
         watcher.warnings(),
         sync.state(),
         device.indexing());

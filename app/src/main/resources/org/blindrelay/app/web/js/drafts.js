@@ -6,6 +6,8 @@
 import { parse } from './api.js';
 import { askKeeper } from './storage.js';
 
+const PATIENCE_MS = 5000;
+
 /** The drafts that this page owns, or waits to. */
 const claimed = new Set();
 
@@ -19,12 +21,13 @@ export async function resumeDrafts(newEditor) {
 
 /** The stored copy of one editor's outbox. */
 export class Draft {
-  /** Whether the browser's storage has failed to take an unsent edit or photo. */
-  mayBeLost = false;
+  /** Whether the browser's storage has every unsent photo, and keeps up with the edits. */
+  isKept = false;
   #id;
   #lock;
   /** By the id of each photo's record, its storing. An id is random: a name would tell too much. */
   #files = new Map();
+  #record;
   #version = 0;
 
   constructor(id = crypto.randomUUID()) {
@@ -46,17 +49,25 @@ export class Draft {
     newEditor(unsent.space, unsent.name).resume(unsent, this);
   }
 
-  /** Stores an editor's unsent work. It never fails, but then sets `mayBeLost`. */
+  /** Stores an editor's unsent work. It never fails, but then leaves `isKept` false. */
   async save(unsent) {
     const version = ++this.#version;
     const photos = unsent.writes.flatMap((write) => write.photo ?? []);
     const added = photos.filter((photo) => !photo.id);
     added.forEach((photo) => (photo.id = `${this.#id}/${crypto.randomUUID()}`));
     const record = askKeeper('put', this.#id, new Blob([JSON.stringify(pack(unsent))]));
+    this.#record = record;
     added.forEach(({ id, file }) => this.#files.set(id, askKeeper('put', id, file)));
     this.#dropFilesBut(photos);
+    if (added.length > 0) this.isKept = false;
     const outcomes = await Promise.allSettled([record, ...this.#files.values()]);
-    if (version === this.#version) this.mayBeLost = outcomes.some((o) => o.status === 'rejected');
+    if (version === this.#version) this.isKept = outcomes.every((o) => o.status === 'fulfilled');
+  }
+
+  /** Waits for the edits to be stored, but no longer than a browser that works would take. */
+  caughtUp() {
+    const patience = new Promise((resume) => setTimeout(resume, PATIENCE_MS));
+    return Promise.race([this.#record, patience]).catch(() => {});
   }
 
   async delete() {

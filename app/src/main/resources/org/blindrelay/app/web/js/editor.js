@@ -14,6 +14,7 @@ import { send } from './writes.js';
 
 // A change holds 192 KiB, so a long paste goes as several.
 const MAX_SPLICE_CODE_POINTS = 8000;
+const MAX_BATCH_CHARACTERS = 32_000;
 
 export class Editor extends EventTarget {
   value = {};
@@ -98,8 +99,8 @@ export class Editor extends EventTarget {
       return { pointer, text, base: this.#base };
     }
     own.value = text;
-    const edit = { patch: [{ op: 'add', path: entry.pointer, value: text }] };
-    this.#add({ edit, base: entry.base, step: this.steps.current(entry.pointer) });
+    const operation = { op: 'add', path: entry.pointer, value: text };
+    this.#addOperation(operation, entry.base, this.steps.current(entry.pointer));
     return { ...entry, text };
   }
 
@@ -111,8 +112,7 @@ export class Editor extends EventTarget {
   edit(operation, isTyping = false) {
     this.value = apply(this.value, operation);
     this.#forgetConflicts(operation);
-    const step = this.steps.current(isTyping ? operation.path : null);
-    this.#add({ edit: { patch: [operation] }, base: this.#base, step });
+    this.#addOperation(operation, this.#base, this.steps.current(isTyping ? operation.path : null));
   }
 
   /** Takes back what lies between a past version and the one with the heads `seen`. */
@@ -178,15 +178,31 @@ export class Editor extends EventTarget {
     this.#read();
   }
 
-  #add(write) {
+  /** A step's keystrokes gather in one write, for as long as that waits behind another. */
+  #addOperation(operation, base, step) {
+    const size = JSON.stringify(operation).length;
+    const last = this.outbox.writes.at(-1);
+    const fits = last?.size + size <= MAX_BATCH_CHARACTERS;
+    if (!fits || last.isSent || last.step !== step || last.base !== base) {
+      this.#add({ edit: { patch: [operation] }, base, step, size });
+    } else {
+      const edit = { patch: [...last.edit.patch, operation] };
+      this.#add({ edit, base, step, size: last.size + size, hasGrown: true }, last);
+    }
+  }
+
+  #add(write, replaced) {
     this.#edits++;
     this.status = 'on_device';
     // First, so that the draft has the write before the device does.
     queueMicrotask(() => this.#announce());
-    this.outbox.add(write);
+    this.outbox.add(write, replaced);
   }
 
   async #send(write) {
+    write.isSent = true;
+    // A draft with only its first keystrokes would not be a repeat, and would type them twice.
+    if (write.hasGrown) await this.draft.caughtUp();
     const remark = await send(this, write);
     if (remark) this.remarks.push(remark);
     // An answer that was asked for before this write has the status from before it.

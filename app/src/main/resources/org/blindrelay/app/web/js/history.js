@@ -103,7 +103,7 @@ export function showHistory(editor, canWrite) {
       h('p.muted', {}, isPresent ? 'The present report.' : 'The report without the later changes.'),
       mayGoBack &&
         effects.length > 0 &&
-        h('div.note', {}, h('strong', {}, 'If you go back:'), effects.map((line) => h('p', {}, line))),
+        h('div.note', {}, h('strong', {}, 'Going back would be this change:'), effects.map((line) => h('p', {}, line))),
       form.element,
     );
     form.update();

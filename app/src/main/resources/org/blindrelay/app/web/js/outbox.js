@@ -36,8 +36,8 @@ export class Outbox {
     return this.problem !== null && !['unreachable', SLOW.code].includes(this.problem.code);
   }
 
-  add(write) {
-    this.#change([...this.writes, write]);
+  add(write, replaced) {
+    this.#change([...this.writes.filter((other) => other !== replaced), write]);
     if (!this.isRefused) queueMicrotask(() => this.flush());
   }
 
@@ -60,7 +60,7 @@ export class Outbox {
       );
       clearTimeout(timer);
       if (problem === null) this.#change(this.writes.filter((other) => other !== write));
-      else if (problem.code === 'unreachable') write.doubtful = true;
+      else if (['unreachable', 'bug'].includes(problem.code)) write.doubtful = true;
       this.#report(problem);
       if (this.isRefused) break;
       if (this.problem) await new Promise((resume) => setTimeout(resume, RETRY_MS));

@@ -64,23 +64,24 @@ function summarize(status, unsent) {
       detail: 'Start “blindrelay app” again. This page then carries on by itself.',
     };
   }
-  if (unsent) {
-    const detail = 'This page has edits that are not yet on the device’s disk.';
-    return { tone: unsent === 'storing' ? 'busy' : 'bad', title: BADGES[unsent][0], detail };
-  }
+  const unstored = 'This page has edits that are not yet on the device’s disk.';
+  if (unsent === 'unsent') return { tone: 'bad', title: 'Not stored yet', detail: unstored };
   const waiting = status.unacked_changes;
-  const toSend = waiting > 0 ? ` · ${waiting.toLocaleString()} to send` : '';
-  const detail =
+  const facts = [
+    unsent ? 'storing…' : waiting > 0 && `${waiting.toLocaleString()} to send`,
+    noticesOf(status).length > 0 && 'see notice',
+  ];
+  const titled = (title) => [title, ...facts.filter(Boolean)].join(' · ');
+  const stored =
     waiting > 0
       ? `On this device only: ${count(waiting, 'change')}. The next sync saves everything.`
       : 'Nothing is waiting to be sent.';
-  if (status.sync.phase === 'offline')
-    return { tone: 'idle', title: `Working offline${toSend}`, detail };
-  if (status.sync.phase === 'waiting')
-    return { tone: 'idle', title: `Not synced${toSend}`, detail };
-  if (status.sync.phase !== 'up_to_date' || waiting > 0)
+  const detail = unsent ? unstored : stored;
+  const { phase } = status.sync;
+  if (phase === 'offline') return { tone: 'idle', title: titled('Working offline'), detail };
+  if (phase === 'waiting') return { tone: 'idle', title: titled('Not synced'), detail };
+  if (phase !== 'up_to_date' || waiting > 0 || unsent)
     return { tone: 'busy', title: 'Syncing…', detail };
-  if (noticesOf(status).length > 0)
-    return { tone: 'idle', title: 'Up to date · see notice', detail };
+  if (facts.some(Boolean)) return { tone: 'idle', title: titled('Up to date'), detail };
   return { tone: 'good', title: 'Up to date', detail };
 }

@@ -19,7 +19,7 @@ export function unsentWarnings(editors) {
     const stuck = editors().filter((editor) => editor.outbox.problem);
     const remarked = editors().filter((editor) => editor.remarks.length > 0);
     const data = [
-      stuck.map(({ name, outbox, draft }) => [name, outbox.problem.message, draft?.mayBeLost]),
+      stuck.map(({ name, outbox, draft }) => [name, outbox.problem.message, draft?.isKept]),
       remarked.map(({ name, remarks }) => [name, remarks]),
     ];
     redraw(element, data, () => [...stuck.map(warning), ...remarked.map(remark)]);
@@ -30,9 +30,9 @@ export function unsentWarnings(editors) {
 function warning(editor) {
   const { outbox } = editor;
   const discard = () => confirm('Discard the edits that were not stored?') && editor.discard();
-  const kept = editor.draft?.mayBeLost
-    ? ' They are lost if this page closes.'
-    : ' This browser keeps them, encrypted.';
+  const kept = editor.draft?.isKept
+    ? ' This browser keeps them, encrypted.'
+    : ' They may be lost if this page closes.';
   const advice = outbox.isRefused ? kept : ` They are stored as soon as it is back.${kept}`;
   const retry =
     outbox.problem.code === 'deleted'
