@@ -51,8 +51,18 @@ public sealed interface Action {
   record Remove(PublicKey device, List<Hash> kept, List<Hash> overruled, boolean erase)
       implements Action {}
 
-  /** Starts an epoch, wraps its key to all members, and seals earlier epochs' keys under it. */
-  record Rotate(Hash commitment, List<Hash> epochs, byte[] sealedKeys) implements StartsEpoch {
+  /**
+   * Starts an epoch, wraps its key to all members, and seals earlier epochs' keys under it.
+   *
+   * @param withheld whether suspended devices were left out. Such a record has a tag of its own,
+   *     since version 0.1.0 takes them for members, and would pass the key on to them.
+   */
+  record Rotate(Hash commitment, List<Hash> epochs, byte[] sealedKeys, boolean withheld)
+      implements StartsEpoch {
+    public Rotate(Hash commitment, List<Hash> epochs, byte[] sealedKeys) {
+      this(commitment, epochs, sealedKeys, false);
+    }
+
     @Override
     public Role requires() {
       return Role.WRITER;

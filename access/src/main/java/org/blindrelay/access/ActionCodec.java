@@ -28,6 +28,7 @@ final class ActionCodec {
   private static final int REPAIR = 6;
   private static final int ADMIT = 7;
   private static final int NOTE = 8;
+  private static final int ROTATE_WITHHELD = 16;
 
   private ActionCodec() {}
 
@@ -41,7 +42,8 @@ final class ActionCodec {
       out.u8(REMOVE).id(remove.device()).ids(remove.kept()).ids(remove.overruled());
       out.varint(remove.erase() ? 1 : 0);
     } else if (action instanceof Rotate rotate) {
-      out.u8(ROTATE).id(rotate.commitment()).ids(rotate.epochs()).bytes(rotate.sealedKeys());
+      out.u8(rotate.withheld() ? ROTATE_WITHHELD : ROTATE);
+      out.id(rotate.commitment()).ids(rotate.epochs()).bytes(rotate.sealedKeys());
     } else if (action instanceof Request request) {
       out.u8(REQUEST).ids(request.epochs()).id(request.encryptionKey());
     } else if (action instanceof Repair repair) {
@@ -59,6 +61,7 @@ final class ActionCodec {
       case ADD -> new Add(epochs(in), grants(in), in.bytes());
       case REMOVE -> new Remove(in.publicKey(), in.hashes(), in.hashes(), in.varint(1) == 1);
       case ROTATE -> new Rotate(in.hash(), epochs(in), in.bytes());
+      case ROTATE_WITHHELD -> new Rotate(in.hash(), epochs(in), in.bytes(), true);
       case REQUEST -> new Request(epochs(in), in.hash());
       case REPAIR -> new Repair(epochs(in), in.hash());
       case ADMIT -> new Admit(in.hashes());

@@ -10,6 +10,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeSet;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.PublicKey;
 import org.jspecify.annotations.Nullable;
@@ -19,7 +20,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A removal <em>ends</em> the target's grants that do not follow it. It <em>undercuts</em> what
  * the target did under those grants and the remover had not seen. A record <em>stands</em> if its
- * authority stands and no effective removal undercuts it.
+ * authority stands and no effective removal undercuts it. A removal that fails still {@linkplain
+ * UndoneRemovals suspends} its target: the device has no role, though what it wrote keeps its
+ * effect.
  */
 public final class Rights {
   private final RecordGraph graph;
@@ -32,6 +35,9 @@ public final class Rights {
 
   /** For each administrator's record that does not stand, a removal that is to blame. */
   private final Map<Hash, Hash> fallen = new HashMap<>();
+
+  /** Made anew with {@link #disputes}. */
+  private @Nullable UndoneRemovals undone;
 
   Rights(RecordGraph graph) {
     this.graph = graph;
@@ -47,6 +53,7 @@ public final class Rights {
       disputes = null;
     } else if (disputes != null) {
       judge(record, disputes);
+      undone().add(record);
     }
   }
 
@@ -62,9 +69,12 @@ public final class Rights {
 
   /** The live grants that no later one has lowered, in order of arrival. */
   public List<AccessRecord> currentGrants(PublicKey device) {
-    List<AccessRecord> live = liveGrants(device);
-    List<AccessRecord> current = new ArrayList<>(live);
-    current.removeIf(grant -> live.stream().anyMatch(other -> lowers(other, grant, device)));
+    return unlowered(liveGrants(device), device);
+  }
+
+  private List<AccessRecord> unlowered(List<AccessRecord> grants, PublicKey device) {
+    List<AccessRecord> current = new ArrayList<>(grants);
+    current.removeIf(grant -> grants.stream().anyMatch(other -> lowers(other, grant, device)));
     return current;
   }
 
@@ -73,7 +83,7 @@ public final class Rights {
    * removal ends that one, what the device did under it stays in effect.
    */
   public List<AccessRecord> openDemotions(PublicKey device) {
-    List<AccessRecord> live = liveGrants(device);
+    List<AccessRecord> live = unendedGrants(device);
     List<AccessRecord> open = currentGrants(device);
     Role role = role(device);
     open.removeIf(
@@ -91,7 +101,7 @@ public final class Rights {
     return grant.grants().get(grant.indexOf(device)).role();
   }
 
-  /** The device's grants that stand and that no removal ends, in order of arrival. */
+  /** The device's grants that stand and that no removal ends or suspends, in order of arrival. */
   public List<AccessRecord> liveGrants(PublicKey device) {
     List<AccessRecord> live = new ArrayList<>(allGrants(device));
     live.removeIf(record -> !isLive(device, record.id()));
@@ -110,6 +120,40 @@ public final class Rights {
 
   /** Whether the role that a record gave a device is still in effect. */
   public boolean isLive(PublicKey device, Hash grant) {
+    return isUnended(device, grant) && undone().suspender(device, grant) == null;
+  }
+
+  /** Why the device is out, if no effective removal says so; or null. */
+  public @Nullable Suspension suspension(PublicKey device) {
+    if (undone().isEmpty() || role(device) != null) {
+      return null;
+    }
+    Suspension highest = null;
+    for (AccessRecord grant : unlowered(unendedGrants(device), device)) {
+      Hash removal = undone().suspender(device, grant.id());
+      if (removal != null && (highest == null || grant.gives(device, highest.role()))) {
+        highest = new Suspension(roleIn(grant, device), graph.get(removal));
+      }
+    }
+    return highest;
+  }
+
+  /** The devices that have a {@link #suspension}, in order of id. */
+  public Set<PublicKey> suspended() {
+    Set<PublicKey> suspended = new TreeSet<>();
+    if (!undone().isEmpty()) {
+      everGranted().stream().filter(device -> suspension(device) != null).forEach(suspended::add);
+    }
+    return suspended;
+  }
+
+  private List<AccessRecord> unendedGrants(PublicKey device) {
+    List<AccessRecord> unended = new ArrayList<>(allGrants(device));
+    unended.removeIf(record -> !isUnended(device, record.id()));
+    return unended;
+  }
+
+  private boolean isUnended(PublicKey device, Hash grant) {
     return stands(grant) && endings(device, grant).isEmpty();
   }
 
@@ -159,7 +203,17 @@ public final class Rights {
         evidence.add(requireNonNull(fallen.get(grant.id())));
       }
     }
+    if (suspension(device) != null) {
+      // Without those that defeat it, the device would take the undone removal for an effective
+      // one.
+      removals.forEach(removal -> evidence.add(removal.id()));
+    }
     return evidence;
+  }
+
+  private UndoneRemovals undone() {
+    settled();
+    return requireNonNull(undone);
   }
 
   private Disputes settled() {
@@ -167,6 +221,9 @@ public final class Rights {
       Disputes decided = new Disputes(opponents());
       fallen.clear();
       graph.records().forEach(record -> judge(record, decided));
+      List<AccessRecord> failed = new ArrayList<>(removals);
+      failed.removeIf(removal -> decided.takesEffect(removal.id()));
+      undone = new UndoneRemovals(graph, failed, this::undercutters);
       disputes = decided;
     }
     return disputes;

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import org.blindrelay.format.Hash;
 import org.blindrelay.format.Statement;
 import org.junit.jupiter.api.Test;
 
@@ -46,6 +47,19 @@ class RightsPropertyTest {
       return choices.get(random.nextInt(choices.size()));
     }
 
+    /** The grants under which work has effect. An undone removal may still suspend them. */
+    List<Hash> unendedGrants() {
+      Rights rights = scene.load(scene.records).rights();
+      return NAMES.stream()
+          .map(scene::id)
+          .flatMap(
+              device ->
+                  rights.allGrants(device).stream()
+                      .map(AccessRecord::id)
+                      .filter(id -> rights.stands(id) && rights.endings(device, id).isEmpty()))
+          .toList();
+    }
+
     Map<String, Role> roles() {
       return scene.roles(scene.load(scene.records));
     }
@@ -79,18 +93,21 @@ class RightsPropertyTest {
   }
 
   @Test
-  void afterTheRecoveryKeyRemovesADeviceNoBackdatingChangesAnyRole() {
+  void afterTheRecoveryKeyRemovesADeviceNoBackdatingGivesARoleOrEndsAGrant() {
     for (int seed = 0; seed < SEEDS; seed++) {
       History history = new History(seed);
       String thief = history.any(history.powers).device;
       Statement[] all = history.scene.records.toArray(Statement[]::new);
       history.scene.remove("root", history.scene.founding, thief, all);
       Map<String, Role> before = history.roles();
+      List<Hash> unended = history.unendedGrants();
       history.powers.removeIf(power -> !power.device.equals(thief));
       for (int step = 0; step < 12; step++) {
         history.act(history.any(history.powers), history.any(NAMES));
       }
-      assertThat(history.roles()).as("seed %d", seed).isEqualTo(before).doesNotContainKey(thief);
+      assertThat(history.unendedGrants()).as("seed %d", seed).isEqualTo(unended);
+      assertThat(before).doesNotContainKey(thief);
+      assertThat(history.roles().keySet()).as("seed %d", seed).allMatch(before::containsKey);
     }
   }
 

@@ -29,7 +29,8 @@ class RightsTest {
     Statement puppet = scene.add("thief", thief, "puppet", ADMIN);
     scene.add("puppet", puppet, "friend", READER);
     scene.remove("puppet", puppet, "bob", bob);
-    assertThat(scene.members()).containsExactly("ann", "bob");
+    assertThat(scene.members()).containsExactly("ann");
+    assertThat(scene.suspended()).containsExactly("bob");
   }
 
   @Test
@@ -45,7 +46,9 @@ class RightsTest {
   void aDeviceThatIsGrantedAnewCannotActUnderItsOldGrant() {
     Statement again =
         scene.add("ann", first, "thief", READER, scene.remove("ann", first, "thief", bob));
-    scene.remove("thief", thief, "ann", again);
+    Statement revenge = scene.remove("thief", thief, "ann", again);
+    assertThat(scene.load(scene.records).rights().takesEffect(revenge.id())).isFalse();
+    scene.add("bob", bob, "ann", ADMIN, revenge);
     assertThat(scene.members()).containsExactly("ann", "bob", "thief");
   }
 
@@ -53,8 +56,9 @@ class RightsTest {
   void twoWhoRemoveEachOtherAreBothOutAndNobodyElseIs() {
     scene.remove("ann", first, "thief", bob);
     scene.remove("thief", thief, "ann", bob);
-    scene.remove("thief", thief, "bob", bob);
     assertThat(scene.members()).containsExactly("bob");
+    scene.remove("thief", thief, "bob", bob);
+    assertThat(scene.suspended()).containsExactly("bob");
   }
 
   @Test
@@ -78,9 +82,27 @@ class RightsTest {
     Statement revenge = scene.remove("thief", thief, "ann");
     assertThat(scene.members()).isEmpty();
     Action overrule = new Action.Remove(scene.id("thief"), List.of(), List.of(revenge.id()), false);
-    scene.sign("root", first, overrule, honest, revenge);
-    scene.remove("thief", thief, "ann", bob);
+    Statement verdict = scene.sign("root", first, overrule, honest, revenge);
+    Statement late = scene.remove("thief", thief, "ann", bob);
+    assertThat(scene.suspended()).containsExactlyInAnyOrder("ann", "bob");
+    scene.add("root", first, "ann", ADMIN, verdict, late);
     assertThat(scene.members()).containsExactly("ann", "bob");
+  }
+
+  @Test
+  void aSuspendedAdministratorBringsInNeitherItselfNorAnAccomplice() {
+    Statement undone = scene.remove("bob", bob, "thief");
+    Statement ashore = scene.remove("ann", first, "bob", bob);
+    scene.add("thief", thief, "thief", ADMIN, undone, ashore);
+    Statement puppet = scene.add("thief", thief, "puppet", ADMIN, undone, ashore);
+    scene.add("puppet", puppet, "thief", ADMIN);
+    scene.add("ann", first, "thief", WRITER, ashore);
+    assertThat(scene.members()).containsExactly("ann");
+
+    scene.add("ann", first, "thief", READER, puppet);
+    assertThat(scene.members()).containsExactly("ann", "thief");
+    assertThat(scene.roles(scene.load(scene.records))).containsEntry("thief", READER);
+    assertThat(scene.suspended()).containsExactly("puppet");
   }
 
   @Test

@@ -116,6 +116,14 @@ final class Scene {
     return roles;
   }
 
+  /** The devices that an undone removal keeps out. */
+  Set<String> suspended() {
+    Set<String> names = new HashSet<>(signers.keySet());
+    Set<PublicKey> suspended = load(records).rights().suspended();
+    names.removeIf(name -> !suspended.contains(id(name)));
+    return names;
+  }
+
   /** The members, which must be the same in every order tried. */
   Set<String> members() {
     Map<String, Role> roles = roles(load(records));

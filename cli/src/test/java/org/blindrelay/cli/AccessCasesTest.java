@@ -145,7 +145,7 @@ class AccessCasesTest {
   }
 
   @Test
-  void aDeviceThatAThiefRemovedComesBackWhenThatRemovalFails() {
+  void aDeviceThatAThiefRemovedComesBackWithOneGrant() {
     Space space = admin.createSpace("stolen");
     Device thief = member(space, "thief", Role.ADMIN);
     Device victim = member(space, "victim", Role.WRITER);
@@ -156,7 +156,11 @@ class AccessCasesTest {
     assertThat(victim.space("stolen").role()).isNull();
     space.remove("thief");
     space.document("report").put("{\"safe\":true}");
-    sync(admin, admin, victim);
+    sync(admin);
+    assertThat(admin.status().notices())
+        .anyMatch(notice -> notice.contains("thief removed victim"));
+    space.add("victim", Role.WRITER);
+    sync(admin, victim);
     assertThat(victim.space("stolen").role()).isEqualTo(Role.WRITER);
     assertThat(report(victim, space)).isEqualTo("{\"safe\":true}");
   }

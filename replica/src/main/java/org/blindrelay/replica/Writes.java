@@ -6,6 +6,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
+import org.blindrelay.access.Rights;
 import org.blindrelay.format.FormatException;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.Item;
@@ -201,9 +202,13 @@ final class Writes {
     return holdings.access(space.id()).isMember(uploader);
   }
 
-  /** A former member still hands in its unsent work. Devices decide whether that has effect. */
+  /**
+   * A former member still hands in its unsent work, to be held. A suspended one's would not be, so
+   * it waits for an administrator's decision.
+   */
   private boolean isOrWasMember() {
-    return !holdings.access(space.id()).rights().allGrants(uploader).isEmpty();
+    Rights rights = holdings.access(space.id()).rights();
+    return !rights.allGrants(uploader).isEmpty() && rights.suspension(uploader) == null;
   }
 
   private void require(boolean member) {

@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
 import org.blindrelay.access.AccessRecord;
+import org.blindrelay.access.Action;
 import org.blindrelay.access.Role;
 import org.blindrelay.access.SpaceAccess;
 import org.blindrelay.client.coverage.Coverage;
@@ -91,11 +92,17 @@ public final class DeviceKeyring implements Keyring {
       AccessRecord epoch = epochs.get(i);
       if (access.rights().isLive(epoch.author(), epoch.authority())
           && followsEveryRemoval(access, epoch.id())
+          && isWithheldFromTheSuspended(access, epoch)
           && key(access.space(), epoch.id()) != null) {
         return epoch.id();
       }
     }
     return null;
+  }
+
+  private static boolean isWithheldFromTheSuspended(SpaceAccess access, AccessRecord epoch) {
+    return (epoch.action() instanceof Action.Rotate rotate && rotate.withheld())
+        || access.rights().suspended().isEmpty();
   }
 
   /** Failed removals count too: each can change which of the others take effect. */

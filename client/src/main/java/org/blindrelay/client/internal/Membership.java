@@ -141,6 +141,7 @@ public final class Membership {
   /** A former administrator can be removed again, which overrules what it did in a dispute. */
   boolean isWorthRemoving(PublicKey device) {
     return access().isMember(device)
+        || access().rights().suspension(device) != null
         || access().rights().allGrants(device).stream().anyMatch(g -> g.gives(device, Role.ADMIN));
   }
 

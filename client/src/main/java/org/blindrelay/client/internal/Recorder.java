@@ -104,7 +104,9 @@ final class Recorder {
     byte[] sealed =
         Sealed.EARLIER_KEYS.seal(key, ContentKey.join(keys.keys(space, earlier)), random);
     Wraps wraps = wrap(space, List.of(key), currentKeys(access, access.rights().everGranted()));
-    return record(space, new Action.Rotate(key.commitment(), earlier, sealed), wraps, new Batch());
+    boolean withheld = !access.rights().suspended().isEmpty();
+    Action rotate = new Action.Rotate(key.commitment(), earlier, sealed, withheld);
+    return record(space, rotate, wraps, new Batch());
   }
 
   /**

@@ -99,6 +99,7 @@ public final class Standing {
     }
     if (administers || lostAGrant) {
       reportDisputes(space, rights, notices);
+      SuspensionNotices.add(workspace, space, notices);
     }
     long held = 0;
     for (HeldEdits edits : workspace.membership(space.id()).held()) {

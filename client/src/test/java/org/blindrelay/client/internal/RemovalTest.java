@@ -7,12 +7,16 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
+import org.blindrelay.access.Action;
+import org.blindrelay.access.DeviceKeys;
 import org.blindrelay.access.Role;
 import org.blindrelay.client.DeviceStatus;
 import org.blindrelay.client.HeldEdits;
 import org.blindrelay.format.Bundle;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.Item;
+import org.blindrelay.secrets.ContentKey;
+import org.blindrelay.store.Batch;
 import org.blindrelay.store.MemoryEngine;
 import org.junit.jupiter.api.Test;
 
@@ -215,10 +219,39 @@ class RemovalTest {
     Core root = Core.recover(new MemoryEngine(), office.fork(), Office.BUNDLE_LIMIT, kit);
     office.settle(root, admin, mate);
     root.remove(space, "thief");
+    assertThat(root.status().notices()).anyMatch(notice -> notice.contains("thief removed admin"));
+    Grantee founder = new Grantee("admin", admin.identity().keys(), Role.ADMIN);
+    root.run(() -> root.workspace().membership(space).grant(List.of(founder)));
     office.settle(root, admin, late, mate, thief);
     assertThat(office.memberNames(mate)).containsExactly("admin", "late", "leaver", "mate");
     assertThat(office.fields(mate)).containsExactly("work");
     assertThat(office.hasKey(thief, office.context(late).epoch())).isFalse();
+  }
+
+  /**
+   * An earlier version starts such an epoch, and answers the device's request for any that it can
+   * store.
+   */
+  @Test
+  void anEpochThatWasWrappedToASuspendedDeviceIsNotWrittenUnder() {
+    Core deputy = office.member("deputy", Role.ADMIN);
+    deputy.remove(space, "leaver");
+    admin.remove(space, "deputy");
+    office.settle(admin, deputy, mate);
+    ContentKey key = ContentKey.generate(office.random);
+    List<DeviceKeys> all =
+        Stream.of(admin, mate, leaver).map(each -> each.identity().keys()).toList();
+    Action rotate = new Action.Rotate(key.commitment(), List.of(space), new byte[0]);
+    mate.with(
+        parts ->
+            parts.recorder.record(
+                space, rotate, parts.recorder.wrap(space, List.of(key), all), new Batch()));
+    office.settle(mate, admin, leaver);
+
+    Hash epoch = office.context(admin).epoch();
+    office.settle(admin, mate, leaver);
+    assertThat(office.hasKey(leaver, epoch)).isFalse();
+    assertThat(office.context(mate).epoch()).isEqualTo(epoch);
   }
 
   @Test
