@@ -1,6 +1,7 @@
 package org.blindrelay.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 import static org.blindrelay.format.FormatException.check;
 
 import java.io.IOException;
@@ -35,7 +36,7 @@ import picocli.CommandLine.Parameters;
     description = {
       "Enrol devices and give them roles, from a CSV file in UTF-8.",
       "Columns: device; space and role; request (a file, relative to the roster) and fingerprint."
-          + " A device may have several rows. Nobody is removed. Running it again is harmless."
+          + " A device may have several rows. Nobody is removed. A row that would undo a removal, promotion or demotion is skipped, so running it again is harmless."
     })
 final class RosterCommand implements Callable<Integer> {
   @Parameters(paramLabel = "FILE", description = "The roster.")
@@ -50,6 +51,11 @@ final class RosterCommand implements Callable<Integer> {
   @Option(names = "--create-spaces", description = "Make the spaces that do not exist yet.")
   boolean createSpaces;
 
+  @Option(
+      names = "--override",
+      description = "Also apply rows that undo a removal, promotion or demotion.")
+  boolean override;
+
   @Option(names = "--dry-run", description = "Print the rows as they are read, and change nothing.")
   boolean dryRun;
 
@@ -57,6 +63,9 @@ final class RosterCommand implements Callable<Integer> {
 
   /** By device name. */
   private final Map<String, String> requests = new LinkedHashMap<>();
+
+  /** Of those requests. */
+  private final Map<String, String> fingerprints = new HashMap<>();
 
   /** By space, then by device name. */
   private final Map<String, Map<String, Role>> roles = new LinkedHashMap<>();
@@ -69,10 +78,17 @@ final class RosterCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     List<Row> rows = Input.parse(file, Roster::parse);
     rows.forEach(this::collect);
+    rows.forEach(this::checkFingerprint);
     if (dryRun) {
-      Table table = new Table("DEVICE", "SPACE", "ROLE", "REQUEST");
+      Table table = new Table("DEVICE", "SPACE", "ROLE", "REQUEST", "FINGERPRINT");
       rows.forEach(
-          r -> table.row(r.device(), r.space(), Objects.toString(r.role(), ""), r.request()));
+          r ->
+              table.row(
+                  r.device(),
+                  r.space(),
+                  Objects.toString(r.role(), ""),
+                  r.request(),
+                  fingerprints.getOrDefault(r.device(), "")));
       Output.print(table.lines());
       return Exit.OK;
     }
@@ -84,8 +100,11 @@ final class RosterCommand implements Callable<Integer> {
       device.spaces().forEach(space -> spaces.put(space.name(), space));
       checkAgainst(device, spaces, rows);
       enroll(device);
-      roles.forEach(
-          (name, members) -> spaces.computeIfAbsent(name, device::createSpace).add(members));
+      roles.keySet().forEach(name -> spaces.computeIfAbsent(name, device::createSpace));
+      if (!override) {
+        skipOvertakenRows(device, spaces, rows);
+      }
+      roles.forEach((name, members) -> requireNonNull(spaces.get(name)).add(members));
     }
     Output.note(
         ("Enrolled " + Output.count(requests.size(), "device") + ", and set ")
@@ -115,14 +134,40 @@ final class RosterCommand implements Callable<Integer> {
       String json = Input.text(file.resolveSibling(row.request().replace('\\', '/')));
       OrganizationView.Request request = OrganizationView.readRequest(json);
       check(request.name().equals(row.device()), "its request is from " + request.name() + ".");
-      if (!row.fingerprint().isEmpty()) {
-        FingerprintCheck.require(row.fingerprint(), request.fingerprint());
-      }
+      fingerprints.put(row.device(), request.fingerprint());
       return json;
     } catch (IOException e) {
       throw row.problem(Exit.reason(e));
     } catch (BlindrelayException | InvalidPathException e) {
       throw row.problem(String.valueOf(e.getMessage()));
+    }
+  }
+
+  /** A spreadsheet may have it on any of the device's rows. */
+  private void checkFingerprint(Row row) {
+    String actual = fingerprints.get(row.device());
+    if (actual != null && !row.fingerprint().isEmpty()) {
+      try {
+        FingerprintCheck.require(row.fingerprint(), actual);
+      } catch (BlindrelayException e) {
+        throw row.problem(String.valueOf(e.getMessage()));
+      }
+    }
+  }
+
+  private void skipOvertakenRows(Device device, Map<String, Space> spaces, List<Row> rows) {
+    for (Row row : rows) {
+      Map<String, Role> members = roles.get(row.space());
+      if (members != null && members.containsKey(row.device())) {
+        RosterGuard.undoes(device, requireNonNull(spaces.get(row.space())), row)
+            .ifPresent(
+                decision -> {
+                  members.remove(row.device());
+                  Output.warn(
+                      ("line " + row.line() + ": " + row.device() + " " + decision)
+                          + ", so the row was skipped. Correct it, or apply it with --override.");
+                });
+      }
     }
   }
 
@@ -154,13 +199,21 @@ final class RosterCommand implements Callable<Integer> {
   }
 
   private void enroll(Device device) throws IOException {
-    if (invites != null) {
+    if (invites != null && !requests.isEmpty()) {
       Files.createDirectories(invites);
+      Table table = new Table("DEVICE", "REQUEST'S FINGERPRINT", "INVITE'S FINGERPRINT");
       Iterator<String> names = requests.keySet().iterator();
       for (String invite : device.organization().enroll(List.copyOf(requests.values()))) {
-        Files.writeString(
-            invites.resolve(URLEncoder.encode(names.next(), UTF_8) + ".json"), invite);
+        String name = names.next();
+        Files.writeString(invites.resolve(URLEncoder.encode(name, UTF_8) + ".json"), invite);
+        table.row(
+            name,
+            requireNonNull(fingerprints.get(name)),
+            OrganizationView.fingerprintOfInvite(invite));
       }
+      Output.print(table.lines());
+      Output.note(
+          "Each device must show the same fingerprints, at 'device request' and 'device join'.");
     }
   }
 }

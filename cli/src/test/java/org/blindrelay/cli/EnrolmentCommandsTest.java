@@ -6,16 +6,15 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
-import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** The README's set-up, and then a lost founder, on real server processes. */
+/** Enrolment, rosters and the recovery key, through the command line. */
 class EnrolmentCommandsTest {
   private static final String AS = "as() { blindrelay --home \"$@\"; }\n";
-  private static final String FINGERPRINT = "(?:[0-9a-f]{5}-){4}[0-9a-f]{5}";
+  private static final Pattern FINGERPRINT = Pattern.compile("([0-9a-f]{5}-){4}[0-9a-f]{5}");
 
   @TempDir Path dir;
   private Shell shell;
@@ -32,6 +31,54 @@ class EnrolmentCommandsTest {
     theRecoveryKeyIsInAFileOfItsOwn();
     revokingTheFounderSaysWhatCouldBeLeftOpen();
     anInviteToAnotherClusterIsRefused();
+  }
+
+  @Test
+  void aRosterRunAgainUndoesNoDecisionUnlessAsked() {
+    shell = new Shell(dir);
+    ok("as admin org create Tidewater > org.json");
+    String enrolled =
+        ok(
+            """
+            echo 'device,space,role,request' > crew.csv
+            for t in lost chief junior deck; do
+              as $t device request $t > $t.json 2>> shown
+              echo "$t,aurora,writer,$t.json" >> crew.csv
+            done
+            as admin roster crew.csv --invites invites --create-spaces
+            """);
+    assertThat(enrolled).contains(ok("grep -oE '([0-9a-f]{5}-?){5}' shown").split("\n"));
+    String invite =
+        enrolled.lines().filter(line -> line.startsWith("lost")).findAny().orElseThrow();
+    ok("as lost device join invites/lost.json --fingerprint " + lastFingerprint(invite));
+
+    String said =
+        ok(
+            """
+            as admin space remove aurora lost --offline
+            as admin org promote chief
+            as admin space add aurora junior --role reader
+            sed -i 's/deck,aurora,writer/deck,aurora,reader/' crew.csv
+            echo 'chief,borealis,writer,' >> crew.csv
+            as admin roster crew.csv --invites invites --create-spaces 2>&1
+            """);
+    assertThat(said)
+        .contains("line 2: lost", "line 3: chief", "line 4: junior", "line 6: chief", "--override");
+    assertThat(ok("as admin space members aurora"))
+        .containsPattern("chief +admin.*\ndeck +reader.*\njunior +reader")
+        .doesNotContain("lost");
+    assertThat(
+            ok(
+                "as admin roster crew.csv --invites invites --override >&2; as admin space members aurora"))
+        .containsPattern("chief +writer.*\ndeck +reader.*\njunior +writer.*\nlost +writer");
+    fails(
+        "printf 'device,space,role,request,fingerprint\\nlost,,,lost.json,\\nlost,aurora,writer,,12345' > odd.csv; as admin roster odd.csv --dry-run",
+        "line 3",
+        "swapped");
+  }
+
+  private static String lastFingerprint(String text) {
+    return FINGERPRINT.matcher(text).results().reduce((first, last) -> last).orElseThrow().group();
   }
 
   private void theRecoveryKeyIsInAFileOfItsOwn() throws IOException {
@@ -71,9 +118,7 @@ class EnrolmentCommandsTest {
         as admin device enroll t2.json > swapped.json
         as admin device enroll request.json > moved.json
         """);
-    Matcher shown =
-        Pattern.compile(FINGERPRINT).matcher(Files.readString(dir.resolve("honest.err")));
-    String ofTheInvite = shown.results().reduce((first, last) -> last).orElseThrow().group();
+    String ofTheInvite = lastFingerprint(Files.readString(dir.resolve("honest.err")));
     fails("as t2 device join swapped.json --fingerprint " + ofTheInvite, "swapped");
     ok("as t2 device join honest.json --fingerprint " + ofTheInvite);
     fails("as t1 device join moved.json", "another cluster");

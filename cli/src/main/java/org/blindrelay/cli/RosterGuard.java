@@ -1,0 +1,50 @@
+package org.blindrelay.cli;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.Optional;
+import org.blindrelay.access.AccessRecord;
+import org.blindrelay.access.Rights;
+import org.blindrelay.access.Role;
+import org.blindrelay.cli.Roster.Row;
+import org.blindrelay.client.Device;
+import org.blindrelay.client.EnrolledDevice;
+import org.blindrelay.client.Space;
+import org.blindrelay.client.internal.Core;
+import org.jspecify.annotations.Nullable;
+
+/** Spots the rows of a roster that someone's later decision has overtaken. */
+final class RosterGuard {
+  private RosterGuard() {}
+
+  /** The decision that giving the row's role would undo, if any. */
+  static Optional<String> undoes(Device administrator, Space space, Row row) {
+    EnrolledDevice device = administrator.organization().device(row.device());
+    Core core = administrator.core();
+    return core.transact(
+        () -> {
+          Rights rights = core.holdings().access(space.id()).rights();
+          return Optional.ofNullable(
+              undoes(rights, device, requireNonNull(row.role()), space.name()));
+        });
+  }
+
+  private static @Nullable String undoes(
+      Rights rights, EnrolledDevice device, Role wanted, String space) {
+    Role now = rights.role(device.id());
+    if (now == wanted || rights.allGrants(device.id()).isEmpty()) {
+      return null;
+    } else if (now == null) {
+      return "was removed from " + space;
+    } else if (now == Role.ADMIN && device.administrator()) {
+      return "administers the organization, and so " + space;
+    }
+    for (AccessRecord grant : rights.allGrants(device.id())) {
+      Role had = grant.grants().get(grant.indexOf(device.id())).role();
+      if (had == wanted || (had.includes(wanted) && wanted.includes(now))) {
+        return "has since been made " + now + " in " + space;
+      }
+    }
+    return null;
+  }
+}
