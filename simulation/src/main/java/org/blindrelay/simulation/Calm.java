@@ -143,14 +143,18 @@ final class Calm {
     onEveryTablet((run, done) -> Uplink.sync(run, options, result -> synced(run, result, done)));
   }
 
-  /** A key may have to come from a device that syncs later, and a removed author is refused. */
+  /**
+   * A key may have to come from a device that syncs later, and a removed one cannot mend damage.
+   */
   private void synced(Tablet.Run run, SyncResult result, Runnable done) {
     boolean removed =
         world.spaces.stream().anyMatch(space -> world.edits.wasRemoved(space, run.tablet().id));
     for (String problem : result.problems()) {
       if (problem.contains("lacks a key")) {
         troubles.add(run.tablet() + ": " + problem);
-      } else if (!removed || !problem.contains("not a member")) {
+      } else if (!removed
+          || !run.image.disk().hasRot()
+          || !problem.contains("not a member any more")) {
         throw new Violation("progress: " + run.tablet() + " cannot sync: " + result.problems());
       }
     }
@@ -159,7 +163,7 @@ final class Calm {
 
   private void editOnce(Tablet.Run run, Runnable done) {
     List<Edits.Place> places = Reader.places(world);
-    places.removeIf(place -> !Reader.isMember(run, place.space()));
+    places.removeIf(place -> !Reader.mayWrite(run, place.space()));
     if (!places.isEmpty() && troubles.isEmpty() && !run.image.disk().hasRot()) {
       Writer.edit(run, world.scheduler.pick(places));
       run.core.seal();
@@ -194,7 +198,7 @@ final class Calm {
     for (Edits.Place place : Reader.places(world)) {
       if (Reader.isMember(run, place.space())) {
         JsonObject value = Reader.read(run, place);
-        Set<String> unshown = world.edits.unshown(due, place, value);
+        Set<String> unshown = world.edits.unshown(due, place, value, Reader.held(run, place));
         if (!unshown.isEmpty()) {
           troubles.add(run.tablet() + " does not show " + unshown);
         } else if (!value.equals(values.computeIfAbsent(place, unused -> value))) {

@@ -2,12 +2,15 @@ package org.blindrelay.simulation;
 
 import com.google.gson.JsonObject;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import org.blindrelay.access.Role;
 import org.blindrelay.client.Document;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.Hash;
 import org.blindrelay.simulation.check.Edits;
+import org.blindrelay.simulation.check.Ledger;
 import org.blindrelay.simulation.machine.Violation;
 import org.blindrelay.store.StoreException;
 
@@ -38,7 +41,7 @@ final class Reader {
     World world = run.tablet().world;
     for (Edits.Place place : places(world)) {
       JsonObject value = read(run, place);
-      Set<String> unshown = world.edits.unshown(due, place, value);
+      Set<String> unshown = world.edits.unshown(due, place, value, held(run, place));
       boolean justRemoved =
           world.edits.wasRemoved(place.space(), run.tablet().id) && !isMember(run, place.space());
       if (!unshown.isEmpty() && !run.image.disk().hasRot() && !justRemoved) {
@@ -61,6 +64,27 @@ final class Reader {
     }
     run.tablet().world.edits.shown(run.tablet().toString(), place, value);
     return value;
+  }
+
+  /** The edits that the device reports as held in a document. */
+  static Set<Edits.Edit> held(Tablet.Run run, Edits.Place place) {
+    World world = run.tablet().world;
+    Set<Hash> bundles = new HashSet<>();
+    run.core
+        .with(parts -> parts.membership(place.space()).held())
+        .forEach(each -> bundles.add(each.bundle()));
+    List<Ledger.Entry> entries =
+        new ArrayList<>(bundles.isEmpty() ? List.of() : world.ledger.entries());
+    entries.removeIf(entry -> !bundles.contains(entry.item().id()));
+    return world.edits.within(entries);
+  }
+
+  static boolean mayWrite(Tablet.Run run, Hash space) {
+    return run.core.transact(
+        () -> {
+          Role role = run.core.holdings().access(space).rights().role(run.tablet().id);
+          return role != null && role.includes(Role.WRITER);
+        });
   }
 
   static boolean isMember(Tablet.Run run, Hash space) {

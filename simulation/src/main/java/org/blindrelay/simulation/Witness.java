@@ -89,7 +89,6 @@ final class Witness implements SyncListener {
   private Set<Edits.Edit> checkDisk() {
     List<Ledger.Entry> acked = new ArrayList<>(world.ledger.acked());
     mustBeAcked.removeAll(world.edits.within(acked));
-    mustBeAcked.removeIf(edit -> world.edits.wasRemoved(edit.place().space(), tablet.id));
     if (!mustBeAcked.isEmpty()) {
       throw new Violation("P1: " + tablet + " is up to date with edits that were never acked");
     }
@@ -100,7 +99,9 @@ final class Witness implements SyncListener {
     Set<ByteString> onDisk = run.image.disk().bodies();
     List<Ledger.Entry> due =
         Freshness.due(world.ledger, acked, tablet.id, run.image.disk().everFsynced());
-    due.removeIf(entry -> accessOnly && entry.item() instanceof Bundle);
+    due.removeIf(
+        entry ->
+            accessOnly && entry.item() instanceof Bundle && !onDisk.containsAll(entry.bodies()));
     List<Ledger.Entry> missing = Freshness.missing(due, onDisk);
     if (!missing.isEmpty()) {
       world.staleSync.accept("P4: " + tablet + " is up to date without " + missing.get(0).name());

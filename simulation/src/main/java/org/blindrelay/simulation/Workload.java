@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import org.blindrelay.access.Role;
 import org.blindrelay.client.SyncOptions;
 import org.blindrelay.format.BlindrelayException;
@@ -22,6 +23,7 @@ final class Workload {
 
   private final World world;
   private final Scheduler dice;
+  private final CrewChanges crewChanges;
   private final double peerShare;
   private final double attachmentShare;
   private final double removalShare;
@@ -31,11 +33,12 @@ final class Workload {
   Workload(World world) {
     this.world = world;
     this.dice = world.scheduler;
+    this.crewChanges = new CrewChanges(world);
     this.peerShare = dice.pick(List.of(0.0, 0.1, 0.3));
     this.attachmentShare = dice.pick(List.of(0.0, 0.05, 0.2));
     this.subscriberShare = dice.pick(List.of(0.0, 0.0, 0.3));
     this.bursts = dice.chance(0.05) ? 1 : 0;
-    this.removalShare = dice.pick(List.of(0.0, 0.0, 0.5));
+    this.removalShare = dice.pick(List.of(0.0, 0.5, 0.9));
   }
 
   void start() {
@@ -110,10 +113,29 @@ final class Workload {
         world.note("grant", other + " in " + space.brief());
       }
     } else if (dice.chance(removalShare)) {
-      world.edits.removed(space, other.id);
-      run.core.remove(space, other.name);
-      world.note("removal", other + " from " + space.brief());
+      switch (dice.between(0, 2)) {
+        case 0 -> crewChanges.remove(run, space, other);
+        case 1 -> removeAfterMeeting(run.tablet(), space, other);
+        default -> crewChanges.demote(run, space, other);
+      }
     }
+    if (dice.chance(0.5)) {
+      crewChanges.admitAll(run, space);
+    }
+  }
+
+  /** The removal keeps an attachment that only the two of them have, and overtakes it. */
+  private void removeAfterMeeting(Tablet admin, Hash space, Tablet member) {
+    crewChanges.breakOffUploads(admin);
+    member
+        .run()
+        .act(
+            run -> {
+              attempt(run, () -> Writer.attach(run, new Edits.Place(space, "photos")));
+              new Meeting(run).dial(admin);
+            });
+    Consumer<Tablet.Run> remove = run -> attempt(run, () -> crewChanges.remove(run, space, member));
+    dice.after(dice.span(SECOND / 2, 2 * SECOND), world.ifStormy(() -> admin.run().act(remove)));
   }
 
   private void foundSpace(Tablet.Run run) {

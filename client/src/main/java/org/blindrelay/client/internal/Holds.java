@@ -4,6 +4,7 @@ import static org.blindrelay.store.Engine.Table.PRIVATE;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -34,7 +35,8 @@ import org.blindrelay.store.SpaceStore;
  * are traced once and then remembered.
  *
  * <p>While none of the bundles that a removal names is here, the store is merely behind: those that
- * it has come before them, and the removal holds none.
+ * it has come before them, and the removal holds none. Nor does it hold any before a named bundle
+ * whose past is damaged here.
  */
 final class Holds {
   private static final int MAX_CACHED_SPACES = 256;
@@ -44,7 +46,7 @@ final class Holds {
    * What follows from one state of a space's records.
    *
    * @param awaits whether a kept bundle is missing or damaged, so that any arrival may matter
-   * @param ahead the removals that name only bundles that have yet to arrive
+   * @param untraced for each removal that cannot be traced, the position up to which it holds none
    */
   @SuppressWarnings("ArrayRecordComponent") // Never compared.
   private record View(
@@ -53,7 +55,7 @@ final class Holds {
       byte[] version,
       byte[] settled,
       Set<Hash> admitted,
-      Set<Hash> ahead) {}
+      Map<Hash, Long> untraced) {}
 
   private final Holdings holdings;
   private final Engine engine;
@@ -80,9 +82,10 @@ final class Holds {
   }
 
   private boolean holds(SpaceAccess access, Hash removal, Hash bundle) {
-    return view(access).ahead.contains(removal)
-        ? !holdings.store().space(access.space()).knows(bundle)
-        : !keeps(access.space(), removal, bundle);
+    Long limit = view(access).untraced.get(removal);
+    long position = limit == null ? 0 : holdings.store().space(access.space()).position(bundle);
+    boolean mayBeKept = limit != null && position != 0 && position <= limit;
+    return !mayBeKept && !keeps(access.space(), removal, bundle);
   }
 
   byte[] version(Hash space) {
@@ -150,17 +153,18 @@ final class Holds {
     Set<Hash> inEffect = new TreeSet<>();
     Set<Hash> awaited = new TreeSet<>();
     Set<Hash> admitted = new HashSet<>();
-    Set<Hash> ahead = new HashSet<>();
+    Map<Hash, Long> untraced = new HashMap<>();
     for (AccessRecord record : access.records()) {
       if (record.action() instanceof Action.Remove remove && rights.takesEffect(record.id())) {
         inEffect.add(record.id());
         for (Hash head : remove.kept()) {
           if (!trace(store, record.id(), head)) {
             awaited.add(head);
+            untraced.merge(record.id(), store.position(head), Math::max);
           }
         }
         if (!remove.kept().isEmpty() && remove.kept().stream().noneMatch(store::knows)) {
-          ahead.add(record.id());
+          untraced.put(record.id(), Long.MAX_VALUE);
           awaited.add(record.id());
         }
       } else if (record.action() instanceof Action.Admit admit && rights.stands(record.id())) {
@@ -177,7 +181,7 @@ final class Holds {
         digest(inEffect, awaited),
         digest(inEffect, Set.of()),
         admitted,
-        ahead);
+        untraced);
   }
 
   private static byte[] digest(Set<Hash> inEffect, Set<Hash> awaited) {

@@ -36,7 +36,10 @@ public final class Edits {
 
   private final Map<String, Edit> byMark = new HashMap<>();
   private final Map<Hash, Edit> byChange = new HashMap<>();
-  private final Set<Removal> removals = new HashSet<>();
+
+  /** The marks that all of a device's removals and demotions must keep. */
+  private final Map<Removal, Set<String>> removals = new HashMap<>();
+
   private final Map<Set<String>, JsonObject> states = new HashMap<>();
 
   public static Set<String> marksOf(JsonObject value) {
@@ -54,13 +57,15 @@ public final class Edits {
     byChange.put(change, edit);
   }
 
-  /** From now on, any of this device's edits may be held, and so not shown. */
-  public void removed(Hash space, PublicKey device) {
-    removals.add(new Removal(space, device));
+  /** From now on, this device's edits may be held, and so not shown, unless they are kept. */
+  public void removed(Hash space, PublicKey device, Set<String> kept) {
+    removals
+        .computeIfAbsent(new Removal(space, device), key -> new HashSet<>(kept))
+        .retainAll(kept);
   }
 
   public boolean wasRemoved(Hash space, PublicKey device) {
-    return removals.contains(new Removal(space, device));
+    return removals.containsKey(new Removal(space, device));
   }
 
   /** The edits inside those items. */
@@ -100,17 +105,21 @@ public final class Edits {
     }
   }
 
-  /** The marks, in order, that a value lacks of those edits to its document. */
-  public Set<String> unshown(Set<Edit> edits, Place place, JsonObject value) {
+  /**
+   * The marks, in order, that a value lacks of those edits to its document. An edit is excused if
+   * it may be held, and is among those that the document reports as held.
+   */
+  public Set<String> unshown(Set<Edit> edits, Place place, JsonObject value, Set<Edit> reported) {
     Set<String> unshown = new TreeSet<>();
     edits.stream()
-        .filter(edit -> edit.place.equals(place) && !mayBeHeld(edit))
+        .filter(edit -> edit.place.equals(place) && !(mayBeHeld(edit) && reported.contains(edit)))
         .forEach(edit -> unshown.add(edit.mark));
     unshown.removeAll(marksOf(value));
     return unshown;
   }
 
   private boolean mayBeHeld(Edit edit) {
-    return wasRemoved(edit.place.space, edit.author);
+    Set<String> kept = removals.get(new Removal(edit.place.space, edit.author));
+    return kept != null && !kept.contains(edit.mark);
   }
 }

@@ -29,7 +29,7 @@ class EditsTest {
 
   @Test
   void aRemovedAuthorsEditMayBeHeld() {
-    edits.removed(Hash.ZERO, ana);
+    edits.removed(Hash.ZERO, ana, Set.of());
 
     assertThatCode(() -> show("{marks: {e1: true}}")).doesNotThrowAnyException();
   }
@@ -55,8 +55,18 @@ class EditsTest {
 
   @Test
   void editsThatAreDueAndNotShownAreNamed() {
-    assertThat(edits.unshown(Set.of(first, second), hull, json("{marks: {e0: true}}")))
+    assertThat(edits.unshown(Set.of(first, second), hull, json("{marks: {e0: true}}"), Set.of()))
         .containsExactly("e1");
+  }
+
+  @Test
+  void anEditMayBeMissingOnlyIfNoRemovalHadToKeepItAndItIsReportedAsHeld() {
+    Set<Edits.Edit> both = Set.of(first, second);
+    edits.removed(Hash.ZERO, ana, Set.of("e0"));
+    edits.removed(Hash.ZERO, ben, Set.of());
+
+    assertThat(edits.unshown(both, hull, json("{}"), both)).containsExactly("e0");
+    assertThat(edits.unshown(both, hull, json("{}"), Set.of())).containsExactly("e0", "e1");
   }
 
   private void show(String value) {

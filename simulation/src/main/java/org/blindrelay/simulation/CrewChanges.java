@@ -1,0 +1,73 @@
+package org.blindrelay.simulation;
+
+import static org.blindrelay.simulation.machine.Scheduler.SECOND;
+
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.blindrelay.access.Role;
+import org.blindrelay.client.HeldEdits;
+import org.blindrelay.client.internal.Membership;
+import org.blindrelay.format.Hash;
+import org.blindrelay.simulation.check.Edits;
+
+/** The administrator's removals, demotions and admissions, and which edits each must keep. */
+final class CrewChanges {
+  private final World world;
+
+  CrewChanges(World world) {
+    this.world = world;
+  }
+
+  /** A removal keeps all that the remover shows. */
+  void remove(Tablet.Run admin, Hash space, Tablet member) {
+    Set<String> shown = new HashSet<>();
+    for (Edits.Place place : Reader.places(world)) {
+      if (place.space().equals(space)) {
+        shown.addAll(Edits.marksOf(Reader.read(admin, place)));
+      }
+    }
+    world.edits.removed(space, member.id, shown);
+    admin.core.remove(space, member.name);
+    world.note("removal", member + " from " + space.brief());
+  }
+
+  /** A demotion keeps all that has been acked, whatever the administrator has seen. */
+  void demote(Tablet.Run admin, Hash space, Tablet member) {
+    Set<String> acked = new HashSet<>();
+    if (world.scenario.host().keepsAcks()) {
+      world.edits.within(world.ledger.acked()).forEach(edit -> acked.add(edit.mark()));
+    }
+    world.edits.removed(space, member.id, acked);
+    admin.core.grant(space, Map.of(member.name, Role.READER));
+    world.note("demotion", member + " in " + space.brief());
+  }
+
+  void admitAll(Tablet.Run admin, Hash space) {
+    admin.core.run(
+        () -> {
+          Membership membership = admin.core.workspace().membership(space);
+          List<Hash> held = membership.held().stream().map(HeldEdits::bundle).toList();
+          if (!held.isEmpty()) {
+            membership.admit(held);
+            world.note("admission", held.size() + " bundles in " + space.brief());
+          }
+        });
+  }
+
+  /** For some seconds the administrator's records reach the cluster, but no attachment does. */
+  void breakOffUploads(Tablet admin) {
+    long until = world.endOfFault(SECOND, 10 * SECOND);
+    world.network.tap(
+        (from, frame) -> {
+          if (world.scheduler.now() >= until
+              || frame.getPut().getPartsCount() == 0
+              || !from.program().equals(admin.run().program)) {
+            return List.of(frame);
+          }
+          world.note("a remover's upload breaks off", admin);
+          return List.of();
+        });
+  }
+}
