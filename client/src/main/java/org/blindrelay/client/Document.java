@@ -62,8 +62,14 @@ public interface Document {
   /** The value at a JSON Pointer, if the document has one there. */
   Optional<JsonElement> get(String pointer);
 
-  /** Why {@link #read} may not be the whole story, such as a missing key. Usually empty. */
+  /** Why {@link #read} may not be the whole story, such as held edits. Usually empty. */
   List<String> warnings();
+
+  /**
+   * Its edits that are stored but not shown, because their authors were removed or demoted. Every
+   * member sees them, and an administrator restores them with {@link Space#admit}.
+   */
+  List<HeldEdits> held();
 
   /**
    * Creates or saves the document, writing only what differs, and brings it back if it was deleted.

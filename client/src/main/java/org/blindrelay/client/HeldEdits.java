@@ -4,7 +4,7 @@ import org.blindrelay.format.Hash;
 import org.blindrelay.format.PublicKey;
 
 /**
- * One bundle of edits that is stored but without effect, because its author was removed by someone
- * who had not seen it. An administrator can admit it.
+ * One bundle of edits that is stored but without effect, because its author was removed or demoted
+ * by someone who had not seen it. An administrator can admit it.
  */
 public record HeldEdits(Hash bundle, String author, PublicKey authorId, int changes) {}

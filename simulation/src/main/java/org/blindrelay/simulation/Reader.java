@@ -70,9 +70,15 @@ final class Reader {
   static Set<Edits.Edit> held(Tablet.Run run, Edits.Place place) {
     World world = run.tablet().world;
     Set<Hash> bundles = new HashSet<>();
-    run.core
-        .with(parts -> parts.membership(place.space()).held())
-        .forEach(each -> bundles.add(each.bundle()));
+    if (isMember(run, place.space())) {
+      try {
+        open(run, place).held().forEach(each -> bundles.add(each.bundle()));
+      } catch (StoreException e) {
+        throw e;
+      } catch (BlindrelayException e) {
+        world.note("read refused", run.tablet() + " " + e.getMessage());
+      }
+    }
     List<Ledger.Entry> entries =
         new ArrayList<>(bundles.isEmpty() ? List.of() : world.ledger.entries());
     entries.removeIf(entry -> !bundles.contains(entry.item().id()));

@@ -71,8 +71,10 @@ final class Workload {
     places.removeIf(place -> !Reader.isMember(run, place.space()));
     for (int left = places.isEmpty() ? 0 : dice.between(0, 3); left > 0; left--) {
       Edits.Place place = dice.pick(places);
-      boolean attaches = dice.chance(attachmentShare);
-      attempt(run, attaches ? () -> Writer.attach(run, place) : () -> Writer.edit(run, place));
+      attempt(run, () -> Writer.edit(run, place));
+      if (dice.chance(attachmentShare)) {
+        attempt(run, () -> Writer.attach(run, place));
+      }
     }
     if (!places.isEmpty() && bursts > 0 && dice.chance(0.2)) {
       bursts--;

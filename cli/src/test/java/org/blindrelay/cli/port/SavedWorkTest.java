@@ -10,6 +10,7 @@ import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.Random;
 import org.blindrelay.access.Role;
+import org.blindrelay.client.Conflict;
 import org.blindrelay.client.Device;
 import org.blindrelay.client.Document;
 import org.blindrelay.client.DocumentStatus;
@@ -129,6 +130,8 @@ class SavedWorkTest extends WithPort {
     sync(reader);
     Document shown = report(reader, oldShip);
     assertThat(shown.json()).isEqualTo(SOUND);
+    assertThat(shown.held()).extracting(HeldEdits::author).containsOnly(inspector.name());
+    assertThat(shown.warnings()).singleElement().asString().contains("held", inspector.name());
     assertThat(reader.status().heldChanges()).isEqualTo(2);
 
     sync(port.admin);
@@ -137,6 +140,31 @@ class SavedWorkTest extends WithPort {
     assertThat(shown.json()).isEqualTo(CRACKED);
     assertThat(shown.attachments()).containsExactly("photo.jpg");
     assertThat(shown.warnings()).isEmpty();
+  }
+
+  @Test
+  void anEditMadeWhileWorkIsHeldDoesNotOverwriteItInSilence() {
+    String space = "meanwhile";
+    Device leaver = port.writer(space);
+    Device mate = port.writer(space);
+    save(leaver, space, SOUND);
+    sync(port.admin);
+    report(leaver, space).put(CRACKED);
+    leaver.space(space).document("new").put("{\"frame\":\"bent\"}");
+    Space office = port.admin.space(space);
+    office.remove(leaver.name());
+    Port.meet(port.admin, leaver, mate);
+    assertThatThrownBy(() -> mate.space(space).document("new").read()).hasMessageContaining("held");
+    mate.space(space).document("new").put("{\"deck\":\"dry\"}");
+    save(mate, space, REPAIRED);
+
+    sync(port.admin);
+    office.admit(office.held().stream().map(HeldEdits::bundle).toList());
+    assertThat(office.document("new").read().keySet()).containsExactly("deck", "frame");
+    assertThat(office.document("report").conflicts())
+        .flatExtracting(Conflict::values)
+        .extracting(value -> value.value().getAsString())
+        .containsExactlyInAnyOrder("CRACKED", "repaired");
   }
 
   private static void syncUntilAnAccessRecordIsAcked(Device device) {

@@ -164,7 +164,7 @@ public final class BacklogSalvage {
   private boolean hasWholePast(Change change) {
     return documents.cache.with(
         new Address(space, change.document()),
-        loaded -> change.dependencies().stream().allMatch(loaded.merged()::contains));
+        loaded -> change.dependencies().stream().allMatch(loaded.replay()::contains));
   }
 
   private @Nullable String nameOf(Topic topic, byte[] plaintext) {

@@ -77,7 +77,7 @@ final class Committer {
         base == null || SeenVersion.isAt(document.merged(), base.changes())
             ? null
             : SeenVersion.of(document.source, base.changes());
-    Draft draft = (seen == null ? document.merged() : seen.merged).edit(request.edit());
+    Draft draft = (seen == null ? document.replay().merged() : seen.merged).edit(request.edit());
     if (seen != null && base != null && base.repeated()) {
       Optional<Hash> made = seen.made(draft, context.author());
       if (made.isPresent()) {

@@ -60,7 +60,7 @@ final class LoadedDocument {
     this.isOutline = isOutline;
     this.shelf = new SnapshotShelf(source, isOutline ? Use.OUTLINE : Use.LOADING);
     this.accessVersion = source.accessVersion();
-    this.replay = new Replay(empty(), source.keys);
+    this.replay = new Replay(empty(), source.keys).withoutHeldTips();
     loadSnapshot();
   }
 
@@ -110,8 +110,14 @@ final class LoadedDocument {
     return replay;
   }
 
+  /** What to read. If all its changes are held, they still give it a name and a history. */
   Document merged() {
-    return replay.merged();
+    if (replay.merged().changeCount() > 0) {
+      return replay.merged();
+    }
+    Document onlyHeld = empty();
+    replay.heldTips().forEach(onlyHeld::apply);
+    return onlyHeld;
   }
 
   /** At least its bytes in memory. */
@@ -241,7 +247,7 @@ final class LoadedDocument {
       return true;
     }
     Encoder note = new SnapshotNote(position, lastUnsealed, unread).encode();
-    snapshotBytes = shelf.save(replay, merged().snapshot(), note);
+    snapshotBytes = shelf.save(replay, replay.merged().snapshot(), note);
     workAtSnapshot = replay.work();
     if (snapshotBytes > 0) {
       if (!isOutline && merged().changeCount() >= PublishedSnapshots.MIN_CHANGES) {

@@ -33,14 +33,15 @@ record Preview(
     Hash access) {
 
   Document merge(DocumentSource source) {
-    Document merged;
     if (snapshot == null) {
-      merged = LoadedDocument.current(source).merged();
-    } else {
-      SnapshotHeader header = SnapshotHeader.of(snapshot);
-      ContentKey key = source.shared.keyring().key(snapshot.space(), header.epoch());
-      merged = SnapshotBody.read(header, Objects.requireNonNull(key), this::kept, source::isName);
+      LoadedDocument own = LoadedDocument.current(source);
+      tail.forEach(own.replay()::apply);
+      return own.merged();
     }
+    SnapshotHeader header = SnapshotHeader.of(snapshot);
+    ContentKey key = source.shared.keyring().key(snapshot.space(), header.epoch());
+    Document merged =
+        SnapshotBody.read(header, Objects.requireNonNull(key), this::kept, source::isName);
     tail.forEach(merged::apply);
     return merged;
   }

@@ -32,7 +32,9 @@ record RecentPast(SnapshotShelf shelf, List<Change> changes) {
       }
       int before = merged.changeCount();
       replay.apply(change);
-      if (merged.changeCount() > before) {
+      if (merged.changeCount() > before + 1) {
+        return null; // It brought in held changes.
+      } else if (merged.changeCount() > before) {
         changes.add(change);
       }
     }

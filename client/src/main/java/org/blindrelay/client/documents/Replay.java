@@ -26,7 +26,7 @@ import org.blindrelay.secrets.DocumentKey;
  */
 public final class Replay {
   /** An id in one of the sets and maps here. */
-  private static final int ID_BYTES = 168;
+  static final int ID_BYTES = 168;
 
   /** Reading a bundle costs about as much as replaying this many changes. */
   private static final int BUNDLE_WORK = 8;
@@ -43,6 +43,8 @@ public final class Replay {
   private final NavigableSet<Hash> frontier = new TreeSet<>();
   private final NavigableSet<Hash> held = new TreeSet<>();
   private final Set<Hash> neverHeld = new HashSet<>();
+  private final HeldTips tips = new HeldTips();
+  private boolean leavesOutTips;
   private int trimAbove = 1024;
   private long bundleCount;
   private boolean spoiled;
@@ -51,6 +53,19 @@ public final class Replay {
   public Replay(Document merged, DocumentKeys keys) {
     this.merged = merged;
     this.keys = keys;
+  }
+
+  /**
+   * Makes it leave out {@link HeldTips}, as one must that is edited. Published snapshots do not.
+   */
+  Replay withoutHeldTips() {
+    leavesOutTips = true;
+    return this;
+  }
+
+  /** The held changes that it has left out. */
+  List<org.blindrelay.merge.Change> heldTips() {
+    return tips.changes();
   }
 
   public Document merged() {
@@ -91,7 +106,7 @@ public final class Replay {
       Hash id = changes.get(i).id();
       boolean isFollowed = i + 1 < changes.size() && changes.get(i + 1).dependencies().contains(id);
       // A waiting change is read again from this bundle, so a copy in effect must win.
-      if ((!isFollowed || merged.hasWaiting()) && !(isHeld && bundleOf.containsKey(id))) {
+      if (isHeld ? !bundleOf.containsKey(id) : !isFollowed || merged.hasWaiting()) {
         bundleOf.put(id, slice.bundle());
       }
     }
@@ -102,6 +117,20 @@ public final class Replay {
   }
 
   void apply(org.blindrelay.merge.Change change) {
+    if (leavesOutTips) {
+      for (org.blindrelay.merge.Change due : tips.offer(change)) {
+        merge(due);
+        tips.merged(due, merged.hasWaiting());
+      }
+    } else {
+      merge(change);
+    }
+    if (idBytes() + tips.footprint() > Footprint.LIMIT) {
+      throw TooLargeException.ofDocument();
+    }
+  }
+
+  private void merge(org.blindrelay.merge.Change change) {
     if (change.held()) {
       held.add(change.id());
     } else if (held.contains(change.id())) {
@@ -110,9 +139,11 @@ public final class Replay {
     }
     merged.apply(change);
     appliedChanges++;
-    if (idBytes() > Footprint.LIMIT) {
-      throw TooLargeException.ofDocument();
-    }
+  }
+
+  /** Whether a change was merged, or is a held tip. */
+  boolean contains(Hash change) {
+    return tips.ids().contains(change) || merged.contains(change);
   }
 
   boolean isSpoiled() {
@@ -123,6 +154,7 @@ public final class Replay {
   Replay restart(Document empty) {
     Replay next = new Replay(empty, keys);
     next.neverHeld.addAll(neverHeld);
+    next.leavesOutTips = leavesOutTips;
     return next;
   }
 
@@ -154,9 +186,9 @@ public final class Replay {
     return new ArrayList<>(sources);
   }
 
-  /** The changes that lack a dependency. A snapshot leaves them out. */
+  /** The changes that lack a dependency, and the held tips. A snapshot leaves them out. */
   List<Hash> waiting() {
-    List<Hash> ids = new ArrayList<>();
+    List<Hash> ids = new ArrayList<>(tips.ids());
     merged.waiting().forEach(change -> ids.add(change.id()));
     return ids;
   }
@@ -177,7 +209,7 @@ public final class Replay {
 
   /** At least its bytes in memory. */
   long footprint() {
-    return merged.footprint() + idBytes();
+    return merged.footprint() + idBytes() + tips.footprint();
   }
 
   private long idBytes() {

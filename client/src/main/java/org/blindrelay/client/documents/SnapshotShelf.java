@@ -4,6 +4,7 @@ import static org.blindrelay.store.Engine.Table.PRIVATE;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -78,7 +79,12 @@ final class SnapshotShelf {
     }
     Document merged = Document.load(root, this::section, source::isName);
     Replay replay = Replay.decode(in, use == Use.OUTLINE ? merged.outline() : merged, source.keys);
-    for (Hash bundle : new TreeSet<>(in.hashes())) {
+    if (use != Use.AUDITING) {
+      replay.withoutHeldTips();
+    }
+    List<Hash> leftOut = new ArrayList<>(in.hashes());
+    leftOut.sort(Comparator.comparingLong(source.store()::position));
+    for (Hash bundle : leftOut) {
       Slice slice = source.slice(bundle);
       if (slice == null || !replay.apply(slice, source.isHeld(slice), 0)) {
         return null;

@@ -17,6 +17,7 @@ import java.util.function.Supplier;
 import org.blindrelay.client.Conflict;
 import org.blindrelay.client.Document;
 import org.blindrelay.client.DocumentStatus;
+import org.blindrelay.client.HeldEdits;
 import org.blindrelay.client.NoSuchAttachmentException;
 import org.blindrelay.client.Revision;
 import org.blindrelay.client.SnapshotInfo;
@@ -78,6 +79,11 @@ final class StoredDocument implements Document {
   @Override
   public List<String> warnings() {
     return locked(() -> Warnings.of(documents, source()));
+  }
+
+  @Override
+  public List<HeldEdits> held() {
+    return locked(() -> HeldWork.of(source()));
   }
 
   @Override

@@ -26,6 +26,7 @@ final class Warnings {
     } else {
       warnings.addAll(documents.cache.with(source.address, LoadedDocument::warnings));
     }
+    warnings.addAll(HeldWork.warnings(source));
     for (SnapshotInfo snapshot : new PublishedSnapshots(source).list()) {
       if (snapshot.verdict() == SnapshotInfo.Verdict.FALSE) {
         warnings.add(

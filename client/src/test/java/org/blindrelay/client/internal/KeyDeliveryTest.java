@@ -102,6 +102,7 @@ class KeyDeliveryTest {
   void theKeyOfAHeldEditIsNeededOnceAnEditInEffectBuildsOnIt() {
     Core leaver = office.member("leaver", Role.WRITER);
     Core mate = office.member("mate", Role.WRITER);
+    office.write(admin, "first");
     office.carry(admin, leaver);
     leaver.with(parts -> parts.recorder.rotate(space));
     office.write(leaver, "held");
@@ -112,14 +113,15 @@ class KeyDeliveryTest {
     office.carry(leaver, newcomer);
     assertThat(newcomer.missingKeys(space)).isEmpty();
 
+    List<Hash> seen = office.report(mate).heads();
     office.carry(admin, mate);
-    office.write(mate, "built-on-held");
+    office.report(mate).editAt(seen, edit -> edit.set("/built-on-held", "yes"));
     List<Item> bundles = Office.items(mate, space);
     bundles.removeIf(item -> !(item instanceof Bundle));
     Office.deliver(mate, bundles, newcomer);
     assertThat(newcomer.missingKeys(space)).hasSize(1);
     office.settle(newcomer, mate);
-    assertThat(office.fields(newcomer)).containsExactly("built-on-held");
+    assertThat(office.fields(newcomer)).containsExactly("built-on-held", "first");
   }
 
   @Test

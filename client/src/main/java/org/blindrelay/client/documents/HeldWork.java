@@ -1,0 +1,47 @@
+package org.blindrelay.client.documents;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import org.blindrelay.client.HeldEdits;
+import org.blindrelay.format.Hash;
+import org.blindrelay.format.PublicKey;
+import org.blindrelay.store.SpaceStore;
+
+/** What is held of one document. Its cost follows the space's held bundles, not the history. */
+final class HeldWork {
+  private HeldWork() {}
+
+  static List<HeldEdits> of(DocumentSource source) {
+    SpaceStore store = source.store();
+    List<HeldEdits> held = new ArrayList<>();
+    for (Hash bundle : source.shared.keyring().heldBundles(source.address.space())) {
+      long position = store.position(bundle);
+      boolean touches = store.positions(source.address.topic(), position - 1, 1).contains(position);
+      Slice slice = touches ? source.slice(position, bundle) : null;
+      if (slice != null) {
+        PublicKey author = slice.header().context().author();
+        held.add(new HeldEdits(bundle, source.nameOf(author), author, slice.changes().size()));
+      }
+    }
+    return held;
+  }
+
+  /** One line, or none if nothing is held. */
+  static List<String> warnings(DocumentSource source) {
+    Set<String> authors = new TreeSet<>();
+    long changes = 0;
+    for (HeldEdits edits : of(source)) {
+      authors.add(edits.author());
+      changes += edits.changes();
+    }
+    String what =
+        changes + (changes == 1 ? " edit by " : " edits by ") + String.join(", ", authors);
+    return changes == 0
+        ? List.of()
+        : List.of(
+            (what + (changes == 1 ? " is" : " are") + " held and not shown")
+                + "; see 'space held', and have an administrator run 'space admit'");
+  }
+}
