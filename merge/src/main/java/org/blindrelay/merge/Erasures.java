@@ -168,7 +168,7 @@ final class Erasures {
   }
 
   long footprint() {
-    long pieces = hidden.size() + (loaded.isRead() ? loaded.get().size() : 0);
+    long pieces = (long) hidden.size() + (loaded.isRead() ? loaded.get().size() : 0);
     long characters =
         loaded.isRead() && !loaded.get().isEmpty() ? loaded.get().get(0).buffer.size() : 0;
     return 128 + loaded.unreadFootprint() + 64 * pieces + 6 * characters + 40L * ranges.size();

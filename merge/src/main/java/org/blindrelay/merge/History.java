@@ -166,7 +166,7 @@ final class History {
     if (other > node) {
       return false;
     }
-    return node == size() - 1 && node >= graph.covered
+    return (node == size() - 1 && node >= graph.covered)
         ? newestSaw(other)
         : ancestry.follows(node, other);
   }

@@ -164,8 +164,8 @@ final class TextReview {
   }
 
   private boolean anySaw(List<Integer> nodes, int node) {
-    for (int other : nodes) {
-      if (history.saw(other, node)) {
+    for (int later : nodes) {
+      if (history.saw(later, node)) {
         return true;
       }
     }
