@@ -121,6 +121,11 @@ public final class SpaceAccess {
     return removed ? graph.withPast(rights.evidence(device)) : List.of();
   }
 
+  /** Every removal and all that it needs, each after its needs. */
+  public List<Hash> removalsWithPast() {
+    return graph.withPast(rights.removals().stream().map(AccessRecord::id).collect(toList()));
+  }
+
   /** The devices to which a record gives a role. */
   public static List<PublicKey> grantees(Statement record) {
     if (!record.isAccessRecord()) {

@@ -44,12 +44,12 @@ final class Liar implements Network.Tap {
 
   private final Map<Frame.BodyCase, List<Frame>> overheard = new HashMap<>();
 
-  Liar(World world) {
+  Liar(World world, boolean hasAllKeys) {
     this.world = world;
     this.dice = world.scheduler;
     this.forger = new Forger(world);
     this.share = dice.span(30, 500) / 1000.0;
-    this.hasAllKeys = world.scenario.host() == Scenario.Host.LYING_CLUSTER;
+    this.hasAllKeys = hasAllKeys;
   }
 
   @Override
@@ -107,7 +107,7 @@ final class Liar implements Network.Tap {
     return List.of(frame);
   }
 
-  private void pretendToStore(Socket gateway, Frame request) {
+  void pretendToStore(Socket gateway, Frame request) {
     Put put = request.getPut();
     Hash space = Wire.hash(put.getSpace());
     List<Hash> ids = Wire.hashes(put.getOfferedItems());

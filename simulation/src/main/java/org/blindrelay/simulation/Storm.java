@@ -22,7 +22,7 @@ final class Storm {
     all.stream().filter(fault -> dice.chance(share)).forEach(mix::add);
     strikeLater(world, mix);
     if (world.scenario.host().lies()) {
-      world.network.tap(new Liar(world));
+      world.network.tap(new Liar(world, world.scenario.host() == Scenario.Host.LYING_CLUSTER));
     } else if (world.scenario.host() == Scenario.Host.FORGETFUL) {
       long storm = world.scenario.storm();
       dice.at(dice.span(storm / 3, storm), serverFaults::restoreAll);

@@ -50,6 +50,26 @@ class LostHistoryStoriesTest {
     assertThat(Quay.isMember(quay.ben, space)).isFalse();
   }
 
+  @Test
+  void aHostThatAcksWhatItWillNotListIsReported() {
+    Hash space = quay.found(quay.anna);
+    List.of(quay.admin, quay.anna).forEach(quay::upToDate);
+    quay.edit(quay.anna, space, 1);
+    Liar liar = new Liar(quay.world, true);
+    quay.loses =
+        (from, frame) -> {
+          boolean dropped = frame.hasPut() && Quay.sends(quay.anna, from);
+          if (dropped) {
+            liar.pretendToStore(from.other(), frame);
+          }
+          return dropped;
+        };
+
+    SyncResult result = quay.sync(quay.anna);
+
+    assertThat(result.problems()).singleElement().asString().contains("withholds");
+  }
+
   /** Format 1 kept no record of what a cursor had passed. */
   @Test
   void bareCursorsCostOneComparisonAndNoUpload() {

@@ -3,9 +3,11 @@ package org.blindrelay.chaos.cases;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.blindrelay.chaos.cases.Vessel.sync;
 
+import java.nio.file.Path;
 import java.util.List;
 import org.blindrelay.client.Device;
 import org.blindrelay.client.Loss;
+import org.blindrelay.client.Member;
 import org.blindrelay.client.SyncResult;
 import org.blindrelay.format.Bundle;
 import org.blindrelay.format.ClusterMap;
@@ -14,6 +16,7 @@ import org.blindrelay.reconcile.Vouching;
 import org.blindrelay.reconcile.Wire;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
+import org.junit.jupiter.api.io.TempDir;
 
 /** A host that goes back to an old backup is caught, and one that does not is never accused. */
 @ExtendWith(SharedHarbour.class)
@@ -63,6 +66,32 @@ class RestoredHostTest {
       assertThat(vessel.report(device).json()).isEqualTo(vessel.report(fresh).json());
       assertThat(sync(device).warnings()).isEmpty();
     }
+  }
+
+  @Test
+  void aFileCarriesARemovalThatTheHostNoLongerShows(Vessel vessel, @TempDir Path stick) {
+    Device writer = vessel.board("writer");
+    Device shipmate = vessel.board("shipmate");
+    Device stolen = vessel.board("stolen");
+    sync(writer);
+    Harbour.NODES.forEach(vessel.cluster::backup);
+    vessel.cluster.up();
+    vessel.space.remove(stolen.name());
+    vessel.board("newcomer");
+    sync(shipmate);
+    Harbour.NODES.forEach(vessel.cluster::restore);
+    vessel.cluster.up();
+    assertThat(sync(writer).warnings()).isEmpty();
+
+    shipmate.files().write(stick.resolve("work"));
+    assertThat(writer.files().read(stick.resolve("work")).problems()).isEmpty();
+
+    assertThat(writer.space(vessel.name).members())
+        .extracting(Member::name)
+        .doesNotContain(stolen.name());
+    assertThat(sync(writer).warnings()).anyMatch(warning -> warning.contains("withheld"));
+    sync(stolen);
+    assertThat(stolen.space(vessel.name).role()).isNull();
   }
 
   private static void assertSignedByTwoReplicas(Loss loss, ClusterMap map) {

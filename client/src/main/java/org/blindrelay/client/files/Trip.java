@@ -63,6 +63,8 @@ final class Trip {
       if (number == 0) {
         line.send(frame.toBuilder().setMapVersion(map.version()));
         continue;
+      } else if (frame.getPut().getFromCluster()) {
+        continue;
       }
       Parcel parcel = new Parcel(frame.getPut(), firstOfRun, number, delivered);
       firstOfRun = parcel.unacked.isEmpty() ? firstOfRun : number + 1;

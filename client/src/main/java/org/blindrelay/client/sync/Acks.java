@@ -197,7 +197,7 @@ final class Acks {
     if (!receipts.isEmpty()) {
       losses.add(new Loss(entry.space(), entry.id(), receipts));
     }
-    boolean suspect = Receipts.exist(engine(), entry.id()) || wasOnTwoReplicas(entry);
+    boolean suspect = !receipts.isEmpty() || isHearsay(entry) || wasOnTwoReplicas(entry);
     if (suspect && entry.kind() != Outbox.Kind.NOTICE && warnedSpaces.add(entry.space())) {
       warn(
           "the host lacks data of space "
@@ -208,6 +208,11 @@ final class Acks {
     Entry unsaved = entry.withSaved(false);
     engine().write(host.outbox().put(new Batch(), unsaved));
     return unsaved;
+  }
+
+  /** Whether a shipmate's file said that the cluster has it. */
+  boolean isHearsay(Entry entry) {
+    return entry.kind() == Outbox.Kind.ACCESS && Receipts.isHearsay(engine(), entry.id());
   }
 
   /** A later item may have come from one replica alone, such as one that is cut off. */

@@ -149,14 +149,14 @@ public final class FileIntake {
     }
     for (ByteString encoded : put.getItemsList()) {
       try {
-        take(Item.parseStored(space, encoded.toByteArray()));
+        take(Item.parseStored(space, encoded.toByteArray()), put.getFromCluster());
       } catch (FormatException e) {
         problems.add("some work in " + host.describe(space) + " was left out: " + e.getMessage());
       }
     }
   }
 
-  private void take(Item item) {
+  private void take(Item item, boolean fromCluster) {
     Holdings holdings = host.holdings();
     boolean wanted =
         item instanceof Statement record
@@ -171,6 +171,9 @@ public final class FileIntake {
           item instanceof Statement || holdings.missingParts(item).isEmpty(),
           "the file lacks its attachment");
       host.outbox().relay(item);
+      if (fromCluster && item instanceof Statement) {
+        Receipts.putHearsay(holdings.store().engine(), item.id());
+      }
       changes += item.changeCount();
     }
   }

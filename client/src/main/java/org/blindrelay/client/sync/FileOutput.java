@@ -1,6 +1,7 @@
 package org.blindrelay.client.sync;
 
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -28,7 +29,9 @@ import org.blindrelay.wire.Put;
 
 /**
  * Writes a device's work as the Puts that would upload it, each with a waybill: notices first, and
- * in each space the access records first. Call it without the lock, which it takes in short turns.
+ * in each space the access records first. Ahead of those go the removals that the cluster has, in
+ * case its host hides them from the reader. Call it without the lock, which it takes in short
+ * turns.
  */
 public final class FileOutput {
   private static final int ITEMS_PER_TURN = 64;
@@ -49,8 +52,22 @@ public final class FileOutput {
     Frame.Builder pass = Waybills.pass(host.credential(), host.signer()).toBuilder();
     RevocationList list = host.transact(() -> host.revocations().list());
     out.accept(pass.setKnownRevocations(RevocationWire.newest(list)).build());
-    host.transact(() -> select(whole)).forEach(this::writeSpace);
+    host.transact(this::savedRemovals).forEach((space, ids) -> writeSpace(space, ids, true));
+    host.transact(() -> select(whole)).forEach((space, ids) -> writeSpace(space, ids, false));
     return new FileResult(FileResult.Kind.WORK, changes, List.copyOf(problems));
+  }
+
+  private Map<Hash, List<Hash>> savedRemovals() {
+    Map<Hash, List<Hash>> records = new LinkedHashMap<>();
+    for (Hash space : host.following().spaces()) {
+      List<Hash> ids = host.holdings().access(space).removalsWithPast();
+      if (!ids.isEmpty()) {
+        BitSet unsaved = host.outbox().unsavedPositions(space);
+        ids.removeIf(id -> unsaved.get(Math.toIntExact(stored(space).position(id))));
+        records.put(space, ids);
+      }
+    }
+    return records;
   }
 
   /** Each space's items, in the order to write them. */
@@ -84,12 +101,12 @@ public final class FileOutput {
     return items;
   }
 
-  private void writeSpace(Hash space, List<Hash> ids) {
+  private void writeSpace(Hash space, List<Hash> ids, boolean fromCluster) {
     Set<Hash> plannedParts = new HashSet<>();
     for (List<Hash> some : Chunks.of(ids, ITEMS_PER_TURN)) {
       PutPlan plan = host.transact(() -> plan(space, some, plannedParts));
       while (!plan.isEmpty()) {
-        Put.Builder put = Put.newBuilder().setSpace(Wire.bytes(space));
+        Put.Builder put = Put.newBuilder().setSpace(Wire.bytes(space)).setFromCluster(fromCluster);
         host.transact(() -> plan.next(put, new ArrayList<>(), true));
         out.accept(Waybills.sign(put, host.signer()));
       }

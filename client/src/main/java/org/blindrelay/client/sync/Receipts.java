@@ -20,6 +20,7 @@ final class Receipts {
   private static final int PREFIX = 'r';
   private static final int BY_ITEM = 0;
   private static final int PAIR = 1;
+  private static final int HEARSAY = 4;
 
   private Receipts() {}
 
@@ -30,6 +31,17 @@ final class Receipts {
     Hash name = Domain.RECEIPT.begin().raw(encoded).hash();
     batch.put(PRIVATE, key(PAIR, name), encoded);
     items.forEach(item -> batch.put(PRIVATE, key(BY_ITEM, item), name.toBytes()));
+  }
+
+  /**
+   * A shipmate says that the cluster has the item. That saves nothing, but the host must have it.
+   */
+  static void putHearsay(Engine engine, Hash item) {
+    engine.write(new Batch().put(PRIVATE, key(HEARSAY, item), new byte[0]));
+  }
+
+  static boolean isHearsay(Engine engine, Hash item) {
+    return engine.get(PRIVATE, key(HEARSAY, item)) != null;
   }
 
   static boolean exist(Engine engine, Hash item) {

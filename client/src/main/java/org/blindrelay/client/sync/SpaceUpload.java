@@ -264,7 +264,7 @@ final class SpaceUpload {
       absences.put(vote, new HashSet<>(absent));
       for (Hash id : absent) {
         Entry entry = unacked.get(id);
-        if (entry != null && entry.saved() && quorumLacks(id)) {
+        if (entry != null && (entry.saved() || upload.acks.isHearsay(entry)) && quorumLacks(id)) {
           unacked.put(id, upload.acks.lost(entry));
         }
       }
