@@ -5,6 +5,7 @@ import static org.blindrelay.app.Browser.eventually;
 
 import org.junit.jupiter.api.Test;
 import org.openqa.selenium.By;
+import org.openqa.selenium.Keys;
 import org.openqa.selenium.WebElement;
 
 /** Seeing and settling what shipmates did without seeing each other. */
@@ -49,11 +50,47 @@ class ConflictsPageTest extends OpenSurvey {
     port.sendKeys("lo");
     browser.awaitText(".conflict", "Oslo\nby tablet-1");
     browser.awaitText(".conflict", "Bergen\nby admin");
+    awaitStored();
     assertThat(ship.ours(SURVEY).conflicts()).hasSize(1);
     browser.screenshot("conflict-line");
     browser.press("by tablet-1");
     eventually(() -> assertThat(ship.ours(SURVEY).conflicts()).isEmpty());
     assertThat(stored("/port")).isEqualTo("Oslo");
+  }
+
+  @Test
+  void twoReadingsTypedOverOneAreOfferedAsEachAuthorLeftThem() {
+    ship.theirs(SURVEY).edit(edit -> edit.splice("/notes", 21, 0, " Plate thickness 12 mm."));
+    ship.meet();
+    WebElement notes = browser.field("/notes");
+    eventually(() -> assertThat(value(notes)).endsWith("12 mm."));
+    ship.theirs(SURVEY).edit(edit -> edit.splice("/notes", 38, 2, "9"));
+    notes.sendKeys(Keys.ARROW_LEFT.toString().repeat(4) + Keys.BACK_SPACE + Keys.BACK_SPACE + "8");
+    eventually(() -> assertThat(stored("/notes")).endsWith(" 8 mm."));
+    ship.meet();
+    browser.awaitText(".conflict", "thickness 9 mm.\nby admin");
+    browser.awaitText(".conflict", "thickness 8 mm.\nby tablet-1");
+    awaitStored();
+    browser.screenshot("conflict-text");
+    browser.press("by admin");
+    eventually(() -> assertThat(value(notes)).endsWith("Plate thickness 9 mm."));
+    assertThat(ship.ours(SURVEY).conflicts()).isEmpty();
+  }
+
+  @Test
+  void aFindingRemovedWhileItWasEditedCanBeBroughtBack() {
+    ship.theirs(SURVEY).edit(edit -> edit.remove("/findings/0"));
+    browser.rate("Severity", "critical");
+    eventually(() -> assertThat(stored("/findings/0/severity")).isEqualTo("critical"));
+    ship.meet();
+    browser.press("1 to decide");
+    browser.awaitText(".sheet", "Leave it out\nremoved by admin");
+    browser.awaitText(".sheet", "Bring back: Worn anode · Critical\nedited by tablet-1");
+    browser.screenshot("conflict-removed");
+    browser.find(".sheet .option:last-child").click();
+    eventually(() -> assertThat(value(browser.field("/findings/0/text"))).isEqualTo("Worn anode"));
+    assertThat(stored("/findings/0/severity")).isEqualTo("critical");
+    assertThat(ship.ours(SURVEY).conflicts()).isEmpty();
   }
 
   @Test

@@ -75,6 +75,7 @@ class HistoryPageTest extends OpenSurvey {
     ship.meet();
     assertThat(ship.ours(SURVEY).get("/findings/1").orElseThrow().toString())
         .isEqualTo("{\"id\":\"b\",\"severity\":\"major\",\"text\":\"Cracked weld\"}");
+    browser.awaitText(".conflict", "Bring back: Oil leak at coupling · Minor · Rectified");
   }
 
   @Test

@@ -239,6 +239,37 @@ class WebAppTest extends OpenSurvey {
   }
 
   @Test
+  void aWorkerThatCameFromAStrangerIsGivenNothing() throws IOException {
+    int port = ship.app.server().port();
+    typeAndAwait();
+    browser.driver.executeScript("return import('/js/storage.js').then((m) => m.askKeeper('ids'))");
+    ship.stop();
+    browser.awaitText(".sync", "App not running");
+    String worker = "onmessage = () => new BroadcastChannel('heard').postMessage(1)";
+    HttpServer stranger = serve(port, worker, null);
+    try {
+      // A browser looks for a new version of a worker by itself, about once a day.
+      browser.driver.executeScript(
+          """
+          (window.channel = new BroadcastChannel('heard')).onmessage = () => (window.heard = true);
+          return navigator.serviceWorker.getRegistration('/js/').then((found) => {
+            const replaced = new Promise((done) => found.active.addEventListener('statechange', done));
+            return found.update().then(() => replaced).then(() => {});
+          });""");
+      browser.field("/notes").sendKeys(" Keel");
+      browser.awaitText(".unsent-warning", "may be lost");
+    } finally {
+      stranger.stop(0);
+    }
+    ship.serve();
+    eventually(() -> assertThat(stored("/notes")).endsWith("Keel"));
+    ship.pause();
+    browser.field("/notes").sendKeys(" bent.");
+    browser.awaitText(".unsent-warning", "This browser keeps");
+    assertThat(browser.driver.executeScript("return window.heard")).isNull();
+  }
+
+  @Test
   void aPasteTooLongForOneChangeIsStoredWhole() {
     browser.field("/notes").sendKeys(" ");
     String log = "Ångström 🚢 reading\n".repeat(11_000);
@@ -330,7 +361,10 @@ class WebAppTest extends OpenSurvey {
             String token = exchange.getRequestHeaders().getFirst("Authorization");
             requests.add(exchange.getRequestURI().getPath() + " " + token);
           }
-          exchange.getResponseHeaders().set("Content-Type", "text/html");
+          boolean isScript = exchange.getRequestURI().getPath().endsWith(".js");
+          exchange
+              .getResponseHeaders()
+              .set("Content-Type", isScript ? "text/javascript" : "text/html");
           exchange.sendResponseHeaders(200, 0);
           exchange.getResponseBody().write(answer.getBytes(UTF_8));
           exchange.close();

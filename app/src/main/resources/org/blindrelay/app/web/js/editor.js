@@ -138,6 +138,13 @@ export class Editor extends EventTarget {
     else this.outbox.unblock({ command, step: { changes: [] }, doubtful: true });
   }
 
+  /** Settles a conflict with one of its values. The device refuses if it has changed since. */
+  choose({ id }, choice) {
+    this.conflicts = this.conflicts.filter((conflict) => conflict.id !== id);
+    const body = { conflict: id, choice };
+    this.command({ method: 'POST', target: ['resolve'], body, ifDone: 'refused', isChoice: true });
+  }
+
   command(command) {
     this.#add({ command, step: this.steps.alone() });
   }

@@ -144,7 +144,7 @@ function showFailure(error) {
 async function showFirstStatus() {
   if (status !== null) return;
   await unlockStorage();
-  takeUpDrafts();
+  await Promise.race([takeUpDrafts(), new Promise((resume) => setTimeout(resume, RECHECK_MS))]);
   const place = await lastPlace();
   showStatus(await call('GET', '/v1/status'));
   sync.element.hidden = false;
@@ -155,7 +155,7 @@ async function showFirstStatus() {
 
 /** Without storage there are no drafts, and the warning about unsent edits then says so. */
 function takeUpDrafts() {
-  resumeDrafts(newEditor).catch(() => {});
+  return resumeDrafts(newEditor).catch(() => {});
 }
 
 /** A browser allows a server six connections, so a tab that is out of sight gives up its stream. */

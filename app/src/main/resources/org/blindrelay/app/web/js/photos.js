@@ -49,6 +49,18 @@ function uniqueName(file) {
   return `${Date.now()}-${crypto.randomUUID().slice(0, 4)} ${name}`;
 }
 
+/** An image of an attachment, which stays hidden unless that is a picture on this device. */
+export function preview(editor, name) {
+  const image = h('img', { alt: '', hidden: true });
+  image.onload = image.onerror = (event) => {
+    image.hidden = event.type === 'error';
+    URL.revokeObjectURL(image.src);
+  };
+  const show = (bytes) => (image.src = URL.createObjectURL(bytes));
+  if (PICTURE.test(name)) download(editor.path('attachments', name)).then(show, () => {});
+  return image;
+}
+
 function tile(editor, name) {
   const caption = captionOf(name);
   const target = editor.path('attachments', name);

@@ -65,8 +65,7 @@ export function reportView(editor, { onBack, canWrite, statusOf }) {
       deleted && canWrite() && button('primary', 'Restore report', () => editor.restore()),
     ]);
     form.update();
-    toDecide.update();
-    toDecide.element.disabled = form.element.disabled;
+    toDecide.update(form.element.disabled);
   }
 
   const dispose = () => {

@@ -5,8 +5,10 @@ import { importKey, seal, unseal } from './sealing.js';
 
 const KEEPER = '/js/keeper.js';
 
+const policy = globalThis.trustedTypes?.createPolicy('keeper', { createScriptURL: () => KEEPER });
+
 let key = null;
-let registration = null;
+let keeper = null;
 let remembering = Promise.resolve();
 
 /** Gets the key from the device. Nothing else here works before that. */
@@ -16,24 +18,35 @@ export async function unlockStorage() {
 
 /** Has the keeper do one of its actions. It fails if the browser allows the page no storage. */
 export async function askKeeper(action, id, blob) {
-  const { active } = await (registration ??= startKeeper());
+  keeper ??= startKeeper().catch((error) => {
+    keeper = null;
+    throw error;
+  });
+  const worker = await keeper;
   const { port1, port2 } = new MessageChannel();
-  active.postMessage({ action, key, id, blob }, [port2]);
+  worker.postMessage({ action, key, id, blob }, [port2]);
   const { data } = await new Promise((resolve) => (port1.onmessage = resolve));
   port1.close();
   if (data.error) throw new Error(data.error);
   return data.result;
 }
 
+/**
+ * A browser updates a worker by itself, from whichever program has the port. So this takes only the
+ * version that the server gives just after proving itself, and starts afresh if that is replaced.
+ */
 async function startKeeper() {
-  const policy = globalThis.trustedTypes?.createPolicy('keeper', { createScriptURL: () => KEEPER });
+  await call('GET', '/v1/key');
   const script = policy?.createScriptURL('') ?? KEEPER;
-  const started = await navigator.serviceWorker.register(script, { type: 'module' });
-  while (!started.active) {
-    const worker = started.installing ?? started.waiting;
-    await new Promise((resume) => worker.addEventListener('statechange', resume, { once: true }));
+  const registration = await navigator.serviceWorker.register(script, { type: 'module' });
+  await registration.update();
+  const worker = registration.installing ?? registration.waiting ?? registration.active;
+  while (worker.state !== 'activated') {
+    if (worker.state === 'redundant') throw new Error('The keeper did not start.');
+    await new Promise((resume) => (worker.onstatechange = resume));
   }
-  return started;
+  worker.onstatechange = () => (keeper = null);
+  return worker;
 }
 
 /** Keeps where the user is, for as long as this tab lasts. Failing to costs only a tap. */
