@@ -27,7 +27,9 @@ const KINDS = {
       title: `${labelOf(pointer, editor.value)}: the same words were changed`,
       isMixed: true,
       options: values.map((entry, i) =>
-        i === 0 ? option(excerpt(parts[i]), 'mixed, as it reads now') : signed(excerpt(parts[i]), entry),
+        i === 0
+          ? option(excerpt(parts[i]), 'mixed, as it reads now')
+          : signed(excerpt(parts[i]), entry),
       ),
     };
   },

@@ -268,7 +268,9 @@ export class Editor extends EventTarget {
       this.#drafted = version;
       this.draft ??= new Draft();
       const { space, name, value } = this;
-      this.draft.save({ space, name, value, base: this.#base, writes }).then(() => this.#announce());
+      this.draft
+        .save({ space, name, value, base: this.#base, writes })
+        .then(() => this.#announce());
     }
   }
 

@@ -24,7 +24,10 @@ export function showHistory(editor, canWrite) {
   async function showList() {
     // The last row may be only part of a spell until the one below it is known.
     while (!timeline || (!timeline.isComplete && timeline.rows().length <= wanted)) {
-      const page = await call('GET', `${editor.path('history')}?skip=${fetched}&limit=${REVISIONS}`);
+      const page = await call(
+        'GET',
+        `${editor.path('history')}?skip=${fetched}&limit=${REVISIONS}`,
+      );
       if (!timeline) [timeline, total] = [new Timeline(page.heads), page.total];
       timeline.add(page.revisions);
       fetched += page.revisions.length;
@@ -103,7 +106,12 @@ export function showHistory(editor, canWrite) {
       h('p.muted', {}, isPresent ? 'The present report.' : 'The report without the later changes.'),
       mayGoBack &&
         effects.length > 0 &&
-        h('div.note', {}, h('strong', {}, 'Going back would be this change:'), effects.map((line) => h('p', {}, line))),
+        h(
+          'div.note',
+          {},
+          h('strong', {}, 'Going back would be this change:'),
+          effects.map((line) => h('p', {}, line)),
+        ),
       form.element,
     );
     form.update();
@@ -114,12 +122,19 @@ export function showHistory(editor, canWrite) {
 }
 
 function first(most, all) {
-  return all.length <= most ? all : [...all.slice(0, most - 1), `and ${all.length - most + 1} more`];
+  return all.length <= most
+    ? all
+    : [...all.slice(0, most - 1), `and ${all.length - most + 1} more`];
 }
 
 function photoNames(names) {
   const captions = names.map((name) => h('p', {}, captionOf(name)));
-  const element = h('section.card', { hidden: names.length === 0 }, h('h2', {}, 'Photos'), captions);
+  const element = h(
+    'section.card',
+    { hidden: names.length === 0 },
+    h('h2', {}, 'Photos'),
+    captions,
+  );
   return { element, update: () => {} };
 }
 

@@ -44,7 +44,12 @@ export class Timeline {
     const version = new Set(this.heads);
     return this.#runs().map((revisions) => {
       const [latest, first] = [revisions[0], revisions.at(-1)];
-      const row = { revisions, version: [...version], before: first.dependencies, after: [latest.id] };
+      const row = {
+        revisions,
+        version: [...version],
+        before: first.dependencies,
+        after: [latest.id],
+      };
       version.delete(latest.id);
       first.dependencies.forEach((id) => version.add(id));
       return row;
