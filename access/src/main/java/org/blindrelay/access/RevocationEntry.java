@@ -64,7 +64,7 @@ public final class RevocationEntry {
     }
   }
 
-  /** Stands in for a space's founder, or dismisses a late entry. */
+  /** Stands in for a space's founder, or dismisses a late entry, or all of one issuer's term. */
   public record Vouch(Hash subject) implements Content {}
 
   /** Annuls revocations of a device. Only the recovery key may sign it. */

@@ -83,6 +83,7 @@ public final class RevocationList {
   private boolean isDismissed(PublicKey device, RevocationEntry late) {
     return isRevoked(device)
         || vouchers.containsKey(late.id())
+        || vouchers.containsKey(term(late.issuer()))
         || revocationsOf(late.issuer()).stream().anyMatch(each -> each.issuer().equals(device));
   }
 

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import org.blindrelay.access.RevocationEntry.Erase;
 import org.blindrelay.client.Device;
 import org.blindrelay.client.OrganizationView;
@@ -105,13 +106,13 @@ final class OrgCommand {
   }
 
   @Command(description = "Undo a revocation. Only the recovery key can.")
-  void reinstate(@Parameters(paramLabel = "DEVICE", description = "Its name.") String name) {
-    home.run(device -> device.organization().reinstate(name));
+  void reinstate(
+      @Parameters(paramLabel = "DEVICE", arity = "1..*", description = "Their names.")
+          List<String> names) {
+    home.run(device -> names.forEach(device.organization()::reinstate));
     Output.note(
-        "Reinstated "
-            + name
-            + ". Promote it, or add it to its spaces, again."
-            + SpaceCommand.SYNC_NEXT);
+        ("Reinstated " + Output.count(names.size(), "device") + ".")
+            + (" Promote each, or add it to its spaces, again." + SpaceCommand.SYNC_NEXT));
   }
 
   /** What an administrator vouches for. */
@@ -127,12 +128,17 @@ final class OrgCommand {
         paramLabel = "DEVICE",
         description = "A device that a revoked administrator tried to revoke.")
     @Nullable String device;
+
+    @Option(names = "--all-devices", description = "Every such device.")
+    boolean allDevices;
   }
 
   @Command(description = "Clear a space or a device that a revocation has left in doubt.")
   void vouch(@ArgGroup(multiplicity = "1") Vouched vouched) {
     try (Device device = home.open()) {
-      if (vouched.space == null) {
+      if (vouched.allDevices) {
+        device.organization().vouchForAllDevices();
+      } else if (vouched.space == null) {
         device.organization().vouchForDevice(requireNonNull(vouched.device));
       } else {
         boolean isId = vouched.space.matches("[0-9a-f]{64}");

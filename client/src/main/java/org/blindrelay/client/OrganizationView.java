@@ -123,6 +123,11 @@ public final class OrganizationView {
     core.run(() -> core.workspace().revoker().vouchForDevice(deviceName));
   }
 
+  /** The same for every device, and for any further such revocations by the same authors. */
+  public void vouchForAllDevices() {
+    core.run(() -> core.workspace().revoker().vouchForAllDevices());
+  }
+
   /**
    * One sentence for each space on this device that {@link #promote} leaves as it is: this device
    * does not administer it, or its download has not yet brought the grant or a key.

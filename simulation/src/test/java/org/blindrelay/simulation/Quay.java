@@ -42,7 +42,12 @@ final class Quay {
   }
 
   Quay(Scenario.Host host, int tablets, long roundTrip) {
-    world = new World(scheduler, new Scenario(host, 3, 1, 1, tablets, 0, 0, 0));
+    this(host, 3, tablets, roundTrip);
+  }
+
+  /** There is one partition, so any nodes past the third hold nothing. */
+  Quay(Scenario.Host host, int nodes, int tablets, long roundTrip) {
+    world = new World(scheduler, new Scenario(host, nodes, 1, 1, tablets, 0, 0, 0));
     Founding.populate(world, image -> new Tablet(world, image, roundTrip / 2, false));
     admin = world.tablets.get(0);
     anna = world.tablets.get(1);

@@ -13,6 +13,7 @@ import java.time.Duration;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import org.blindrelay.access.RevocationEntry.Erase;
 import org.blindrelay.access.Role;
 import org.blindrelay.client.Courier;
 import org.blindrelay.client.Device;
@@ -247,6 +248,21 @@ class RevocationTest {
     put(tablet, "borealis", "report");
     meet(tablet, port.admin);
     assertThat(real.documents()).containsExactly("report");
+  }
+
+  @Test
+  void itErasesUnsentWorkOnlyIfForced() {
+    Device lost = port.writer("erased");
+    put(lost, "erased", "unsent");
+    port.admin.organization().revoke(lost.name(), Erase.UNLESS_UNSENT);
+    sync(port.admin);
+    assertShutOut(lost);
+    assertThat(lost.space("erased").documents()).containsExactly("unsent");
+
+    port.admin.organization().revoke(lost.name(), Erase.ALWAYS);
+    sync(port.admin);
+    assertShutOut(lost);
+    assertThat(lost.spaces()).isEmpty();
   }
 
   /** An administrator of the organization that is up to date. */

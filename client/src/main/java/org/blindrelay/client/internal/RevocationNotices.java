@@ -1,6 +1,8 @@
 package org.blindrelay.client.internal;
 
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 import org.blindrelay.access.RevocationList;
 import org.blindrelay.client.sync.Removals;
 import org.blindrelay.format.PublicKey;
@@ -38,15 +40,26 @@ final class RevocationNotices {
                 + (" with the cluster removes it from " + space.name() + "."));
       }
     }
+    reportDoubtedDevices(workspace, list, notices);
+  }
+
+  private static void reportDoubtedDevices(
+      Workspace workspace, RevocationList list, List<String> notices) {
+    Set<String> names = new TreeSet<>();
     for (PublicKey device : list.doubts().keySet()) {
       DirectoryEntry entry = workspace.directory.get(device);
-      if (device.equals(self) || entry != null) {
-        String name = entry == null ? workspace.identity.name() : entry.name();
-        notices.add(
-            ("A revocation of " + name + " came too late: its author had been revoked. It gets no")
-                + (" new keys until an administrator runs 'org revoke " + name + "' or")
-                + (" 'org vouch --device " + name + "'."));
+      if (entry != null || device.equals(workspace.identity.id())) {
+        names.add(entry == null ? workspace.identity.name() : entry.name());
       }
+    }
+    for (String name : names) {
+      notices.add(
+          ("A revocation of " + name + " came too late: its author had been revoked. It gets no")
+              + (" new keys until an administrator runs 'org revoke " + name + "' or")
+              + (" 'org vouch --device " + name + "'."));
+    }
+    if (names.size() > 1) {
+      notices.add("If a thief made those revocations, 'org vouch --all-devices' dismisses them.");
     }
   }
 }

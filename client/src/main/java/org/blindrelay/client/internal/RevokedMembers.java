@@ -50,7 +50,8 @@ final class RevokedMembers implements Removals {
         && !list.isRevoked(self)
         && !workspace.keys.newest(access).isEmpty()) {
       for (PublicKey device : rights.everGranted()) {
-        if (list.isRevoked(device) && access.isMember(device)) {
+        if (list.isRevoked(device)
+            && (access.isMember(device) || rights.suspension(device) != null)) {
           due.add(device);
         }
       }

@@ -6,12 +6,12 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.TreeSet;
 import org.blindrelay.access.Credential;
 import org.blindrelay.access.RevocationEntry;
 import org.blindrelay.access.RevocationEntry.Erase;
 import org.blindrelay.access.RevocationEntry.Revoke;
 import org.blindrelay.access.RevocationList;
-import org.blindrelay.access.SpaceAccess;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.PublicKey;
@@ -79,7 +79,8 @@ public final class Revoker {
 
   /** Lists the devices that were revoked by a version that kept no list. */
   void listRevokedInDirectory() {
-    if (directory.isAdministrator()) {
+    SpaceState state = workspace.spaces.current(workspace.organization.directory());
+    if (directory.isAdministrator() && state != null && !state.lacksKeys()) {
       List<Revoke> unlisted = new ArrayList<>();
       for (PublicKey device : directory.revoked()) {
         if (!list().names(device)
@@ -124,8 +125,8 @@ public final class Revoker {
       }
     }
     for (SpaceState state : workspace.spaces.all()) {
-      SpaceAccess access = workspace.holdings.access(state.id());
-      if (workspace.trust.sponsors(access).contains(device) && (now || !access.isMember(device))) {
+      if (workspace.trust.sponsors(state.id()).contains(device)
+          && (now || !workspace.holdings.access(state.id()).isMember(device))) {
         made.add(state.id());
       }
     }
@@ -167,6 +168,17 @@ public final class Revoker {
       throw new BlindrelayException(name + " is in good standing, and needs no vouching for.");
     }
     publish(late.stream().map(each -> new RevocationEntry.Vouch(each.id())).collect(toList()));
+  }
+
+  /** Dismisses every late revocation, now or to come, by the authors of those that are here. */
+  public void vouchForAllDevices() {
+    directory.requireAdministrator();
+    Set<Hash> authors = new TreeSet<>();
+    list()
+        .doubts()
+        .values()
+        .forEach(late -> late.forEach(each -> authors.add(list().term(each.issuer()))));
+    publish(authors.stream().map(RevocationEntry.Vouch::new).collect(toList()));
   }
 
   private void publish(List<? extends RevocationEntry.Content> contents) {

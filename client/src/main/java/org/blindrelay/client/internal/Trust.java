@@ -13,6 +13,7 @@ import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.Part;
 import org.blindrelay.format.PublicKey;
+import org.blindrelay.format.Statement;
 import org.blindrelay.reconcile.Holdings;
 import org.blindrelay.store.SpaceStore;
 import org.jspecify.annotations.Nullable;
@@ -38,11 +39,9 @@ final class Trust {
   }
 
   /** The administrators whose word for a space still counts. */
-  List<PublicKey> sponsors(SpaceAccess access) {
-    Hash space = access.space();
-    return access.has(space) && access.record(space).action() instanceof Action.Found found
-        ? list().sponsors(space, Credential.decode(found.credential()))
-        : List.of();
+  List<PublicKey> sponsors(Hash space) {
+    Credential founder = founder(space);
+    return founder == null ? List.of() : list().sponsors(space, founder);
   }
 
   /** Whether a space may be an impostor's. The directory is named by the organization itself. */
@@ -50,8 +49,18 @@ final class Trust {
     if (list().entries().isEmpty() || space.equals(holdings.organization().directory())) {
       return false;
     }
-    SpaceAccess access = holdings.access(space);
-    return access.has(space) && sponsors(access).isEmpty();
+    Credential founder = founder(space);
+    return founder != null && list().sponsors(space, founder).isEmpty();
+  }
+
+  /** Reads one record, since a large space's rights take long to load. */
+  private @Nullable Credential founder(Hash space) {
+    long position = holdings.store().space(space).position(space);
+    return position != 0
+            && holdings.item(space, position) instanceof Statement record
+            && new AccessRecord(record).action() instanceof Action.Found found
+        ? Credential.decode(found.credential())
+        : null;
   }
 
   static String whyDoubted(Hash space) {

@@ -10,7 +10,10 @@ public interface Removals {
   /** A revoked device that a space's records have yet to remove. */
   record Due(Hash space, PublicKey device) {}
 
-  /** Lists the devices that only the directory says are revoked. It must have just been read. */
+  /**
+   * Lists the devices that only the directory says are revoked. Every space must have just been
+   * read.
+   */
   void listRevokedInDirectory();
 
   List<Due> due();

@@ -70,13 +70,17 @@ final class RevocationRound {
       return;
     }
     Set<Hash> read = new HashSet<>();
+    Set<Hash> unread = round.host.following().spaces();
     for (SpaceDownload each : downloads) {
-      if (level && each.isComplete() && !each.isTurnedAway()) {
-        read.add(each.space());
+      if (level && each.isComplete()) {
+        unread.remove(each.space());
+        if (!each.isTurnedAway()) {
+          read.add(each.space());
+        }
       }
     }
     Removals removals = round.host.removals();
-    if (read.contains(round.host.holdings().organization().directory())) {
+    if (unread.isEmpty() && read.contains(round.host.holdings().organization().directory())) {
       removals.listRevokedInDirectory();
     }
     if (!read.isEmpty() && store.unacked().isEmpty()) {

@@ -1,0 +1,113 @@
+package org.blindrelay.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.blindrelay.simulation.Scenario.Host.HONEST;
+import static org.blindrelay.simulation.machine.Scheduler.MILLI;
+import static org.blindrelay.simulation.machine.Scheduler.SECOND;
+
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.function.BiPredicate;
+import org.blindrelay.access.RevocationEntry.Erase;
+import org.blindrelay.client.SyncOptions;
+import org.blindrelay.client.SyncResult;
+import org.blindrelay.simulation.machine.Program;
+import org.blindrelay.simulation.machine.Socket;
+import org.blindrelay.wire.Frame;
+import org.junit.jupiter.api.Test;
+
+/** How a revocation reaches each of seven nodes, of which four hold no partition. */
+class RevocationStoriesTest {
+  private final Quay quay = new Quay(HONEST, 7, 3, 10 * MILLI);
+
+  @Test
+  void everyNodeHasItByTheTimeItIsAcked() {
+    revokeAnna();
+    quay.upToDate(quay.admin);
+    for (Server gateway : quay.world.servers) {
+      assertThat(turnsAnnaAway(gateway, this::isGossip)).as("node %d", gateway.node()).isTrue();
+    }
+  }
+
+  @Test
+  void aNodeThatWasCutOffLearnsItWithoutARestart() {
+    Server replica = quay.world.servers.get(quay.world.map.partitions().get(0).members().get(0));
+    Server spare = spare();
+    revokeAnna();
+    quay.loses = (from, frame) -> touches(from, replica) || touches(from, spare);
+    quay.upToDate(quay.admin);
+    quay.loses = (from, frame) -> false;
+    quay.scheduler.sleep(10 * SECOND);
+
+    assertThat(turnsAnnaAway(replica, this::isGossip)).isTrue();
+    // The spare has spoken to nobody. The replicas refuse what it forwards, and then tell it.
+    assertThat(turnsAnnaAway(spare, (from, frame) -> false)).isTrue();
+  }
+
+  @Test
+  void itIsNotAckedWhileMostNodesAreOutOfReach() {
+    Set<Program> replicas = new HashSet<>();
+    quay.world
+        .map
+        .partitions()
+        .get(0)
+        .members()
+        .forEach(node -> replicas.add(quay.world.servers.get(node).program()));
+    revokeAnna();
+    quay.loses =
+        (from, frame) ->
+            (isGossip(from, frame)
+                    && replicas.contains(from.program())
+                        != replicas.contains(from.other().program()))
+                || (Quay.sends(quay.admin, from) && !replicas.contains(from.other().program()));
+    SyncResult result = quay.sync(quay.admin);
+    assertThat(result.upToDate()).isFalse();
+    assertThat(Quay.core(quay.admin).status().unackedItems()).isPositive();
+
+    quay.loses = (from, frame) -> false;
+    quay.upToDate(quay.admin);
+    assertThat(turnsAnnaAway(spare(), this::isGossip)).isTrue();
+  }
+
+  private void revokeAnna() {
+    Quay.core(quay.admin).with(parts -> parts.revoker().revoke(quay.anna.name, Erase.NO));
+  }
+
+  private Server spare() {
+    return quay.world.servers.stream()
+        .filter(server -> !quay.world.map.partitions().get(0).members().contains(server.node()))
+        .findFirst()
+        .orElseThrow();
+  }
+
+  private boolean isGossip(Socket from, Frame frame) {
+    return frame.hasRevocations()
+        && quay.world.tabletOf(from.program()) == null
+        && quay.world.tabletOf(from.other().program()) == null;
+  }
+
+  private static boolean touches(Socket socket, Server server) {
+    return socket.program().equals(server.program())
+        || socket.other().program().equals(server.program());
+  }
+
+  /** Whether that gateway, the only one to hear her, gives the proof and never an answer. */
+  private boolean turnsAnnaAway(Server gateway, BiPredicate<Socket, Frame> alsoLost) {
+    boolean[] proved = {false};
+    boolean[] answered = {false};
+    quay.loses =
+        (from, frame) -> {
+          if (Quay.sends(quay.anna, from.other())) {
+            proved[0] |= !frame.getRefusal().getRevocation().isEmpty();
+            answered[0] |= frame.hasAnswer();
+          }
+          return alsoLost.test(from, frame)
+              || (Quay.sends(quay.anna, from) && !touches(from, gateway));
+        };
+    Uplink.sync(
+        quay.anna.run(), SyncOptions.defaults().withTimeout(Duration.ofSeconds(200)), result -> {});
+    quay.scheduler.sleep(201 * SECOND);
+    return proved[0] && !answered[0];
+  }
+}
