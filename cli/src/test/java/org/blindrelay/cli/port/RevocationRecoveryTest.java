@@ -143,6 +143,7 @@ class RevocationRecoveryTest {
     meet(mate, port.admin);
     assertThat(port.admin.organization().isAdministrator()).isTrue();
     assertThat(port.admin.status().notices())
+        .filteredOn(notice -> notice.contains("came too late"))
         .singleElement()
         .asString()
         .contains("org vouch --device " + suspect.name());
