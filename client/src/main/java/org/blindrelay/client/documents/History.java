@@ -65,7 +65,7 @@ final class History {
       changes.merge(change.id(), change, (a, b) -> a.held() ? b : a);
       bytes += change.footprint();
     }
-    checkSize(bytes);
+    checkSize(bytes / 3 * 2); // Neighbours share their ids and authors.
   }
 
   /** The changes in the order in which they were added. */
