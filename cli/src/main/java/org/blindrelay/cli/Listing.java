@@ -1,15 +1,9 @@
 package org.blindrelay.cli;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import com.google.gson.Gson;
 import com.google.gson.JsonElement;
 import com.google.gson.JsonObject;
 import com.google.gson.stream.JsonWriter;
-import java.io.BufferedOutputStream;
-import java.io.BufferedWriter;
-import java.io.IOException;
-import java.io.OutputStreamWriter;
 import java.io.Writer;
 import java.util.Map;
 import java.util.function.Supplier;
@@ -22,14 +16,8 @@ import org.jspecify.annotations.Nullable;
 final class Listing {
   private static final int HELD_BACK_BYTES = 4 << 20;
 
-  private interface Step {
-    void run() throws IOException;
-  }
-
   private final Gson gson = Report.gson();
-  private final Writer out =
-      new BufferedWriter(
-          new OutputStreamWriter(new BufferedOutputStream(Output.RESULTS, HELD_BACK_BYTES), UTF_8));
+  private final Writer out = Output.buffered(HELD_BACK_BYTES);
   private final JsonWriter json = new JsonWriter(out);
   private final boolean isJson;
   private final @Nullable String field;
@@ -40,12 +28,12 @@ final class Listing {
     this.field = field;
     json.setIndent("  ");
     if (isJson) {
-      write(() -> (field == null ? json : json.beginObject().name(field)).beginArray());
+      Output.write(() -> (field == null ? json : json.beginObject().name(field)).beginArray());
     }
   }
 
   void add(Record item, Supplier<String> line) {
-    write(
+    Output.write(
         () -> {
           if (isJson) {
             gson.getAdapter(Object.class).write(json, item);
@@ -57,7 +45,7 @@ final class Listing {
 
   /** Ends the report, with the fields that follow the array. */
   void end(JsonObject rest) {
-    write(
+    Output.write(
         () -> {
           if (isJson) {
             json.endArray();
@@ -71,13 +59,5 @@ final class Listing {
           }
           out.flush();
         });
-  }
-
-  private static void write(Step step) {
-    try {
-      step.run();
-    } catch (IOException e) {
-      throw Output.unwritable(e);
-    }
   }
 }

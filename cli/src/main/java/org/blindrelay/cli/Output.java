@@ -2,11 +2,15 @@ package org.blindrelay.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.io.BufferedOutputStream;
+import java.io.BufferedWriter;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.io.OutputStreamWriter;
 import java.io.PrintWriter;
+import java.io.Writer;
 import java.util.List;
 import java.util.Locale;
 import org.blindrelay.format.BlindrelayException;
@@ -22,26 +26,45 @@ final class Output {
   static final PrintWriter ERRORS =
       new PrintWriter(new FileOutputStream(FileDescriptor.err), true, UTF_8);
 
+  static final int SHORT_BYTES = 64 << 10;
+
+  /** Writes some of a result. */
+  interface Step {
+    void run() throws IOException;
+  }
+
   private Output() {}
 
   /** Prints a result, and ends its last line. */
   static void print(String text) {
-    try {
-      RESULTS.write((text.endsWith("\n") ? text : text + "\n").getBytes(UTF_8));
-    } catch (IOException e) {
-      throw unwritable(e);
-    }
+    print(List.of(text));
   }
 
-  static BlindrelayException unwritable(IOException e) {
-    return new BlindrelayException("cannot write to standard output: " + e.getMessage(), e);
+  /** Fails the command if the step cannot write. */
+  static void write(Step step) {
+    try {
+      step.run();
+    } catch (IOException e) {
+      throw new BlindrelayException("cannot write to standard output: " + e.getMessage(), e);
+    }
   }
 
   /** Prints each result on a line of its own; nothing if there are none. */
   static void print(List<String> lines) {
-    if (!lines.isEmpty()) {
-      print(String.join("\n", lines));
-    }
+    Writer out = buffered(SHORT_BYTES);
+    write(
+        () -> {
+          for (String line : lines) {
+            out.append(line).append(line.endsWith("\n") ? "" : "\n");
+          }
+          out.flush();
+        });
+  }
+
+  /** Standard output, holding back so many bytes until it is flushed. */
+  static Writer buffered(int bytes) {
+    return new BufferedWriter(
+        new OutputStreamWriter(new BufferedOutputStream(RESULTS, bytes), UTF_8));
   }
 
   static void warn(String warning) {

@@ -6,6 +6,7 @@ import com.google.gson.GsonBuilder;
 import com.google.gson.JsonObject;
 import com.google.gson.JsonPrimitive;
 import com.google.gson.JsonSerializer;
+import java.io.Writer;
 import java.time.Instant;
 import java.util.List;
 import org.blindrelay.format.FixedBytes;
@@ -27,7 +28,17 @@ final class Report {
    * @param value a Gson tree, or records and collections, whose camelCase becomes snake_case
    */
   void print(Object value, List<String> lines) {
-    Output.print(json ? List.of(toJson(value)) : lines);
+    if (!json) {
+      Output.print(lines);
+      return;
+    }
+    Gson gson = gson();
+    Writer out = Output.buffered(Output.SHORT_BYTES);
+    Output.write(
+        () -> {
+          gson.getAdapter(Object.class).write(gson.newJsonWriter(out), value);
+          out.append('\n').flush();
+        });
   }
 
   void print(Object value, String text) {

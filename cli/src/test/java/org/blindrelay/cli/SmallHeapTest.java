@@ -9,6 +9,8 @@ import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.Random;
 import java.util.stream.IntStream;
 import org.blindrelay.access.Role;
 import org.blindrelay.cli.port.Port;
@@ -16,6 +18,14 @@ import org.blindrelay.cli.port.WithPort;
 import org.blindrelay.client.Document;
 import org.blindrelay.client.ImportOptions;
 import org.blindrelay.client.Space;
+import org.blindrelay.client.internal.Core;
+import org.blindrelay.format.BundleBuilder;
+import org.blindrelay.format.ChangeContext;
+import org.blindrelay.format.Hash;
+import org.blindrelay.format.Topic;
+import org.blindrelay.secrets.ChangeCipher;
+import org.blindrelay.secrets.DocumentKey;
+import org.blindrelay.store.Batch;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -88,6 +98,17 @@ class SmallHeapTest extends WithPort {
   }
 
   @Test
+  void soIsOneWhoseHistoryAHostileMemberMadeTooWide() {
+    Space space = share("wide", lines(2, 2));
+    Core core = port.admin.core();
+    core.run(() -> forkEverywhere(core, space.id(), "report-0001"));
+    Port.sync(port.admin);
+    Shell.Result result = shell.run(TABLET + "blindrelay sync >&2; blindrelay export wide");
+    assertThat(result.out()).isEqualTo(lines(1, 2));
+    assertThat(result.err()).contains("document 'report-0001' is left out", "Exported 1 document");
+  }
+
+  @Test
   void aLongHistoryIsReadAndListed() {
     Document log = share("long", "").document("log");
     for (int i = 0; i < 200_000; i++) {
@@ -125,6 +146,22 @@ class SmallHeapTest extends WithPort {
         "line 1 of line: the JSON is too large",
         "at most 1000000000 bytes");
     assertThat(Files.size(dir.resolve("tablet/store.db"))).isLessThan(200_000_000);
+  }
+
+  /** Signs 80,000 changes, none of which follows any other. */
+  private static void forkEverywhere(Core core, Hash space, String name) {
+    ChangeContext context = core.keyring().writeContext(space);
+    Topic topic = core.keyring().topic(space, name);
+    DocumentKey key = DocumentKey.of(core.keyring().key(space, context.epoch()), topic);
+    ChangeCipher cipher = new ChangeCipher(new Random(1));
+    for (int bundle = 0; bundle < 40; bundle++) {
+      BundleBuilder builder = new BundleBuilder(context, null);
+      for (int i = 0; i < 2000; i++) {
+        builder.add(
+            cipher.encrypt(key, context, topic, List.of(), new byte[0]), List.of(), List.of());
+      }
+      core.outbox().publish(builder.seal(core.signer()), new Batch());
+    }
   }
 
   private static String askTheApp(String route) throws InterruptedException {

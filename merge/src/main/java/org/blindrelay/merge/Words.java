@@ -9,6 +9,9 @@ import java.util.List;
  * word.
  */
 final class Words {
+  /** Comparing two texts takes about 200 bytes of the heap for each word of one. */
+  private static final long MAX_WORDS = Footprint.LIMIT / 200;
+
   private Words() {}
 
   /** Each word, and each code point between words. */
@@ -21,6 +24,10 @@ final class Words {
         end++;
       }
       words.add(new String(codePoints, start, end - start));
+      if (words.size() > MAX_WORDS) {
+        throw new TooLargeException(
+            "a text to be compared", "splice it instead of saving it whole");
+      }
     }
     return words;
   }
