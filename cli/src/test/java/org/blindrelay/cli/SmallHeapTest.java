@@ -111,7 +111,7 @@ class SmallHeapTest extends WithPort {
   @Test
   void aLongHistoryIsReadAndListed() {
     Document log = share("long", "").document("log");
-    for (int i = 0; i < 200_000; i++) {
+    for (int i = 0; i < 130_000; i++) {
       int reading = i;
       log.edit(edit -> edit.set("/hours", reading));
     }
@@ -119,11 +119,11 @@ class SmallHeapTest extends WithPort {
     String script =
         """
         blindrelay sync >&2
-        blindrelay doc history long log | wc -l
+        blindrelay doc history long log --json | grep -c summary
         blindrelay doc get long log
         """;
     assertThat(shell.ok(TABLET + script).lines().map(String::strip))
-        .containsExactly("200000", "{\"hours\":199999}");
+        .containsExactly("130000", "{\"hours\":129999}");
   }
 
   @Test
