@@ -17,8 +17,8 @@ empty keys, so no constant multiplier is both true and useful.
 | --- | --- |
 | Encoded bytes times a constant | Not built, for that reason. |
 | Soft references, or catching `OutOfMemoryError` | Not built. The error can strike any thread, a sync's too, and neither gives a bound. |
-| Add a cost for each operation | Never falls. A note that is overwritten 200 times would count 200 times. |
-| Walk the state at each call | Right, but a keystroke would cost the whole document. |
+| Add a cost for each operation | Not built. It never falls. A note that is overwritten 200 times would count 200 times. |
+| Walk the state at each call | Not built. Right, but a keystroke would cost the whole document. |
 | **Add the most that an operation can cost, and walk once those guesses are a quarter of the last walk** | Chosen. It errs high, and costs each operation a constant. |
 
 `FootprintTest` holds the count against what the collector finds, for nine shapes. Our first sizes, from

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.blindrelay.cli.port.Port.SYNC;
 
+import java.io.OutputStream;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
@@ -17,6 +18,7 @@ import org.blindrelay.cli.port.WithPort;
 import org.blindrelay.client.Device;
 import org.blindrelay.client.Document;
 import org.blindrelay.client.FetchResult;
+import org.blindrelay.client.Query;
 import org.blindrelay.client.SnapshotInfo;
 import org.blindrelay.client.SnapshotInfo.Verdict;
 import org.blindrelay.client.SyncListener;
@@ -238,6 +240,10 @@ class SnapshotsTest extends WithPort {
     Device misled = port.newcomer(space, Role.READER);
     assertThat(misled.fetch(space, NAME, SYNC).snapshotAuthor()).isEqualTo("false-2");
     assertThat(document(misled, space).json()).contains("forged");
+    assertThat(misled.space(space).query(Query.all()).warnings())
+        .anyMatch(line -> line.contains("snapshots by false-2"));
+    assertThat(misled.space(space).exportJsonLines(OutputStream.nullOutputStream()).problems())
+        .anyMatch(line -> line.contains("snapshots by false-2"));
     Port.sync(misled);
     assertThat(document(misled, space).json()).isEqualTo(truth);
 

@@ -8,6 +8,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Supplier;
 import org.blindrelay.client.DocumentStatus;
 import org.blindrelay.format.BlindrelayException;
@@ -15,6 +16,7 @@ import org.blindrelay.format.Bundle;
 import org.blindrelay.format.Change;
 import org.blindrelay.format.Encoder;
 import org.blindrelay.format.Hash;
+import org.blindrelay.format.Statement;
 import org.blindrelay.format.Topic;
 import org.blindrelay.merge.Conflict;
 import org.blindrelay.merge.Document;
@@ -231,7 +233,7 @@ public final class SpaceReader {
     return documents.show(new Address(space, document), false, merged -> merged.value());
   }
 
-  /** Why the space's documents may lack some edits. */
+  /** Why the space's documents may lack some edits, or be other than their history has them. */
   public List<String> warnings(LogView view) {
     List<String> warnings = new ArrayList<>();
     if (!view.damaged().isEmpty()) {
@@ -243,6 +245,19 @@ public final class SpaceReader {
     }
     if (shared.keyring().isBehind(space)) {
       warnings.add("the space was unfollowed; follow it and sync to get what is missing");
+    }
+    Set<String> publishers = new TreeSet<>();
+    for (Topic document : view.previews().keySet()) {
+      Preview preview = documents.preview(new Address(space, document));
+      Statement snapshot = preview == null ? null : preview.snapshot();
+      if (snapshot != null) {
+        publishers.add(shared.keyring().deviceName(space, snapshot.author()));
+      }
+    }
+    if (!publishers.isEmpty()) {
+      warnings.add(
+          ("some documents are shown from snapshots by " + String.join(", ", publishers))
+              + ", unchecked until a sync brings their history");
     }
     return warnings;
   }
