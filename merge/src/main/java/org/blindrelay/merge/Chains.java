@@ -1,5 +1,6 @@
 package org.blindrelay.merge;
 
+import org.jspecify.annotations.Nullable;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -74,9 +75,10 @@ final class Chains<T> {
     return size == 0;
   }
 
-  /** Whether so much was added that starting again costs each addition a constant. */
-  boolean hasDoubled() {
-    return size > 2 * firstSize + WORTHWHILE;
+  /** Returns this, or null once so much was added that starting again costs each a constant. */
+  @Nullable Chains<T> addUnlessDoubled(T thing, int node) {
+    add(thing, node);
+    return size > 2 * firstSize + WORTHWHILE ? null : this;
   }
 
   long footprint() {

@@ -59,7 +59,12 @@ final class Recall {
             read(change, byNode);
           }
         });
-    byNode.values().forEach(change -> change.forEach(this::add));
+    for (List<Step> change : byNode.values()) {
+      for (Step step : change) {
+        add(step);
+        checkSize();
+      }
+    }
   }
 
   private void read(Change change, Map<Integer, List<Step>> byNode) {
@@ -74,7 +79,8 @@ final class Recall {
       Step step = new Step(operation, node, change.held());
       if (!listsFor(step).isEmpty()) {
         wanted.add(step);
-        count(step);
+        bytes += footprint(step);
+        checkSize();
       }
     }
     if (!wanted.isEmpty()) {
@@ -97,9 +103,12 @@ final class Recall {
     return !lists.isEmpty();
   }
 
-  private void count(Step step) {
-    bytes += footprint(step);
-    if (bytes > Footprint.LIMIT) {
+  boolean isTooLarge() {
+    return bytes > Footprint.LIMIT;
+  }
+
+  private void checkSize() {
+    if (isTooLarge()) {
       throw new TooLargeException("the history of a conflict", "write to the place to settle it");
     }
   }

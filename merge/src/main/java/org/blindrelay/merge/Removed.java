@@ -34,18 +34,20 @@ record Removed(JsonElement value, boolean isChanged, int editor, int remover, lo
   /** A value of which only these editors' work is left. Null if nobody removed the rest. */
   static @Nullable Removed value(Path place, Set<Integer> editors, Recall recall, History history) {
     List<Step> steps = recall.at(place);
-    Set<Integer> makers = new TreeSet<>();
+    List<Integer> firstEditors = new ArrayList<>();
+    editors.forEach(editor -> addUnlessItFollows(firstEditors, editor, history));
+    List<Integer> makers = new ArrayList<>();
     Set<Integer> removers = new TreeSet<>();
     for (Step step : steps) {
       int node = step.node();
       if (step.clears(place)
-          && editors.stream().anyMatch(editor -> !history.saw(editor, node))
+          && firstEditors.stream().anyMatch(editor -> !history.saw(editor, node))
           && removers.stream().noneMatch(remover -> history.saw(node, remover))
           && makers.stream().anyMatch(maker -> maker != node && history.saw(node, maker))) {
         removers.add(node);
       }
       if (!step.held() && step.target().length >= place.length) {
-        makers.add(node);
+        addUnlessItFollows(makers, node, history);
       }
     }
     // What followed a removal belongs to whatever took the value's place.
@@ -56,6 +58,13 @@ record Removed(JsonElement value, boolean isChanged, int editor, int remover, lo
         step -> step.clears(place) && removers.contains(step.node()),
         step -> removers.stream().anyMatch(remover -> history.saw(step.node(), remover)),
         history);
+  }
+
+  /** Keeps a list short for asking who saw, or was not seen by, any of its changes. */
+  private static void addUnlessItFollows(List<Integer> nodes, int node, History history) {
+    if (nodes.isEmpty() || !history.saw(node, nodes.get(nodes.size() - 1))) {
+      nodes.add(node);
+    }
   }
 
   private static @Nullable Removed rebuild(

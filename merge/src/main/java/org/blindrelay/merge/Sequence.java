@@ -161,6 +161,11 @@ final class Sequence {
     }
   }
 
+  /** Hides elements with consecutive ids, whether or not they show. It cannot be undone. */
+  void hide(long id, int length) {
+    setVisible(id, length, false);
+  }
+
   /** Hides everything that the change saw. */
   void clear(Context context) {
     hideSeen(0, visibleLength(), null, (id, length, content) -> {}, context);

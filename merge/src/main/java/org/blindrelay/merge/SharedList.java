@@ -263,8 +263,7 @@ final class SharedList implements Container {
 
   private void noteForOverwrites(long id, Context context) {
     if (survivors != null && !context.isTrial()) {
-      survivors.add(id, context.node);
-      survivors = survivors.hasDoubled() ? null : survivors;
+      survivors = survivors.addUnlessDoubled(id, context.node);
     }
   }
 

@@ -60,8 +60,7 @@ final class SharedMap implements Container {
     slot.apply(operation, steps, context);
     dropIfEmpty(key, slot, context);
     if (survivors != null && !context.isTrial()) {
-      survivors.add(key, context.node);
-      survivors = survivors.hasDoubled() ? null : survivors;
+      survivors = survivors.addUnlessDoubled(key, context.node);
     }
   }
 

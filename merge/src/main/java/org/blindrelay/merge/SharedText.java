@@ -1,5 +1,6 @@
 package org.blindrelay.merge;
 
+import java.util.function.ObjIntConsumer;
 import com.google.gson.JsonElement;
 import com.google.gson.JsonPrimitive;
 import java.util.ArrayList;
@@ -24,6 +25,9 @@ final class SharedText implements Container {
   /** A held change named this seed. The first change in effect to build on that adopts it. */
   private record HeldSeed(int seed, int namedBy) {}
 
+  /** Characters with consecutive ids that one change made. */
+  private record Typed(long id, int length) {}
+
   private record Body(Sequence sequence, IntList codePoints, List<HeldSeed> heldSeeds) {}
 
   private Lazy<Body> body = Lazy.of(new Body(new Sequence(), new IntList(), new ArrayList<>()));
@@ -32,6 +36,9 @@ final class SharedText implements Container {
   private @Nullable String content;
 
   private Erasures erasures = new Erasures();
+
+  /** The characters by the changes that made them, once many runs have outlived an overwrite. */
+  private @Nullable Chains<Typed> survivors;
 
   /** Whether it is known to have no conflict. */
   private boolean quiet;
@@ -123,6 +130,7 @@ final class SharedText implements Container {
       int start = context.held ? -1 : store(typed, context);
       int length = typed.codePointCount(0, typed.length());
       parts.sequence().insert(operation.place(), operation.id(), length, start, context);
+      noteForOverwrites(operation.id(), length, context);
     } else if (operation.kind() != Kind.ADOPT
         && prepare(operation.subject(), slot, context)
         && !context.held) {
@@ -137,11 +145,38 @@ final class SharedText implements Container {
   @Override
   public void clear(Context context) {
     if (isVisible()) {
-      changing(context).sequence().clear(context);
+      hideSeen(changing(context).sequence(), context);
     }
     if (!erasures.isEmpty()) {
       erasures.clear(context);
       reviewAgain(context);
+    }
+  }
+
+  private void hideSeen(Sequence sequence, Context context) {
+    if (survivors != null && !context.isTrial()) {
+      survivors.removeSeen(context).forEach(seen -> sequence.hide(seen.id(), seen.length()));
+      return;
+    }
+    sequence.clear(context);
+    if (sequence.visibleLength() > Chains.WORTHWHILE && !context.isTrial()) {
+      survivors = new Chains<>(context.history, this::forEachTyped);
+    }
+  }
+
+  private void noteForOverwrites(long id, int length, Context context) {
+    if (survivors != null && !context.isTrial()) {
+      survivors = survivors.addUnlessDoubled(new Typed(id, length), Ids.node(id));
+    }
+  }
+
+  /** Reports the visible characters, each with its change. */
+  private void forEachTyped(ObjIntConsumer<Typed> action) {
+    for (Span span = sequence().start; span != null; span = span.next) {
+      int step = Ids.isKeystroke(span.id) ? 1 : span.length;
+      for (int i = 0; i < span.visibleLength(); i += step) {
+        action.accept(new Typed(span.id + i, step), Ids.node(span.id + i));
+      }
     }
   }
 
@@ -184,12 +219,7 @@ final class SharedText implements Container {
 
   @Override
   public void forEachWriter(IntConsumer action) {
-    for (Span span = sequence().start; span != null; span = span.next) {
-      int nodes = Ids.isKeystroke(span.id) ? span.visibleLength() : span.visible ? 1 : 0;
-      for (int i = 0; i < nodes; i++) {
-        action.accept(Ids.node(span.id + i));
-      }
-    }
+    forEachTyped((typed, node) -> action.accept(node));
   }
 
   @Override
@@ -205,6 +235,7 @@ final class SharedText implements Container {
         erasures.footprint()
             + sequence().footprint()
             + Footprint.ENTRY * (long) body.get().heldSeeds().size();
+    metadata += survivors == null ? 0 : 2 * survivors.footprint();
     return Footprint.SEQUENCE + metadata + Footprint.CHARACTER * erased + Footprint.of(content());
   }
 
@@ -248,6 +279,7 @@ final class SharedText implements Container {
     if (string != null) {
       int length = string.codePointCount(0, string.length());
       sequence().show(Ids.seed(seed), length, store(string, context), context);
+      noteForOverwrites(Ids.seed(seed), length, context);
     }
   }
 

@@ -57,6 +57,7 @@ final class State {
         }
         if (recall != null && !context.isTrial()) {
           recall.follow(operation, context);
+          recall = recall.isTooLarge() ? null : recall;
         }
       }
     }

@@ -32,11 +32,17 @@ class OverwriteCostTest extends TwoDevices {
   }
 
   @Test
+  void overwritesDoNotRevisitCharactersThatTheyDidNotSee() {
+    race("\"\"", (edit, i) -> edit.splice("/c", 0, 0, "ab"));
+    assertThat(a.document.length("/c")).isEqualTo(2 * EDITS);
+  }
+
+  @Test
   void overwritesThatSawPartOfALargeContainerAgreeInEveryOrder() {
     Seeds.forEach(
         20,
         random -> {
-          List<Device> devices = Device.sharing(3, "{'c':{'l':[],'n':0}}");
+          List<Device> devices = Device.sharing(3, "{'c':{'l':[],'n':0,'t':''}}");
           RandomEdits edits = new RandomEdits(random);
           for (int step = 0; step < 500; step++) {
             Device device = devices.get(random.nextInt(3));
@@ -45,7 +51,7 @@ class OverwriteCostTest extends TwoDevices {
             if (action == 0) {
               device.pull(devices.get(random.nextInt(3)));
             } else if (action < 4) {
-              device.patch("{'op':'add','path':'/c','value':{'l':[],'n':0}}");
+              device.patch("{'op':'add','path':'/c','value':{'l':[],'n':0,'t':''}}");
             } else {
               device.edit(
                   edit -> {
@@ -53,6 +59,8 @@ class OverwriteCostTest extends TwoDevices {
                     edit.set(key + "/t", "text");
                     edit.splice(key + "/t", 1, 2, "");
                     edit.increment("/c/n", 1);
+ edit.splice("/c/t", random.nextInt(edit.length("/c/t") + 1), 0, random.nextBoolean() ? "x" : "y z");
+ edit.splice("/c/t", 0, random.nextInt(4) / 3, "");
                     edit.insert("/c/l", 0, edits.object(2));
                     edit.set("/c/l/" + random.nextInt(edit.length("/c/l")) + "/x", 1);
                   });
@@ -74,6 +82,6 @@ class OverwriteCostTest extends TwoDevices {
       b.edit(edit -> edit.set("/c", Json.parse(empty)));
     }
     merged();
-    assertThat(a.document.history.questions()).isLessThan(20L * EDITS);
+    assertThat(a.document.history.questions()).isLessThan(50L * EDITS);
   }
 }

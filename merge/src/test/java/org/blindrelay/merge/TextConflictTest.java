@@ -141,6 +141,41 @@ class TextConflictTest extends TwoDevices {
     }
   }
 
+  @Test
+  void aMergeWithoutAConflictHasNoWordThatNobodyWrote() {
+    Seeds.forEach(
+        300,
+        random -> {
+          shareText("10 21 32 43 54");
+          for (int round = 0; round < 3 && a.conflicts().isEmpty(); round++) {
+            List<String> written = new ArrayList<>();
+            for (Device device : List.of(a, b)) {
+              written.addAll(editWords(device, random));
+            }
+            String apart = a.json() + b.json();
+            merged();
+            if (a.conflicts().isEmpty()) {
+              assertThat(a.string("/t").strip().split(" +")).as(apart).isSubsetOf(written);
+            }
+          }
+        });
+  }
+
+  /** Replaces, removes or adds a word or two, but never the last, and returns them all. */
+  private static List<String> editWords(Device device, Random random) {
+    List<String> words = new ArrayList<>(List.of(device.string("/t").strip().split(" +")));
+    for (int step = random.nextInt(2); step >= 0 && words.size() > 1; step--) {
+      int at = random.nextInt(words.size() - 1);
+      switch (random.nextInt(4)) {
+        case 0 -> words.remove(at);
+        case 1 -> words.add(at, "" + random.nextInt(100));
+        default -> words.set(at, "" + random.nextInt(100));
+      }
+      change(device, String.join(" ", words), Style.values()[random.nextInt(3)]);
+    }
+    return words;
+  }
+
   private void shareText(String text) {
     start("{'t':''}");
     a.edit(edit -> edit.splice("/t", 0, 0, text));
