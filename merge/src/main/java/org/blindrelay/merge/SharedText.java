@@ -1,6 +1,5 @@
 package org.blindrelay.merge;
 
-import java.util.function.ObjIntConsumer;
 import com.google.gson.JsonElement;
 import com.google.gson.JsonPrimitive;
 import java.util.ArrayList;
@@ -8,6 +7,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.function.IntConsumer;
+import java.util.function.ObjIntConsumer;
 import java.util.function.Supplier;
 import org.blindrelay.format.Decoder;
 import org.blindrelay.merge.Operation.Kind;

@@ -67,7 +67,7 @@ final class ThreeWay {
   }
 
   private boolean clash(Hunk a, Hunk b) {
-    if (a.erased.isEmpty() && b.erased.isEmpty() && !(a.extendsNumber && b.extendsNumber)) {
+    if (a.erased.isEmpty() && b.erased.isEmpty() && !a.extendsNumber && !b.extendsNumber) {
       return false;
     }
     if (a.typed.length() + b.typed.length() == 0 && !a.cutsWord && !b.cutsWord) {

@@ -59,8 +59,12 @@ class OverwriteCostTest extends TwoDevices {
                     edit.set(key + "/t", "text");
                     edit.splice(key + "/t", 1, 2, "");
                     edit.increment("/c/n", 1);
- edit.splice("/c/t", random.nextInt(edit.length("/c/t") + 1), 0, random.nextBoolean() ? "x" : "y z");
- edit.splice("/c/t", 0, random.nextInt(4) / 3, "");
+                    edit.splice(
+                        "/c/t",
+                        random.nextInt(edit.length("/c/t") + 1),
+                        0,
+                        random.nextBoolean() ? "x" : "y z");
+                    edit.splice("/c/t", 0, random.nextInt(4) / 3, "");
                     edit.insert("/c/l", 0, edits.object(2));
                     edit.set("/c/l/" + random.nextInt(edit.length("/c/l")) + "/x", 1);
                   });
