@@ -15,6 +15,7 @@ import org.apache.commons.csv.CSVFormat;
 import org.apache.commons.csv.CSVParser;
 import org.apache.commons.csv.CSVRecord;
 import org.blindrelay.access.Role;
+import org.blindrelay.client.internal.Names;
 import org.blindrelay.format.FormatException;
 import org.jspecify.annotations.Nullable;
 
@@ -185,6 +186,6 @@ final class Roster {
   }
 
   private static FormatException problem(long line, String text) {
-    return new FormatException("line " + line + ": " + text);
+    return new FormatException("line " + line + ": " + Names.shown(text));
   }
 }

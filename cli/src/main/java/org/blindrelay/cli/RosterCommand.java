@@ -84,10 +84,10 @@ final class RosterCommand implements Callable<Integer> {
       rows.forEach(
           r ->
               table.row(
-                  r.device(),
-                  r.space(),
+                  Names.shown(r.device()),
+                  Names.shown(r.space()),
                   Objects.toString(r.role(), ""),
-                  r.request(),
+                  Names.shown(r.request()),
                   fingerprints.getOrDefault(r.device(), "")));
       Output.print(table.lines());
       return Exit.OK;

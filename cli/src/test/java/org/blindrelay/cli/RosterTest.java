@@ -51,6 +51,12 @@ class RosterTest {
   }
 
   @Test
+  void aComplaintSpellsOutWhatWasPastedUnseen() {
+    assertThatThrownBy(() -> Roster.parse("device,space,role\nt\u200b1\u001b[0m,,writer"))
+        .hasMessageContaining("'t<U+200B>1<U+001B>[0m'");
+  }
+
+  @Test
   void aMutatedRosterIsReadOrClearlyRefused() {
     byte[] file =
         "sep=;\rCrew;;\r\rRole;Note;Device;Space\rwriter;\"x\ry\";t1;a\rreader;;t2;b"

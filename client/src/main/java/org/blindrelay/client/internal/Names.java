@@ -52,12 +52,12 @@ public final class Names {
     return normalized(name);
   }
 
-  /** Spells out invisible characters, which a name from an earlier version may have. */
+  /** Spells out invisible and control characters, as in a pasted name or an old one. */
   public static String shown(String name) {
     return name.codePoints()
         .mapToObj(
             each ->
-                isInvisible(each)
+                isInvisible(each) || isUnprintable(each)
                     ? String.format(Locale.ROOT, "<U+%04X>", each)
                     : String.valueOf(Character.toChars(each)))
         .collect(Collectors.joining());
