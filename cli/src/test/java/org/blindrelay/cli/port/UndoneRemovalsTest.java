@@ -58,17 +58,22 @@ class UndoneRemovalsTest extends WithPort {
     meet(stolen, chief, mate, port.admin);
 
     chief.space(space).remove(stolen.name());
-    try (PeerServer server =
-        chief.servePeers(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0))) {
-      mate.syncWithPeer("127.0.0.1:" + server.port(), SYNC);
-    }
+    meetAtSea(mate, chief);
     office.remove(chief.name());
     meet(port.admin, mate);
     mate.space(space).document("after").put("{}");
     meet(mate, port.admin);
     stolen.space(space).document("late").put("{}");
+    meetAtSea(stolen, mate);
     stolen.sync(SYNC);
     meet(mate, port.admin);
     stolen.sync(SYNC);
+  }
+
+  private static void meetAtSea(Device caller, Device host) {
+    try (PeerServer server =
+        host.servePeers(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0))) {
+      caller.syncWithPeer("127.0.0.1:" + server.port(), SYNC);
+    }
   }
 }

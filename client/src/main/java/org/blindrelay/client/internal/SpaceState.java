@@ -30,14 +30,18 @@ public record SpaceState(
     long examined = in.varint();
     String name = in.string();
     String role = in.string();
+    boolean lacksKeys = in.u8() == 1;
+    boolean hasRemovals = in.u8() == 1;
+    // Version 0.1.0 wrote no more, and took a suspended device for a member.
+    boolean isOld = in.remaining() == 0;
     return new SpaceState(
         id,
-        examined,
+        isOld && hasRemovals ? 0 : examined,
         name,
         role.isEmpty() ? null : Role.parse(role),
-        in.u8() == 1,
-        in.u8() == 1,
-        in.remaining() > 0 && in.u8() == 1);
+        lacksKeys,
+        hasRemovals,
+        !isOld && in.u8() == 1);
   }
 
   byte[] encode() {

@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Spaces {
   private static final byte[] FEED_POSITION = Rows.config("feed");
-  private static final byte[] REVOCATIONS_SEEN = Rows.config("revocations");
+  static final byte[] REVOCATIONS_SEEN = Rows.config("revocations");
   private static final int FEED_PAGE_ENTRIES = 256;
 
   private final Workspace workspace;
@@ -122,12 +122,12 @@ public final class Spaces {
 
   /**
    * Examines the spaces whose access records have changed since the last call, or all if the
-   * revocation list has.
+   * revocation list has, or version 0.1.0 examined them last.
    */
   void catchUp() {
     byte[] seen = engine.get(PRIVATE, REVOCATIONS_SEEN);
     Hash revocations = workspace.revocations.list().hash();
-    if (!revocations.equals(seen == null ? Hash.ZERO : Hash.fromBytes(seen))) {
+    if (seen == null || !revocations.equals(Hash.fromBytes(seen))) {
       Batch batch = new Batch().put(PRIVATE, REVOCATIONS_SEEN, revocations.toBytes());
       for (byte[] row : Rows.SPACE.values(engine)) {
         SpaceState state = SpaceState.decode(row).unexamined();

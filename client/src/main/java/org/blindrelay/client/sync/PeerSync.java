@@ -195,7 +195,9 @@ public final class PeerSync implements Link.Listener {
     pulling = false;
     while (!offered.isEmpty() && !finished) {
       Hash space = offered.element().poll();
-      if (space != null) {
+      if (space != null && holdings.access(space).rights().suspension(from) != null) {
+        continue; // Its edits would take effect, where a removed device's are held.
+      } else if (space != null) {
         pulling = true;
         // Only access records are taken until they show that this device belongs in the space.
         pull(from, space, host.following().wantsDocuments(space) ? null : Topic.ACCESS);

@@ -3,6 +3,7 @@ package org.blindrelay.client.internal;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -17,6 +18,7 @@ import org.blindrelay.format.Hash;
 import org.blindrelay.format.Item;
 import org.blindrelay.secrets.ContentKey;
 import org.blindrelay.store.Batch;
+import org.blindrelay.store.Engine.Table;
 import org.blindrelay.store.MemoryEngine;
 import org.junit.jupiter.api.Test;
 
@@ -252,6 +254,24 @@ class RemovalTest {
     office.settle(admin, mate, leaver);
     assertThat(office.hasKey(leaver, epoch)).isFalse();
     assertThat(office.context(mate).epoch()).isEqualTo(epoch);
+  }
+
+  @Test
+  void aSuspendedDeviceThatTookItselfForAMemberLearnsBetterOnceItIsUpgraded() {
+    Core deputy = office.member("deputy", Role.ADMIN);
+    deputy.remove(space, "leaver");
+    admin.remove(space, "deputy");
+    office.settle(admin, deputy, leaver);
+    long end = leaver.holdings().store().space(space).end().position();
+    byte[] state = new SpaceState(space, end, "aurora", Role.WRITER, false, true, false).encode();
+    Batch asStoredBefore =
+        new Batch()
+            .put(Table.PRIVATE, Rows.SPACE.key(space), Arrays.copyOf(state, state.length - 1))
+            .delete(Table.PRIVATE, Spaces.REVOCATIONS_SEEN);
+    leaver.run(() -> leaver.workspace().engine.write(asStoredBefore));
+
+    assertThat(leaver.<Boolean>with(parts -> parts.spaces.isKnownMember(space))).isFalse();
+    assertThat(leaver.status().notices()).anyMatch(notice -> notice.contains("was removed"));
   }
 
   @Test
