@@ -32,7 +32,12 @@ final class DocumentRoutes {
       DocumentStatus status,
       List<Conflict> conflicts,
       List<String> attachments,
+      List<Held> held,
       List<String> warnings) {}
+
+  private record Held(Hash bundle, String author, int changes) {}
+
+  private record Admitted(List<Held> admitted) {}
 
   private final Targets targets;
 
@@ -48,6 +53,7 @@ final class DocumentRoutes {
     routes.add(
         "POST", DOCUMENT + "/restore", call -> new Written(targets.document(call).restore()));
     routes.add("POST", DOCUMENT + "/resolve", this::resolve);
+    routes.add("POST", DOCUMENT + "/admit", this::admit);
     routes.add("POST", DOCUMENT + "/undo", this::undo);
     routes.add("POST", DOCUMENT + "/redo", call -> new Written(targets.document(call).redo()));
   }
@@ -65,6 +71,7 @@ final class DocumentRoutes {
               document.status(),
               document.conflicts(),
               document.attachments(),
+              held(document),
               document.warnings());
       if (document.heads().equals(heads)) {
         return view;
@@ -112,6 +119,18 @@ final class DocumentRoutes {
     body.required("choice");
     int choice = body.number("choice", 0, 999_999_999, 0);
     return new Written(document.resolve(body.requiredText("conflict"), choice));
+  }
+
+  private Admitted admit(Call call) {
+    List<Held> held = held(targets.document(call));
+    targets.space(call).admit(held.stream().map(Held::bundle).toList());
+    return new Admitted(held);
+  }
+
+  private static List<Held> held(Document document) {
+    return document.held().stream()
+        .map(edits -> new Held(edits.bundle(), edits.author(), edits.changes()))
+        .toList();
   }
 
   private Written undo(Call call) throws IOException {

@@ -46,7 +46,7 @@ record Targets(Device device) {
       return document;
     }
     String quoted = "document '" + document.name() + "'";
-    if (document.heads().isEmpty()) {
+    if (!document.isDeleted()) {
       String warnings = String.join("", document.warnings().stream().map(w -> "; " + w).toList());
       throw new HttpError(Code.NOT_FOUND, "this device has no " + quoted + warnings);
     }

@@ -1,0 +1,40 @@
+package org.blindrelay.app;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.gson.JsonObject;
+import java.nio.file.Path;
+import org.blindrelay.access.Role;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class HeldWorkTest {
+  private static final String DOCS = "/v1/spaces/aurora/documents/";
+
+  @Test
+  void aDocumentNamesItsHeldEditsAndAnAdministratorRestoresThemInOneCall(@TempDir Path dir) {
+    try (Ship ship = new Ship(dir)) {
+      ship.ours("survey").put("{\"weld\": \"sound\"}");
+      ship.meet();
+      ship.ours("survey").put("{\"weld\": \"CRACKED\"}");
+      ship.ours("new").put("{}");
+      ship.shipmate.space(Ship.SPACE).remove("tablet-1");
+      ship.shipmate.space(Ship.SPACE).add("tablet-1", Role.WRITER);
+      ship.meet();
+
+      Caller writer = ship.caller();
+      JsonObject view = writer.get(DOCS + "survey");
+      assertThat(view.get("value").toString()).contains("sound");
+      assertThat(view.get("held").toString()).contains("\"author\":\"tablet-1\",\"changes\":1");
+      writer.fails(404, "GET", DOCS + "new", "", "1 edit by tablet-1 is held");
+      assertThat(writer.send("POST", DOCS + "survey/admit", "").body()).contains("role 'admin'");
+
+      ship.serveShipmate();
+      new Caller(dir.resolve("admin").resolve("app")).ok("POST", DOCS + "survey/admit", "");
+      ship.meet();
+      view = writer.get(DOCS + "survey");
+      assertThat(view.get("value").toString()).contains("CRACKED");
+      assertThat(view.getAsJsonArray("held")).isEmpty();
+    }
+  }
+}
