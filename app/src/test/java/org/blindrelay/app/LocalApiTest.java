@@ -9,6 +9,7 @@ import java.net.http.HttpRequest.BodyPublisher;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Random;
@@ -75,6 +76,26 @@ class LocalApiTest {
     JsonObject settled = api.get(DOCS + "race");
     assertThat(settled.getAsJsonArray("conflicts")).isEmpty();
     assertThat(settled.get("value")).isNotEqualTo(view.get("value"));
+  }
+
+  @Test
+  void twoFilesOfOneNameAreReadByTheNamesInTheirConflict() {
+    String path = DOCS + "twins";
+    api.ok("PUT", path, "{}");
+    ship.meet();
+    api.ok("PUT", path + "/attachments/bow.jpg", "1");
+    ship.theirs("twins").attach("bow.jpg", new byte[] {'2'});
+    ship.meet();
+    JsonObject view = api.get(path);
+    List<String> files = new ArrayList<>();
+    for (JsonElement name : view.getAsJsonArray("attachments")) {
+      files.add(api.send("GET", path + "/attachments/" + name.getAsString(), "").body());
+    }
+    assertThat(files).containsExactlyInAnyOrder("1", "2");
+    assertThat(column(view, "conflicts", "kind")).containsExactly("attachment");
+    String id = column(view, "conflicts", "id").get(0);
+    api.ok("POST", path + "/resolve", "{'conflict': '" + id + "', 'choice': 1}");
+    assertThat(api.send("GET", path + "/attachments/bow.jpg", "").body()).isEqualTo(files.get(1));
   }
 
   @Test

@@ -52,6 +52,10 @@ final class DocConflictCommands {
       for (int i = 0; i < conflict.values().size(); i++) {
         Conflict.Value value = conflict.values().get(i);
         boolean isBlend = i == 0 && conflict.kind() == Conflict.Kind.TEXT;
+        if (conflict.kind() == Conflict.Kind.ATTACHMENT && value.value().isJsonArray()) {
+          lines.add("  " + i + "  keep all of them");
+          continue;
+        }
         lines.add(
             ("  " + i + (i == 0 ? "  shown  " : "  other  "))
                 + (value.removed() ? "removed" : Json.print(value.value()))
@@ -64,6 +68,7 @@ final class DocConflictCommands {
   private static String explain(Conflict conflict) {
     return switch (conflict.kind()) {
       case VALUE -> "written at once";
+      case ATTACHMENT -> "different files attached at once";
       case TEXT -> "the same words changed at once";
       case REMOVED ->
           (conflict.index() < 0 ? "" : "item " + conflict.index() + " ") + "removed while edited";

@@ -9,7 +9,8 @@ import org.blindrelay.format.Hash;
  * any of them.
  *
  * @param id the same on every device, for as long as the same edits compete
- * @param pointer the place, as a JSON Pointer; for a removed list item, the list's and {@code /-}
+ * @param pointer the place, as a JSON Pointer; for a removed list item, the list's and {@code /-};
+ *     for an attachment, {@code attachment:} and its name
  * @param index where a removed list item would come back, or else -1
  * @param values what the document shows, then the other outcomes
  */
@@ -21,7 +22,12 @@ public record Conflict(String id, Kind kind, String pointer, int index, List<Val
     /** The same words of a text were changed. Each value is the whole text. */
     TEXT,
     /** Something was removed, and edited inside. */
-    REMOVED
+    REMOVED,
+    /**
+     * Different files were attached under one name. Each value is the name by which one is read,
+     * but for the last: a list of them all, which stands for keeping all.
+     */
+    ATTACHMENT
   }
 
   /**

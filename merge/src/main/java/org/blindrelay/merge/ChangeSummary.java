@@ -16,7 +16,13 @@ public final class ChangeSummary {
   /** Says on one line what a change does, such as "set /hull/frame12, edit text /notes". */
   public static String describe(byte[] plaintext) {
     Set<String> distinct = new LinkedHashSet<>();
+    if (UndoMark.isIn(plaintext)) {
+      distinct.add("undo");
+    }
     for (Operation operation : operations(plaintext)) {
+      if (UndoMark.is(operation)) {
+        continue;
+      }
       Path path = operation.path();
       boolean isAttachment = operation.kind() == Kind.ATTACH || operation.kind() == Kind.DETACH;
       String object = Json.abbreviate(isAttachment ? String.valueOf(path.key) : path.toString());

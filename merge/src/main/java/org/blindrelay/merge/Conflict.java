@@ -22,7 +22,12 @@ public record Conflict(
     /** The same words of a text were changed. Each value is the whole text. */
     TEXT,
     /** Something was removed, and edited inside. */
-    REMOVED
+    REMOVED,
+    /**
+     * Different files were attached under one name. Each value is the name by which one is read,
+     * but for the last: a list of them all, which stands for keeping all.
+     */
+    ATTACHMENT
   }
 
   /**

@@ -1,5 +1,6 @@
 package org.blindrelay.merge;
 
+import com.google.gson.JsonArray;
 import com.google.gson.JsonElement;
 import com.google.gson.JsonNull;
 import com.google.gson.JsonPrimitive;
@@ -49,7 +50,20 @@ final class ConflictFinder {
     }
     Recall recall = past == null ? null : state.recall(places, history, past);
     suspects.forEach(suspect -> finder.examine(suspect, recall));
+    Attachments.contested(state).forEach(finder::examine);
     return finder.found;
+  }
+
+  private void examine(List<Attachments.File> files) {
+    List<Conflict.Value> values = new ArrayList<>();
+    JsonArray all = new JsonArray();
+    for (Attachments.File file : files) {
+      values.add(candidate(new JsonPrimitive(file.listedName()), file.node()));
+      all.add(file.listedName());
+    }
+    values.add(candidate(all, files.get(0).node()));
+    String name = files.get(0).name();
+    report(Kind.ATTACHMENT, Path.ROOT.key(name), "attachment:" + name, -1, values);
   }
 
   private void examine(Suspect suspect, @Nullable Recall recall) {

@@ -155,12 +155,17 @@ public final class Document {
     } else if (outcome == History.Outcome.ADDED) {
       Context context = Context.ofNewest(history, change.held());
       for (Operation operation : OperationReader.read(change.plaintext(), context.node, resolver)) {
-        state.apply(operation, context);
-        footprint.applied(operation);
+        apply(operation, context);
       }
       waiting.release(change.id(), released);
     }
     footprint.appliedText(change.plaintext().length);
+  }
+
+  /** Applies one of the newest change's operations. */
+  void apply(Operation operation, Context context) {
+    state.apply(operation, context);
+    footprint.applied(operation);
   }
 
   /** Records some edits as a draft. The document is unchanged afterwards, even if they throw. */
@@ -204,14 +209,10 @@ public final class Document {
     return state().isDeleted();
   }
 
-  /** The attachments' references by name. Of concurrent ones with one name, the latest shows. */
+  /** The attachments' references by their {@linkplain Attachments listed names}. */
   public SortedMap<String, byte[]> attachments() {
     SortedMap<String, byte[]> attachments = new TreeMap<>();
-    for (Map.Entry<String, Slot> entry : state().attachments.entries()) {
-      for (Slot.Write write : entry.getValue().writes()) {
-        attachments.put(entry.getKey(), write.value().toBytes());
-      }
-    }
+    Attachments.list(state()).forEach((name, file) -> attachments.put(name, file.reference()));
     return attachments;
   }
 

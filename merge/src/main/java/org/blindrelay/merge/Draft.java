@@ -49,6 +49,10 @@ public final class Draft {
     return plaintext.length;
   }
 
+  byte[] plaintext() {
+    return plaintext;
+  }
+
   /** Returns the changes in order. The last is the edit; any before it are empty joins. */
   public List<Change> seal(PublicKey author, Sealer sealer) {
     List<Change> changes = new ArrayList<>(1);

@@ -19,7 +19,9 @@ public final class Leftover {
   public static Consumer<Transaction> repeat(byte[] plaintext) {
     return transaction -> {
       Editor editor = transaction.editor;
-      ownOperations(plaintext, editor.node()).forEach(editor::repeat);
+      ownOperations(plaintext, editor.node()).stream()
+          .filter(operation -> !UndoMark.is(operation)) // It names changes by where they were.
+          .forEach(editor::repeat);
     };
   }
 
@@ -47,7 +49,9 @@ public final class Leftover {
         place = path;
         if (operation.kind() == Kind.TYPE) {
           typed.append(operation.value().text());
-        } else if (operation.kind() != Kind.ADOPT && operation.kind() != Kind.NAME) {
+        } else if (operation.kind() != Kind.ADOPT
+            && operation.kind() != Kind.NAME
+            && !UndoMark.is(operation)) {
           lines.add(spellOut(operation, path));
         }
       }

@@ -60,6 +60,12 @@ final class OperationReader {
     }
   }
 
+  /** Reads references as those of the history's newest change. */
+  static List<Operation> readNewest(byte[] plaintext, History history) {
+    int node = history.size() - 1;
+    return read(plaintext, node, (distance, rank) -> history.resolve(node, distance, rank));
+  }
+
   private static boolean hasHint(byte[] plaintext) {
     return plaintext.length > 0 && (plaintext[0] & HINT) == HINT;
   }

@@ -42,6 +42,11 @@ public final class Resolution implements Consumer<Transaction> {
   }
 
   private static void settle(Editor editor, Conflict conflict, Path path, Conflict.Value chosen) {
+    if (conflict.kind() == Conflict.Kind.ATTACHMENT) {
+      String kept = chosen.value().isJsonArray() ? null : chosen.value().getAsString();
+      Attachments.settle(editor, String.valueOf(path.key), kept);
+      return;
+    }
     if (conflict.kind() == Conflict.Kind.TEXT) {
       settleText(editor, editor.root().require(conflict.pointer()), chosen.value().getAsString());
       return;
@@ -71,6 +76,12 @@ public final class Resolution implements Consumer<Transaction> {
       String typed = new String(letters, gap.newStart(), gap.newLength());
       editor.splice(text, gap.oldStart(), gap.oldLength(), typed);
     }
+    settleClashes(editor, text);
+  }
+
+  /** Settles a text's conflicts in favour of what shows. */
+  static void settleClashes(Editor editor, Location text) {
+    SharedText shared = text.slot().text();
     // Each round leaves fewer places whose last edit is not this one.
     for (TextReview review = shared.review(text.slot().writes(), editor.history());
         review != null && !review.clashes.isEmpty();

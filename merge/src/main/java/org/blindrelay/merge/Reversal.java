@@ -1,184 +1,142 @@
 package org.blindrelay.merge;
 
-import com.google.gson.JsonElement;
-import java.math.BigDecimal;
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
-import java.util.SortedMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
 import org.blindrelay.format.Hash;
+import org.blindrelay.format.PublicKey;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Works out the edit that takes some changes back, and leaves all others' work alone.
+ * The edit that takes some changes back, and leaves all others' work alone.
  *
- * <p>Holding a change already shows the document as it would be without it. So this merges the
- * history <i>with</i> the changes and <i>without</i> them, and carries the difference over to the
- * document as it is <i>now</i>. The first two number their characters and list items alike, so that
- * difference is exact. Now differs from with only by later edits that were undone themselves, which
- * leave copies in place of what they had removed.
+ * <p>It is the {@link Correction} that leads to the {@link Intended} document, written with
+ * ordinary operations and ended by an {@link UndoMark}. It is worked out on a copy of the document,
+ * and made again on the real one.
  */
-public final class Reversal implements Consumer<Transaction> {
-  /** One place in the three versions. It has a value in each. */
-  record Versions(String pointer, Slot now, Slot with, Slot without) {}
+public final class Reversal {
+  /** Stores one change, and returns its id. */
+  @FunctionalInterface
+  public interface Sink {
+    /**
+     * Makes the edit.
+     *
+     * @param base the version to edit, or null for the present one
+     */
+    Hash commit(@Nullable List<Hash> base, Consumer<Transaction> edit);
+  }
 
-  private final List<Consumer<Transaction>> steps = new ArrayList<>();
+  /** The references in a change take more room on a deeper version. */
+  private static final int SPARE_BYTES = 1024;
 
-  private Reversal() {}
+  private final Intended intended;
+  private final Set<Hash> undone;
+  private final boolean isMarked;
+  private final List<Operation> operations = new ArrayList<>();
+  private @Nullable Correction correction;
+  private final int bytes;
+
+  private Reversal(Intended intended, Set<Hash> undone, boolean isMarked) {
+    this.intended = intended;
+    this.undone = undone;
+    this.isMarked = isMarked;
+    bytes = intended.now.edit(this::plan).size() + SPARE_BYTES;
+  }
 
   /**
-   * Returns an edit of the document that the whole history makes.
+   * Takes back some changes of one author.
    *
-   * @param start makes an empty document, or a copy of one that has none of the history
-   * @param history all the other changes
-   * @param cancelled later changes that together have no effect: edits and their reversals
+   * @param maxBytes the most that a change can hold. A reversal goes without a mark if it must.
    */
-  public static Reversal of(
-      Supplier<Document> start, List<Change> history, Set<Hash> reversed, Set<Hash> cancelled) {
-    Set<Hash> both = new HashSet<>(reversed);
-    both.addAll(cancelled);
-    Document with = merge(start.get(), history, cancelled);
-    Document now = cancelled.isEmpty() ? with : merge(start.get(), history, Set.of());
-    Document without = merge(start.get(), history, both);
-    Reversal reversal = new Reversal();
-    if (!without.exists() || (without.isDeleted() && !with.isDeleted())) {
-      reversal.add(Transaction::delete);
-    } else if (with.isDeleted() && !without.isDeleted()) {
-      reversal.add(Transaction::undelete);
+  public static Reversal of(UndoHistory history, Set<Hash> reversed, int maxBytes) {
+    Set<Hash> undone = history.withUnmarked(reversed);
+    Intended intended = Intended.of(history, undone);
+    // A document that goes keeps its value, on which a later put builds. So that is an edit.
+    Reversal reversal = new Reversal(intended, undone, intended.wanted.exists());
+    return reversal.bytes <= maxBytes ? reversal : new Reversal(intended, undone, false);
+  }
+
+  /**
+   * Completes an author's reversals, if changes that they had not seen call for that. Devices that
+   * do so at once write the same, or copies that the next completion removes.
+   */
+  public static @Nullable Reversal completing(UndoHistory history, PublicKey self, int maxBytes) {
+    if (!history.isCrossed(self)) {
+      return null;
     }
-    if (without.exists()) {
-      reversal.map("", now.state().value, with.state().value, without.state().value);
-      reversal.attachments(now.attachments(), with.attachments(), without.attachments());
+    Reversal reversal = new Reversal(Intended.of(history, Set.of()), Set.of(), true);
+    boolean isEmpty = reversal.operations.isEmpty() && reversal.forks().isEmpty();
+    return isEmpty || reversal.bytes > maxBytes ? null : reversal;
+  }
+
+  private void plan(Transaction trial) {
+    if (undone.isEmpty() || intended.wanted.exists()) {
+      correction = new Correction(trial, intended, !undone.isEmpty(), isMarked);
+    } else {
+      trial.delete();
+    }
+    operations.addAll(trial.editor.operations());
+    if (isMarked) {
+      UndoMark.write(trial.editor, intended.covered, requireNonNull(correction).originals, undone);
+    }
+  }
+
+  private List<Rivals.Fork> forks() {
+    return correction == null ? List.of() : correction.rivals.forks;
+  }
+
+  /** Makes its changes, and returns the one that does the taking back. */
+  public Hash commit(Sink sink) {
+    if (correction != null && correction.rivals.hasLosers) {
+      sink.commit(null, edit(List.of(), List.of(), Set.of())); // Makes the next one the deepest.
+    }
+    List<Long> originals = correction == null ? List.of() : correction.originals;
+    Hash reversal = sink.commit(null, edit(operations, originals, undone));
+    for (Rivals.Fork fork : forks()) {
+      Set<Hash> base = new TreeSet<>();
+      fork.base().forEach(node -> base.add(intended.now.history.ids.id(node)));
+      sink.commit(List.copyOf(base), edit(List.of(fork.write()), fork.originals(), Set.of()));
     }
     return reversal;
   }
 
-  private static Document merge(Document document, List<Change> history, Set<Hash> held) {
-    for (Change change : history) {
-      document.apply(
-          held.contains(change.id())
-              ? Change.held(change.id(), change.author(), change.dependencies(), change.plaintext())
-              : change);
-    }
-    return document;
-  }
-
-  @Override
-  public void accept(Transaction transaction) {
-    steps.forEach(step -> step.accept(transaction));
-  }
-
-  void add(Consumer<Transaction> step) {
-    steps.add(step);
-  }
-
-  private void attachments(
-      Map<String, byte[]> now, SortedMap<String, byte[]> with, Map<String, byte[]> without) {
-    Set<String> names = new TreeSet<>(with.keySet());
-    names.addAll(without.keySet());
-    for (String name : names) {
-      byte[] wanted = without.get(name);
-      if (!Arrays.equals(with.get(name), wanted) && Arrays.equals(with.get(name), now.get(name))) {
-        add(wanted == null ? edit -> edit.detach(name) : edit -> edit.attach(name, wanted));
+  private Consumer<Transaction> edit(List<Operation> steps, List<Long> originals, Set<Hash> named) {
+    return transaction -> {
+      Editor editor = transaction.editor;
+      for (Operation step : steps) {
+        Place place = new Place(renumber(step.place().element(), editor), step.place().before());
+        Path path = renumber(step.path(), editor);
+        long subject = renumber(step.subject(), editor);
+        editor.repeat(new Operation(step.kind(), path, place, subject, step.value(), Ids.START));
       }
-    }
-  }
-
-  private void map(String pointer, SharedMap now, SharedMap with, SharedMap without) {
-    Set<String> keys = new TreeSet<>();
-    with.entries().forEach(entry -> keys.add(entry.getKey()));
-    without.entries().forEach(entry -> keys.add(entry.getKey()));
-    for (String key : keys) {
-      key(Pointer.child(pointer, key), now.get(key), with.get(key), without.get(key));
-    }
-  }
-
-  private void key(
-      String pointer, @Nullable Slot now, @Nullable Slot with, @Nullable Slot without) {
-    if (now == null && with == null && without != null) {
-      set(pointer, without);
-    } else if (now != null && with != null && without != null) {
-      value(new Versions(pointer, now, with, without));
-    } else if (now != null && with != null && same(now, with)) {
-      add(edit -> edit.remove(pointer));
-    }
-  }
-
-  void value(Versions place) {
-    Slot with = place.with;
-    Slot without = place.without;
-    if (allAre(place, ValueType.MAP)) {
-      map(place.pointer, place.now.map(), with.map(), without.map());
-    } else if (allAre(place, ValueType.LIST)) {
-      new ListReversal(this, place).plan();
-    } else if (isBuiltOn(with, without)) {
-      return;
-    } else if (with.type() == ValueType.TEXT && isString(without) && isString(place.now)) {
-      TextReversal.plan(this, place);
-    } else if (allAre(place, ValueType.NUMBER) && winner(with) == winner(without)) {
-      BigDecimal amount = number(without).subtract(number(with));
-      if (amount.signum() != 0) {
-        add(edit -> edit.increment(place.pointer, amount));
+      if (isMarked) {
+        List<Long> ids = new ArrayList<>(originals);
+        ids.replaceAll(id -> renumber(id, editor));
+        UndoMark.write(editor, intended.covered, ids, named);
       }
-    } else if (same(place.now, with) && !same(with, without)) {
-      set(place.pointer, without);
+    };
+  }
+
+  private Path renumber(Path path, Editor to) {
+    if (path.length == 0) {
+      return path;
     }
-    if (lostAConflict(place)) {
-      set(place.pointer, without);
+    Path parent = renumber(path.prefix(path.length - 1), to);
+    return path.key == null ? parent.item(renumber(path.item, to)) : parent.key(path.key);
+  }
+
+  /** Each copy of a document numbers its changes in its own way. */
+  private long renumber(long id, Editor to) {
+    if (id == Ids.START) {
+      return id;
     }
-  }
-
-  /** Whether someone has edited inside a value that replaced one of another type. */
-  private static boolean isBuiltOn(Slot with, Slot without) {
-    ValueType type = with.type();
-    return type != null
-        && type != without.type()
-        && Slot.CONTAINERS.contains(type)
-        && without.visible(type) != null;
-  }
-
-  /**
-   * Whether the reversed write is the only rival of a scalar, so that it would show as a conflict.
-   */
-  private static boolean lostAConflict(Versions place) {
-    return place.now.writes().size() == 2
-        && place.with.writes().size() == 2
-        && place.without.writes().size() == 1
-        && place.now.writes().equals(place.with.writes())
-        && winner(place.with) == winner(place.without)
-        && place.with.type() == place.without.type()
-        && Slot.CONTAINERS.stream().allMatch(type -> place.with.visible(type) == null)
-        && same(place.with, place.without);
-  }
-
-  private void set(String pointer, Slot wanted) {
-    JsonElement value = wanted.toJson();
-    add(edit -> edit.set(pointer, value));
-  }
-
-  static boolean same(Slot a, Slot b) {
-    return Json.equal(a.toJson(), b.toJson());
-  }
-
-  private static boolean allAre(Versions place, ValueType type) {
-    return place.now.type() == type && place.with.type() == type && place.without.type() == type;
-  }
-
-  private static boolean isString(Slot slot) {
-    return slot.type() == ValueType.TEXT || slot.type() == ValueType.STRING;
-  }
-
-  private static int winner(Slot slot) {
-    return slot.writes().isEmpty() ? -1 : slot.winner().node();
-  }
-
-  private static BigDecimal number(Slot slot) {
-    return new BigDecimal(slot.toJson().getAsString());
+    History from = intended.now.history;
+    int node = Ids.node(id);
+    int there = node == from.size() ? to.node() : to.history().ids.find(from.ids.id(node), 0);
+    return Ids.of(there, Ids.code(id));
   }
 }

@@ -23,12 +23,8 @@ public final class Rollback implements Consumer<Transaction> {
   public void accept(Transaction transaction) {
     transaction.put(value);
     Map<String, byte[]> present = new TreeMap<>();
-    for (Map.Entry<String, Slot> entry : transaction.editor.state().attachments.entries()) {
-      entry
-          .getValue()
-          .writes()
-          .forEach(last -> present.put(entry.getKey(), last.value().toBytes()));
-    }
+    Attachments.list(transaction.editor.state())
+        .forEach((name, file) -> present.put(name, file.reference()));
     present.keySet().stream()
         .filter(name -> !attachments.containsKey(name))
         .forEach(transaction::detach);

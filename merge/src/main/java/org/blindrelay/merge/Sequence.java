@@ -278,7 +278,7 @@ final class Sequence {
     }
   }
 
-  private @Nullable Span find(long id) {
+  @Nullable Span find(long id) {
     if (!recent.holds(id) && recent.previous.holds(id)) {
       recent = recent.previous;
     } else if (!recent.holds(id)) {

@@ -157,6 +157,12 @@ final class SharedList implements Container {
     return sequence().indexOf(requireNonNull(body.get().byId().get(id)).position);
   }
 
+  /** The slot of an item that has not been removed, with a value or not. */
+  @Nullable Slot slot(long id) {
+    Item item = body.get().byId().get(id);
+    return item == null ? null : item.slot;
+  }
+
   /** The visible slots in order. */
   List<Slot> slots() {
     if (!body.isRead()) {

@@ -42,6 +42,11 @@ final class SharedMap implements Container {
     return slot != null && slot.isVisible() ? slot : null;
   }
 
+  /** The slot, with a value or not. */
+  @Nullable Slot slot(String key) {
+    return slots.get(key);
+  }
+
   /** The slots that have a value, by key. */
   List<Map.Entry<String, Slot>> entries() {
     List<Map.Entry<String, Slot>> entries = sortedEntries();

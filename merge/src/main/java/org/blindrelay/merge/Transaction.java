@@ -135,14 +135,11 @@ public final class Transaction {
 
   /** Maps a name to opaque bytes, apart from the JSON value. */
   public void attach(String name, byte[] reference) {
-    emit(Kind.ATTACH, Path.ROOT.key(Json.checkText(name)), Value.bytes(reference));
+    editor.atomically(() -> Attachments.attach(editor, Json.checkText(name), reference));
   }
 
   public void detach(String name) {
-    if (editor.state().attachments.get(name) == null) {
-      throw Pointer.error(name, "is not attached to the document; check the name");
-    }
-    emit(Kind.DETACH, Path.ROOT.key(name), Value.NULL);
+    editor.atomically(() -> Attachments.detach(editor, name));
   }
 
   /** Marks the document deleted. It keeps its value, and concurrent edits still merge into that. */

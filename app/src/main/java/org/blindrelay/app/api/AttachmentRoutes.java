@@ -10,6 +10,7 @@ import org.blindrelay.app.http.HttpError;
 import org.blindrelay.app.http.HttpError.Code;
 import org.blindrelay.app.http.Routes;
 import org.blindrelay.client.Document;
+import org.blindrelay.merge.Attachments;
 
 /** Attachments, streamed both ways. Whatever one holds, it is served as bytes and never a page. */
 final class AttachmentRoutes {
@@ -48,7 +49,7 @@ final class AttachmentRoutes {
   private Document holder(Call call) {
     Document document = targets.existing(call);
     String name = call.name("attachment");
-    if (!document.attachments().contains(name)) {
+    if (!document.attachments().contains(Attachments.listed(name))) {
       throw new HttpError(Code.NOT_FOUND, "the document has no attachment '" + name + "'");
     }
     return document;

@@ -19,7 +19,7 @@ final class DocumentNames {
   }
 
   static String check(String what, String name) {
-    if (!isFit(name)) {
+    if (!isFit(name) && !isFit(Spellings.composed(name))) {
       throw new FormatException(
           what
               + " needs a name of 1 to "

@@ -41,6 +41,7 @@ public final class Documents {
   final Upkeep upkeep;
   final Previews previews;
   final Uploads uploads;
+  final CrossedUndos crossedUndos;
 
   /** Told of a space when its first bundle arrives. Thread-safe. */
   final List<Consumer<Hash>> firstBundleListeners = new CopyOnWriteArrayList<>();
@@ -68,6 +69,7 @@ public final class Documents {
     upkeep = new Upkeep(shared, cache, signer);
     previews = new Previews(engine);
     uploads = new Uploads(holdings);
+    crossedUndos = new CrossedUndos(this, engine, signer.publicKey());
     holdings.observe(this::arrived);
   }
 
@@ -99,8 +101,9 @@ public final class Documents {
     return shared.cipher().decryptions();
   }
 
-  /** Does one step of snapshot upkeep, and returns whether more is left. */
+  /** Does one step of upkeep, and returns whether more is left. */
   public boolean afterSync() {
+    crossedUndos.complete();
     return upkeep.step(false);
   }
 
@@ -149,6 +152,7 @@ public final class Documents {
     reloads++;
     cache.clear();
     previews.reload();
+    crossedUndos.reload();
     shared.backlog().reload();
     shared.bundles().reload();
   }
@@ -201,6 +205,7 @@ public final class Documents {
     if (item instanceof Bundle bundle) {
       shared.backlog().arrived(bundle);
       shared.bundles().arrived(bundle);
+      crossedUndos.arrived(bundle);
       if (!firstBundleListeners.isEmpty() && isFirst(bundle)) {
         firstBundleListeners.forEach(listener -> listener.accept(bundle.space()));
       }

@@ -2,6 +2,7 @@ package org.blindrelay.client.documents;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -88,6 +89,7 @@ public final class Housekeeper implements AutoCloseable {
 
   /** Starts any upkeep that is due. Only a device whose last sync completed publishes snapshots. */
   public void resume() {
+    quietly(() -> core.run(core.documents().crossedUndos::complete));
     if (core.transact(() -> core.documents().upkeep.hasWork()) && !upkeepQueued.getAndSet(true)) {
       later(this::keepUp);
     }
@@ -99,10 +101,15 @@ public final class Housekeeper implements AutoCloseable {
     Syncer syncer = syncers.get();
     long bytes = completed(syncer.sync(options.withAccessOnly(true))).bytesReceived();
     Hash space = core.spaceId(spaceName);
-    Topic topic = core.transact(() -> core.keyring().topic(space, name));
     List<String> warnings = new ArrayList<>();
     try (Lookups cluster = syncer.lookUp(space, limit.left())) {
-      FetchResult got = new DocumentFetch(core, core.documents(), cluster, space).fetch(topic);
+      FetchResult got;
+      Iterator<String> spellings = Spellings.of(name).iterator();
+      do {
+        String spelling = spellings.next();
+        Topic topic = core.transact(() -> core.keyring().topic(space, spelling));
+        got = new DocumentFetch(core, core.documents(), cluster, space).fetch(topic);
+      } while (spellings.hasNext() && got.snapshotAuthor() == null && got.changesReceived() == 0);
       return new FetchResult(
           got.snapshotAuthor(), got.changesReceived(), bytes + got.bytesReceived(), got.warnings());
     } catch (DocumentFetch.NeedsSync e) {

@@ -27,6 +27,7 @@ import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.FormatException;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.PublicKey;
+import org.blindrelay.merge.Attachments;
 import org.blindrelay.merge.Resolution;
 import org.blindrelay.merge.Rollback;
 import org.blindrelay.merge.Transaction;
@@ -41,6 +42,7 @@ final class StoredDocument implements Document {
   private final Hash space;
   private final String name;
   private final AttachmentStore chunks;
+  private @Nullable String spelling;
   private @Nullable Address address;
 
   StoredDocument(Documents documents, SyncHost host, Hash space, String name) {
@@ -48,6 +50,7 @@ final class StoredDocument implements Document {
     this.host = host;
     this.space = space;
     this.name = DocumentNames.check("a document", name);
+    this.spelling = Spellings.of(name).size() == 1 ? name : null;
     this.chunks = new AttachmentStore(documents, host, space);
   }
 
@@ -78,7 +81,12 @@ final class StoredDocument implements Document {
 
   @Override
   public List<String> warnings() {
-    return locked(() -> Warnings.of(documents, source()));
+    return locked(
+        () -> {
+          List<String> warnings = Warnings.of(documents, source());
+          warnings.addAll(Spellings.warnings(documents, space, spelling()));
+          return warnings;
+        });
   }
 
   @Override
@@ -176,6 +184,7 @@ final class StoredDocument implements Document {
   private Hash reverse(Function<UndoLog, Collection<Hash>> choice, String ifNone) {
     return locked(
         () -> {
+          requireHistory();
           viewWhole(merged -> merged);
           UndoLog.Step step =
               askUndoLog(
@@ -187,7 +196,7 @@ final class StoredDocument implements Document {
                     }
                     return log.reverse(changes);
                   });
-          Hash reversal = commit(step.edit(), List.of(), true);
+          Hash reversal = documents.crossedUndos.commit(address(), step.edit());
           step.record(source(), reversal);
           return reversal;
         });
@@ -264,7 +273,7 @@ final class StoredDocument implements Document {
       throw missing();
     }
     try {
-      new ExportWriter(host, locked(this::withHistory), out).write(name);
+      new ExportWriter(host, locked(this::withHistory), out).write(spelling());
     } catch (IOException e) {
       throw new BlindrelayException("could not write out the history: " + e, e);
     }
@@ -272,12 +281,13 @@ final class StoredDocument implements Document {
 
   @Override
   public JsonObject readAt(List<Hash> changes) {
-    return locked(() -> History.of(withHistory())).at(changes, name::equals).value();
+    return locked(() -> History.of(withHistory())).at(changes, spelling()::equals).value();
   }
 
   @Override
   public void readVersions(List<List<Hash>> versions, Consumer<Version> reader) {
-    PastVersions past = new PastVersions(locked(() -> History.of(withHistory())), name::equals);
+    PastVersions past =
+        new PastVersions(locked(() -> History.of(withHistory())), spelling()::equals);
     versions.forEach(changes -> reader.accept(past.at(changes)));
   }
 
@@ -286,7 +296,7 @@ final class StoredDocument implements Document {
     if (changes.isEmpty()) {
       throw new BlindrelayException("no version was named; take a change from the history");
     }
-    return new Rollback(locked(() -> History.of(withHistory())).at(changes, name::equals));
+    return new Rollback(locked(() -> History.of(withHistory())).at(changes, spelling()::equals));
   }
 
   @Override
@@ -329,7 +339,10 @@ final class StoredDocument implements Document {
 
   private Attachment find(String attachmentName) {
     byte[] reference =
-        viewExisting(merged -> Optional.ofNullable(merged.attachments().get(attachmentName)))
+        viewExisting(
+                merged ->
+                    Optional.ofNullable(
+                        merged.attachments().get(Attachments.listed(attachmentName))))
             .orElseThrow(
                 () ->
                     new NoSuchAttachmentException(
@@ -360,11 +373,12 @@ final class StoredDocument implements Document {
       boolean evenIfEmpty,
       SeenVersion.@Nullable Base base) {
     requireHistory();
+    String stored = spelling();
     Consumer<Transaction> named =
         transaction -> {
           documents.editing = true;
           try {
-            transaction.name(name);
+            transaction.name(stored);
             edit.accept(transaction);
           } finally {
             documents.editing = false;
@@ -424,11 +438,28 @@ final class StoredDocument implements Document {
     return new DocumentSource(documents.shared, address());
   }
 
+  /** The name as it is stored, or will be. Until then, a sync may bring any of its spellings. */
+  String spelling() {
+    return locked(
+        () -> {
+          if (spelling == null) {
+            List<String> stored = Spellings.stored(documents, space, name);
+            if (stored.isEmpty()) {
+              return Spellings.forNew(name);
+            }
+            spelling = stored.get(0);
+          }
+          return spelling;
+        });
+  }
+
   private Address address() {
-    if (address == null) {
-      address = new Address(space, documents.shared.keyring().topic(space, name));
+    if (address != null) {
+      return address;
     }
-    return address;
+    Address found = new Address(space, documents.shared.keyring().topic(space, spelling()));
+    address = spelling == null ? null : found;
+    return found;
   }
 
   private String nameOf(PublicKey device) {

@@ -11,7 +11,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
-import java.util.function.Supplier;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.Decoder;
 import org.blindrelay.format.Encoder;
@@ -22,6 +21,9 @@ import org.blindrelay.merge.ChangeSummary;
 import org.blindrelay.merge.Document;
 import org.blindrelay.merge.Reversal;
 import org.blindrelay.merge.SnapshotException;
+import org.blindrelay.merge.UndoHistory;
+import org.blindrelay.merge.UndoMark;
+import org.blindrelay.secrets.ChangeCipher;
 import org.blindrelay.store.Batch;
 import org.blindrelay.store.Engine;
 import org.blindrelay.store.StoreException;
@@ -29,8 +31,9 @@ import org.blindrelay.store.StoreException;
 /**
  * This device's edits to one document, as stacks to undo and to redo.
  *
- * <p>Both follow from the history, and from a private row for each reversal that says what it took
- * back. So an ordinary edit stores nothing for them. A redo is the reversal of an undo.
+ * <p>Both follow from the history, in which a reversal's mark says what it took back. So an
+ * ordinary edit stores nothing for them. A redo is the reversal of an undo. A private row says the
+ * same as the mark, and is all there is for the undo of a document's creation.
  */
 final class UndoLog {
   private static final int RECENT_BUNDLES = 64;
@@ -45,14 +48,10 @@ final class UndoLog {
     }
   }
 
-  private final Supplier<Document> start;
   private final List<Change> history;
-  private final Map<Hash, List<Hash>> reversals;
+  private final UndoHistory undos;
 
-  /** This device's edits and reversals, oldest first. */
-  private final List<Hash> own = new ArrayList<>();
-
-  /** Those of them that no reversal has taken back. */
+  /** This device's edits and reversals that no reversal has taken back. */
   private final Set<Hash> standing = new HashSet<>();
 
   private final Set<Hash> toUndo = new LinkedHashSet<>();
@@ -61,11 +60,9 @@ final class UndoLog {
   /** Whether a reversal took back something from before {@link #history}. */
   private boolean reachesBack;
 
-  private UndoLog(
-      DocumentSource source, PublicKey self, Supplier<Document> start, List<Change> history) {
-    this.start = start;
+  private UndoLog(PublicKey self, List<Change> history, UndoHistory undos) {
     this.history = history;
-    reversals = reversalsOf(source);
+    this.undos = undos;
     for (Change change : history) {
       if (change.author().equals(self) && !change.held()) {
         take(change);
@@ -86,9 +83,16 @@ final class UndoLog {
     try {
       RecentPast past = RecentPast.of(source, heads);
       if (past != null) {
-        UndoLog recent = new UndoLog(source, self, past::start, past.changes());
+        UndoLog recent =
+            new UndoLog(
+                self,
+                past.changes(),
+                new UndoHistory(past::start, past.changes(), reversalsOf(source)));
         Collection<Hash> chosen = choice.apply(recent);
-        if (!recent.reachesBack && !chosen.isEmpty() && recent.standing.containsAll(chosen)) {
+        if (!recent.reachesBack
+            && !chosen.isEmpty()
+            && recent.standing.containsAll(chosen)
+            && recent.undos.isEnoughFor(self)) {
           return question.apply(recent);
         }
       }
@@ -97,7 +101,9 @@ final class UndoLog {
         throw diskFailure;
       }
     }
-    return question.apply(new UndoLog(source, self, Document::new, History.of(source).all()));
+    History whole = History.of(source);
+    UndoHistory undos = new UndoHistory(Document::new, whole.inOrder(), reversalsOf(source));
+    return question.apply(new UndoLog(self, whole.all(), undos));
   }
 
   private static Map<Hash, List<Hash>> reversalsOf(DocumentSource source) {
@@ -128,7 +134,9 @@ final class UndoLog {
         .filter(change -> reversals.isEmpty() || heads.contains(change.id()))
         .anyMatch(
             change ->
-                !reversals.containsKey(change.id()) && !ChangeSummary.isEmpty(change.plaintext()));
+                !reversals.containsKey(change.id())
+                    && !UndoMark.isIn(change.plaintext())
+                    && !ChangeSummary.isEmpty(change.plaintext()));
   }
 
   /** This device's last change that is not held, if that is recent; otherwise nothing. */
@@ -151,8 +159,10 @@ final class UndoLog {
   }
 
   private void take(Change change) {
-    List<Hash> reversed = reversals.get(change.id());
-    if (reversed != null) {
+    List<Hash> reversed = undos.takenBackBy(change.id());
+    if (reversed != null && reversed.isEmpty()) {
+      return;
+    } else if (reversed != null) {
       reachesBack |= !standing.containsAll(reversed);
       boolean isUndo = toUndo.containsAll(reversed);
       reversed.forEach(standing::remove);
@@ -165,7 +175,6 @@ final class UndoLog {
     } else {
       return;
     }
-    own.add(change.id());
     standing.add(change.id());
   }
 
@@ -199,27 +208,6 @@ final class UndoLog {
     }
     Set<Hash> taken = new LinkedHashSet<>(changes);
     taken.retainAll(standing);
-    return new Step(Reversal.of(start, history, reversed, cancelledAfter(reversed)), taken);
-  }
-
-  /** The edits after the first of these that were taken back, with their reversals. */
-  private Set<Hash> cancelledAfter(Set<Hash> reversed) {
-    int first = 0;
-    while (first < own.size() && !reversed.contains(own.get(first))) {
-      first++;
-    }
-    Set<Hash> later = new HashSet<>(own.subList(first, own.size()));
-    later.removeAll(reversed);
-    Set<Hash> cancelled = new HashSet<>();
-    for (int i = own.size() - 1; i > first; i--) {
-      Hash change = own.get(i);
-      List<Hash> taken = reversals.get(change);
-      if (taken != null && later.contains(change) && later.containsAll(taken)) {
-        cancelled.add(change);
-        cancelled.addAll(taken);
-        taken.forEach(later::remove);
-      }
-    }
-    return cancelled;
+    return new Step(Reversal.of(undos, reversed, ChangeCipher.MAX_PLAINTEXT_BYTES), taken);
   }
 }

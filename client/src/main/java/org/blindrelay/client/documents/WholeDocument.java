@@ -69,6 +69,11 @@ public final class WholeDocument implements AutoCloseable {
     attachments.forEach(each -> DocumentNames.check("an attachment", each));
   }
 
+  /** Its name as it is stored, or will be. */
+  public String spelling() {
+    return document.spelling();
+  }
+
   /** Whether it exists or is deleted. */
   public boolean wasWritten() {
     return version.written;

@@ -6,12 +6,15 @@ import java.io.InputStream;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.blindrelay.client.ImportOptions;
 import org.blindrelay.client.ImportResult;
+import org.blindrelay.client.documents.Spellings;
 import org.blindrelay.client.documents.WholeDocument;
 import org.blindrelay.client.internal.Core;
 import org.blindrelay.format.BlindrelayException;
@@ -44,6 +47,10 @@ public final class Importer {
   private final ImportOptions options;
   private final LineReader lines;
   private final Map<String, Long> firstLines = new HashMap<>();
+
+  /** Of the documents so far whose names have several. */
+  private final Set<String> spellings = new HashSet<>();
+
   private final List<Ready> batch = new ArrayList<>();
   private final List<ImportResult.Problem> problems = new ArrayList<>();
   private long batchBytes;
@@ -119,7 +126,7 @@ public final class Importer {
         first == null, "line " + first + " has the name '" + form.name() + "' too; keep one");
     int length = lines.length();
     Json.checkNesting(form.value());
-    WholeDocument document = new WholeDocument(core, space, form.name());
+    WholeDocument document = documentFor(form.name());
     JsonObject present = document.value();
     if (!options.replace() && document.wasWritten()) {
       FormatException.check(
@@ -137,6 +144,21 @@ public final class Importer {
       batch.add(new Ready(number, document, edits));
       batchBytes += Footprint.of(form.value()) + document.footprint();
     }
+  }
+
+  /** Older versions exported names that differ only in spelling. The later one gets a number. */
+  private WholeDocument documentFor(String name) {
+    WholeDocument document = new WholeDocument(core, space, name);
+    if (Spellings.of(name).size() > 1) {
+      for (int number = 2; !spellings.add(document.spelling()); number++) {
+        document = new WholeDocument(core, space, numbered(name, number));
+      }
+    }
+    return document;
+  }
+
+  private static String numbered(String name, int number) {
+    return Spellings.composed(name) + "~" + number;
   }
 
   private void upload(Form form, WholeDocument document) throws IOException {
@@ -170,10 +192,18 @@ public final class Importer {
     return true;
   }
 
+  /** By the names that they are attached under. */
   private Map<String, DataLines> data(Form form) {
     Map<String, DataLines> data = new LinkedHashMap<>();
     form.attachments()
-        .forEach((file, size) -> data.put(file, new DataLines(lines, form.name(), file, size)));
+        .forEach(
+            (file, size) -> {
+              String name = Spellings.composed(file);
+              for (int number = 2; data.containsKey(name); number++) {
+                name = numbered(file, number);
+              }
+              data.put(name, new DataLines(lines, form.name(), file, size));
+            });
     return data;
   }
 

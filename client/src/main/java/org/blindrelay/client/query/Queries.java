@@ -62,7 +62,7 @@ public final class Queries implements AutoCloseable {
     return catalogs.answer(
         space,
         catalog -> {
-          BitSet all = Selection.of(catalog, Filter.all());
+          BitSet all = select(space, catalog, Filter.all());
           all.or(catalog.tooLarge());
           return catalog.names(all);
         });
@@ -73,16 +73,26 @@ public final class Queries implements AutoCloseable {
         space,
         catalog -> {
           List<Group> groups = new ArrayList<>();
-          for (Postings.Walk walk = walk(catalog, index, filter); walk.next(); ) {
+          for (Postings.Walk walk = walk(space, catalog, index, filter); walk.next(); ) {
             groups.add(new Group(Values.decode(walk.value()), walk.count()));
           }
           return groups;
         });
   }
 
-  private static Postings.Walk walk(Catalog catalog, String index, Filter filter) {
+  private BitSet select(Hash space, Catalog catalog, Filter filter) {
+    return Selection.of(catalog, filter, entry -> valueOf(space, entry));
+  }
+
+  private JsonObject valueOf(Hash space, Entry entry) {
+    return entry.json().isEmpty()
+        ? catalogs.reader(space).valueOf(entry.topic())
+        : Json.parsePrinted(entry.json());
+  }
+
+  private Postings.Walk walk(Hash space, Catalog catalog, String index, Filter filter) {
     int number = catalog.schema().number(index, Index.Kind.FIELD);
-    return catalog.postings.walk(Postings.Span.whole(number), Selection.of(catalog, filter));
+    return catalog.postings.walk(Postings.Span.whole(number), select(space, catalog, filter));
   }
 
   public QueryResult query(Hash space, Query query) {
@@ -91,7 +101,7 @@ public final class Queries implements AutoCloseable {
 
   private QueryResult run(Hash space, Catalog catalog, Query query) {
     Sorter sorter = new Sorter(catalog, query);
-    BitSet documents = Selection.of(catalog, query.filter());
+    BitSet documents = select(space, catalog, query.filter());
     List<Entry> page = sorter.page(documents);
     List<String> tooLarge = catalog.names(catalog.tooLarge());
     List<QueryResult.Row> rows = new ArrayList<>();
@@ -99,10 +109,7 @@ public final class Queries implements AutoCloseable {
     for (long bytes = 0; taken < sorter.pageSize() && bytes < MAX_PAGE_BYTES; ) {
       Entry entry = page.get(taken++);
       try {
-        JsonObject value =
-            entry.json().isEmpty()
-                ? catalogs.reader(space).valueOf(entry.topic())
-                : Json.parsePrinted(entry.json());
+        JsonObject value = valueOf(space, entry);
         rows.add(new QueryResult.Row(entry.name(), value, entry.status(), entry.hasConflicts()));
         bytes += Footprint.of(value);
       } catch (TooLargeException e) {

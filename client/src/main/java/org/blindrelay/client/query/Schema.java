@@ -12,6 +12,7 @@ import java.util.Locale;
 import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Consumer;
 import org.blindrelay.client.Index;
 import org.blindrelay.client.documents.SpaceReader;
 import org.blindrelay.client.documents.SpaceReader.Shown;
@@ -139,19 +140,24 @@ record Schema(List<Index> declared) {
       if (index.kind() == Index.Kind.FIELD) {
         addValues(index, BUILT_IN.size() + i, value, terms);
       } else {
-        addWords(name, BUILT_IN.size() + i, terms);
         int number = BUILT_IN.size() + i;
-        Fields.visit(
-            index,
-            value,
-            found -> {
-              if (found instanceof JsonPrimitive scalar && !scalar.isBoolean()) {
-                addWords(scalar.getAsString(), number, terms);
-              }
-            });
+        visitTexts(number, name, value, text -> addWords(text, number, terms));
       }
     }
     return terms;
+  }
+
+  /** Visits what the text index with this number takes from a document. */
+  void visitTexts(int number, String name, JsonObject value, Consumer<String> texts) {
+    texts.accept(name);
+    Fields.visit(
+        declared.get(number - BUILT_IN.size()),
+        value,
+        found -> {
+          if (found instanceof JsonPrimitive scalar && !scalar.isBoolean()) {
+            texts.accept(scalar.getAsString());
+          }
+        });
   }
 
   private static void addValues(Index index, int number, JsonObject document, Set<Term> terms) {

@@ -2,31 +2,41 @@ package org.blindrelay.client.query;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.gson.JsonObject;
 import com.google.gson.JsonPrimitive;
 import java.util.BitSet;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Set;
+import java.util.function.Function;
 import org.blindrelay.client.Filter;
 import org.blindrelay.client.Index;
+import org.blindrelay.client.documents.Spellings;
 import org.blindrelay.format.BlindrelayException;
+import org.blindrelay.merge.TooLargeException;
 import org.blindrelay.store.Keys;
 
-/** Finds the documents that pass a filter, from the postings alone. */
+/** Finds the documents that pass a filter, from the postings wherever they tell. */
 final class Selection {
   private static final int MAX_FILTERS = 1000;
 
+  private final Catalog catalog;
+  private final Function<Entry, JsonObject> values;
   private final Postings postings;
   private final Schema schema;
   private int filters;
 
-  private Selection(Catalog catalog) {
+  private Selection(Catalog catalog, Function<Entry, JsonObject> values) {
+    this.catalog = catalog;
+    this.values = values;
     this.postings = catalog.postings;
     this.schema = catalog.schema();
   }
 
-  static BitSet of(Catalog catalog, Filter filter) {
+  static BitSet of(Catalog catalog, Filter filter, Function<Entry, JsonObject> values) {
     BitSet documents = catalog.postings.find(Schema.STATUS, Values.NONE, Values.END);
-    new Selection(catalog).narrow(documents, filter);
+    new Selection(catalog, values).narrow(documents, filter);
     return documents;
   }
 
@@ -50,7 +60,7 @@ final class Selection {
     } else if (filter instanceof Filter.Matches matches) {
       search(documents, matches);
     } else {
-      documents.and(compare((Filter.Compare) filter));
+      documents.and(compareAnySpelling((Filter.Compare) filter));
     }
   }
 
@@ -60,9 +70,22 @@ final class Selection {
     return copy;
   }
 
-  private BitSet compare(Filter.Compare filter) {
+  /** Text that is equal but for how its characters are composed is the same text. */
+  private BitSet compareAnySpelling(Filter.Compare filter) {
+    BitSet passed = compare(filter, Values.encode(filter.value()));
+    if ((filter.relation() == Filter.Relation.EQUAL
+            || filter.relation() == Filter.Relation.STARTS_WITH)
+        && filter.value() instanceof JsonPrimitive text
+        && text.isString()) {
+      Spellings.of(text.getAsString()).stream()
+          .skip(1)
+          .forEach(spelling -> passed.or(compare(filter, Values.encode(spelling))));
+    }
+    return passed;
+  }
+
+  private BitSet compare(Filter.Compare filter, byte[] value) {
     int index = schema.number(filter.index(), Index.Kind.FIELD);
-    byte[] value = Values.encode(filter.value());
     byte[] type = {value[0]};
     return switch (filter.relation()) {
       case EQUAL -> postings.find(index, value, Keys.successor(value));
@@ -92,5 +115,27 @@ final class Selection {
         documents.and(postings.find(index, prefix, Keys.after(prefix)));
       }
     }
+    List<String> runs = Words.longRuns(filter.text());
+    for (int document : runs.isEmpty() ? new int[0] : documents.stream().toArray()) {
+      documents.set(document, hasAll(runs, document, index));
+    }
+  }
+
+  /** The index has only a run's pairs, which a document may have in different places. */
+  private boolean hasAll(List<String> runs, int document, int index) {
+    Entry entry = catalog.entry(document);
+    JsonObject value;
+    try {
+      value = values.apply(entry);
+    } catch (TooLargeException e) {
+      return true; // The query then says that it is left out.
+    }
+    Set<String> missing = new HashSet<>(runs);
+    schema.visitTexts(
+        index,
+        entry.name(),
+        value,
+        text -> Words.longRuns(text).forEach(run -> missing.removeIf(run::contains)));
+    return missing.isEmpty();
   }
 }

@@ -2,7 +2,9 @@ package org.blindrelay.client.query;
 
 import java.lang.Character.UnicodeScript;
 import java.text.Normalizer;
+import java.util.ArrayList;
 import java.util.EnumSet;
+import java.util.List;
 import java.util.Locale;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -45,6 +47,21 @@ final class Words {
         terms.accept(new String(points, start, 1));
       }
     }
+  }
+
+  /** The runs of unspaced characters that are longer than one term, folded. */
+  static List<String> longRuns(String text) {
+    int[] points = fold(text);
+    List<String> runs = new ArrayList<>();
+    for (int start = 0, end = 0; start < points.length; start = ++end) {
+      while (end < points.length && isUnspaced(points[end])) {
+        end++;
+      }
+      if (end - start > 2) {
+        runs.add(new String(points, start, end - start));
+      }
+    }
+    return runs;
   }
 
   private static boolean continuesWord(int point) {

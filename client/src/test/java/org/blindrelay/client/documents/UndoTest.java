@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import org.blindrelay.client.Conflict;
 import org.blindrelay.client.Document;
 import org.blindrelay.client.internal.Office;
 import org.blindrelay.format.Hash;
@@ -23,6 +24,7 @@ import org.blindrelay.merge.Transaction;
 import org.blindrelay.store.Batch;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** Undo and redo. {@code -Dundo.seeds=N} runs more seeds. */
@@ -95,6 +97,102 @@ class UndoTest {
       assertBothShow("/map/x", "'" + theirs + "'");
       assertThat(me.report().conflicts()).isEmpty();
     }
+  }
+
+  @Test
+  void aWriteOverAStringThatRacedAnIncrementIsUndone() {
+    start();
+    me.report().edit(edit -> edit.increment("/n", 1));
+    mate.report().edit(edit -> edit.set("/n", "see log"));
+    meet();
+    me.report().edit(edit -> edit.set("/n", 7));
+    me.report().undo();
+    assertBothShow("/n", "'see log'");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true,true", "true,false", "false,true", "false,false"})
+  void whenBothAuthorsUndoTheFirstValueReturns(boolean writeAtOnce, boolean undoAtOnce) {
+    start();
+    me.report().edit(edit -> edit.set("/n", 11));
+    if (!writeAtOnce) {
+      meet();
+    }
+    mate.report().edit(edit -> edit.set("/n", 10));
+    meet();
+    me.report().undo();
+    if (!undoAtOnce) {
+      assertBothShow("/n", "10");
+    }
+    mate.report().undo();
+    office.carry(mate.core, me.core);
+    me.restart();
+    assertBothShow("/n", "5");
+    assertThat(me.report().conflicts()).isEmpty();
+    assertThat(me.report().canUndo()).isFalse();
+    me.report().redo();
+    assertBothShow("/n", "11");
+  }
+
+  @Test
+  void undoingOneOfThreeRivalsLeavesTheOthersWithTheirAuthors() {
+    Tablet third = Tablet.join(office, "third");
+    start();
+    third.pullFrom(me);
+    me.report().edit(edit -> edit.set("/map/y", "deeper"));
+    me.report().edit(edit -> edit.set("/n", 1));
+    mate.report().edit(edit -> edit.set("/n", 2));
+    third.report().edit(edit -> edit.set("/n", 3));
+    me.pullFrom(third);
+    meet();
+    List<Conflict.Value> others = me.report().conflicts().get(0).values().subList(1, 3);
+    me.report().undo();
+    assertBothShow("/n", others.get(0).value().toString());
+    assertThat(mate.report().conflicts().get(0).values()).hasSize(2).contains(others.get(1));
+  }
+
+  @Test
+  void undoingAWriteThatSettledAConflictBringsBothValuesBack() {
+    start();
+    me.report().edit(edit -> edit.set("/n", 11));
+    mate.report().edit(edit -> edit.set("/n", 10));
+    meet();
+    List<JsonElement> rivals = rivals(me);
+    me.report().edit(edit -> edit.set("/n", rivals.get(0)));
+    me.report().undo();
+    assertBothShow("/n", rivals.get(0).toString());
+    assertThat(rivals(mate)).hasToString(rivals.toString());
+  }
+
+  private static List<JsonElement> rivals(Tablet tablet) {
+    return tablet.report().conflicts().get(0).values().stream().map(Conflict.Value::value).toList();
+  }
+
+  @Test
+  void anEarlierEditOfAnItemIsUndoneInItsCopyThoughAShipmateHasEditedThat() {
+    start();
+    me.report().edit(edit -> edit.set("/list/0/k", "mine"));
+    me.report().edit(edit -> edit.remove("/list/0"));
+    me.report().undo();
+    meet();
+    mate.report().edit(edit -> edit.set("/list/0/note", "theirs"));
+    meet();
+    me.report().undo();
+    assertBothShow("/list/0", "{'k':'a','note':'theirs'}");
+  }
+
+  @Test
+  void anUndoIsStillKnownForOneWithoutItsPrivateRow() {
+    start();
+    me.report().edit(edit -> edit.set("/n", 1));
+    me.report().edit(edit -> edit.set("/n", 2));
+    me.report().undo();
+    Batch batch = new Batch();
+    batch.deleteAll(me.disk, PRIVATE, Rows.REVERSAL.key().toBytes());
+    me.disk.write(batch);
+    me.restart();
+    me.report().undo();
+    assertBothShow("/n", "5");
   }
 
   @Test

@@ -72,6 +72,21 @@ class JsonLinesTest {
   }
 
   @Test
+  void anOlderExportWithBothSpellingsOfItsNamesLosesNothing() {
+    String lines =
+        """
+        {"name":"A\u030a","value":{"n":1},"attachments":{"e\u0301":1,"\u00e9":1}}
+        {"name":"A\u030a","attachment":"e\u0301","offset":0,"data":"AQ=="}
+        {"name":"A\u030a","attachment":"\u00e9","offset":0,"data":"Ag=="}
+        {"name":"\u00c5","value":{"n":2}}
+        """;
+    assertThat(load(lines, EXPORTED).imported()).isEqualTo(2);
+    assertThat(to.documents()).containsExactly("\u00c5", "\u00c5~2");
+    assertThat(to.document("\u00c5").attachments()).containsExactly("\u00e9", "\u00e9~2");
+    assertThat(load(lines, EXPORTED).unchanged()).isEqualTo(2);
+  }
+
+  @Test
   void anExportComesBackByteForByteAndASecondImportWritesNothing() {
     from.document("Ærø \"1\"")
         .put("{\"n\": [12345678901234567890.10, -0.0, 1E+400], \"t\": \"🚢\\n\\u2028\"}");

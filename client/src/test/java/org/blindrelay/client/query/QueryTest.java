@@ -97,7 +97,9 @@ class QueryTest {
     for (String typed : List.of("frame12", "cooperate", "हिन्", "선체", "مهندس")) {
       assertThat(search(typed)).as(typed).containsExactly("3");
     }
-    for (String typed : List.of("rasse", "船検", "ハルフ", "हन", "cafe frame12")) {
+    note("4", "東京から京都へ");
+    assertThat(search("東京 京都へ")).containsExactly("4");
+    for (String typed : List.of("rasse", "東京都", "船検", "ハルフ", "हन", "cafe frame12")) {
       assertThat(search(typed)).as(typed).isEmpty();
     }
   }

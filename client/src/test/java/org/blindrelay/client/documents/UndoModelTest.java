@@ -1,0 +1,198 @@
+package org.blindrelay.client.documents;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.gson.JsonElement;
+import com.google.gson.JsonPrimitive;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.blindrelay.client.Conflict;
+import org.blindrelay.client.Document;
+import org.blindrelay.client.Revision;
+import org.blindrelay.client.documents.UndoModel.Fact;
+import org.blindrelay.client.documents.UndoModel.Kind;
+import org.blindrelay.client.internal.Office;
+import org.blindrelay.format.Hash;
+import org.blindrelay.merge.Json;
+import org.blindrelay.merge.Transaction;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/**
+ * Three devices edit, undo, redo and sync at random, and must show what {@link UndoModel} does:
+ * after each undo or redo, and when all have synced. {@code -Dundo.seeds=N} runs more seeds.
+ */
+class UndoModelTest {
+  private static final List<String> FIELDS = List.of("/a", "/b");
+  private static final List<String> SEQUENCES = List.of("/text", "/list");
+  private static final int STEPS = 24;
+
+  private record Inspector(String name, Tablet tablet, Deque<Fact> done, Deque<Fact> undone) {
+    Document report() {
+      return tablet.report();
+    }
+  }
+
+  private final Office office = new Office(1);
+  private final UndoModel model = new UndoModel();
+  private final List<Inspector> crew = List.of(inspector("anna"), inspector("bo"), inspector("cy"));
+  private final List<String> story = new ArrayList<>();
+  private int made;
+
+  private Inspector inspector(String name) {
+    return new Inspector(name, Tablet.join(office, name), new ArrayDeque<>(), new ArrayDeque<>());
+  }
+
+  static IntStream seeds() {
+    return IntStream.range(0, Integer.getInteger("undo.seeds", 100));
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void fieldsAreAsIfTheUndoneEditsHadNeverBeenMade(int seed) {
+    run(new Random(seed), FIELDS);
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void soAreTheCharactersOfATextAndTheItemsOfAList(int seed) {
+    run(new Random(seed), List.of(SEQUENCES.get(seed % 2)));
+  }
+
+  private void run(Random random, List<String> places) {
+    Hash first = crew.get(0).report().put("{\"a\": 12, \"text\": \"xy\", \"list\": [\"x\",\"y\"]}");
+    model.facts.add(new Fact(first, 0, Set.of(), Kind.WRITE, "/a", "12"));
+    for (String place : SEQUENCES) {
+      model.facts.add(new Fact(first, 0, Set.of(), Kind.ADD, place, "x"));
+      model.facts.add(new Fact(first, 0, Set.of(), Kind.ADD, place, "y"));
+    }
+    syncAll();
+    for (int step = 0; step < STEPS; step++) {
+      Inspector one = crew.get(random.nextInt(crew.size()));
+      int choice = random.nextInt(10);
+      if (choice < 3) {
+        Inspector other = crew.get((crew.indexOf(one) + 1 + random.nextInt(2)) % crew.size());
+        story.add(one.name + " pulls from " + other.name);
+        one.tablet.pullFrom(other.tablet);
+      } else if (choice < 6 && !one.done.isEmpty()) {
+        flip(one, "undoes", one.report().undo(), one.done, one.undone);
+      } else if (choice < 7 && !one.undone.isEmpty()) {
+        flip(one, "redoes", one.report().redo(), one.undone, one.done);
+      } else {
+        edit(one, places.get(random.nextInt(places.size())), random);
+      }
+      story.add("    " + one.report().json());
+    }
+    syncAll();
+    crew.forEach(this::check);
+    assertThat(crew.stream().map(each -> each.report().json()).distinct()).hasSize(1);
+  }
+
+  /** Until no device has anything new, which must not take long. */
+  private void syncAll() {
+    for (int round = 0; round < 4; round++) {
+      crew.forEach(one -> crew.forEach(other -> one.tablet.pullFrom(other.tablet)));
+      if (crew.stream().map(each -> each.report().heads()).distinct().count() == 1) {
+        return;
+      }
+    }
+    throw new AssertionError("the devices go on writing");
+  }
+
+  private void flip(Inspector one, String verb, Hash change, Deque<Fact> from, Deque<Fact> to) {
+    to.push(from.pop());
+    model.switches.add(new UndoModel.Switch(change, to.peek()));
+    story.add(one.name + " " + verb + " " + to.peek().kind() + " " + to.peek().value());
+    check(one);
+  }
+
+  private void edit(Inspector one, String place, Random random) {
+    JsonElement present = one.report().get(place).orElse(null);
+    int choice = random.nextInt(6);
+    made++;
+    if (SEQUENCES.contains(place)) {
+      editSequence(one, place, random);
+    } else if (choice < 2 && present instanceof JsonPrimitive value && value.isNumber()) {
+      commit(one, Kind.INCREMENT, place, "" + made, edit -> edit.increment(place, made));
+    } else if (choice == 2 && present != null) {
+      commit(one, Kind.REMOVE, place, "", edit -> edit.remove(place));
+    } else {
+      String value = choice == 3 ? "\"note " + made + "\"" : "" + made * 1000;
+      commit(one, Kind.WRITE, place, value, edit -> edit.set(place, Json.parse(value)));
+    }
+  }
+
+  private void editSequence(Inspector one, String place, Random random) {
+    List<String> shown = elements(one, place);
+    boolean isText = place.equals("/text");
+    int at = random.nextInt(shown.size() + 1);
+    String fresh = Character.toString('@' + made);
+    if (at < shown.size() && random.nextBoolean()) {
+      Consumer<Transaction> drop =
+          isText ? edit -> edit.splice(place, at, 1, "") : edit -> edit.remove(place + "/" + at);
+      commit(one, Kind.DROP, place, shown.get(at), drop);
+    } else {
+      Consumer<Transaction> add =
+          isText
+              ? edit -> edit.splice(place, at, 0, fresh)
+              : edit -> edit.insert(place, at, new JsonPrimitive(fresh));
+      commit(one, Kind.ADD, place, fresh, add);
+    }
+  }
+
+  private void commit(
+      Inspector one, Kind kind, String place, String value, Consumer<Transaction> edit) {
+    Set<Hash> past = depths(one).keySet();
+    Hash change = one.report().edit(edit);
+    Fact fact = new Fact(change, depths(one).get(change), past, kind, place, value);
+    model.facts.add(fact);
+    one.done.push(fact);
+    one.undone.clear();
+    story.add(one.name + ": " + kind + " " + place + " " + value);
+  }
+
+  private void check(Inspector one) {
+    Set<Hash> known = depths(one).keySet();
+    String how = String.join("\n", story);
+    for (String field : FIELDS) {
+      assertThat(one.report().get(field).map(Json::print).orElse("none"))
+          .as("%s on %s after%n%s%n", field, one.name, how)
+          .isEqualTo(model.field(field, known));
+      if (!model.isContested(field, known)) {
+        assertThat(one.report().conflicts().stream().map(Conflict::pointer))
+            .as("conflicts on %s after%n%s%n", one.name, how)
+            .doesNotContain(field);
+      }
+    }
+    for (String place : SEQUENCES) {
+      assertThat(elements(one, place))
+          .as("%s on %s after%n%s%n", place, one.name, how)
+          .containsExactlyInAnyOrderElementsOf(model.elements(place, known));
+    }
+  }
+
+  private static List<String> elements(Inspector one, String place) {
+    JsonElement value = one.report().get(place).orElseThrow();
+    return value.isJsonArray()
+        ? value.getAsJsonArray().asList().stream().map(JsonElement::getAsString).toList()
+        : value.getAsString().chars().mapToObj(Character::toString).toList();
+  }
+
+  private static Map<Hash, Integer> depths(Inspector one) {
+    Map<Hash, Integer> depths = new HashMap<>();
+    for (Revision revision : one.report().history()) {
+      depths.put(
+          revision.id(),
+          1 + revision.dependencies().stream().mapToInt(depths::get).max().orElse(-1));
+    }
+    return depths;
+  }
+}

@@ -1,0 +1,190 @@
+package org.blindrelay.merge;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import org.blindrelay.merge.Operation.Kind;
+import org.jspecify.annotations.Nullable;
+
+/** Makes an operation that names {@link Copies} act on their originals. */
+final class Translation {
+  private final Document now;
+  private final Document intended;
+
+  /** Both documents have all before the operation, and number it alike. */
+  Translation(Document now, Document intended) {
+    this.now = now;
+    this.intended = intended;
+  }
+
+  /** Applies an edit's operation to the intended document. */
+  void apply(Operation operation, Copies here, Context context) {
+    Kind kind = operation.kind();
+    Place place = operation.place();
+    if (kind.editsText() && !context.held) {
+      dropUnshown(place.element(), here, context);
+    }
+    if (here.isEmpty() || !kind.hasPlace()) {
+      apply(operation, here.path, place, operation.subject(), context);
+    } else if (kind == Kind.ADOPT) {
+      long first = place.element();
+      List<Long> named = new ArrayList<>(here.related(first, first + Ids.SEED_LENGTH - 1));
+      named.add(first);
+      adopt(named, here, context);
+    } else if (kind == Kind.ERASE || kind == Kind.ERASE_ONE) {
+      for (long id : erased(operation, here, context)) {
+        Place original = Place.after(id);
+        intended.apply(
+            new Operation(Kind.ERASE_ONE, here.path, original, id, Value.NULL, Ids.START), context);
+      }
+    } else {
+      if (kind == Kind.TYPE) {
+        adopt(List.of(place.element()), here, context);
+      }
+      Place moved = placeOf(operation, here, context);
+      apply(operation, here.path, moved, here.original(operation.subject()), context);
+    }
+  }
+
+  private void apply(Operation operation, Path path, Place place, long subject, Context context) {
+    intended.apply(
+        new Operation(operation.kind(), path, place, subject, operation.value(), operation.id()),
+        context);
+  }
+
+  /** Makes shared text of the strings from which these characters come. */
+  void adopt(List<Long> characters, Copies here, Context context) {
+    Set<Integer> seeds = new TreeSet<>();
+    characters.forEach(id -> seeds.add(Ids.seedNode(here.original(id))));
+    seeds.remove(-1);
+    for (int seed : seeds) {
+      Place first = Place.after(Ids.seed(seed));
+      intended.apply(
+          new Operation(Kind.ADOPT, here.path, first, Ids.START, Value.NULL, Ids.START), context);
+    }
+  }
+
+  /** The first splice of a string erases the text that competes with it, as an editor's does. */
+  private void dropUnshown(long named, Copies here, Context context) {
+    Slot slot = slotAt(intended.state(), here.path);
+    if (slot != null
+        && slot.type() == ValueType.STRING
+        && slot.winner().node() == Ids.seedNode(here.original(named))) {
+      slot.text().clear(context);
+    }
+  }
+
+  /** Right after the original of what the author inserted after. */
+  private Place placeOf(Operation insertion, Copies here, Context context) {
+    Place place = insertion.place();
+    Sequence real = sequence(now, insertion.path(), insertion.kind());
+    Sequence in = sequence(intended, here.path, insertion.kind());
+    if (in == null) {
+      return Place.START;
+    }
+    long left;
+    if (!place.before()) {
+      left = here.originalPosition(place.element());
+    } else if (real != null && real.contains(place.element())) {
+      left = here.originalPosition(seenBefore(real, place.element(), context));
+    } else {
+      left = seenBefore(in, here.originalPosition(place.element()), context);
+    }
+    if (!in.contains(left)) {
+      return Place.START;
+    }
+    // Where it can, it keeps its place, and so its order among concurrent insertions.
+    Place after = in.placeAfter(left);
+    boolean keepsPlace =
+        place.before()
+            ? in.accepts(place) && seenBefore(in, place.element(), context) == left
+            : left == place.element() && !(after.before() && saw(context, after.element()));
+    return keepsPlace ? place : after;
+  }
+
+  /** The nearest element before this one that the change saw. */
+  private static long seenBefore(Sequence sequence, long element, Context context) {
+    Span span = sequence.find(element);
+    for (long id = element; span != null && id != Ids.START; ) {
+      span = id == span.id ? span.previous : span;
+      id = span.holds(id) ? id - 1 : span.lastId();
+      if (saw(context, id)) {
+        return id;
+      }
+    }
+    return Ids.START;
+  }
+
+  private static boolean saw(Context context, long id) {
+    return id == Ids.START || context.saw(Ids.node(id));
+  }
+
+  /** Notes an erasure, and returns the originals of which its author left no copy. */
+  List<Long> erased(Operation erasure, Copies here, Context context) {
+    long first = erasure.place().element();
+    long last = erasure.subject();
+    Sequence text = sequence(now, erasure.path(), erasure.kind());
+    List<Long> ids = new ArrayList<>();
+    if (Ids.seedNode(first) >= 0 && Ids.seedNode(first) == Ids.seedNode(last)) {
+      ids.addAll(first <= last ? here.related(first, last) : List.of());
+      adopt(List.of(first), here, context);
+      between(sequence(intended, here.path, Kind.TYPE), first, last, true, ids);
+    } else if (text != null) {
+      between(text, first, last, false, ids);
+    } else {
+      // It lies in an item that has been removed, and of which only the original is left.
+      Sequence originals = sequence(intended, here.path, Kind.TYPE);
+      between(originals, here.original(first), here.original(last), false, ids);
+      ids.addAll(List.of(first, last));
+    }
+    List<Long> gone = new ArrayList<>();
+    for (long id : ids) {
+      if (id != Ids.START && context.saw(Ids.node(id)) && here.remove(id, text, context)) {
+        gone.add(here.original(id));
+      }
+    }
+    return gone;
+  }
+
+  /** Adds the elements from first to last that are, like the first, in its seed or in none. */
+  private static void between(
+      @Nullable Sequence text, long first, long last, boolean onlyVisible, List<Long> ids) {
+    List<Long> found = new ArrayList<>();
+    Span start = text == null ? null : text.find(first);
+    for (Span span = start; span != null; span = span.next) {
+      long from = span == start ? first : span.id;
+      long to = span.holds(last) ? last : span.lastId();
+      if (Ids.seedNode(span.id) == Ids.seedNode(first)
+          && (span.visible || (!onlyVisible && Ids.seedNode(span.id) < 0))) {
+        for (long id = from; id <= to; id++) {
+          found.add(id);
+        }
+      }
+      if (span.holds(last)) {
+        ids.addAll(found);
+        return;
+      }
+    }
+  }
+
+  static @Nullable Sequence sequence(Document document, Path path, Kind kind) {
+    Slot slot = slotAt(document.state(), path);
+    if (slot == null) {
+      return null;
+    }
+    return kind.editsText() ? slot.text().sequence() : slot.list().sequence();
+  }
+
+  /** The slot at a path in the value, whether it shows or not. */
+  static @Nullable Slot slotAt(State state, Path path) {
+    if (path.length <= 1) {
+      return state.value.slot(String.valueOf(path.key));
+    }
+    Slot parent = slotAt(state, path.prefix(path.length - 1));
+    if (parent == null) {
+      return null;
+    }
+    return path.key == null ? parent.list().slot(path.item) : parent.map().slot(path.key);
+  }
+}

@@ -1,0 +1,127 @@
+package org.blindrelay.merge;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Base64;
+import java.util.Collection;
+import java.util.List;
+import java.util.PrimitiveIterator;
+import java.util.StringJoiner;
+import java.util.regex.Pattern;
+import org.blindrelay.format.Hash;
+import org.blindrelay.merge.Operation.Kind;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Tells other devices what a reversal takes back, and what it makes copies of.
+ *
+ * <p>It is written as the removal of an attachment that cannot exist. So it has no part in the
+ * merge, and a device that does not know of marks shows the same document.
+ */
+public final class UndoMark {
+  private static final String PREFIX = "\0undo ";
+  private static final Pattern BASE_64 = Pattern.compile("[A-Za-z0-9+/]*");
+  private static final Path UNUSED = Path.ROOT.key("");
+
+  /** A tag need only tell one author's changes of one document apart. */
+  private static final int TAG_BYTES = 9;
+
+  /** How many changes lay in the snapshot that its author worked from. */
+  final String covered;
+
+  /** The {@link #tag}s of the changes that it takes back. */
+  final List<String> tags;
+
+  private final String originals;
+
+  private UndoMark(List<String> words) {
+    covered = words.get(0);
+    originals = words.get(1);
+    tags = words.subList(2, words.size());
+  }
+
+  public static boolean isIn(byte[] plaintext) {
+    return ChangeSummary.operations(plaintext).stream().anyMatch(UndoMark::is);
+  }
+
+  static boolean is(Operation operation) {
+    return operation.kind() == Kind.DETACH
+        && String.valueOf(operation.path().key).startsWith(PREFIX);
+  }
+
+  static String tag(Hash change) {
+    return Base64.getEncoder().encodeToString(Arrays.copyOf(change.toBytes(), TAG_BYTES));
+  }
+
+  /**
+   * Ends an edit with a mark.
+   *
+   * @param originals the ids that the edit's operations copy, in order: for an inserted item its id
+   *     and its position, for a move the position, and then each character of a string
+   */
+  static void write(Editor editor, int covered, List<Long> originals, Collection<Hash> changes) {
+    // As ranges to erase, since an operation can name an element the same on every device.
+    List<Operation> ranges = new ArrayList<>();
+    for (int from = 0, to = 0; from < originals.size(); from = ++to) {
+      long first = originals.get(from);
+      while (!Ids.isKeystroke(first)
+          && to + 1 < originals.size()
+          && originals.get(to + 1) == originals.get(to) + 1) {
+        to++;
+      }
+      Kind kind = from == to ? Kind.ERASE_ONE : Kind.ERASE;
+      ranges.add(
+          new Operation(
+              kind, UNUSED, Place.after(first), originals.get(to), Value.NULL, Ids.START));
+    }
+    byte[] encoded = new Draft(ranges, editor.history()).plaintext();
+    StringJoiner name = new StringJoiner(" ", PREFIX, "").add(String.valueOf(covered));
+    name.add(Base64.getEncoder().withoutPadding().encodeToString(encoded));
+    changes.stream().map(UndoMark::tag).sorted().forEach(name::add);
+    editor.emit(Kind.DETACH, Path.ROOT.key(name.toString()), Value.NULL);
+  }
+
+  /** A change's mark, or null if it has none that is well-formed. */
+  static @Nullable UndoMark read(byte[] plaintext) {
+    List<Operation> operations = ChangeSummary.operations(plaintext);
+    Operation last = operations.isEmpty() ? null : operations.get(operations.size() - 1);
+    if (last == null || !is(last)) {
+      return null;
+    }
+    String name = String.valueOf(last.path().key).substring(PREFIX.length());
+    List<String> words = Arrays.asList(name.split(" ", -1));
+    boolean fits =
+        words.size() >= 2
+            && BASE_64.matcher(words.get(1)).matches()
+            && words.get(1).length() % 4 != 1;
+    return fits ? new UndoMark(words) : null;
+  }
+
+  /** The ids that were given to {@link #write}. The change must be the history's newest. */
+  PrimitiveIterator.OfLong originals(History history) {
+    byte[] encoded = Base64.getDecoder().decode(originals.getBytes(UTF_8));
+    List<Operation> ranges = OperationReader.readNewest(encoded, history);
+    return new PrimitiveIterator.OfLong() {
+      private int index;
+      private long offset;
+
+      @Override
+      public boolean hasNext() {
+        return index < ranges.size();
+      }
+
+      @Override
+      public long nextLong() {
+        Operation range = ranges.get(index);
+        long id = range.place().element() + offset++;
+        if (id >= range.subject() || Ids.isKeystroke(id) || id == Ids.START) {
+          index++;
+          offset = 0;
+        }
+        return id;
+      }
+    };
+  }
+}

@@ -1,0 +1,159 @@
+package org.blindrelay.merge;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.blindrelay.format.Hash;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** Undo and redo among edits of every kind, at any depth. */
+class ReversalTest {
+  private static final String START = "{'a':[{'a':'one'},'two',3],'b':{'a':'text','b':5}}";
+  private static final int MAX_BYTES = 100_000;
+
+  private final List<Device> devices = Device.sharing(3, START);
+  private final Map<Device, Deque<Hash>> done = new HashMap<>();
+  private final Map<Device, Deque<Hash>> undone = new HashMap<>();
+  private int made;
+
+  static IntStream seeds() {
+    return IntStream.range(0, 150 * Integer.getInteger("merge.seeds", 1));
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void whenEveryoneHasUndoneEverythingTheStartIsBack(int seed) {
+    Random random = new Random(seed);
+    mix(random);
+    while (done.values().stream().anyMatch(stack -> !stack.isEmpty())) {
+      Device device = any(random);
+      if (random.nextInt(3) == 0) {
+        pull(device, any(random));
+      } else {
+        flip(device, done, undone);
+      }
+    }
+    syncAll();
+    assertThat(devices.get(0).json()).isEqualTo(START);
+    assertThat(devices.get(0).conflicts()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void anEditAndItsUndoLeaveWhatWasThereAndARedoWhatItMade(int seed) {
+    Random random = new Random(seed);
+    mix(random);
+    syncAll();
+    Device device = any(random);
+    String before = device.json();
+    edit(device, random);
+    String after = device.json();
+    flip(device, done, undone);
+    assertThat(device.json()).isEqualTo(before);
+    flip(device, undone, done);
+    assertThat(device.json()).isEqualTo(after);
+  }
+
+  private void mix(Random random) {
+    for (Device device : devices) {
+      done.put(device, new ArrayDeque<>());
+      undone.put(device, new ArrayDeque<>());
+    }
+    for (int step = 0; step < 40; step++) {
+      Device device = any(random);
+      switch (random.nextInt(10)) {
+        case 0, 1, 2 -> pull(device, any(random));
+        case 3, 4 -> flip(device, done, undone);
+        case 5 -> flip(device, undone, done);
+        default -> edit(device, random);
+      }
+    }
+  }
+
+  private Device any(Random random) {
+    return devices.get(random.nextInt(devices.size()));
+  }
+
+  private void edit(Device device, Random random) {
+    RandomEdits edits = new RandomEdits(random);
+    Consumer<Transaction> edit =
+        transaction ->
+            RandomEdits.perform(edits.next(transaction.get("").orElseThrow()), transaction);
+    done.get(device).push(commit(device, null, random.nextBoolean() ? edit : edit.andThen(edit)));
+    undone.get(device).clear();
+  }
+
+  private void flip(Device device, Map<Device, Deque<Hash>> from, Map<Device, Deque<Hash>> to) {
+    if (!from.get(device).isEmpty()) {
+      Reversal reversal = Reversal.of(history(device), Set.of(from.get(device).pop()), MAX_BYTES);
+      to.get(device).push(reversal.commit((base, edit) -> commit(device, base, edit)));
+    }
+  }
+
+  private void pull(Device device, Device from) {
+    device.pull(from);
+    Reversal completion = Reversal.completing(history(device), device.key, MAX_BYTES);
+    if (completion != null) {
+      completion.commit((base, edit) -> commit(device, base, edit));
+    }
+  }
+
+  private void syncAll() {
+    for (int round = 0; round < 5; round++) {
+      devices.forEach(device -> devices.forEach(other -> pull(device, other)));
+      if (devices.stream().map(device -> device.log.keySet()).distinct().count() == 1) {
+        return;
+      }
+    }
+    throw new AssertionError("the devices go on writing");
+  }
+
+  /** In an order that all devices share. */
+  private static UndoHistory history(Device device) {
+    Map<Hash, Integer> depths = new HashMap<>();
+    for (Change change : device.log.values()) {
+      depths.put(
+          change.id(), 1 + change.dependencies().stream().mapToInt(depths::get).max().orElse(0));
+    }
+    List<Change> changes = new ArrayList<>(device.log.values());
+    changes.sort(
+        Comparator.<Change>comparingInt(change -> depths.get(change.id()))
+            .thenComparing(Change::id));
+    return new UndoHistory(Document::new, changes, Map.of());
+  }
+
+  private Hash commit(Device device, List<Hash> base, Consumer<Transaction> edit) {
+    Document version = device.document;
+    if (base != null) {
+      version = new Document();
+      for (Deque<Hash> past = new ArrayDeque<>(base); !past.isEmpty(); ) {
+        Change change = device.log.get(past.pop());
+        if (!version.contains(change.id()) && !version.waiting().contains(change)) {
+          version.apply(change);
+          past.addAll(change.dependencies());
+        }
+      }
+    }
+    // Encryption makes equal edits different changes.
+    byte[] nonce = String.valueOf(made++).getBytes(UTF_8);
+    Change change =
+        version
+            .edit(edit)
+            .seal(device.key, (dependencies, plaintext) -> device.id(dependencies, nonce))
+            .get(0);
+    device.receive(change);
+    return change.id();
+  }
+}
