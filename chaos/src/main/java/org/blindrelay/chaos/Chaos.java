@@ -10,6 +10,7 @@ import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.blindrelay.chaos.check.Verdict;
+import org.blindrelay.chaos.load.Absence;
 import org.blindrelay.chaos.load.Homes;
 import org.blindrelay.chaos.load.Load;
 import org.blindrelay.chaos.load.Waiting;
@@ -81,7 +82,11 @@ public final class Chaos {
         Schedule schedule = new Schedule(faults, reshaping, random, progress);
         load.during(random.nextLong(), () -> schedule.run(faultCount));
       }
-      finish(load, audit);
+      if (finish(load, audit) && moves) {
+        try (Absence absence = load.absence(random)) {
+          Rollback.run(cluster, clusterDir(), absence, record, progress);
+        }
+      }
       faults.noticeLoggedBugs();
     } finally {
       cluster.down();
@@ -126,14 +131,18 @@ public final class Chaos {
     return dir.resolve("cluster");
   }
 
-  /** The first audit comes before the devices can upload again anything that was lost. */
-  private void finish(Load load, Audit audit) {
+  /**
+   * The first audit comes before the devices can upload again anything that was lost. Returns
+   * whether the cluster had settled.
+   */
+  private boolean finish(Load load, Audit audit) {
     progress.accept("auditing the replicas");
-    if (audit.everyReplica()) {
-      progress.accept("letting the devices settle");
-      load.settle();
-      audit.everyReplica();
+    if (!audit.everyReplica()) {
+      return false;
     }
+    progress.accept("letting the devices settle");
+    load.settle();
+    return audit.everyReplica();
   }
 
   private void create(UnaryOperator<String> host) throws IOException {

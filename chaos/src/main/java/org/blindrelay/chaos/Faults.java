@@ -37,6 +37,10 @@ final class Faults {
 
   record Active(Kind kind, List<Integer> nodes, long since) {}
 
+  /** No fault here damages a store's log, so a node that finds it damaged is wrong. */
+  private static final List<String> BAD_NEWS =
+      List.of("hit a bug", "membership failed", "the disk went back");
+
   private final LocalCluster cluster;
   private final Audit audit;
   private final @Nullable FirstVotes firstVotes;
@@ -203,7 +207,7 @@ final class Faults {
     for (int node = 0; node < cluster.map().nodes().size(); node++) {
       String name = "node " + node;
       Files.readAllLines(cluster.logFile(node)).stream()
-          .filter(line -> line.contains("hit a bug") || line.contains("membership failed"))
+          .filter(line -> BAD_NEWS.stream().anyMatch(line::contains))
           .forEach(line -> record.add(new Failed(record.now(), name, line)));
     }
   }

@@ -34,7 +34,8 @@ final class ChaosCommand implements Callable<Integer> {
 
   @Option(
       names = "--moves",
-      description = "Also add, remove, replace, rotate and lose servers while the faults go on.")
+      description =
+          "Also add, remove, replace, rotate and lose servers while the faults go on. End with a rollback of all servers, and a move to new ones.")
   boolean moves;
 
   @Option(
@@ -141,6 +142,7 @@ final class ChaosCommand implements Callable<Integer> {
             Output.count(verdict.changes(), "change"),
             Output.count(verdict.ackedItems(), "acked item"),
             Output.count(verdict.removals(), "removal"),
+            Output.count(verdict.demotions(), "demotion"),
             Output.count(verdict.syncs(), "sync")
                 + " ("
                 + verdict.syncsUpToDate()

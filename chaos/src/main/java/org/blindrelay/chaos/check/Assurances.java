@@ -11,7 +11,6 @@ import java.util.Set;
 import org.blindrelay.chaos.check.History.Seat;
 import org.blindrelay.chaos.record.Event.Acked;
 import org.blindrelay.chaos.record.Event.Assured;
-import org.blindrelay.chaos.record.Event.Described;
 import org.blindrelay.chaos.record.Event.Founded;
 import org.blindrelay.chaos.record.Event.Freed;
 import org.blindrelay.chaos.record.Event.Saved;
@@ -25,7 +24,6 @@ final class Assurances {
 
   private final History history;
   private final Findings findings;
-  private final Map<String, String> bundlesByChange = new HashMap<>();
 
   /** One device frees spaces. These are the names that it has had so far. */
   private final Set<String> freersNames = new HashSet<>();
@@ -33,9 +31,6 @@ final class Assurances {
   private Assurances(History history, Findings findings) {
     this.history = history;
     this.findings = findings;
-    for (Described item : history.items.values()) {
-      item.changes().forEach(change -> bundlesByChange.put(change.id(), item.item()));
-    }
   }
 
   static void check(History history, Findings findings) {
@@ -65,8 +60,8 @@ final class Assurances {
         if (write.device().equals(saved.device())) {
           requireAck(Promise.SAVED, write, saved.at(), "called its document saved");
         }
-        if (claimed.add(bundleOf(write))) {
-          claims.add(new Claim(saved.at(), saved.space(), bundleOf(write)));
+        if (claimed.add(history.bundleOf(write))) {
+          claims.add(new Claim(saved.at(), saved.space(), history.bundleOf(write)));
         }
       }
     }
@@ -157,16 +152,11 @@ final class Assurances {
   private void requireAck(Promise promise, Wrote write, long at, String deed) {
     findings.require(
         promise,
-        history.ackedAt(bundleOf(write)) <= at,
+        history.ackedAt(history.bundleOf(write)) <= at,
         "at %.3f s, %s %s, though its edit %s had no ack",
         seconds(at),
         write.device(),
         deed,
         write.token());
-  }
-
-  /** A change that was never sealed stands for itself, and nobody holds or acks it. */
-  private String bundleOf(Wrote write) {
-    return bundlesByChange.getOrDefault(write.change(), write.change());
   }
 }

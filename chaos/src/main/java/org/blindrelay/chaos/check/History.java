@@ -25,6 +25,7 @@ final class History {
   final Map<String, Described> items = new HashMap<>();
   final Map<String, Wrote> writes = new HashMap<>();
   private final Map<String, Wrote> writesByToken = new HashMap<>();
+  private final Map<String, String> bundlesByChange = new HashMap<>();
   private final Map<String, Acked> firstAcks = new HashMap<>();
   private final Map<String, List<Acked>> acksBySpace = new HashMap<>();
   private final Map<String, Map<String, Long>> heldAt = new HashMap<>();
@@ -33,13 +34,13 @@ final class History {
   History(List<Event> events) {
     this.events = events;
     all(Described.class).forEach(item -> items.put(item.item(), item));
+    for (Described item : items.values()) {
+      item.changes().forEach(change -> bundlesByChange.put(change.id(), item.item()));
+    }
     all(Wrote.class).forEach(write -> writes.put(write.change(), write));
     writes.values().forEach(write -> writesByToken.put(write.token(), write));
     for (Acked ack : inTimeOrder(Acked.class)) {
-      // Nobody waits for a snapshot, and servers may drop one.
-      Described item = items.get(ack.item());
-      boolean snapshot = item != null && item.kind() == Described.Kind.SNAPSHOT;
-      if (!snapshot && firstAcks.putIfAbsent(ack.item(), ack) == null) {
+      if (!isSnapshot(ack.item()) && firstAcks.putIfAbsent(ack.item(), ack) == null) {
         acksBySpace.computeIfAbsent(ack.space(), unused -> new ArrayList<>()).add(ack);
       }
     }
@@ -75,6 +76,17 @@ final class History {
         .toList();
   }
 
+  /** Nobody waits for a snapshot, and servers may drop one. */
+  boolean isSnapshot(String id) {
+    Described item = items.get(id);
+    return item != null && item.kind() == Described.Kind.SNAPSHOT;
+  }
+
+  /** A change that was never sealed stands for itself, and nobody holds or acks it. */
+  String bundleOf(Wrote write) {
+    return bundlesByChange.getOrDefault(write.change(), write.change());
+  }
+
   int ackedItems() {
     return firstAcks.size();
   }
@@ -88,27 +100,30 @@ final class History {
     return heldAt.getOrDefault(device, Map.of()).getOrDefault(item, NEVER);
   }
 
-  /** The last grant or removal that had been begun by then. */
-  Optional<Access> access(Seat seat, long at) {
-    return access.getOrDefault(seat, List.of()).stream()
-        .filter(one -> one.at() < at)
-        .reduce((earlier, later) -> later);
+  /** Its grants, demotions and removals, in order. */
+  List<Access> access(Seat seat) {
+    return access.getOrDefault(seat, List.of());
   }
 
-  /** Whether, at some time in between, the latest word on itself that it held was a removal. */
+  /** The last grant or removal that had been begun by then. */
+  Optional<Access> access(Seat seat, long at) {
+    return access(seat).stream().filter(one -> one.at() < at).reduce((earlier, later) -> later);
+  }
+
+  /** Whether, at some time in between, the latest word on itself that it held forbade writing. */
   boolean knewItWasRemoved(Seat seat, long from, long to) {
     boolean removed = false;
-    for (Access one : access.getOrDefault(seat, List.of())) {
+    for (Access one : access(seat)) {
       // The first record is the grant or the removal. A new key may follow it.
       long learnt = heldAt(seat.device(), one.records().get(0));
-      removed = one.member() ? removed && learnt >= from : removed || learnt <= to;
+      removed = one.writes() ? removed && learnt >= from : removed || learnt <= to;
     }
     return removed;
   }
 
+  /** A demotion counts too. */
   boolean wasRemovedBefore(Seat seat, long at) {
-    return access.getOrDefault(seat, List.of()).stream()
-        .anyMatch(one -> !one.member() && one.at() < at);
+    return access(seat).stream().anyMatch(one -> !one.writes() && one.at() < at);
   }
 
   /** Whether a grant had been acked by then, with no removal begun since. */

@@ -16,6 +16,12 @@ public enum Promise {
   CATCH_UP,
   /** A removed device cannot read what is written by those who know of the removal. */
   REMOVAL,
+  /** A removal keeps what its administrator held, and a demotion also all that was acked. */
+  KEPT,
+  /** A document with a change that is without effect says so. */
+  HELD,
+  /** After a rollback of the whole cluster, a device's next sync gives back what it had saved. */
+  HEALING,
   /** A document's status is "saved" only when two replicas have all of it. */
   SAVED,
   /** Freeing a space deletes no work that the device has yet to get acked. */

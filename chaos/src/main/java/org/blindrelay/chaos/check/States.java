@@ -109,12 +109,18 @@ final class States {
   private void judgeComplete(Read read, Page page, Set<String> tokens, String what) {
     Set<Wrote> held = copy(read.device(), page);
     List<String> hidden = new ArrayList<>();
+    List<Wrote> ofRemoved = new ArrayList<>();
     for (Wrote write : held) {
-      if (!tokens.contains(write.token())
-          && !history.wasRemovedBefore(new Seat(write.device(), write.space()), read.at())) {
+      if (tokens.contains(write.token())) {
+        continue;
+      }
+      if (history.wasRemovedBefore(new Seat(write.device(), write.space()), read.at())) {
+        ofRemoved.add(write);
+      } else {
         hidden.add(write.token());
       }
     }
+    Holds.check(history, findings, read, ofRemoved, what);
     findings.require(Promise.P3, hidden.isEmpty(), "%s held but did not show %s", what, hidden);
     Set<String> records =
         Set.copyOf(accessRecords.getOrDefault(new Seat(read.device(), read.space()), Set.of()));

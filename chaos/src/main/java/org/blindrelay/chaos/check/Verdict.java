@@ -1,11 +1,14 @@
 package org.blindrelay.chaos.check;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.blindrelay.chaos.record.Event;
 import org.blindrelay.chaos.record.Event.Access;
+import org.blindrelay.chaos.record.Event.Failed;
 import org.blindrelay.chaos.record.Event.Fault;
+import org.blindrelay.chaos.record.Event.Sequel;
 import org.blindrelay.chaos.record.Event.Synced;
 
 /**
@@ -23,12 +26,20 @@ public record Verdict(
     long changes,
     long ackedItems,
     long removals,
+    long demotions,
     long syncs,
     long syncsUpToDate) {
 
   public static Verdict of(List<Event> record) {
-    History history = new History(record);
+    List<Event> main = new ArrayList<>();
+    List<Event> sequel = new ArrayList<>();
+    for (Event event : record) {
+      boolean late = event instanceof Sequel || !sequel.isEmpty();
+      (late && !(event instanceof Failed) ? sequel : main).add(event);
+    }
+    History history = new History(main);
     Findings findings = new Findings();
+    Healing.check(new History(sequel), findings);
     Durability.check(history, findings);
     Dependencies.check(history, findings);
     States.check(history, findings);
@@ -38,7 +49,11 @@ public record Verdict(
     Agreement.check(history, findings);
     Progress.check(history, findings);
     Map<String, Long> faults = new TreeMap<>();
-    history.all(Fault.class).forEach(fault -> faults.merge(fault.kind(), 1L, Long::sum));
+    for (Event event : record) {
+      if (event instanceof Fault fault) {
+        faults.merge(fault.kind(), 1L, Long::sum);
+      }
+    }
     List<Synced> syncs = history.all(Synced.class);
     return new Verdict(
         findings.broken.values().stream().mapToLong(Long::longValue).sum(),
@@ -48,6 +63,7 @@ public record Verdict(
         history.writes.size(),
         history.ackedItems(),
         history.all(Access.class).stream().filter(access -> !access.member()).count(),
+        history.all(Access.class).stream().filter(Access::demoted).count(),
         syncs.size(),
         syncs.stream().filter(Synced::upToDate).count());
   }

@@ -94,7 +94,7 @@ abstract class Extra {
 
   private void write(Random random, Consumer<Copy> change) {
     List<Copy> copies = openReports();
-    copies.removeIf(copy -> !copy.document().warnings().isEmpty());
+    copies.removeIf(copy -> Reports.isInDoubt(copy.document()));
     if (!copies.isEmpty()) {
       change.accept(pick(copies, random));
     }

@@ -105,7 +105,8 @@ final class Frugal extends Extra {
     String name = nameNow(setting);
     for (Access grant : record.events(Access.class)) {
       if (grant.device().equals(NAME)) {
-        record.add(new Access(grant.at(), grant.space(), name, true, grant.records()));
+        record.add(
+            new Access(grant.at(), grant.by(), grant.space(), name, true, false, grant.records()));
       }
     }
     Queue<Device> open = new ArrayDeque<>(List.of(tablet.device()));

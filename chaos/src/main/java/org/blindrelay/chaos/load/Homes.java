@@ -25,7 +25,7 @@ public final class Homes {
   /** Writers in every space, for good. The slow have slow links, and the live stay subscribed. */
   static final List<String> CREW = List.of("crew-1", "crew-2", "live-1", "slow-1", "slow-2");
 
-  /** Granted and removed again and again. */
+  /** Granted, demoted and removed again and again. */
   static final List<String> GUESTS = List.of("guest-1", "live-guest", "slow-guest");
 
   /** Writers like the crew, in runs that ask for them. Each is an {@link Extra} of its own kind. */
@@ -35,9 +35,13 @@ public final class Homes {
   /** Holds nothing until the faults are over, so all that it then shows came from the servers. */
   static final String AUDITOR = "auditor";
 
+  /** Unused until the {@link Absence}. */
+  static final List<String> TRAVELLERS = List.of("traveller-1", "traveller-2");
+
   private static final String KEY_FILE = "key";
   private static final Duration SLOW_LINK = Duration.ofMillis(30);
 
+  final BreakingSockets adminsLink = new BreakingSockets();
   private final Path dir;
   private final Path clusterFile;
   private final Unlock unlock;
@@ -63,7 +67,8 @@ public final class Homes {
     DeviceOptions options = DeviceOptions.defaults();
     try (Device admin = Device.createOrganization(dir.resolve(ADMIN), unlock, "Chaos", options)) {
       admin.connect(host.apply(admin.organizationJson()));
-      List<List<String>> groups = new ArrayList<>(List.of(CREW, GUESTS, List.of(AUDITOR)));
+      List<List<String>> groups =
+          new ArrayList<>(List.of(CREW, GUESTS, TRAVELLERS, List.of(AUDITOR)));
       if (extras) {
         groups.addAll(List.of(EXTRAS, Logbook.WRITERS, List.of(Logbook.READER)));
       }
@@ -97,6 +102,8 @@ public final class Homes {
     DeviceOptions options = DeviceOptions.defaults();
     if (name.startsWith("slow")) {
       options = options.withSocketFactory(new SlowSockets(SLOW_LINK));
+    } else if (name.equals(ADMIN)) {
+      options = options.withSocketFactory(adminsLink);
     } else if (Logbook.WRITERS.contains(name)) {
       options = options.withoutFsync();
     }

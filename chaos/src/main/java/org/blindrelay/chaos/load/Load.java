@@ -66,8 +66,11 @@ public final class Load implements AutoCloseable {
     List<CompletableFuture<Void>> threads = new ArrayList<>();
     working.stream().filter(tablet -> tablet.name.startsWith("live")).forEach(Tablet::goOnline);
     List<Runnable> steps = new ArrayList<>();
+    Dismissals dismissals =
+        new Dismissals(office, reports, homes.adminsLink, named("guest-1"), named("crew-1"));
     for (Tablet tablet : working) {
-      steps.add(new Worker(tablet, working, office, reports, new Random(seeds.nextLong()))::step);
+      Random random = new Random(seeds.nextLong());
+      steps.add(new Worker(tablet, working, office, dismissals, reports, random)::step);
     }
     extras.forEach(extra -> steps.add(extra.begin(new Random(seeds.nextLong()))));
     logbook.ifPresent(book -> steps.addAll(book.begin(seeds)));
@@ -123,6 +126,15 @@ public final class Load implements AutoCloseable {
     } catch (RuntimeException e) {
       record.add(failure(record, tablet.name, e));
     }
+  }
+
+  /** The devices' part in a rollback of the whole cluster. Call it once they have settled. */
+  public Absence absence(Random random) {
+    return new Absence(homes, observer, reports, office.admin, random);
+  }
+
+  private Tablet named(String name) {
+    return working.stream().filter(tablet -> tablet.name.equals(name)).findAny().orElseThrow();
   }
 
   static Failed failure(RecordFile record, String who, RuntimeException e) {

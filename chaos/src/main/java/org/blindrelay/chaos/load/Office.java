@@ -1,10 +1,9 @@
 package org.blindrelay.chaos.load;
 
-import java.util.ArrayList;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
-import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.blindrelay.access.Role;
 import org.blindrelay.chaos.load.Reports.Copy;
@@ -17,8 +16,12 @@ import org.blindrelay.client.Space;
 import org.blindrelay.format.ClusterMap;
 import org.blindrelay.format.Item;
 import org.blindrelay.format.Statement;
+import org.jspecify.annotations.Nullable;
 
-/** The administrator's work: spaces, new reports, grants, removals and admitting held edits. */
+/**
+ * The administrator's work: spaces, new reports, grants, demotions, removals and admitting held
+ * edits.
+ */
 final class Office {
   private static final List<String> SPACES = List.of("aurora", "borealis", "corvus");
 
@@ -27,7 +30,7 @@ final class Office {
   final Tablet admin;
   private final RecordFile record;
   private final Reports reports;
-  private final Set<Seat> members = new HashSet<>();
+  private final Map<Seat, Role> roles = new HashMap<>();
   private final AtomicInteger reportCount;
 
   Office(Tablet admin, Reports reports) {
@@ -51,9 +54,9 @@ final class Office {
       long at = record.now();
       record.add(
           new Founded(at, name, space.id().toString(), map.partitionOf(space.id()).replicas()));
-      recordAccess(at, new Seat(name, admin.name), true);
-      Homes.CREW.forEach(device -> setMember(new Seat(name, device), true));
-      extras.forEach(device -> setMember(new Seat(name, device), true));
+      recordAccess(at, new Seat(name, admin.name), Role.ADMIN);
+      Homes.CREW.forEach(device -> makeWriter(name, device));
+      extras.forEach(device -> makeWriter(name, device));
     }
     startReports();
   }
@@ -68,21 +71,43 @@ final class Office {
 
   /** Grants or removes one guest. It does not sync first, so the guest's last edits are held. */
   void changeCrew(Random random) {
-    Seat seat =
-        new Seat(
-            SPACES.get(random.nextInt(SPACES.size())),
-            Homes.GUESTS.get(random.nextInt(Homes.GUESTS.size())));
-    setMember(seat, !members.contains(seat));
+    Seat seat = pickGuest(random);
+    setRole(seat, roles.containsKey(seat) ? null : Role.WRITER);
+  }
+
+  /** Makes a guest who writes a reader, without syncing first, or one who reads a writer. */
+  void demote(Random random) {
+    Seat seat = pickGuest(random);
+    setRole(seat, roles.get(seat) == Role.WRITER ? Role.READER : Role.WRITER);
+  }
+
+  String pickSpace(Random random) {
+    return SPACES.get(random.nextInt(SPACES.size()));
+  }
+
+  private Seat pickGuest(Random random) {
+    return new Seat(pickSpace(random), Homes.GUESTS.get(random.nextInt(Homes.GUESTS.size())));
+  }
+
+  void makeWriter(String space, String device) {
+    Seat seat = new Seat(space, device);
+    if (roles.get(seat) != Role.WRITER) {
+      setRole(seat, Role.WRITER);
+    }
+  }
+
+  void makeReader(String space, String device) {
+    setRole(new Seat(space, device), Role.READER);
+  }
+
+  void remove(String space, String device) {
+    setRole(new Seat(space, device), null);
   }
 
   void grantEveryone() {
-    List<String> devices = new ArrayList<>(Homes.GUESTS);
-    devices.add(Homes.AUDITOR);
     for (String space : SPACES) {
-      devices.stream()
-          .map(device -> new Seat(space, device))
-          .filter(seat -> !members.contains(seat))
-          .forEach(seat -> setMember(seat, true));
+      Homes.GUESTS.forEach(guest -> makeWriter(space, guest));
+      makeWriter(space, Homes.AUDITOR);
     }
   }
 
@@ -96,25 +121,27 @@ final class Office {
     admin.takeStock();
   }
 
-  private void setMember(Seat seat, boolean member) {
+  private void setRole(Seat seat, @Nullable Role role) {
     Space space = admin.device().space(seat.space);
     long at = record.now();
-    if (member) {
-      space.add(seat.device, Role.WRITER);
+    if (role != null) {
+      space.add(seat.device, role);
     } else {
       space.remove(seat.device);
     }
-    recordAccess(at, seat, member);
+    recordAccess(at, seat, role);
   }
 
-  private void recordAccess(long at, Seat seat, boolean member) {
+  private void recordAccess(long at, Seat seat, @Nullable Role role) {
     List<String> records =
         admin.takeStock().stream()
             .filter(item -> item instanceof Statement statement && statement.isAccessRecord())
             .map(Item::id)
             .map(Object::toString)
             .toList();
-    Access access = new Access(at, seat.space, seat.device, member, records);
+    Access access =
+        new Access(
+            at, admin.name, seat.space, seat.device, role != null, role == Role.READER, records);
     record.add(access);
     note(access);
   }
@@ -122,9 +149,9 @@ final class Office {
   private void note(Access access) {
     Seat seat = new Seat(access.space(), access.device());
     if (access.member()) {
-      members.add(seat);
+      roles.put(seat, access.demoted() ? Role.READER : Role.WRITER);
     } else {
-      members.remove(seat);
+      roles.remove(seat);
     }
   }
 }

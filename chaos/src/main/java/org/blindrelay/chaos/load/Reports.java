@@ -71,7 +71,11 @@ final class Reports {
   }
 
   void attach(Copy copy, Random random) {
-    byte[] content = new byte[random.nextInt(MAX_ATTACHMENT_BYTES)];
+    attach(copy, random.nextInt(MAX_ATTACHMENT_BYTES), random);
+  }
+
+  void attach(Copy copy, int bytes, Random random) {
+    byte[] content = new byte[bytes];
     random.nextBytes(content);
     String name = nextToken();
     write(copy, attachmentToken(name, content), 0, () -> copy.document.attach(name, content));
@@ -97,8 +101,18 @@ final class Reports {
         shown,
         value.has("tally") ? value.get("tally").getAsLong() : 0,
         digest((document.exists() ? document.json() : "").getBytes(UTF_8)),
-        !document.warnings().isEmpty(),
+        isInDoubt(document),
+        document.warnings().stream().anyMatch(Reports::tellsOfHeldEdits),
         last);
+  }
+
+  /** Whether the device says that it may show less than it holds, held edits apart. */
+  static boolean isInDoubt(Document document) {
+    return !document.warnings().stream().allMatch(Reports::tellsOfHeldEdits);
+  }
+
+  private static boolean tellsOfHeldEdits(String warning) {
+    return warning.contains("held");
   }
 
   private void edit(Copy copy, Consumer<Transaction> rest) {

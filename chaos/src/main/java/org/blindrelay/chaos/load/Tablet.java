@@ -124,8 +124,17 @@ final class Tablet implements AutoCloseable {
 
   /** {@code coversAll} says whether a result claims to be up to date in every space. */
   SyncResult sync(Duration limit, Predicate<SyncResult> coversAll) {
+    return sync(limit, false, coversAll);
+  }
+
+  /** Syncs grants and keys alone, which claims nothing of the documents. */
+  void syncAccess(Duration limit) {
+    sync(limit, true, result -> false);
+  }
+
+  private SyncResult sync(Duration limit, boolean accessOnly, Predicate<SyncResult> coversAll) {
     long since = record.now();
-    SyncResult result = device.sync(options(limit, since));
+    SyncResult result = device.sync(options(limit, since).withAccessOnly(accessOnly));
     long at = result.upToDate() ? record.timeOf(result.completedNanos()) : record.now();
     record.add(new Synced(at, since, name, coversAll.test(result), result.problems()));
     takeStock();

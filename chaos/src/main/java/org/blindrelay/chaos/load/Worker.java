@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Random;
 import java.util.function.Consumer;
+import org.blindrelay.access.Role;
 import org.blindrelay.chaos.load.Reports.Copy;
 import org.blindrelay.chaos.record.Event.Refused;
 import org.blindrelay.client.Space;
@@ -24,14 +25,22 @@ final class Worker {
   private final Tablet tablet;
   private final List<Tablet> shipmates;
   private final Office office;
+  private final Dismissals dismissals;
   private final Reports reports;
   private final Random random;
   private long newReportsDue;
 
-  Worker(Tablet tablet, List<Tablet> shipmates, Office office, Reports reports, Random random) {
+  Worker(
+      Tablet tablet,
+      List<Tablet> shipmates,
+      Office office,
+      Dismissals dismissals,
+      Reports reports,
+      Random random) {
     this.tablet = tablet;
     this.shipmates = shipmates;
     this.office = office;
+    this.dismissals = dismissals;
     this.reports = reports;
     this.random = random;
   }
@@ -62,6 +71,10 @@ final class Worker {
       office.changeCrew(random);
     } else if (percent < 17) {
       office.admitHeldEdits();
+    } else if (percent < 22) {
+      office.demote(random);
+    } else if (percent < 26) {
+      dismissals.stage(random);
     }
   }
 
@@ -83,7 +96,10 @@ final class Worker {
     }
   }
 
-  /** A subscription may bring a removal at any moment. The checker decides whether one had come. */
+  /**
+   * A subscription may bring a removal or a demotion at any moment. The checker decides whether one
+   * had come.
+   */
   private void write(Consumer<Copy> change) {
     withReport(
         true,
@@ -92,7 +108,8 @@ final class Worker {
           try {
             change.accept(copy);
           } catch (BlindrelayException e) {
-            if (!String.valueOf(e.getMessage()).contains("no longer a member")) {
+            String why = String.valueOf(e.getMessage());
+            if (!why.contains("no longer a member") && !why.contains("has the role 'reader'")) {
               throw e;
             }
             tablet.takeStock();
@@ -124,7 +141,7 @@ final class Worker {
         .spaces()
         .forEach(
             (name, space) -> {
-              if (!writing || space.role() != null) {
+              if (!writing || (space.role() != null && space.role() != Role.READER)) {
                 copies.addAll(newest(name, space, writing));
               }
             });
@@ -139,7 +156,7 @@ final class Worker {
         number >= 0 && copies.size() < OPEN_REPORTS;
         number--) {
       Copy copy = Copy.of(tablet, name, space, number);
-      if (!writing || (copy.document().exists() && copy.document().warnings().isEmpty())) {
+      if (!writing || (copy.document().exists() && !Reports.isInDoubt(copy.document()))) {
         copies.add(copy);
       }
     }

@@ -20,13 +20,26 @@ public sealed interface Event {
   record Moved(long at, long since, String space, List<Integer> replicas) implements Event {}
 
   /**
-   * The administrator granted or removed a device.
+   * The administrator granted, demoted or removed a device.
    *
    * @param at just before the call
+   * @param by the administrator
+   * @param demoted whether a writer was made a reader
    * @param records the access records that the call made
    */
-  record Access(long at, String space, String device, boolean member, List<String> records)
-      implements Event {}
+  record Access(
+      long at,
+      String by,
+      String space,
+      String device,
+      boolean member,
+      boolean demoted,
+      List<String> records)
+      implements Event {
+    public boolean writes() {
+      return member && !demoted;
+    }
+  }
 
   /**
    * A device made a change, and the call returned.
@@ -40,7 +53,7 @@ public sealed interface Event {
       implements Event {}
 
   /**
-   * A device refused a change, saying that it is no longer a member.
+   * A device refused a change, saying that it is no longer a member or a writer.
    *
    * @param since just before the call
    */
@@ -86,7 +99,9 @@ public sealed interface Event {
    * What a device showed of a document.
    *
    * @param digest of the whole printed state
-   * @param warned whether the device said that it may not be the whole story
+   * @param warned whether the device said that it may not be the whole story, for want of a key or
+   *     a bundle
+   * @param saysHeld whether the document said that some of its edits are held
    * @param last whether this is the final reading, after all held edits were admitted
    */
   record Read(
@@ -98,6 +113,7 @@ public sealed interface Event {
       long tally,
       String digest,
       boolean warned,
+      boolean saysHeld,
       boolean last)
       implements Event {}
 
@@ -154,6 +170,9 @@ public sealed interface Event {
 
   /** With every fault lifted, a device synced for the last time. */
   record Settled(long at, String device, boolean upToDate, long unackedChanges) implements Event {}
+
+  /** All else is over. What follows is a rollback of the whole cluster, which is judged apart. */
+  record Sequel(long at) implements Event {}
 
   /** Something went wrong that no fault excuses, such as an exception or a node that exited. */
   record Failed(long at, String who, String what) implements Event {}

@@ -20,7 +20,8 @@ import org.blindrelay.chaos.record.Event.Wrote;
 
 /**
  * Builds a record of one space and one document, a nanosecond for each event. It starts with ann
- * and bob as members. Edit "a" is change "change-a" in bundle "a", and leaves the token "a".
+ * and bob as members, and bob administers it. Edit "a" is change "change-a" in bundle "a", and
+ * leaves the token "a".
  */
 final class Story {
   static final String SPACE = "aurora";
@@ -44,7 +45,15 @@ final class Story {
   }
 
   Story access(String item, String device, boolean member) {
-    add(at -> new Access(at, SPACE, device, member, List.of(item)));
+    return access(item, device, member, false);
+  }
+
+  Story demote(String item, String device) {
+    return access(item, device, true, true);
+  }
+
+  private Story access(String item, String device, boolean member, boolean demoted) {
+    add(at -> new Access(at, "bob", SPACE, device, member, demoted, List.of(item)));
     return add(at -> new Described(at, SPACE, item, Kind.ACCESS, List.of(), List.of()));
   }
 
@@ -82,7 +91,14 @@ final class Story {
 
   Story read(String device, long tally, String digest, boolean last, String... tokens) {
     return add(
-        at -> new Read(at, device, SPACE, "report", List.of(tokens), tally, digest, false, last));
+        at ->
+            new Read(
+                at, device, SPACE, "report", List.of(tokens), tally, digest, false, false, last));
+  }
+
+  /** A reading that shows nothing, and says that edits are held. */
+  Story readHeld(String device) {
+    return add(at -> new Read(at, device, SPACE, "report", List.of(), 0, "", false, true, false));
   }
 
   Story refuse(String device) {

@@ -21,6 +21,7 @@ import org.blindrelay.chaos.record.Event.Failed;
 import org.blindrelay.chaos.record.Event.Fault;
 import org.blindrelay.chaos.record.Event.Moved;
 import org.blindrelay.chaos.record.Event.Ordered;
+import org.blindrelay.chaos.record.Event.Sequel;
 import org.blindrelay.chaos.record.Event.Settled;
 import org.blindrelay.chaos.record.Event.Warned;
 import org.junit.jupiter.api.Test;
@@ -110,9 +111,39 @@ class VerdictTest {
   }
 
   @Test
-  void letsARemovedAuthorsChangeBeWithoutEffect() {
-    story.access("removal", "ann", false).hold("bob", "removal").hold("bob", "a").read("bob");
-    assertThat(story.broken()).isEmpty();
+  void letsARemovedAuthorsChangeBeWithoutEffectOnlyIfTheDocumentSaysSo() {
+    story.access("removal", "ann", false).hold("bob", "removal").hold("bob", "a");
+    assertThat(story.readHeld("bob").broken()).isEmpty();
+    assertThat(story.read("bob").broken()).containsExactly(Promise.HELD);
+  }
+
+  @Test
+  void catchesARemovalThatHidesWhatItsAdministratorHeld() {
+    story.hold("bob", "a").access("removal", "ann", false).hold("bob", "removal");
+    assertThat(story.readHeld("bob").broken()).containsExactly(Promise.KEPT);
+  }
+
+  @Test
+  void catchesADemotionThatHidesAckedWork() {
+    story.ack("a").demote("demotion", "ann").hold("bob", "demotion").hold("bob", "a");
+    assertThat(story.readHeld("bob").broken()).containsExactly(Promise.KEPT);
+  }
+
+  @Test
+  void letsADemotionHoldWorkThatHadNoAck() {
+    story.demote("demotion", "ann").hold("bob", "demotion").ack("a").hold("bob", "a");
+    assertThat(story.readHeld("bob").broken()).isEmpty();
+  }
+
+  @Test
+  void demandsThatTheFirstSyncAfterARollbackGivesBackWhatWasAcked() {
+    story.ack("a").settle().auditAll().add(Sequel::new).write("ann", "b").ack("b");
+    story.add(at -> new Fault(at, at, "roll_back_all", List.of(0, 1, 2), true));
+    story.add(at -> new Warned(at, "ann", "the host lacks data"));
+    story.sync("bob", true, story.now()).sync("ann", true, story.now());
+    assertThat(story.brokenAsItStands()).isEmpty();
+    story.sync("bob", true, story.now()).hold("bob", "b");
+    assertThat(story.brokenAsItStands()).containsExactly(Promise.HEALING);
   }
 
   @Test
