@@ -15,11 +15,14 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Random;
+import jdk.jfr.Recording;
+import jdk.jfr.consumer.RecordingFile;
 import org.blindrelay.access.DeviceKeys;
 import org.blindrelay.access.Organization;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.Signer;
 import org.blindrelay.server.LocalCluster.Options;
+import org.blindrelay.store.rocksdb.RocksEngine;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -52,6 +55,26 @@ class LocalClusterTest {
 
   private static List<LocalCluster.State> states(LocalCluster cluster) {
     return cluster.status().stream().map(LocalCluster.Status::state).toList();
+  }
+
+  @Test
+  void aBackupAndItsRestoreFsyncEveryFolderThatGetsANewName(@TempDir Path other)
+      throws IOException {
+    NodeDirectory node = ClusterLayout.node(dir, 0);
+    RocksEngine.open(node.data()).close();
+    Path folder = other.resolve("backups");
+    NodeDirectory restored = new NodeDirectory(other.resolve("host/node"));
+    Path events = other.resolve("events.jfr");
+    try (Recording recording = new Recording()) {
+      recording.enable("jdk.FileForce").withoutThreshold();
+      recording.start();
+      new Backups(folder).create(node, 1, 1 << 30);
+      new Backups(folder).restore(restored, null);
+      recording.dump(events);
+    }
+    assertThat(RecordingFile.readAllEvents(events))
+        .extracting(event -> Path.of(event.getString("path")))
+        .contains(other, folder, folder.resolve("node"), other.resolve("host"), restored.path());
   }
 
   @Test

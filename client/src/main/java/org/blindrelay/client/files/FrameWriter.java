@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.security.DigestOutputStream;
 import java.security.MessageDigest;
 import java.util.function.Consumer;
+import org.blindrelay.client.internal.PrivateFiles;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.wire.Frame;
 
@@ -56,6 +57,7 @@ public final class FrameWriter implements Consumer<Frame>, AutoCloseable {
       disk.getFD().sync();
       disk.close();
       Files.move(draft, file);
+      PrivateFiles.force(file.resolveSibling("."));
     } catch (IOException e) {
       throw unwritable(e);
     }
