@@ -52,6 +52,11 @@ class DamagedLogTest {
     }
   }
 
+  /** It grows when a flush has ended. */
+  private long manifestBytes() throws IOException {
+    return Files.size(dir.resolve(Files.readString(dir.resolve("CURRENT")).strip()));
+  }
+
   private static List<Integer> present(Engine engine, Engine.Table table) {
     return IntStream.range(0, BATCHES)
         .filter(i -> engine.get(table, key(i)) != null)
@@ -107,10 +112,14 @@ class DamagedLogTest {
   @Test
   void aFlippedBitAfterTheBodiesHaveFilledTheirBuffer() throws Exception {
     try (Engine engine = RocksEngine.open(dir)) {
+      long unflushed = manifestBytes();
       for (int i = 0; i < BATCHES; i++) {
         engine.write(
             new Batch().put(INDEX, key(i), key(i)).put(BODIES, key(i), new byte[256 * KIB]));
         engine.sync();
+      }
+      while (manifestBytes() == unflushed) {
+        Thread.sleep(10);
       }
     }
     Path log = files(".log").get(0);
