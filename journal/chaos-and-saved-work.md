@@ -44,3 +44,15 @@ Two guesses were wrong.
   three large spaces besides. Devices with one space each showed it.
 - **Random demotions would be enough.** A short run drew 5 to 11, and only one run of three had an acked edit that the
   administrator lacked. So that order of events is now staged, as the broken upload is.
+
+## Against the mended code
+
+With the three faults mended, on top of 72a6c73, each of these ran once and had no violation.
+
+| `blindrelay chaos` | Changes | Removals | Demotions | Readings judged by `KEPT` and `HELD` |
+| --- | --: | --: | --: | --: |
+| `--moves --nodes 4 --faults 6 --seed 1` | 1,822 | 26 | 6 | 1,459 |
+| `--extras --faults 24 --seed 2` | 5,121 | 57 | 20 | 4,181 |
+| `--faults 24 --seed 3` | 5,085 | 59 | 26 | 3,550 |
+
+Just before, when documents did not yet tell of held edits, the same three failed `HELD` and nothing else.
