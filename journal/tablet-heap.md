@@ -65,6 +65,12 @@ so they meet in the queue and need no set of seen ids. A million changes now lis
 
 Reading a past version still holds the history, and is refused past about 120,000 changes.
 
+The index that tells whether one change saw another takes about 200 bytes a change when 20 writers all write
+at once. Our first cap let it give way to the slow walk that was there for hostile graphs. That was a
+mistake: at 128 MB, the fourth 30,000 changes took 39 s, against 0.3 s for the second, and we stopped the run at 100 s. Now
+the index forgets its older half and works an entry out again when asked. 300,000 such changes take 8 s,
+and soon after that the document is refused.
+
 ## What running every command found
 
 We ran the document, query, import, export, file and peer commands at 128 MB against fourteen odd documents (20 million

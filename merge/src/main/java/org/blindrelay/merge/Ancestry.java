@@ -1,7 +1,9 @@
 package org.blindrelay.merge;
 
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Tells whether one change is in the past of another, in logarithmic time.
@@ -11,9 +13,11 @@ import java.util.List;
  * so a cloned device is no special case. The index is built on first use: a history without
  * concurrency never pays for it.
  *
+ * <p>When the index outgrows its share of the heap, it forgets the reach of its older lines, which
+ * are seldom asked for, and works one out again if it is.
+ *
  * <p>A hostile member can shape a graph whose index is quadratic in its size. So the index has a
- * budget, and past that, or a share of the heap, it gives way to a {@link PastWalk}, which gives
- * the same answers slowly.
+ * budget, and past that it gives way to a {@link PastWalk}, which gives the same answers slowly.
  */
 final class Ancestry {
   /** The budget, in trie nodes of about 110 bytes: this many, and some more for each line. */
@@ -21,18 +25,27 @@ final class Ancestry {
 
   private static final int BUDGET_PER_LINE = 8;
   private static final int TRIE_NODE_BYTES = 110;
+  private static final int WALK_BYTES_PER_LINE = 48;
 
   private final Graph graph;
   private final IntList chainOfLine = new IntList();
   private final IntList lastLineOfChain = new IntList();
-  private final List<Reach> reachOfLine = new ArrayList<>();
+  private final List<@Nullable Reach> reachOfLine = new ArrayList<>();
   private final PastWalk walk = new PastWalk();
   private long budget;
+  private final long maxTrieNodes;
   private long trieNodes;
+  private int census = 1;
+  private int forgottenLines;
 
   Ancestry(Graph graph, int baseBudget) {
+    this(graph, baseBudget, Footprint.LIMIT / 4 / TRIE_NODE_BYTES);
+  }
+
+  Ancestry(Graph graph, int baseBudget, long maxTrieNodes) {
     this.graph = graph;
     this.budget = baseBudget;
+    this.maxTrieNodes = maxTrieNodes;
   }
 
   /** Whether a node depends on one with a lower number, directly or not. */
@@ -47,7 +60,7 @@ final class Ancestry {
     }
     int chain = chainOfLine.get(lines.lineOf(node));
     int line = lines.lineOf(later);
-    return chain == chainOfLine.get(line) || node < reachOfLine.get(line).bound(chain);
+    return chain == chainOfLine.get(line) || node < reachOf(lines, line).bound(chain);
   }
 
   private void index(Lines lines, int line) {
@@ -56,7 +69,7 @@ final class Ancestry {
     for (int parent : lines.dependencies(line)) {
       int parentLine = lines.lineOf(parent);
       int parentChain = chainOfLine.get(parentLine);
-      reach = reach.union(reachOfLine.get(parentLine));
+      reach = reach.union(reachOf(lines, parentLine));
       boolean endsChain =
           lastLineOfChain.get(parentChain) == parentLine
               && parent + 1 == lines.firstNode(parentLine + 1);
@@ -73,12 +86,64 @@ final class Ancestry {
     lastLineOfChain.set(chain, line);
     chainOfLine.add(chain);
     reachOfLine.add(reach);
-    long added = reach.countNew();
+    budget += BUDGET_PER_LINE;
+    count(reach);
+  }
+
+  private Reach reachOf(Lines lines, int line) {
+    Reach known = reachOfLine.get(line);
+    if (known != null) {
+      return known;
+    }
+    Reach reach = Reach.NONE;
+    BitSet seen = new BitSet();
+    for (int next = line; next >= 0; next = seen.previousSetBit(next - 1)) {
+      Reach kept = reachOfLine.get(next);
+      if (kept != null) {
+        reach = reach.union(kept);
+        continue;
+      }
+      for (int parent : lines.dependencies(next)) {
+        int parentLine = lines.lineOf(parent);
+        reach = reach.with(chainOfLine.get(parentLine), parent + 1);
+        seen.set(parentLine);
+      }
+    }
+    reachOfLine.set(line, reach);
+    count(reach);
+    return reach;
+  }
+
+  private void count(Reach reach) {
+    int added = reach.countNew(census);
+    budget -= added;
     trieNodes += added;
-    budget = footprint() > Footprint.LIMIT / 3 ? -1 : budget + BUDGET_PER_LINE - added;
+    if (trieNodes > maxTrieNodes) {
+      forgetOlderHalf();
+    }
+  }
+
+  /** The end of each chain is kept, since a device that has been away goes on from there. */
+  private void forgetOlderHalf() {
+    forgottenLines = (forgottenLines + reachOfLine.size()) / 2;
+    census++;
+    trieNodes = 0;
+    for (int line = 0; line < reachOfLine.size(); line++) {
+      Reach reach = reachOfLine.get(line);
+      if (line < forgottenLines && lastLineOfChain.get(chainOfLine.get(line)) != line) {
+        reachOfLine.set(line, null);
+      } else if (reach != null) {
+        trieNodes += reach.countNew(census);
+      }
+    }
+    if (trieNodes > maxTrieNodes / 8 * 7) {
+      budget = Long.MIN_VALUE / 2;
+    }
   }
 
   long footprint() {
-    return (budget < 0 ? 0 : TRIE_NODE_BYTES * trieNodes) + 40L * chainOfLine.size();
+    return budget < 0
+        ? WALK_BYTES_PER_LINE * (long) graph.allLines().count()
+        : TRIE_NODE_BYTES * trieNodes + 12L * chainOfLine.size();
   }
 }

@@ -19,7 +19,7 @@ final class Reach {
 
   private final int[] bounds;
   private final Reach[] branches;
-  private boolean counted;
+  private int countedIn;
 
   private Reach(int shift, int[] bounds, Reach[] branches) {
     this.shift = shift;
@@ -35,15 +35,15 @@ final class Reach {
     return shift == 0 ? bounds[chain] : branches[chain >>> shift].bound(chain & ((1 << shift) - 1));
   }
 
-  /** The number of trie nodes here that have not been counted before, which are now counted. */
-  int countNew() {
-    if (counted || this == NONE) {
+  /** The number of trie nodes here that this census, numbered from 1, has not counted before. */
+  int countNew(int census) {
+    if (countedIn == census || this == NONE) {
       return 0;
     }
-    counted = true;
+    countedIn = census;
     int count = 1;
     for (Reach branch : branches) {
-      count += branch.countNew();
+      count += branch.countNew(census);
     }
     return count;
   }
