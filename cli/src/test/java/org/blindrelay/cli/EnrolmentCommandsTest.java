@@ -7,6 +7,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.regex.Pattern;
+import org.blindrelay.client.Device;
+import org.blindrelay.client.DeviceOptions;
+import org.blindrelay.client.Unlock;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -75,6 +78,15 @@ class EnrolmentCommandsTest {
         "printf 'device,space,role,request,fingerprint\\nlost,,,lost.json,\\nlost,aurora,writer,,12345' > odd.csv; as admin roster odd.csv --dry-run",
         "line 3",
         "swapped");
+  }
+
+  @Test
+  void aFounderThatHoldsTheRecoveryKeyExportsItWithNoLock() {
+    shell = new Shell(dir);
+    Unlock lock = Unlock.passphrase("correct horse battery staple".toCharArray());
+    Device.createOrganization(dir.resolve("admin"), lock, "o", DeviceOptions.defaults()).close();
+    assertThat(ok("as admin recovery export key.json; as admin status")).doesNotContain("recovery");
+    ok("BLINDRELAY_PASSPHRASE='some other words' as safe recovery use key.json");
   }
 
   private static String lastFingerprint(String text) {
