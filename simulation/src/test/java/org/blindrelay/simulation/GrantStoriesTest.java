@@ -80,6 +80,27 @@ class GrantStoriesTest {
   }
 
   @Test
+  void aRemovedDeviceHandsInItsWorkToAHostThatHasLostItsGrant() {
+    Quay quay = new Quay(FORGETFUL);
+    Hash space = quay.found();
+    quay.upToDate(quay.admin);
+    Runnable restore = quay.backUp();
+    quay.grant(space, quay.anna);
+    quay.upToDate(quay.admin);
+    quay.upToDate(quay.anna);
+    core(quay.admin).remove(space, quay.anna.name);
+    quay.upToDate(quay.admin);
+    quay.edit(quay.anna, space, 1);
+    quay.loses = (from, frame) -> isPut(frame, space);
+    quay.sync(quay.anna);
+    assertThat(isMember(quay.anna, space)).isFalse();
+    quay.loses = (from, frame) -> false;
+    restore.run();
+
+    assertThat(quay.upToDate(quay.anna).changesSent()).isOne();
+  }
+
+  @Test
   void aRemovedDeviceWithDamagedWorkIsToldSoAndDoesNotTimeOut() {
     Quay quay = new Quay(HONEST);
     Hash space = quay.found(quay.anna);

@@ -131,6 +131,8 @@ final class Acks {
   void rejected(Hash space, String cause) {
     if (!rejectedOnce.add(space)) {
       refused.put(space, "work in space " + host.describe(space) + " was refused: " + cause);
+    } else if (isRemovedFrom(space)) {
+      host.outbox().doubtAccessRecords(space); // It no longer downloads that space.
     }
   }
 

@@ -96,6 +96,14 @@ public final class Outbox {
     }
   }
 
+  /** Queues all of a space's access records, since the cluster denies one of them. */
+  void doubtAccessRecords(Hash space) {
+    SpaceStore stored = holdings.store().space(space);
+    for (long position : stored.positions(Topic.ACCESS, 0, Integer.MAX_VALUE)) {
+      doubt(space, stored.entry(position).id());
+    }
+  }
+
   /**
    * Makes a damaged notice again from its grant, since only its recipient can fetch it. If no
    * queued grant needs it, it is dropped.

@@ -396,10 +396,7 @@ final class SpaceDownload {
 
   /** The cluster has lost this device's grant, or never had it. */
   private void offerAccessRecords() {
-    SpaceStore stored = intake.holdings().store().space(space);
-    for (long position : stored.positions(Topic.ACCESS, 0, Integer.MAX_VALUE)) {
-      round.host.outbox().doubt(space, stored.entry(position).id());
-    }
+    round.host.outbox().doubtAccessRecords(space);
     round.troubles.add("the cluster denies this device's grant in " + round.host.describe(space));
   }
 }
