@@ -12,6 +12,9 @@ public enum DocumentStatus {
   /** Every edit that this device has of it is on two replicas, and in effect. */
   SAVED,
 
-  /** One of its edits has no effect because its author was removed. All the others are saved. */
+  /**
+   * One of its edits has no effect because its author was removed or demoted. All the others are
+   * saved.
+   */
   HELD
 }

@@ -161,7 +161,10 @@ public final class Space {
     return new Importer(core, id, in, options).run();
   }
 
-  /** Gives an enrolled device a role, or changes its role. It can then read the whole history. */
+  /**
+   * Gives an enrolled device a role, or changes its role. It can then read the whole history. A
+   * lower role keeps all of its work that is saved by the time this device has synced the change.
+   */
   public void add(String deviceName, Role role) {
     add(Map.of(deviceName, role));
   }
