@@ -58,3 +58,4 @@ second.
 
 Servers do not learn of revocations, so a revoked administrator can still found look-alike spaces. A
 public list of revoked credentials would close that, but needs a place that every gateway reads.
+That was built later: see [revocation-list.md](revocation-list.md).

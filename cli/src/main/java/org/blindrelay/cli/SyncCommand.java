@@ -8,6 +8,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 import org.blindrelay.client.Device;
 import org.blindrelay.client.PeerSyncResult;
@@ -87,7 +88,14 @@ final class SyncCommand implements Callable<Integer> {
   }
 
   private int withCluster(SyncOptions options) {
-    SyncResult result = withNotices(device -> device.sync(options));
+    AtomicBoolean shutOut = new AtomicBoolean();
+    SyncResult result =
+        withNotices(
+            device -> {
+              SyncResult ended = device.sync(options);
+              shutOut.set(device.organization().isShutOut());
+              return ended;
+            });
     result.warnings().forEach(Output::warn);
     boolean finished = result.upToDate();
     String verdict =
@@ -114,6 +122,9 @@ final class SyncCommand implements Callable<Integer> {
       return Exit.OK;
     }
     result.problems().forEach(Exit::complain);
+    if (shutOut.get()) {
+      return Exit.FAILED;
+    }
     Output.note("Nothing is lost. Sync again later; it goes on from where it stopped.");
     return Exit.NOT_UP_TO_DATE;
   }

@@ -88,7 +88,9 @@ class AccessCommandsTest {
         as safe sync
         BLINDRELAY_NEW_PASSPHRASE='changed words' as t2 device passphrase
         """);
-    assertThat(shell.run(AS + "as admin sync").err()).contains("from aurora, and erased it");
+    Shell.Result revoked = shell.run(AS + "as admin sync");
+    assertThat(revoked.err()).contains("was revoked", "from aurora, and erased it");
+    assertThat(revoked.status()).isEqualTo(Exit.FAILED);
     fails("as admin doc get aurora report", "no space called aurora");
     fails("as t2 status", "Wrong passphrase");
     String devices =

@@ -58,6 +58,13 @@ public final class OrganizationView {
     return administer(Administration::isAdministrator);
   }
 
+  /**
+   * Whether this device knows that it was revoked, or that its enrolment went with its enroller.
+   */
+  public boolean isShutOut() {
+    return core.with(parts -> parts.revoker().isShutOut());
+  }
+
   /** Every enrolled device, in order of name. */
   public List<EnrolledDevice> devices() {
     return administer(Administration::devices);

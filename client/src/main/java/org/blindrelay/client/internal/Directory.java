@@ -55,7 +55,7 @@ final class Directory {
     return state != null
         && state.role() == Role.ADMIN
         && workspace.identity.credential().isAdministrator()
-        && workspace.revocations.list().shutOutBy(workspace.identity.credential()) == null;
+        && !workspace.revoker().isShutOut();
   }
 
   /** Returns this device's credential, or throws unless it administers the organization. */

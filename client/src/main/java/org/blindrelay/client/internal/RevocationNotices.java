@@ -21,7 +21,7 @@ final class RevocationNotices {
           "This device was revoked. It keeps what it has until 'space erase', and can neither"
               + " change nor sync anything.");
       return;
-    } else if (list.shutOutBy(workspace.identity.credential()) != null) {
+    } else if (workspace.revoker().isShutOut()) {
       notices.add(
           "The administrator who enrolled this device was revoked, so it cannot sync. Have another"
               + " enrol its request again, then run 'device join'. Its work stays.");

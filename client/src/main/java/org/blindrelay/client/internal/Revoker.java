@@ -56,6 +56,10 @@ public final class Revoker {
         .collect(toList());
   }
 
+  public boolean isShutOut() {
+    return list().shutOutBy(workspace.identity.credential()) != null;
+  }
+
   private boolean isOwn(RevocationEntry revocation, Erase erase) {
     return revocation.issuer().equals(workspace.identity.id())
         && ((Revoke) revocation.content()).erase().compareTo(erase) >= 0;
