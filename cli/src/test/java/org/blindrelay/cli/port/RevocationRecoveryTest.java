@@ -158,6 +158,27 @@ class RevocationRecoveryTest {
     assertThat(suspect.space("aurora").documents()).containsExactly("report");
   }
 
+  @Test
+  void aThirdAdministratorsSyncSettlesABackdatedRemovalThatAShipmateBrings() {
+    Device mate = port.writer("aurora");
+    Device third = promoted();
+    Device thief = promoted();
+    meet(mate, third);
+    port.admin.organization().revoke(thief.name(), false);
+    put(port.admin, "aurora", "report");
+    sync(port.admin);
+    thief.space("aurora").remove("admin");
+    peers(thief, mate);
+    sync(mate);
+
+    sync(third);
+    third.space("aurora").add("admin", Role.ADMIN);
+    meet(third, port.admin, mate);
+    assertThat(members(mate, "aurora")).containsExactly("admin", mate.name(), third.name());
+    assertThat(mate.space("aurora").documents()).containsExactly("report");
+    assertThat(third.status().notices()).isEmpty();
+  }
+
   private Device promoted() {
     Device deputy = port.newcomer("aurora", Role.WRITER);
     port.admin.organization().promote(deputy.name());

@@ -102,12 +102,17 @@ public final class Erasure {
             .isEmpty();
   }
 
-  /** A shipmate's word is not enough, since the cluster may yet find the revocation late. */
+  /**
+   * A shipmate's word is not enough, since the cluster may yet find the revocation late. Nor is the
+   * host's, which could pass off a thief's late one.
+   */
   private Erase askedByRevocation() {
     Erase asked = Erase.NO;
     for (RevocationEntry entry : workspace.trust.list().revocationsOf(workspace.identity.id())) {
       Erase erase = ((RevocationEntry.Revoke) entry.content()).erase();
-      if (erase.compareTo(asked) > 0 && !workspace.revocations.unacked().contains(entry)) {
+      if (erase.compareTo(asked) > 0
+          && !workspace.revocations.unacked().contains(entry)
+          && !workspace.trust.list().judged(entry).isLate()) {
         asked = erase;
       }
     }
