@@ -97,6 +97,21 @@ class RevokedKeysTest {
     assertThat(admin.<Boolean>with(parts -> parts.trust.doubts(later))).isTrue();
   }
 
+  @Test
+  void aHostCannotHaveWorkErasedOnTheWordOfAKnownThief() {
+    Core tablet = office.member("tablet", Role.WRITER);
+    Core thief = office.administrator("thief");
+    office.write(tablet, "unsent");
+    admin.with(parts -> parts.revoker().revoke("thief", Erase.NO));
+    inform(tablet);
+    thief.with(parts -> parts.revoker().revoke("tablet", Erase.ALWAYS));
+    List<RevocationEntry> thiefs = thief.with(parts -> parts.revocations.list().entries());
+    tablet.run(() -> tablet.revocations().take(thiefs));
+
+    assertThat(tablet.<List<String>>with(parts -> parts.erasure().obeyRemovals())).isEmpty();
+    assertThat(office.fields(tablet)).containsExactly("unsent");
+  }
+
   private void inform(Core device) {
     List<RevocationEntry> entries = admin.with(parts -> parts.revocations.list().entries());
     device.run(() -> device.revocations().queue(entries));
