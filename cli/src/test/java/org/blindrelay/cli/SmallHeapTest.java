@@ -128,7 +128,10 @@ class SmallHeapTest extends WithPort {
 
   @Test
   void tooLargeAnInputIsRefusedAndLeavesNothing() throws IOException {
-    share("inputs", "");
+    Document notes = share("inputs", "").document("notes");
+    notes.put("{\"t\":\"\"}");
+    IntStream.range(0, 8).forEach(i -> notes.edit(e -> e.splice("/t", 0, 0, "a ".repeat(60_000))));
+    Port.sync(port.admin);
     Files.writeString(dir.resolve("list"), "{\"a\":[" + "0,".repeat(1 << 20) + "0]}");
     Files.writeString(dir.resolve("line"), line("huge", 100_000));
     try (RandomAccessFile file = new RandomAccessFile(dir.resolve("film").toFile(), "rw")) {
@@ -140,11 +143,15 @@ class SmallHeapTest extends WithPort {
             + """
             blindrelay sync >&2
             blindrelay doc put inputs d list || blindrelay import inputs line ||
-              blindrelay doc attach inputs d film film
+              blindrelay doc attach inputs d film film || {
+              echo '[{"op":"splice","path":"/t","at":5,"delete":1}]' | blindrelay doc edit inputs notes
+              blindrelay doc undo inputs notes
+            }
             """,
         "blindrelay: the JSON is too large",
         "line 1 of line: the JSON is too large",
-        "at most 1000000000 bytes");
+        "at most 1000000000 bytes",
+        "to be undone is too large");
     assertThat(Files.size(dir.resolve("tablet/store.db"))).isLessThan(200_000_000);
   }
 

@@ -6,6 +6,9 @@ import java.util.List;
 
 /** The part of a {@link Correction} that lies in one text. */
 final class TextCorrection {
+  /** Matching two versions takes over 100 bytes of the heap for each character. */
+  private static final long MAX_CHARACTERS = Footprint.LIMIT / 128;
+
   private TextCorrection() {}
 
   /** The ids that a string's characters have, or will get once it is spliced. */
@@ -22,6 +25,9 @@ final class TextCorrection {
   }
 
   private static void add(List<Long> ids, long first, long count) {
+    if (ids.size() + count > MAX_CHARACTERS) {
+      throw new TooLargeException("a text whose edit is to be undone", "edit it back instead");
+    }
     for (int i = 0; i < count; i++) {
       ids.add(first + i);
     }
