@@ -15,7 +15,7 @@ outlive the page.
 
 Encryption and IndexedDB are both asynchronous, and a reloaded page stops at once. I ran the same storing code in
 two places, in Chromium 156 on a busy 32-core VM. Each run picked 20 photos, typed " Keel bent." and reloaded,
-which took 0.26 to 0.46 s. There were three runs for each cell.
+about 0.3 to 0.5 s after the picking. There were three runs for each cell.
 
 | The draft is written by | Photos kept, process running | Photos kept, process paused | The note |
 | --- | --- | --- | --- |
@@ -31,6 +31,9 @@ has the port. My first version sent each draft, and its key, to the registration
 stranger's. The page now takes only the version that it fetches just after the server has proved itself. If that
 is replaced, it keeps no drafts, and says so, until the real server is back.
 
+I first let the page wait at most 2 s for the worker before it showed any report. A test then stopped the process
+before the worker was ready: in a browser that had just started it took 1.7 s, against 25 to 80 ms later. The page now waits up to 20 s.
+
 ## A backlog
 
 A write in a draft may be sent again by the next page, and is recognised only if it is the same to the byte. So at
@@ -40,6 +43,12 @@ Keys now gather in a write that has not been sent, and such a write waits for it
 backlog takes 1.0 s. My first attempt gathered keys only once a request had failed, and gained nothing: 2,132 of
 3,021 characters were stored after a minute. My guess is that the test's keys came too fast for the page to hear of the
 failure. Gathering behind any waiting write needs no such signal.
+
+## What the browser wrote by itself
+
+To check for plaintext I typed and attached marked words while the process was down, and searched every file of
+Chromium's profile. The drafts gave nothing away. But its session file, which restores forms, held the space's name,
+since only the text fields had `autocomplete="off"`. Every control has it now.
 
 ## What is left
 

@@ -3,6 +3,14 @@ package org.blindrelay.app;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.blindrelay.app.Browser.eventually;
 
+import java.awt.Color;
+import java.awt.image.BufferedImage;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.List;
+import javax.imageio.ImageIO;
+import org.blindrelay.access.Role;
 import org.junit.jupiter.api.Test;
 import org.openqa.selenium.By;
 import org.openqa.selenium.Keys;
@@ -91,6 +99,60 @@ class ConflictsPageTest extends OpenSurvey {
     eventually(() -> assertThat(value(browser.field("/findings/0/text"))).isEqualTo("Worn anode"));
     assertThat(stored("/findings/0/severity")).isEqualTo("critical");
     assertThat(ship.ours(SURVEY).conflicts()).isEmpty();
+  }
+
+  @Test
+  void twoPhotosWithOneNameAreBothShownAndTheChosenOneStays() throws IOException {
+    ship.ours(SURVEY).attach("IMG_0001.png", picture(400, Color.ORANGE));
+    ship.theirs(SURVEY).attach("IMG_0001.png", picture(300, Color.GRAY));
+    ship.meet();
+    browser.awaitText(".conflict", "Keep both");
+    eventually(() -> assertThat(widths(".option img")).containsExactlyInAnyOrder("400", "300"));
+    browser.screenshot("conflict-photos");
+    String hidden = widths(".option img").get(1);
+    browser.driver.executeScript("document.querySelector('.photos').scrollIntoView()");
+    eventually(() -> assertThat(widths(".photo img")).containsExactlyInAnyOrder("400", "300"));
+
+    browser.press("1 to decide");
+    eventually(() -> assertThat(widths(".sheet img")).containsExactlyInAnyOrder("400", "300"));
+    browser.find(".sheet .option:nth-child(2)").click();
+    eventually(() -> assertThat(widths(".photo img")).containsExactly(hidden));
+    assertThat(ship.ours(SURVEY).attachments()).containsExactly("IMG_0001.png");
+  }
+
+  private static byte[] picture(int width, Color colour) throws IOException {
+    BufferedImage image = new BufferedImage(width, 200, BufferedImage.TYPE_INT_RGB);
+    int[] pixels = new int[width * image.getHeight()];
+    Arrays.fill(pixels, colour.getRGB());
+    image.setRGB(0, 0, width, image.getHeight(), pixels, 0, width);
+    ByteArrayOutputStream png = new ByteArrayOutputStream();
+    ImageIO.write(image, "png", png);
+    return png.toByteArray();
+  }
+
+  private static List<String> widths(String css) {
+    return browser.driver.findElements(By.cssSelector(css)).stream()
+        .map(image -> image.getDomProperty("naturalWidth"))
+        .toList();
+  }
+
+  @Test
+  void heldEditsAreNamedToEveryoneAndAnAdministratorRestoresThem() {
+    ship.ours(SURVEY).edit(edit -> edit.set("/vessel", "MV Borealis"));
+    ship.shipmate.space(Ship.SPACE).remove("tablet-1");
+    ship.shipmate.space(Ship.SPACE).add("tablet-1", Role.WRITER);
+    ship.meet();
+    browser.awaitText(".held-work", "Held, and not shown: 1 edit by tablet-1.");
+    browser.awaitText(".held-work", "An administrator can restore them.");
+
+    browser.driver.get(ship.serveShipmate().folder().openingPage().toUri().toString());
+    browser.press("Annual survey");
+    browser.find(".held-work");
+    browser.screenshot("held");
+    browser.press("Restore held edits");
+    browser.driver.switchTo().alert().accept();
+    eventually(() -> assertThat(value(browser.field("/vessel"))).isEqualTo("MV Borealis"));
+    assertThat(browser.find(".report").getText()).doesNotContainIgnoringCase("held");
   }
 
   @Test

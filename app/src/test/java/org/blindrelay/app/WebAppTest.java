@@ -161,6 +161,13 @@ class WebAppTest extends OpenSurvey {
   }
 
   @Test
+  void aDoubleTapOnRectifiedTicksIt() {
+    browser.doubleTap(".check span");
+    typeAndAwait();
+    assertThat(stored("/findings/0/closed")).isEqualTo("true");
+  }
+
+  @Test
   void aDoubleTapOnNewReportMakesOneReport() {
     browser.doubleTap(".list .primary");
     browser.driver.switchTo().activeElement().sendKeys("Tank check");
@@ -347,6 +354,14 @@ class WebAppTest extends OpenSurvey {
               })
               .map((control) => control.outerHTML);""");
     assertThat((List<?>) faults).isEmpty();
+  }
+
+  /** Chromium writes every other control's state to its session file, unencrypted. */
+  @Test
+  void noControlLetsTheBrowserRememberIt() {
+    assertThat(browser.driver.findElements(By.cssSelector("input, textarea, select")))
+        .isNotEmpty()
+        .allMatch(control -> "off".equals(control.getDomAttribute("autocomplete")));
   }
 
   /** Another program's server, which notes each request's path and credentials. */

@@ -8,6 +8,7 @@ import java.io.OutputStream;
 import java.nio.file.Path;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 import org.blindrelay.format.Hash;
@@ -193,6 +194,9 @@ public interface Document {
 
   /** The attachments' names, in order. */
   List<String> attachments();
+
+  /** For each attachment's name, an id that changes whenever another file takes that name. */
+  Map<String, Hash> attachmentIds();
 
   /** Whether an attachment is on this device. If not, {@link Device#fetchAttachment} gets it. */
   boolean isDownloaded(String name);

@@ -6,6 +6,7 @@ import com.google.gson.JsonElement;
 import com.google.gson.JsonObject;
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 import org.blindrelay.app.api.Targets.Written;
@@ -32,6 +33,7 @@ final class DocumentRoutes {
       DocumentStatus status,
       List<Conflict> conflicts,
       List<String> attachments,
+      Map<String, Hash> attachmentIds,
       List<Held> held,
       List<String> warnings) {}
 
@@ -71,6 +73,7 @@ final class DocumentRoutes {
               document.status(),
               document.conflicts(),
               document.attachments(),
+              document.attachmentIds(),
               held(document),
               document.warnings());
       if (document.heads().equals(heads)) {

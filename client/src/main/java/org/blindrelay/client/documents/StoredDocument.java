@@ -10,7 +10,9 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -24,6 +26,7 @@ import org.blindrelay.client.SnapshotInfo;
 import org.blindrelay.client.Version;
 import org.blindrelay.client.sync.SyncHost;
 import org.blindrelay.format.BlindrelayException;
+import org.blindrelay.format.Encoder;
 import org.blindrelay.format.FormatException;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.PublicKey;
@@ -326,6 +329,14 @@ final class StoredDocument implements Document {
   @Override
   public List<String> attachments() {
     return viewExisting(merged -> List.copyOf(merged.attachments().keySet()));
+  }
+
+  @Override
+  public Map<String, Hash> attachmentIds() {
+    Map<String, Hash> ids = new TreeMap<>();
+    viewExisting(merged -> merged.attachments())
+        .forEach((file, reference) -> ids.put(file, new Encoder().raw(reference).hash()));
+    return ids;
   }
 
   @Override

@@ -1,11 +1,19 @@
 // Builds elements. Text only ever becomes text nodes: nothing here parses HTML.
 
+/**
+ * Browsers write what a control holds to their disk, for autofill and to restore a session. They
+ * may also send it away to check its spelling.
+ */
+const PRIVATE = { autocomplete: 'off', spellcheck: 'false' };
+const CONTROLS = ['input', 'textarea', 'select'];
+
 /** An element from "tag.class", its attributes and on… handlers, and its children. */
 export function h(selector, attributes = {}, ...children) {
   const [tag, ...classes] = selector.split('.');
   const element = document.createElement(tag);
   element.classList.add(...classes);
-  for (const [name, value] of Object.entries(attributes)) {
+  const all = CONTROLS.includes(tag) ? { ...PRIVATE, ...attributes } : attributes;
+  for (const [name, value] of Object.entries(all)) {
     if (name.startsWith('on')) element.addEventListener(name.slice(2), value);
     else if (value !== false && value != null)
       element.setAttribute(name, value === true ? '' : value);

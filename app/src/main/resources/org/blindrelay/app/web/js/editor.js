@@ -19,7 +19,9 @@ const MAX_BATCH_CHARACTERS = 32_000;
 export class Editor extends EventTarget {
   value = {};
   conflicts = [];
+  /** Each attachment's name and id. */
   attachments = [];
+  held = [];
   warnings = [];
   /** As the device last gave it, or would now. It says nothing of the outbox. */
   status = 'on_device';
@@ -145,6 +147,12 @@ export class Editor extends EventTarget {
     this.command({ method: 'POST', target: ['resolve'], body, ifDone: 'refused', isChoice: true });
   }
 
+  /** Gives the report's held edits effect. That is no edit, so it is no step to undo. */
+  admit() {
+    const command = { method: 'POST', target: ['admit'], isChoice: true };
+    this.#add({ command, step: { changes: [] } });
+  }
+
   command(command) {
     this.#add({ command, step: this.steps.alone() });
   }
@@ -248,8 +256,9 @@ export class Editor extends EventTarget {
 
   #take(answer) {
     if (!(answer instanceof Error)) {
-      const { value, conflicts, attachments, warnings, status } = answer;
-      Object.assign(this, { value, conflicts, attachments, warnings, status });
+      const { value, conflicts, held, warnings, status } = answer;
+      const attachments = answer.attachments.map((name) => [name, answer.attachment_ids[name]]);
+      Object.assign(this, { value, conflicts, attachments, held, warnings, status });
       this.#base = { seen: answer.heads };
       this.loaded = true;
       this.absence = null;

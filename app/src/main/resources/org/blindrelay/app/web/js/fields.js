@@ -7,9 +7,6 @@ import { moveCaret } from './text.js';
 
 let groups = 0;
 
-/** Browsers keep what is typed for autofill, and may send it away to check its spelling. */
-export const PRIVATE = { autocomplete: 'off', spellcheck: 'false' };
-
 /** Text of several lines, which shipmates can type together. */
 export function textField(editor, place, label, { lines, ...options }) {
   const area = h('textarea', {
@@ -38,7 +35,7 @@ export function lineField(editor, place, label, options) {
 }
 
 function typedField(editor, place, label, input, { hint = '', classes = '' } = {}) {
-  Object.entries({ ...PRIVATE, placeholder: hint }).forEach((pair) => input.setAttribute(...pair));
+  input.placeholder = hint;
   input.addEventListener('compositionstart', () => editor.setComposing(true));
   input.addEventListener('compositionend', () => editor.setComposing(false));
   input.addEventListener('blur', () => editor.setComposing(false));

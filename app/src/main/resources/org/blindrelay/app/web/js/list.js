@@ -2,7 +2,6 @@
 
 import { call, path } from './api.js';
 import { button, count, h, icon, keyed, redraw, sentence } from './dom.js';
-import { PRIVATE } from './fields.js';
 import { asText, openFindings, titleOf } from './layout.js';
 import { badge } from './status.js';
 
@@ -27,7 +26,6 @@ export function reportList({ onOpen, onNew, statusOf }) {
     refresh();
   };
   const search = h('input', {
-    ...PRIVATE,
     type: 'search',
     placeholder: 'Search reports',
     'aria-label': 'Search reports',

@@ -17,6 +17,7 @@ import { unsentStatus, unsentWarnings } from './unsent.js';
 
 const RECONNECT_MS = 500;
 const RECHECK_MS = 2000;
+const STORAGE_MS = 20_000;
 
 /** The open report's editor, and any others with edits to send or to undo. */
 let editors = [];
@@ -37,8 +38,12 @@ const spaces = h('select', {
 });
 const pane = h('main');
 
+function role() {
+  return status?.spaces.find((each) => each.name === space)?.role;
+}
+
 function canWrite() {
-  return ['writer', 'admin'].includes(status?.spaces.find((each) => each.name === space)?.role);
+  return ['writer', 'admin'].includes(role());
 }
 
 /** A report's badge, if the page has edits of it that the device may not. */
@@ -56,8 +61,13 @@ function open(name) {
   editors = editors.filter(
     ({ outbox, steps, remarks }) => outbox.isBusy || steps.undo.length + remarks.length > 0,
   );
-  const onBack = () => open(null);
-  view = name === null ? null : reportView(editorOf(name), { onBack, canWrite, statusOf });
+  const context = {
+    onBack: () => open(null),
+    isAdmin: () => role() === 'admin',
+    canWrite,
+    statusOf,
+  };
+  view = name === null ? null : reportView(editorOf(name), context);
   fill(pane, view?.element ?? placeholder('Choose a report, or start a new one.'));
   document.body.classList.toggle('reading', view !== null);
   rememberPlace({ space, name });
@@ -91,8 +101,8 @@ function placeholder(text) {
 
 function update() {
   list.select(space, view?.editor.name, canWrite());
-  view?.update();
   unsent.update();
+  view?.update();
   sync.update(inTouch ? status : null, unsentStatus(editors));
 }
 
@@ -144,7 +154,8 @@ function showFailure(error) {
 async function showFirstStatus() {
   if (status !== null) return;
   await unlockStorage();
-  await Promise.race([takeUpDrafts(), new Promise((resume) => setTimeout(resume, RECHECK_MS))]);
+  // Nothing can be typed before the browser is ready to keep it, unless that never happens.
+  await Promise.race([takeUpDrafts(), new Promise((resume) => setTimeout(resume, STORAGE_MS))]);
   const place = await lastPlace();
   showStatus(await call('GET', '/v1/status'));
   sync.element.hidden = false;

@@ -10,7 +10,8 @@ const PICTURE = /\.(jpe?g|png|webp|gif|avif|bmp)$/i;
 export function photosSection(editor) {
   const grid = h('div.photos');
   const problem = h('p.problem', { role: 'alert' });
-  const show = keyed(grid, (name) => tile(editor, name));
+  // A tile keeps its picture, so another file under the same name needs a new one.
+  const show = keyed(grid, (key) => tile(editor, JSON.parse(key)[0]));
   const onchange = () => {
     const files = [...picker.files];
     const large = files.find((file) => file.size > MAX_FILE_BYTES);
@@ -28,7 +29,7 @@ export function photosSection(editor) {
   const adder = button('add', 'Add photo', () => picker.click(), 'camera');
   const progress = h('p.muted', { role: 'status' });
   const update = () => {
-    show(editor.attachments);
+    show(editor.attachments.map((attachment) => JSON.stringify(attachment)));
     const waiting = editor.outbox.writes.filter((write) => write.photo).length;
     progress.hidden = waiting === 0;
     progress.textContent = `Storing ${count(waiting, 'photo')}…`;
@@ -40,7 +41,7 @@ export function photosSection(editor) {
   };
 }
 
-/** Cameras reuse names, and a second attachment of one name would hide the first. */
+/** Cameras reuse names, and a second attachment of one name would replace the first. */
 function uniqueName(file) {
   const name = file.name
     .replace(/\p{Cc}/gu, ' ')

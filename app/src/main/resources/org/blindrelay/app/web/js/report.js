@@ -3,20 +3,19 @@
 import { conflictsButton, conflictsSection } from './conflicts.js';
 import { button, h, iconButton, redraw, sentence } from './dom.js';
 import { reportForm } from './form.js';
+import { heldNotice } from './held.js';
 import { showHistory } from './history.js';
 import { photosSection } from './photos.js';
 import { badge } from './status.js';
 
-const HELD =
-  'Some edits here have no effect, because their author was removed from this space. An administrator can admit them.';
-
-export function reportView(editor, { onBack, canWrite, statusOf }) {
+export function reportView(editor, { onBack, canWrite, isAdmin, statusOf }) {
   const form = reportForm(editor, {
     above: [conflictsSection(editor)],
     below: [photosSection(editor)],
   });
   const state = h('span.state', { role: 'status' });
   const notes = h('div.report-notes');
+  const held = heldNotice(editor, isAdmin);
   const remove = button(
     'danger',
     'Delete report',
@@ -39,7 +38,7 @@ export function reportView(editor, { onBack, canWrite, statusOf }) {
     'article.report',
     { onkeydown },
     h('header.toolbar', {}, back, state, toDecide.element, undo, redo, past),
-    h('div.scroll', {}, h('div.page', {}, notes, form.element, remove)),
+    h('div.scroll', {}, h('div.page', {}, held.element, notes, form.element, remove)),
   );
 
   function update() {
@@ -56,14 +55,15 @@ export function reportView(editor, { onBack, canWrite, statusOf }) {
     const lines = absence
       ? [deleted ? 'This report is deleted.' : absence.message]
       : [
-          editor.status === 'held' && HELD,
           !canWrite() && 'This device can read this report, but not edit it.',
-          ...editor.warnings,
+          // Held edits have a notice of their own.
+          ...editor.warnings.filter((warning) => !/^\d+ edits? by .* held/.test(warning)),
         ];
     redraw(notes, [lines, canWrite()], () => [
       ...lines.filter(Boolean).map((line) => h('p.note', {}, sentence(line))),
       deleted && canWrite() && button('primary', 'Restore report', () => editor.restore()),
     ]);
+    held.update();
     form.update();
     toDecide.update(form.element.disabled);
   }
