@@ -41,6 +41,11 @@ final class Fetcher {
     final Hash id;
     private final boolean isPart;
     private int weight;
+    private boolean streamed;
+
+    /** Whether its weight counts against the window. */
+    private boolean counted;
+
     private boolean settled;
     private boolean rechecked;
     private @Nullable Item item;
@@ -64,12 +69,6 @@ final class Fetcher {
 
     static Want part(Hash id) {
       return new Want(id, Part.MAX_BYTES, true);
-    }
-
-    /** Supplies a copy that came along with the listing, and has been verified. */
-    void supply(Item copy) {
-      item = copy;
-      settled = true;
     }
   }
 
@@ -112,6 +111,20 @@ final class Fetcher {
   Fetcher withoutParts() {
     withParts = false;
     return this;
+  }
+
+  /**
+   * Expects these without asking, and returns what takes their frames. They must then be {@link
+   * #add}ed. A null is an item that is not wanted after all.
+   */
+  Consumer<Frame> expect(List<@Nullable Want> streamed, int bytes) {
+    for (Want want : streamed) {
+      if (want != null) {
+        want.streamed = true;
+      }
+    }
+    return new Reply(
+        streamed, bytes + (long) streamed.size() * MIN_WEIGHT * Shipment.MAX_RIDING_PARTS);
   }
 
   /**
@@ -172,10 +185,11 @@ final class Fetcher {
         Want want = unasked.remove();
         asked.add(want);
         askedBytes += want.weight;
-        Item here = want.item != null ? want.item : intake.setAside(space, want.id);
+        want.counted = true;
+        Item here = want.streamed ? null : intake.setAside(space, want.id);
         if (here != null) {
           arrived(want, here);
-        } else {
+        } else if (!want.streamed) {
           batch.add(want);
         }
       }
@@ -187,9 +201,10 @@ final class Fetcher {
 
   /** From now on the item counts for its own size, and no longer for its parts. */
   private void arrived(Want want, Item item) {
-    want.supply(item);
+    want.item = item;
+    want.settled = true;
     int weight = Math.max(MIN_WEIGHT, item.encoded().length);
-    askedBytes += weight - want.weight;
+    askedBytes += want.counted ? weight - want.weight : 0;
     want.weight = weight;
     if (!item.parts().isEmpty()) {
       unexamined.add(want);
@@ -243,17 +258,19 @@ final class Fetcher {
     } else {
       get.setItems(Wire.bytes(ids)).setWithParts(intake.takesRidingParts());
     }
-    source.ask(Frame.newBuilder().setGet(get), new Reply(batch));
+    source.ask(
+        Frame.newBuilder().setGet(get),
+        new Reply(new ArrayList<>(batch), batch.stream().mapToLong(want -> want.weight).sum()));
   }
 
-  /** Takes the frames that answer one Get. */
+  /** Takes the frames that answer one Get, or follow one listing. */
   private final class Reply implements Consumer<Frame> {
     private final List<@Nullable Want> open;
     private long ridingBytesLeft;
 
-    Reply(List<Want> batch) {
-      open = new ArrayList<>(batch);
-      batch.forEach(want -> ridingBytesLeft += want.weight);
+    Reply(List<@Nullable Want> batch, long ridingBytes) {
+      open = batch;
+      ridingBytesLeft = ridingBytes;
     }
 
     @Override

@@ -12,7 +12,6 @@ import java.util.function.Consumer;
 import org.blindrelay.access.Organization;
 import org.blindrelay.access.SpaceAccess;
 import org.blindrelay.format.Bundle;
-import org.blindrelay.format.BundleHeader;
 import org.blindrelay.format.FormatException;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.Item;
@@ -121,24 +120,6 @@ public final class Holdings {
       return null;
     }
     return item;
-  }
-
-  /**
-   * Whether the stored item is a bundle whose parts are all here. It reads only the header, so it
-   * hashes no change. On a no, {@link #item} tells what is wrong, if anything.
-   */
-  public boolean isWholeBundle(Hash space, long position) {
-    byte[] body = store.space(space).body(position);
-    if (body == null || !Bundle.isBundle(body)) {
-      return false;
-    }
-    try {
-      List<Hash> parts = BundleHeader.ofStored(space, body).parts();
-      return parts.size() == store.space(space).entry(position).partCount()
-          && missingParts(space, parts, (part, children) -> children).isEmpty();
-    } catch (FormatException e) {
-      return false;
-    }
   }
 
   /** As {@link #item}, but also checks the signature, which the id does not cover. */

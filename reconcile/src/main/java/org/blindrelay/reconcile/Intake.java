@@ -21,6 +21,11 @@ public interface Intake {
   /** How many bytes may be on their way at once. */
   int windowBytes();
 
+  /** How much a source may send unasked behind its first listing. */
+  default int streamBytes() {
+    return takesRidingParts() ? windowBytes() : 0;
+  }
+
   /** Whether a bundle's parts should come along with it, unasked. */
   default boolean takesRidingParts() {
     return true;

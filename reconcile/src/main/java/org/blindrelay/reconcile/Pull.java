@@ -2,8 +2,8 @@ package org.blindrelay.reconcile;
 
 import static org.blindrelay.format.FormatException.check;
 
-import com.google.protobuf.ByteString;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -42,6 +42,9 @@ public final class Pull {
   private static final int NEARLY_EMPTY_ITEMS = 64;
 
   private static final int MAX_PAGES_FETCHING = 3;
+
+  /** With more to name than this, the listing goes first and says what is really wanted. */
+  private static final int MAX_HELD_PREFIXES = 1024;
 
   /** How a pull ended. */
   public enum Outcome {
@@ -84,6 +87,26 @@ public final class Pull {
       return topic == null ? ask : ask.setTopic(Wire.bytes(topic));
     }
 
+    /**
+     * Has an ask's source stream what follows the mark, but for what the reader has gained since. A
+     * reader that keeps no note of that can say so only while it has nothing.
+     */
+    public Ask.Builder stream(Ask.Builder ask, @Nullable ReadMark from, Intake intake, int bytes) {
+      SpaceStore stored = intake.holdings().store().space(space);
+      long length = stored.end().position();
+      if (from == null || bytes == 0 || (length > 0 && (topic != null || !intake.notesListed()))) {
+        return ask;
+      }
+      PositionSet gained = PositionSet.upTo(length, from.listed());
+      if (gained.size() > MAX_HELD_PREFIXES) {
+        return ask;
+      }
+      gained.forEachRun(
+          (first, count) ->
+              stored.log(first - 1, count).forEach(entry -> ask.addHeld(entry.id().longAt(0))));
+      return ask.setStreamBytes(bytes);
+    }
+
     private FixedBytes<?> cursorKey() {
       return topic == null ? source : Domain.ARRIVAL_LOG.begin().id(source).id(topic).hash();
     }
@@ -106,6 +129,8 @@ public final class Pull {
   private String failure = "";
   private boolean passable = true;
   private ReadMark reached = ReadMark.start();
+  private boolean logOnly;
+  private Consumer<Frame> stream = frame -> {};
   private int pagesFetching;
 
   /** Where the next listing starts, if it has been put off. */
@@ -141,9 +166,28 @@ public final class Pull {
   }
 
   public void start() {
-    ReadMark from = target.mark(intake.holdings().store());
+    start(target.mark(intake.holdings().store()));
+  }
+
+  /**
+   * Reads on from a mark, and fails if the source's log does not pass through it. So the source
+   * need not be trusted: a false listing leaves a cursor that no true log passes through.
+   */
+  public void followLog(@Nullable ReadMark from) {
+    logOnly = true;
+    start(from);
+  }
+
+  private void start(@Nullable ReadMark from) {
     reached = from == null ? reached : from;
-    list(place(from));
+    list(target.stream(target.ask(), from, intake, intake.streamBytes()), place(from));
+  }
+
+  /** Takes bodies that the source sent behind the first listing. */
+  public void streamed(Frame objects) {
+    if (outcome == null) {
+      guarded(() -> stream.accept(objects));
+    }
   }
 
   /** Starts from a listing that the caller already has. The pull adds to the mark. */
@@ -169,14 +213,16 @@ public final class Pull {
     }
   }
 
-  private void list(Place from) {
-    ask(
-        Frame.newBuilder().setList(target.ask().addPlaces(from)),
+  private void list(Ask.Builder ask, Place from) {
+    Consumer<Frame> listing =
         once(
             reply -> {
               check(reply.hasListing(), "the reply is not the listing asked for");
               follow(from, reply.getListing());
-            }));
+            });
+    ask(
+        Frame.newBuilder().setList(ask.addPlaces(from)),
+        reply -> (reply.hasObjects() ? stream : listing).accept(reply));
   }
 
   private void follow(Place asked, Listing listing) {
@@ -190,7 +236,11 @@ public final class Pull {
         }
         PositionSet held = new PositionSet();
         List<Want> wants = wants(ids, listing, held);
-        if (wants.isEmpty() && listing.getMore() && target.topic == null && hasRoot(listing)) {
+        if (wants.isEmpty()
+            && listing.getMore()
+            && target.topic == null
+            && !logOnly
+            && hasRoot(listing)) {
           skipTo(asked, listing);
         } else {
           boolean afresh = target.topic != null && !listing.getRoot().isEmpty();
@@ -199,6 +249,7 @@ public final class Pull {
       }
       case DIVERGED -> {
         check(target.topic == null, "a listing is malformed");
+        check(!logOnly, "its log has changed");
         Cursor end = Wire.cursor(listing.getEnd());
         if (hasRoot(listing)) {
           skipTo(asked, listing);
@@ -238,17 +289,15 @@ public final class Pull {
         wants.put(ids.get(i), Want.item(ids.get(i), listing.getWeights(i)));
       }
     }
-    for (ByteString inline : wants.isEmpty() ? List.<ByteString>of() : listing.getItemsList()) {
-      try {
-        Item item = Item.parseStored(target.space, inline.toByteArray());
-        Want want = wants.get(item.id());
-        if (want != null) {
-          intake.holdings().verifier().checkSignature(item);
-          want.supply(item);
-        }
-      } catch (FormatException e) {
-        // It is asked for by id instead, where a bad copy is checked at its source and reported.
+    if (listing.getStreamedCount() > 0) {
+      List<@Nullable Want> streamed = new ArrayList<>();
+      Map<Hash, Want> unclaimed = new HashMap<>(wants);
+      for (int index : listing.getStreamedList()) {
+        check(index >= 0 && index < ids.size(), "a listing is malformed");
+        streamed.add(unclaimed.remove(ids.get(index)));
       }
+      int bytes = Math.min(listing.getStreamedBytes(), Shipment.MAX_BYTES);
+      stream = fetcher.expect(streamed, bytes);
     }
     return new ArrayList<>(wants.values());
   }
@@ -294,7 +343,7 @@ public final class Pull {
     Place from = nextPage;
     if (from != null && pagesFetching < MAX_PAGES_FETCHING && outcome == null) {
       nextPage = null;
-      list(from);
+      list(target.ask(), from);
     }
   }
 

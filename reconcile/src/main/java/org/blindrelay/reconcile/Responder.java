@@ -22,6 +22,7 @@ import org.blindrelay.wire.Descend;
 import org.blindrelay.wire.Frame;
 import org.blindrelay.wire.Get;
 import org.blindrelay.wire.Listing;
+import org.blindrelay.wire.Objects;
 import org.blindrelay.wire.Place;
 import org.blindrelay.wire.Refusal;
 import org.blindrelay.wire.TreeNodes;
@@ -33,7 +34,14 @@ public final class Responder {
   static final int MAX_DESCENDED_PATHS = 256;
 
   /** How much of a listing to fill. */
-  public record Budget(int ids, int inlineBytes) {}
+  public record Budget(int ids, int streamBytes) {}
+
+  /** A listing, and the frames of bodies that go after it. */
+  public record Listed(Listing.Builder listing, List<Objects> stream) {
+    Listed(Listing.Builder listing) {
+      this(listing, List.of());
+    }
+  }
 
   private final Holdings holdings;
   private final @Nullable PublicKey reader;
@@ -64,8 +72,9 @@ public final class Responder {
   public void serve(Frame request, Consumer<Frame.Builder> reply) {
     Hash space = spaceOf(request);
     if (request.hasList()) {
-      Budget budget = new Budget(MAX_LISTED_IDS, 0);
-      reply.accept(Frame.newBuilder().setListing(list(request.getList(), 0, budget)));
+      Listed listed = list(request.getList(), 0, new Budget(MAX_LISTED_IDS, Integer.MAX_VALUE));
+      reply.accept(Frame.newBuilder().setListing(listed.listing));
+      send(listed.stream, reply);
     } else if (request.hasGet()) {
       get(space, request.getGet(), reply);
     } else if (request.hasLocate()) {
@@ -80,11 +89,11 @@ public final class Responder {
   }
 
   /** Lists what follows one of the ask's places. */
-  public Listing.Builder list(Ask ask, int slot, Budget budget) {
+  public Listed list(Ask ask, int slot, Budget budget) {
     check(slot < ask.getPlacesCount(), "a request lacks a place in the log");
     Hash id = Wire.hash(ask.getSpace());
     if (reader != null && !mayRead(id)) {
-      return turnAway(id, reader);
+      return new Listed(turnAway(id, reader));
     }
     SpaceStore space = holdings.store().space(id);
     Place place = ask.getPlaces(slot);
@@ -113,13 +122,20 @@ public final class Responder {
       }
     } else {
       listing.setStatus(Listing.Status.DIVERGED).setRoot(Wire.bytes(space.tree().root()));
-      return listing.setEnd(Wire.place(space.end()));
+      return new Listed(listing.setEnd(Wire.place(space.end())));
     }
     addEntries(listing, entries);
-    if (!listing.getMore()) {
-      inline(listing, space, entries, new HashSet<>(ask.getHeldList()), budget.inlineBytes);
-    }
-    return listing;
+    int bytes = slot == ask.getSource() ? Math.min(ask.getStreamBytes(), budget.streamBytes) : 0;
+    return bytes <= 0
+        ? new Listed(listing)
+        : new Listed(
+            listing,
+            Shipment.stream(
+                holdings, ask, entries, Math.min(bytes, Shipment.MAX_STREAM_BYTES), listing));
+  }
+
+  private static void send(List<Objects> frames, Consumer<Frame.Builder> reply) {
+    frames.forEach(objects -> reply.accept(Frame.newBuilder().setObjects(objects)));
   }
 
   private Listing.Builder turnAway(Hash id, PublicKey device) {
@@ -143,28 +159,6 @@ public final class Responder {
       listing.addWeights(Shipment.weight(entry));
     }
     listing.setIds(Wire.bytes(ids));
-  }
-
-  /** Sends the tail along if all of it fits, since only that saves the reader a round trip. */
-  private static void inline(
-      Listing.Builder listing, SpaceStore space, List<LogEntry> tail, Set<Long> held, int budget) {
-    List<LogEntry> wanted = new ArrayList<>();
-    long weight = 0;
-    for (LogEntry entry : tail) {
-      if (held.isEmpty() || !held.contains(entry.id().longAt(0))) {
-        wanted.add(entry);
-        weight += Shipment.weight(entry);
-      }
-      if (weight > budget) {
-        return;
-      }
-    }
-    for (LogEntry entry : wanted) {
-      byte[] body = entry.partCount() == 0 ? space.bodyToSend(entry.position()) : null;
-      if (body != null) {
-        listing.addItems(Wire.bytes(body));
-      }
-    }
   }
 
   private TreeNodes.Builder descend(Hash id, Descend request) {
@@ -203,7 +197,7 @@ public final class Responder {
         requireMember(space);
       }
     }
-    new Shipment(holdings, space, request, reply).send();
+    send(Shipment.get(holdings, space, request), reply);
   }
 
   private void requireMember(Hash space) {

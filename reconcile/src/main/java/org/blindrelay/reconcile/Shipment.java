@@ -2,43 +2,55 @@ package org.blindrelay.reconcile;
 
 import static org.blindrelay.format.FormatException.check;
 
+import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
-import java.util.function.Consumer;
+import java.util.Set;
 import org.blindrelay.format.Bundle;
 import org.blindrelay.format.BundleHeader;
 import org.blindrelay.format.FormatException;
 import org.blindrelay.format.Hash;
+import org.blindrelay.format.Item;
 import org.blindrelay.format.Part;
 import org.blindrelay.store.LogEntry;
 import org.blindrelay.store.SpaceStore;
-import org.blindrelay.wire.Frame;
+import org.blindrelay.wire.Ask;
 import org.blindrelay.wire.Get;
+import org.blindrelay.wire.Listing;
 import org.blindrelay.wire.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** The reply to one Get, cut into frames small enough that a dropped link loses little. */
+/**
+ * Items and parts for one reader, cut into frames small enough that a dropped link loses little.
+ */
 final class Shipment {
   static final int MAX_IDS = 512;
 
   /** A bundle with more parts than this does not bring them along. */
-  private static final int MAX_RIDING_PARTS = 16;
+  static final int MAX_RIDING_PARTS = 16;
 
   private static final int FRAME_BYTES = 64 * 1024;
-  private static final int MAX_BYTES = 4 * 1024 * 1024;
+  static final int MAX_BYTES = 4 * 1024 * 1024;
+
+  /** Leaves room for the item that passes it, with its parts. */
+  static final int MAX_STREAM_BYTES =
+      MAX_BYTES - Item.MAX_BYTES - MAX_RIDING_PARTS * Part.MAX_BYTES;
 
   private final Holdings holdings;
   private final SpaceStore space;
-  private final Get request;
-  private final Consumer<Frame.Builder> reply;
+  private final boolean recheck;
+  private final boolean withParts;
+  private final List<Objects> frames = new ArrayList<>();
   private Objects.Builder frame = Objects.newBuilder();
+  private boolean ofItems = true;
   private int frameBytes;
   private int totalBytes;
 
-  Shipment(Holdings holdings, Hash space, Get request, Consumer<Frame.Builder> reply) {
+  private Shipment(Holdings holdings, Hash space, boolean recheck, boolean withParts) {
     this.holdings = holdings;
     this.space = holdings.store().space(space);
-    this.request = request;
-    this.reply = reply;
+    this.recheck = recheck;
+    this.withParts = withParts;
   }
 
   /** The most that fetching an item can move. */
@@ -50,35 +62,59 @@ final class Shipment {
     return partCount <= MAX_RIDING_PARTS;
   }
 
-  void send() {
+  /** The reply to a Get. */
+  static List<Objects> get(Holdings holdings, Hash space, Get request) {
     List<Hash> items = Wire.hashes(request.getItems());
     List<Hash> parts = Wire.hashes(request.getParts());
     check(items.size() + parts.size() <= MAX_IDS, "more than 512 objects were asked for at once");
+    Shipment shipment = new Shipment(holdings, space, request.getRecheck(), request.getWithParts());
+    shipment.ofItems = parts.isEmpty();
     int index = 0;
     for (Hash id : items) {
-      add(index++, id, item(id));
+      shipment.add(index++, id, shipment.item(id));
     }
     for (Hash id : parts) {
-      add(index++, id, part(id));
+      shipment.add(index++, id, shipment.part(id));
     }
-    sendFrame();
+    return shipment.finish();
   }
 
-  private void sendFrame() {
-    if (request.getParts().isEmpty()) {
-      frame.setItemsOf(request.getSpace());
+  /** The items that follow a listing, which is told of them. It stops once past the budget. */
+  static List<Objects> stream(
+      Holdings holdings, Ask ask, List<LogEntry> entries, int budget, Listing.Builder listing) {
+    Shipment shipment = new Shipment(holdings, Wire.hash(ask.getSpace()), false, true);
+    Set<Long> held = new HashSet<>(ask.getHeldList());
+    for (int i = 0; i < entries.size() && shipment.totalBytes < budget; i++) {
+      LogEntry entry = entries.get(i);
+      if (held.isEmpty() || !held.contains(entry.id().longAt(0))) {
+        byte[] body = shipment.item(entry.position(), entry.partCount() > 0);
+        shipment.add(listing.getStreamedCount(), entry.id(), body);
+        listing.addStreamed(i);
+      }
     }
-    reply.accept(Frame.newBuilder().setObjects(frame));
+    listing.setStreamedBytes(shipment.totalBytes);
+    return listing.getStreamedCount() == 0 ? List.of() : shipment.finish();
+  }
+
+  private List<Objects> finish() {
+    endFrame();
+    return frames;
+  }
+
+  private void endFrame() {
+    frames.add((ofItems ? frame.setItemsOf(Wire.bytes(space.id())) : frame).build());
   }
 
   private byte @Nullable [] item(Hash id) {
     long position = space.position(id);
-    if (position == 0
-        || (request.getRecheck() && holdings.recheckedItem(space.id(), position) == null)) {
-      return null;
-    }
+    return position == 0 || (recheck && holdings.recheckedItem(space.id(), position) == null)
+        ? null
+        : item(position, withParts);
+  }
+
+  private byte @Nullable [] item(long position, boolean partsToo) {
     byte[] encoded = space.bodyToSend(position);
-    if (encoded != null && request.getWithParts()) {
+    if (encoded != null && partsToo) {
       for (Hash part : ridingParts(encoded)) {
         byte[] body = space.partToSend(part);
         if (body != null) {
@@ -102,8 +138,8 @@ final class Shipment {
   }
 
   private byte @Nullable [] part(Hash id) {
-    byte[] body = request.getRecheck() ? space.part(id) : space.partToSend(id);
-    if (body != null && request.getRecheck() && !Part.isEncodingOf(id, body)) {
+    byte[] body = recheck ? space.part(id) : space.partToSend(id);
+    if (body != null && recheck && !Part.isEncodingOf(id, body)) {
       space.markPartDamaged(id);
       return null;
     }
@@ -123,7 +159,7 @@ final class Shipment {
 
   private void makeRoom(int bytes) {
     if (frameBytes > 0 && frameBytes + bytes > FRAME_BYTES) {
-      sendFrame();
+      endFrame();
       frame = Objects.newBuilder();
       frameBytes = 0;
     }

@@ -35,6 +35,7 @@ class PullTest {
   private Holdings source = holdings();
   private UnaryOperator<Frame> tamper = frame -> frame;
   private int framesLeft = Integer.MAX_VALUE;
+  private int streamBytes;
   private long bytes;
   private int requests;
 
@@ -100,6 +101,11 @@ class PullTest {
     }
 
     @Override
+    public int streamBytes() {
+      return streamBytes;
+    }
+
+    @Override
     public int windowBytes() {
       return 1 << 20;
     }
@@ -159,6 +165,32 @@ class PullTest {
     assertThat(bytes).isLessThan(6000);
     pull();
     assertThat(requests).as("the cursor is good again").isEqualTo(1);
+  }
+
+  @Test
+  void aStreamBringsWhatIsNewInOneRequestAndLeavesOutWhatIsHere() {
+    streamBytes = 1 << 20;
+    add(source, 0, 100);
+    pull();
+    add(reader, 150, 400);
+    add(source, 100, 410);
+
+    assertThat(pull()).isEqualTo(Pull.Outcome.COMPLETE);
+
+    assertThat(size()).isEqualTo(410);
+    assertThat(requests).isEqualTo(1);
+    assertThat(bytes).as("310 ids, 250 prefixes and 60 bodies").isLessThan(19_500);
+  }
+
+  @Test
+  void whatAStreamHasNoRoomForIsAskedFor() {
+    streamBytes = 1000;
+    add(source, 0, 100);
+
+    assertThat(pull()).isEqualTo(Pull.Outcome.COMPLETE);
+
+    assertThat(size()).isEqualTo(100);
+    assertThat(requests).isEqualTo(2);
   }
 
   @Test

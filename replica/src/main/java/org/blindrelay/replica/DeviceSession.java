@@ -3,11 +3,7 @@ package org.blindrelay.replica;
 import com.google.protobuf.ByteString;
 import java.util.ArrayDeque;
 import java.util.Deque;
-import java.util.LinkedHashSet;
 import java.util.Map;
-import java.util.Set;
-import java.util.TreeMap;
-import java.util.TreeSet;
 import org.blindrelay.access.Credential;
 import org.blindrelay.access.RevocationEntry;
 import org.blindrelay.format.ClusterMap;
@@ -20,7 +16,6 @@ import org.blindrelay.reconcile.Loop;
 import org.blindrelay.reconcile.Refused;
 import org.blindrelay.reconcile.RevocationWire;
 import org.blindrelay.reconcile.Wire;
-import org.blindrelay.wire.Ask;
 import org.blindrelay.wire.Frame;
 import org.blindrelay.wire.Pulse;
 import org.blindrelay.wire.Refusal;
@@ -35,11 +30,11 @@ final class DeviceSession implements Link.Listener, Admission.Waiter {
   private static final int MAX_HELD_BYTES = 8 * 1024 * 1024;
 
   private static final int REMEMBERED_PUSHES = 64;
-  private static final int MAX_RELEASED_SPACES = 8;
   private static final int MAX_HELD_FRAMES = 8192;
   private static final int LINE_FULL_RETRY_MILLIS = 5000;
 
-  private record Sent(long request, long atMillis) {}
+  /** A live edit is no larger. */
+  private static final int MAX_LIGHT_BYTES = 16 * 1024;
 
   final PublicKey device;
 
@@ -52,15 +47,7 @@ final class DeviceSession implements Link.Listener, Admission.Waiter {
   private final Gateway gateway;
   private final Loop loop;
   private final Deque<Frame> held = new ArrayDeque<>();
-  private final Set<Integer> asked = new TreeSet<>();
-
-  /** By node, the last request that it was sent, until it has got as far as that. */
-  private final Map<Integer, Sent> awaited = new TreeMap<>();
-
-  /** By node, the spaces on which the device may hold a lease. */
-  private final Map<Integer, Set<Hash>> leased = new TreeMap<>();
-
-  private final Set<Integer> pushing = new TreeSet<>();
+  private final Relay relay;
   private final Map<ByteString, Integer> pushed = new LruMap<>(REMEMBERED_PUSHES);
   private final Pulses pulses;
   private long number;
@@ -74,7 +61,6 @@ final class DeviceSession implements Link.Listener, Admission.Waiter {
   private boolean inLine;
   private boolean admitted;
   private boolean throttled;
-  private boolean busy;
   private boolean idle = true;
   private boolean sentOn;
   private boolean shutOut;
@@ -94,6 +80,10 @@ final class DeviceSession implements Link.Listener, Admission.Waiter {
     this.device = device;
     this.account = account;
     this.link = link;
+    this.relay =
+        new Relay(
+            gateway,
+            node -> send(Frame.newBuilder().setPulse(Pulse.newBuilder().addUnreachable(node))));
     this.pulses =
         new Pulses(
             loop,
@@ -101,7 +91,7 @@ final class DeviceSession implements Link.Listener, Admission.Waiter {
                 send(
                     Frame.newBuilder()
                         .setPulse(pulse.setHolding(!held.isEmpty() || awaitedAcks > 0))),
-            () -> asked.forEach(gateway::watch));
+            relay::watch);
   }
 
   @Override
@@ -128,28 +118,19 @@ final class DeviceSession implements Link.Listener, Admission.Waiter {
   void leaveUnlessSyncing() {
     if (gateway.reception.isLeaving() && !sentOn && (idle || !admitted)) {
       gateway.admission.leave(this);
-      sendOn();
+      sentOn = true;
+      gateway.sendOn(link);
     }
   }
 
   @Override
-  public void sendOn() {
-    sentOn = true;
-    gateway.sendOn(link);
-  }
-
-  @Override
   public void closed(Link ended, String reason) {
-    // Its leases stay until they expire: the device may still be about to complete.
     setIdle(true);
     pulses.stop();
     held.clear();
     gateway.unregister(number, this);
     gateway.admission.leave(this);
-    awaited.clear();
-    updateBusy();
-    Frame.Builder unwatch = Frame.newBuilder().setRelease(Release.newBuilder().setUnwatch(true));
-    pushing.forEach(node -> gateway.forward(node, onBehalf(unwatch)));
+    relay.close(onBehalf(Frame.newBuilder().setRelease(Release.newBuilder().setUnwatch(true))));
   }
 
   @Override
@@ -157,9 +138,13 @@ final class DeviceSession implements Link.Listener, Admission.Waiter {
     if (sentOn || revocations.isAnswered(frame.getRevocations())) {
       return;
     }
+    if (admitted && idle && isBulk(frame)) {
+      admitted = false; // A device that stays online waits its turn too, but not for a live edit.
+      inLine = false;
+    }
     setIdle(frame.getRelease().getIdle());
     if (!admitted && !inLine) {
-      inLine = gateway.admission.join(this, Admission.Line.of(frame.getRead()));
+      inLine = gateway.admission.join(this);
       if (!inLine) {
         gateway.events.measured(Measure.DEVICES_DEFERRED, 1);
         send(Wire.busy("too many devices are waiting", LINE_FULL_RETRY_MILLIS));
@@ -175,6 +160,12 @@ final class DeviceSession implements Link.Listener, Admission.Waiter {
       drain();
       leaveUnlessSyncing();
     }
+  }
+
+  private static boolean isBulk(Frame first) {
+    return first.hasList()
+        || first.getPut().getQuery()
+        || (first.hasPut() && first.getSerializedSize() > MAX_LIGHT_BYTES);
   }
 
   @Override
@@ -209,14 +200,13 @@ final class DeviceSession implements Link.Listener, Admission.Waiter {
   private Frame onBehalf(Frame.Builder request) {
     request.clearReplica().setNode(gateway.self).setSession(number);
     gateway.neighbours.stamp(request);
-    request.setLineWaitMs(gateway.admission.waitMillis());
     return request.setDevice(Wire.bytes(device)).build();
   }
 
   private void route(Frame frame) {
     Frame request = onBehalf(frame.toBuilder());
     if (request.hasRelease()) {
-      release(request);
+      relay.release(request);
       return;
     } else if (request.hasRevocations()) {
       compareRevocations(request);
@@ -231,9 +221,9 @@ final class DeviceSession implements Link.Listener, Admission.Waiter {
     } else if (mapVersion > map.version()) {
       gateway.neighbours.news.askAround();
     }
-    Map<Integer, Frame> routes;
+    Runnable send;
     try {
-      routes = Routes.of(map, request, frame.getNode());
+      send = plan(map, request, frame.getNode());
     } catch (Refused e) {
       refuse(frame, e.frame().setMapVersion(map.version()));
       return;
@@ -248,22 +238,16 @@ final class DeviceSession implements Link.Listener, Admission.Waiter {
       Reception.sendOn(link, "it has left the cluster");
       return;
     }
-    if (request.getRead().getLeaseMs() > 0) {
-      routes.forEach(this::noteLease);
+    send.run();
+  }
+
+  private Runnable plan(ClusterMap map, Frame request, int named) {
+    if (request.hasRead()) {
+      ReadFanOut read = new ReadFanOut(map, request);
+      return () -> relay.send(request.getRequest(), read);
     }
-    if (request.getRead().getWatch()) {
-      pushing.addAll(routes.keySet());
-    }
-    asked.addAll(routes.keySet());
-    Sent sent = new Sent(frame.getRequest(), loop.nowMillis());
-    routes.keySet().forEach(node -> awaited.put(node, sent));
-    routes.forEach(
-        (node, share) -> {
-          if (!gateway.forward(node, share)) {
-            lost(node);
-          }
-        });
-    updateBusy();
+    Map<Integer, Frame> routes = Routes.of(map, request, named);
+    return () -> relay.send(request, routes);
   }
 
   private void compareRevocations(Frame request) {
@@ -276,25 +260,6 @@ final class DeviceSession implements Link.Listener, Admission.Waiter {
           gateway.allowance(account).spend(RequestCost.ofBytes(reply.build()), loop.nowMillis());
           send(reply.setRequest(request.getRequest()).setNode(gateway.self));
         });
-  }
-
-  private void noteLease(int node, Frame request) {
-    Set<Hash> spaces = leased.computeIfAbsent(node, unused -> new LinkedHashSet<>());
-    for (Ask ask : request.getRead().getAsksList()) {
-      if (spaces.size() < MAX_RELEASED_SPACES) {
-        spaces.add(Wire.hash(ask.getSpace()));
-      }
-    }
-  }
-
-  private void release(Frame request) {
-    leased.forEach(
-        (node, spaces) -> {
-          Release.Builder release = request.getRelease().toBuilder();
-          release.setSpaces(Wire.bytes(spaces.size() < MAX_RELEASED_SPACES ? spaces : Set.of()));
-          gateway.forward(node, request.toBuilder().setRelease(release).build());
-        });
-    leased.clear();
   }
 
   private void sendMap(long since) {
@@ -310,40 +275,16 @@ final class DeviceSession implements Link.Listener, Admission.Waiter {
 
   void replied(int node, Frame frame) {
     if (frame.hasPush() && pushed.put(frame.getPush().getId(), node) != null) {
-      return; // All three replicas push each item.
+      return; // More than one replica pushes each item.
     }
     gateway.allowance(account).spend(RequestCost.ofBytes(frame), loop.nowMillis());
     send(frame.toBuilder().clearSession().clearMapVersion().setNode(node));
-    Sent sent = awaited.get(node);
-    if (sent != null && sent.request == frame.getRequest()) {
-      awaited.remove(node);
-      noteLag(node, loop.nowMillis() - sent.atMillis);
-      updateBusy();
-    }
-  }
-
-  private void noteLag(int node, long millis) {
-    if (node == gateway.self) {
-      gateway.lag.ownReplied(millis, loop.nowMillis());
-    } else {
-      gateway.lag.otherReplied(gateway.maps.current().nodes().get(node).zone(), millis);
-    }
+    relay.replied(node, frame);
   }
 
   /** Requests to the node may have been lost. */
   void lost(int node) {
-    if (asked.remove(node)) {
-      send(Frame.newBuilder().setPulse(Pulse.newBuilder().addUnreachable(node)));
-      awaited.remove(node);
-      updateBusy();
-    }
-  }
-
-  private void updateBusy() {
-    if (busy == awaited.isEmpty()) {
-      busy = !busy;
-      gateway.admission.setBusy(busy);
-    }
+    relay.lost(node);
   }
 
   private void setIdle(boolean now) {

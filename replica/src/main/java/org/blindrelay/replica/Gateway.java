@@ -26,7 +26,6 @@ final class Gateway {
   final int self;
   final Loop loop;
   final Admission admission;
-  final Lag lag = new Lag();
   final Reception reception;
   final Node.Events events;
   private final Shards shards;
@@ -42,12 +41,8 @@ final class Gateway {
     this.loop = environment.gateway();
     this.shards = shards;
     this.events = environment.events();
-    this.admission = new Admission(loop, lag);
-    this.reception =
-        new Reception(
-            loop,
-            shards.standing::votesEverywhere,
-            () -> lag.isBehind(loop.nowMillis()) || admission.isSwamped());
+    this.admission = new Admission();
+    this.reception = new Reception(loop, shards.standing::votesEverywhere);
     this.neighbours =
         new Neighbours(
             config, environment, maps, shards, this::fromReplica, this::lost, this::dismissRevoked);

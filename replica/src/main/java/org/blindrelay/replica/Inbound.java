@@ -103,9 +103,6 @@ final class Inbound implements Link.Listener {
     } else if (!map.isGone(node)) {
       revocations.heard(node, frame.getRevocationsHash());
       gateway.neighbours.news.heard(node, frame.getMapVersion());
-      if (!frame.getDevice().isEmpty()) {
-        gateway.admission.heardOfWait(frame.getLineWaitMs());
-      }
       shards.dispatch(frame, link::send);
     } else if (frame.hasInspect() && frame.getInspect().getSpace().isEmpty()) {
       shards.dispatch(frame, link::send);

@@ -9,6 +9,7 @@ public enum Measure {
   RECEIPT(Kind.MICROS, "From a Put's arrival to its receipt, with the fsync and any leases."),
   RECEIPTED_ITEMS(Kind.COUNT, "Items that this node's receipts covered. Two receipts make an ack."),
   ANSWER(Kind.MICROS, "From a Read's arrival to its signed answer."),
+  READS_HEDGED(Kind.COUNT, "Reads that this gateway sent to third replicas, since two were slow."),
   LEASES(Kind.COUNT, "Answers given under a read lease."),
   LEASE_STALL(Kind.MICROS, "How long a lease held up receipts, for each one that did."),
   REFUSALS(Kind.COUNT, "Requests that this node's replicas refused."),

@@ -65,6 +65,12 @@ final class Peers {
     return !maps.current().isGone(node) && peers.computeIfAbsent(node, Peer::new).send(frame);
   }
 
+  /** Whether a peer has stopped answering. */
+  boolean isSuspect(int node) {
+    Peer peer = peers.get(node);
+    return (peer != null && peer.suspect) || maps.current().isGone(node);
+  }
+
   /** Someone still waits for this peer, so find out if it has gone silent. */
   void watch(int node) {
     Peer peer = peers.get(node);

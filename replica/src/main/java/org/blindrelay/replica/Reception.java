@@ -11,20 +11,17 @@ import org.blindrelay.wire.Refusal;
  * Decides whether this node becomes a device's gateway. Thread-safe.
  *
  * <p>A node that is stopping takes nobody. One that has just started is slow, and busy catching up,
- * so until it first votes it takes only devices that insist because they found no other gateway. So
- * does one that has fallen behind the others.
+ * so until it first votes it takes only devices that insist because they found no other gateway.
  */
 final class Reception {
   /** A node that waits longer than this for a peer is as good a gateway as any. */
   private static final int MAX_STARTING_MILLIS = 30_000;
 
   private final BooleanSupplier voting;
-  private final BooleanSupplier behind;
   private volatile boolean starting = true;
   private volatile boolean leaving;
 
-  Reception(Loop loop, BooleanSupplier voting, BooleanSupplier behind) {
-    this.behind = behind;
+  Reception(Loop loop, BooleanSupplier voting) {
     this.voting = voting;
     loop.execute(() -> loop.after(MAX_STARTING_MILLIS, () -> starting = false));
   }
@@ -34,8 +31,7 @@ final class Reception {
     if (starting && voting.getAsBoolean()) {
       starting = false;
     }
-    return hello.hasDeviceCredential()
-        && (leaving || ((starting || behind.getAsBoolean()) && !hello.getInsist()));
+    return hello.hasDeviceCredential() && (leaving || (starting && !hello.getInsist()));
   }
 
   void leave() {
@@ -48,11 +44,7 @@ final class Reception {
 
   /** Tells the device to take another gateway, and ends the link. */
   void sendOn(Link link) {
-    String why =
-        leaving
-            ? "it is stopping"
-            : starting ? "it has just started, and is catching up" : "it is busy";
-    sendOn(link, why);
+    sendOn(link, leaving ? "it is stopping" : "it has just started, and is catching up");
   }
 
   static void sendOn(Link link, String why) {

@@ -13,11 +13,9 @@ import org.blindrelay.reconcile.Holdings;
 import org.blindrelay.reconcile.Quorums;
 import org.blindrelay.reconcile.Refused;
 import org.blindrelay.reconcile.Responder;
-import org.blindrelay.reconcile.Wire;
 import org.blindrelay.replica.PartitionReport.Phase;
 import org.blindrelay.replica.scrub.Scrub;
 import org.blindrelay.store.Batch;
-import org.blindrelay.store.Cursor;
 import org.blindrelay.store.Store;
 import org.blindrelay.wire.Frame;
 import org.blindrelay.wire.Refusal;
@@ -32,7 +30,6 @@ import org.blindrelay.wire.ReplicaHeader;
  */
 final class Replica {
   private static final String INCARNATIONS = "incarnations";
-  private static final int INLINE_BYTES = 32 * 1024;
   private static final int TIDY_MILLIS = 1000;
 
   final Shard shard;
@@ -209,7 +206,7 @@ final class Replica {
       shard.refusing(
           () -> {
             if (shard.host.config().map().partitionNumber(Responder.spaceOf(frame)) == partition) {
-              serve(frame, reply);
+              new Responder(holdings, null).serve(frame, reply);
             }
           },
           reply);
@@ -217,17 +214,6 @@ final class Replica {
       heardWhileStarting(header);
     } else {
       shard.calls.deliver(frame);
-    }
-  }
-
-  /** A peer that starts on a small space gets it whole with the listing. */
-  private void serve(Frame frame, Consumer<Frame.Builder> reply) {
-    Responder responder = new Responder(holdings, null);
-    if (frame.getList().getPlacesList().equals(List.of(Wire.place(Cursor.START)))) {
-      Responder.Budget budget = new Responder.Budget(Responder.MAX_LISTED_IDS, INLINE_BYTES);
-      reply.accept(Frame.newBuilder().setListing(responder.list(frame.getList(), 0, budget)));
-    } else {
-      responder.serve(frame, reply);
     }
   }
 

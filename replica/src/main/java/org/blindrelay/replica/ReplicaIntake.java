@@ -12,6 +12,7 @@ import org.blindrelay.store.Batch;
  */
 record ReplicaIntake(Holdings holdings) implements Intake {
   private static final int WINDOW_BYTES = 1024 * 1024;
+  private static final int STREAM_BYTES = 32 * 1024;
 
   @Override
   public void store(Item item) {
@@ -21,6 +22,12 @@ record ReplicaIntake(Holdings holdings) implements Intake {
   @Override
   public int windowBytes() {
     return WINDOW_BYTES;
+  }
+
+  /** A small space comes whole with its listing. More might come from both peers at once. */
+  @Override
+  public int streamBytes() {
+    return STREAM_BYTES;
   }
 
   @Override

@@ -81,12 +81,41 @@ final class Shard {
   }
 
   /** Queues a frame for one of this shard's partitions. May be called from any thread. */
-  void offer(Frame frame, Consumer<Frame.Builder> back) {
-    Consumer<Frame.Builder> reply =
-        frame.hasReplica() ? back : new MeasuredReplies(host.events, loop, frame, back);
+  void offer(Frame frame, Consumer<Frame.Builder> reply) {
     if (!lanes.offer(frame, () -> sort(frame, reply)) && !frame.hasReplica()) {
-      reply.accept(Wire.busy("the server is overloaded", BUSY_RETRY_MILLIS));
+      refuseBusy(reply);
     }
+  }
+
+  /** The same for its share of a Read. */
+  void offer(Frame read, Consumer<Frame.Builder> reply, JointAnswer answer) {
+    if (!lanes.offer(read, () -> read(read, reply, answer))) {
+      refuseBusy(reply);
+      answer.add(List.of());
+    }
+  }
+
+  private static void refuseBusy(Consumer<Frame.Builder> reply) {
+    reply.accept(Wire.busy("the server is overloaded", BUSY_RETRY_MILLIS));
+  }
+
+  private void read(Frame frame, Consumer<Frame.Builder> reply, JointAnswer answer) {
+    deviceRequests++;
+    refusing(
+        () -> new Reads(this, standingDevice(frame), frame, reply).answer(answer::add),
+        refusal -> {
+          reply.accept(refusal);
+          answer.add(List.of());
+        });
+  }
+
+  private PublicKey standingDevice(Frame frame) {
+    PublicKey device = PublicKey.fromBytes(frame.getDevice().toByteArray());
+    if (host.revocations.list().isRevoked(device)) {
+      // Its gateway has yet to hear, or the request was already on its way.
+      throw new Refused(Refusal.Reason.UNAUTHENTICATED, "the device was revoked");
+    }
+    return device;
   }
 
   private void sort(Frame frame, Consumer<Frame.Builder> reply) {
@@ -134,14 +163,9 @@ final class Shard {
       NodeStatus.Builder status = NodeStatus.newBuilder().setMissingItems(Wire.bytes(missing));
       reply.accept(Frame.newBuilder().setNodeStatus(status));
     } else {
-      PublicKey device = PublicKey.fromBytes(frame.getDevice().toByteArray());
-      if (host.revocations.list().isRevoked(device)) {
-        // Its gateway has yet to hear, or the request was already on its way.
-        throw new Refused(Refusal.Reason.UNAUTHENTICATED, "the device was revoked");
-      } else if (!frame.getLocate().getRevoked().isEmpty()) {
+      PublicKey device = standingDevice(frame);
+      if (!frame.getLocate().getRevoked().isEmpty()) {
         reply.accept(replica(spaceOf(frame)).cutoffs.answer(device, frame.getLocate()));
-      } else if (frame.hasRead()) {
-        new Reads(this, device, frame, reply).answer();
       } else if (frame.hasPut()) {
         new Writes(replica(spaceOf(frame)), device, frame.getPut(), reply).accept();
       } else {

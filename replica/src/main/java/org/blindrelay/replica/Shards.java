@@ -134,17 +134,23 @@ final class Shards {
 
   /** Takes a frame from an authenticated node, which may be this one. */
   void dispatch(Frame frame, Consumer<Frame> back) {
-    Consumer<Frame.Builder> reply =
+    Consumer<Frame.Builder> stamped =
         builder -> {
           builder.setRequest(frame.getRequest()).setSession(frame.getSession());
           back.accept(builder.setMapVersion(maps.current().version()).build());
         };
+    Consumer<Frame.Builder> reply =
+        frame.hasReplica()
+            ? stamped
+            : new MeasuredReplies(environment.events(), environment.gateway(), frame, stamped);
     try {
       if (frame.hasReplica()) {
         owner(frame.getReplica().getPartition()).offer(frame, reply);
       } else if (frame.hasRead()) {
-        splitRead(frame.getRead())
-            .forEach((shard, read) -> shard.offer(frame.toBuilder().setRead(read).build(), reply));
+        Map<Shard, Read.Builder> reads = splitRead(frame.getRead());
+        JointAnswer answer = new JointAnswer(config, frame, reads.size(), reply);
+        reads.forEach(
+            (shard, read) -> shard.offer(frame.toBuilder().setRead(read).build(), reply, answer));
       } else if (frame.hasRelease()) {
         concerned(frame.getRelease()).forEach(shard -> shard.offer(frame, unused -> {}));
       } else if (frame.hasInspect() && frame.getInspect().getSpace().isEmpty()) {

@@ -64,6 +64,10 @@ final class Writes {
 
   void accept() {
     replica.requireVoting(put.getEpoch());
+    if (put.getQuery()) {
+      answerQuery();
+      return;
+    }
     answerOffers();
     for (ByteString part : put.getPartsList()) {
       attempt(() -> takePart(Part.decode(part.toByteArray())));
@@ -89,6 +93,12 @@ final class Writes {
       Runnable sign = () -> shard.refusing(() -> sendReceipt(together), reply);
       shard.leases.whenClear(id, lastPosition, () -> shard.disk.whenDurable(sign));
     }
+  }
+
+  private void answerQuery() {
+    answerOffers();
+    stored.setMissingItems(reported(missingItems)).setMissingParts(reported(missingParts));
+    reply.accept(Frame.newBuilder().setStored(stored));
   }
 
   private static ByteString reported(Set<Hash> ids) {
@@ -118,7 +128,7 @@ final class Writes {
       return;
     }
     for (Hash id : Wire.hashes(put.getOfferedItems())) {
-      if (!space.holds(id) || !noteHeld(id)) {
+      if (!space.holds(id) || (!put.getQuery() && !noteHeld(id))) {
         missingItems.add(id);
       }
     }
@@ -132,13 +142,18 @@ final class Writes {
   /** Adds a stored item to the receipt, unless one of its parts has been lost since. */
   private boolean noteHeld(Hash id) {
     long position = space.position(id);
-    if (space.entry(position).partCount() > 0 && !holdings.isWholeBundle(space.id(), position)) {
+    if (mayLackParts(id) && space.entry(position).partCount() > 0) {
       Item item = holdings.item(space.id(), position);
       if (item == null || (!item.isCache() && lacksParts(item))) {
         return false;
       }
     }
     return addToReceipt(id, position);
+  }
+
+  /** A bundle is stored only after its parts, and one that is lost afterwards counts as damage. */
+  private boolean mayLackParts(Hash id) {
+    return holdings.store().damageCount() > 0 || holdings.access(space.id()).has(id);
   }
 
   private boolean addToReceipt(Hash id, long position) {

@@ -16,9 +16,7 @@ class ReceptionTest {
 
   private final ManualLoop loop = new ManualLoop();
   private boolean voting;
-  private final Lag lag = new Lag();
-  private final Reception reception =
-      new Reception(loop, () -> voting, () -> lag.isBehind(loop.nowMillis()));
+  private final Reception reception = new Reception(loop, () -> voting);
 
   private List<Hello> sentOn() {
     return Stream.of(NODE, DEVICE, INSISTING).filter(reception::sendsOn).toList();
@@ -37,26 +35,6 @@ class ReceptionTest {
   void aNodeThatWaitsLongForAPeerBecomesAGatewayAllTheSame() {
     loop.advance(60_000);
     assertThat(sentOn()).isEmpty();
-  }
-
-  @Test
-  void aNodeSendsDevicesOnOnlyWhileItIsBothSlowAndSlowerThanTheOthers() {
-    voting = true;
-    replies(10, 1);
-    assertThat(sentOn()).isEmpty();
-    replies(300, 300);
-    assertThat(sentOn()).isEmpty();
-    replies(300, 50);
-    assertThat(sentOn()).containsExactly(DEVICE);
-    loop.advance(1000);
-    assertThat(sentOn()).isEmpty();
-  }
-
-  private void replies(int ownMillis, int othersMillis) {
-    for (int i = 0; i < 200; i++) {
-      lag.otherReplied("", othersMillis);
-      lag.ownReplied(ownMillis, loop.nowMillis());
-    }
   }
 
   @Test

@@ -28,6 +28,9 @@ final class Forger {
   private final World world;
   private final Scheduler dice;
 
+  /** An item that a listing has promised, for the next frame of bodies to bring. */
+  private @Nullable Item planted;
+
   Forger(World world) {
     this.world = world;
     this.dice = world.scheduler;
@@ -46,6 +49,15 @@ final class Forger {
       }
       bodies.add(lie.build());
     }
+    if (planted != null) {
+      int last = bodies.stream().mapToInt(Objects.Body::getIndex).max().orElse(-1);
+      bodies.add(
+          Objects.Body.newBuilder()
+              .setIndex(last + 1)
+              .setEncoded(Wire.bytes(planted.encoded()))
+              .build());
+      planted = null;
+    }
     Collections.shuffle(bodies, dice.random);
     Objects.Builder lie = Objects.newBuilder().addAllBodies(bodies);
     truth.getPartsList().forEach(part -> lie.addParts(dice.chance(0.5) ? flip(part) : part));
@@ -57,14 +69,16 @@ final class Forger {
     Listing.Builder lie = truth.toBuilder();
     switch (dice.between(0, 5)) {
       case 0, 1 -> {
-        lie.clearItems();
-        truth.getItemsList().forEach(item -> lie.addItems(dice.chance(0.5) ? body(item) : item));
+        List<Integer> streamed = new ArrayList<>(truth.getStreamedList());
+        Collections.shuffle(streamed, dice.random);
+        lie.clearStreamed().addAllStreamed(streamed);
       }
       case 2, 3 -> lie.setIds(ids(truth.getIds()));
       case 4 -> {
         Item planted = space == null ? anyItem().item() : forgeIn(space);
         lie.setIds(lie.getIds().concat(Wire.bytes(planted.id())));
-        lie.addItems(Wire.bytes(planted.encoded()));
+        lie.addStreamed(lie.getIds().size() / Hash.BYTES - 1);
+        this.planted = planted;
       }
       default -> lie.setStatus(dice.pick(List.of(Listing.Status.values()).subList(0, 4)));
     }

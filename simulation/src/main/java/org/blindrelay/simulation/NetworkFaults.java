@@ -54,7 +54,7 @@ final class NetworkFaults {
 
   /** Whether a frame is a reply with items in it, as a small space's listing is. */
   static boolean carriesItems(Frame frame) {
-    return frame.hasObjects() || frame.getListing().getItemsCount() > 0;
+    return frame.hasObjects();
   }
 
   List<Runnable> all() {

@@ -5,19 +5,15 @@ import static org.blindrelay.simulation.Quay.sends;
 import static org.blindrelay.simulation.Scenario.Host.HONEST;
 import static org.blindrelay.simulation.machine.Scheduler.MILLI;
 import static org.blindrelay.simulation.machine.Scheduler.SECOND;
-import static org.blindrelay.wire.Refusal.Reason.GO_ELSEWHERE;
 
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import org.blindrelay.client.SyncOptions;
 import org.blindrelay.client.SyncResult;
 import org.blindrelay.format.Hash;
 import org.blindrelay.simulation.check.Edits;
-import org.blindrelay.simulation.machine.Program;
 import org.blindrelay.simulation.machine.Socket;
 import org.blindrelay.wire.Frame;
 import org.junit.jupiter.api.Test;
@@ -59,37 +55,6 @@ class BusyGatewayStoriesTest {
   }
 
   @Test
-  void devicesAreSentOnFromTheOneLineThatStandsStillAndGoFirstElsewhere() {
-    Quay quay = new Quay(HONEST, 3 * CROWD, 10 * MILLI);
-    Set<Program> sentOn = new HashSet<>();
-    Set<Program> resumed = new HashSet<>();
-    Set<Program> done = new HashSet<>();
-    Set<Program> inLine = new HashSet<>();
-    quay.loses =
-        (from, frame) -> {
-          Program to = from.other().program();
-          if (frame.getPulse().getNextMs() > 100) {
-            inLine.add(to);
-          } else if (frame.getRefusal().getReason() == GO_ELSEWHERE && inLine.contains(to)) {
-            sentOn.add(to);
-          } else if (frame.getRead().getResumes()) {
-            resumed.add(from.program());
-          }
-          return frame.hasRead() && frame.getSession() != 0 && frame.getNode() == 0;
-        };
-    for (Tablet tablet : quay.world.tablets.subList(0, 5 * CROWD / 2)) {
-      Uplink.sync(tablet.run(), SyncOptions.defaults(), result -> done.add(tablet.run().program));
-    }
-    for (Tablet late : quay.world.tablets.subList(5 * CROWD / 2, 3 * CROWD)) {
-      quay.scheduler.sleep(40 * MILLI);
-      Uplink.sync(late.run(), SyncOptions.defaults(), result -> done.add(late.run().program));
-    }
-    quay.scheduler.sleep(400 * MILLI);
-
-    assertThat(sentOn).hasSizeGreaterThan(10).isSubsetOf(resumed).isSubsetOf(done);
-  }
-
-  @Test
   void replicasThatAreOnlyFarApartHoldNoRefreshBack() {
     Quay quay = new Quay(HONEST, 40, 2 * MILLI);
     Hash space = quay.found(quay.anna);
@@ -116,16 +81,6 @@ class BusyGatewayStoriesTest {
 
   @Test
   void bulkComesFromTheGatewayThoughItsOwnAnswerIsLast() {
-    assertThat(sourcesOfBulk(50 * MILLI)).isNotEmpty().containsOnly(true);
-  }
-
-  @Test
-  void bulkComesFromOtherReplicasIfTheGatewaysAnswerIsVeryLate() {
-    assertThat(sourcesOfBulk(10 * SECOND)).isNotEmpty().containsOnly(false);
-  }
-
-  /** For each request for bodies, whether it was to the gateway's own replica. */
-  private static List<Boolean> sourcesOfBulk(long delay) {
     Quay quay = new Quay(HONEST, 3, 10 * MILLI);
     Hash space = quay.found(quay.anna);
     quay.world.tablets.forEach(quay::upToDate);
@@ -136,18 +91,18 @@ class BusyGatewayStoriesTest {
     List<Boolean> fromGateway = new ArrayList<>();
     quay.loses =
         (from, frame) -> {
-          if (frame.hasGet() && sends(quay.anna, from)) {
-            fromGateway.add(isAt(quay, from.other(), frame));
-          } else if (frame.hasAnswer()
-              && sends(quay.anna, from.other())
-              && isAt(quay, from, frame)) {
-            quay.scheduler.after(delay, () -> from.transmit(frame));
-            return true;
+          if (!sends(quay.anna, from.other()) || !(frame.hasObjects() || frame.hasAnswer())) {
+            return false;
+          } else if (frame.hasObjects()) {
+            fromGateway.add(isAt(quay, from, frame));
           }
-          return false;
+          if (isAt(quay, from, frame)) {
+            quay.scheduler.after(40 * MILLI, () -> from.transmit(frame));
+          }
+          return isAt(quay, from, frame);
         };
     quay.upToDate(quay.anna);
-    return fromGateway;
+    assertThat(fromGateway).isNotEmpty().containsOnly(true);
   }
 
   private static boolean isAt(Quay quay, Socket socket, Frame frame) {

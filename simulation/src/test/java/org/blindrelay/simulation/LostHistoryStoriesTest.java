@@ -81,7 +81,10 @@ class LostHistoryStoriesTest {
     Core anna = Quay.core(quay.anna);
     SpaceStore stored = anna.holdings().store().space(space);
     anna.run(
-        () -> anna.map().nodes().forEach(n -> stored.saveCursor(n.key(), stored.cursor(n.key()))));
+        () ->
+            anna.map().nodes().stream()
+                .filter(node -> stored.cursor(node.key()) != null)
+                .forEach(node -> stored.saveCursor(node.key(), stored.cursor(node.key()))));
 
     SyncResult result = quay.upToDate(quay.anna);
 

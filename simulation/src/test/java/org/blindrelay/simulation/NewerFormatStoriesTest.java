@@ -8,7 +8,6 @@ import org.blindrelay.client.SyncResult;
 import org.blindrelay.format.Bundle;
 import org.blindrelay.format.Hash;
 import org.blindrelay.wire.Frame;
-import org.blindrelay.wire.Listing;
 import org.blindrelay.wire.Objects;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -56,13 +55,7 @@ class NewerFormatStoriesTest {
 
   private static Frame newer(Frame frame) {
     Frame.Builder changed = frame.toBuilder();
-    if (frame.hasAnswer()) {
-      List<Listing> bare =
-          frame.getAnswer().getListingsList().stream()
-              .map(listing -> listing.toBuilder().clearItems().build())
-              .toList();
-      changed.setAnswer(frame.getAnswer().toBuilder().clearListings().addAllListings(bare));
-    } else if (frame.hasObjects()) {
+    if (frame.hasObjects()) {
       Objects.Builder objects = frame.getObjects().toBuilder();
       for (int i = 0; i < objects.getBodiesCount(); i++) {
         byte[] body = objects.getBodies(i).getEncoded().toByteArray();

@@ -17,6 +17,7 @@ import org.blindrelay.format.Hash;
 import org.blindrelay.simulation.check.Edits;
 import org.blindrelay.simulation.machine.Socket;
 import org.blindrelay.wire.Frame;
+import org.blindrelay.wire.Objects;
 import org.junit.jupiter.api.Test;
 
 /** What a sync costs its link, in round trips and in bytes. */
@@ -49,13 +50,13 @@ class SlowLinkStoriesTest {
   }
 
   @Test
-  void aNewDeviceTakesSixRoundTrips() {
+  void aNewDeviceTakesFiveRoundTrips() {
     Hash space = quay.found(quay.anna);
     quay.edit(quay.admin, space, 100);
     attach(quay.admin, space, 900_000);
     quay.upToDate(quay.admin);
 
-    assertThat(roundTripsOfASync(quay.anna)).isEqualTo(6);
+    assertThat(roundTripsOfASync(quay.anna)).isEqualTo(5);
   }
 
   @Test
@@ -65,7 +66,7 @@ class SlowLinkStoriesTest {
     attach(quay.admin, space, 200_000);
     quay.upToDate(quay.admin);
 
-    assertThat(roundTripsOfASync(quay.anna)).isEqualTo(4);
+    assertThat(roundTripsOfASync(quay.anna)).isEqualTo(3);
   }
 
   @Test
@@ -77,22 +78,23 @@ class SlowLinkStoriesTest {
     quay.upToDate(quay.admin);
 
     int[] framesOfParts = {0};
-    List<Frame> itemRequests = new ArrayList<>();
+    List<Objects.Body> items = new ArrayList<>();
     quay.loses =
         (from, frame) -> {
-          if (sends(quay.anna, from) && !frame.getGet().getItems().isEmpty()) {
-            itemRequests.add(frame);
-          } else if (sends(quay.anna, from.other())
-              && frame.hasObjects()
-              && ++framesOfParts[0] % 20 == 0) {
-            from.abort();
+          if (sends(quay.anna, from.other()) && frame.hasObjects()) {
+            if (!frame.getObjects().getItemsOf().isEmpty()) {
+              items.addAll(frame.getObjects().getBodiesList());
+            }
+            if (++framesOfParts[0] % 20 == 0) {
+              from.abort();
+            }
           }
           return false;
         };
     quay.upToDate(quay.anna);
 
     assertThat(framesOfParts[0]).isBetween(41, 60);
-    assertThat(itemRequests).hasSize(1);
+    assertThat(items).extracting(Objects.Body::getEncoded).hasSize(51).doesNotHaveDuplicates();
   }
 
   @Test
@@ -117,8 +119,10 @@ class SlowLinkStoriesTest {
     Hash space = quay.found(quay.anna, quay.ben);
     syncAll();
     attach(quay.anna, space, 8 * MEGABYTE);
-    List<Frame> requests = new ArrayList<>();
-    quay.loses = (from, frame) -> sends(quay.anna, from) && !requests.add(frame);
+    List<Frame> frames = new ArrayList<>();
+    quay.loses =
+        (from, frame) ->
+            (sends(quay.anna, from) || sends(quay.anna, from.other())) && !frames.add(frame);
     quay.scheduler.after(
         500 * MILLI,
         () -> {
@@ -127,7 +131,7 @@ class SlowLinkStoriesTest {
         });
     quay.upToDate(quay.anna);
 
-    assertThat(requests.stream().dropWhile(frame -> !frame.hasGet()))
+    assertThat(frames.stream().dropWhile(frame -> !frame.hasObjects()))
         .anyMatch(frame -> frame.getPut().getPartsCount() > 0);
   }
 

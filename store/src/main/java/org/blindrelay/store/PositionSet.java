@@ -60,6 +60,15 @@ public final class PositionSet {
     return size;
   }
 
+  /** Takes a run's first position and its length. */
+  public interface RunVisitor {
+    void run(long first, int count);
+  }
+
+  public void forEachRun(RunVisitor visitor) {
+    runs.forEach((first, last) -> visitor.run(first, Math.toIntExact(last - first + 1)));
+  }
+
   /** In ascending order. */
   public List<Long> toList() {
     List<Long> positions = new ArrayList<>();

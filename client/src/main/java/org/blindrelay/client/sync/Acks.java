@@ -23,7 +23,6 @@ import org.jspecify.annotations.Nullable;
 
 /** What one sync has learned of its outbox: what is acked, what is refused, what the host lost. */
 final class Acks {
-  private static final int MAX_HINTS_PER_SPACE = 64;
   private static final int MAX_KEPT_BYTES = 2 * 1024 * 1024;
 
   /** Names a cursor into this device's own log. No source has this id. */
@@ -85,18 +84,6 @@ final class Acks {
   /** A rejection counts only if a download has had the chance to find its cause. */
   void forgetRejections() {
     rejectedOnce.clear();
-  }
-
-  /** The newly acked items, by space, so that a read need not send them back. */
-  Map<Hash, List<Hash>> hints() {
-    Map<Hash, List<Hash>> hints = new HashMap<>();
-    for (Entry entry : confirmed.values()) {
-      List<Hash> ids = hints.computeIfAbsent(entry.space(), unused -> new ArrayList<>());
-      if (ids.size() < MAX_HINTS_PER_SPACE) {
-        ids.add(entry.id());
-      }
-    }
-    return hints;
   }
 
   void acked(List<Entry> entries, Map<Integer, Receipt> pair) {

@@ -1,22 +1,26 @@
 package org.blindrelay.client.sync;
 
+import static java.util.stream.Collectors.toSet;
+
 import java.time.Instant;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.blindrelay.client.SyncOptions;
 import org.blindrelay.client.SyncResult;
 import org.blindrelay.client.sync.Outbox.Entry;
+import org.blindrelay.format.Hash;
 import org.blindrelay.format.Topic;
 import org.blindrelay.reconcile.Dialer;
 import org.blindrelay.reconcile.Loop;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The port sync: one {@link Pass} after another, over one link after another, until a pass needs
- * nothing but its answers.
+ * The port sync. On each link it first moves the bulk both ways, and then runs one {@link Pass}
+ * after another, until a pass needs nothing but its answers. Usually the first is the last.
  *
  * <p>Every call and every task of the loop must run inside {@link SyncHost#transact}.
  */
@@ -42,6 +46,10 @@ public final class ClusterSync {
   private final Tally tally;
   private final Acks acks;
   private final boolean staysOnline;
+
+  /** Whether pushes have kept the device current, so that there is no bulk to download. */
+  private final BooleanSupplier keptUp;
+
   private final long bytesSentBefore;
   private final long bytesReceivedBefore;
   private final Connector connector;
@@ -56,7 +64,7 @@ public final class ClusterSync {
   /** Seals the device's changes, and connects. {@code done} is called once. */
   public static ClusterSync start(
       SyncHost host, Environment environment, SyncOptions options, Consumer<SyncResult> done) {
-    ClusterSync sync = new ClusterSync(null, new Pushes(), host, environment, options, done);
+    ClusterSync sync = new ClusterSync(null, () -> false, host, environment, options, done);
     sync.connector.start(sync.rounds);
     sync.saveSeal(); // While the link opens.
     return sync;
@@ -65,12 +73,12 @@ public final class ClusterSync {
   /** Starts on a connection that outlives the sync, whose owner passes on its events. */
   static ClusterSync over(
       Connector connector,
-      Pushes pushes,
+      BooleanSupplier keptUp,
       SyncHost host,
       Environment environment,
       SyncOptions options,
       Consumer<SyncResult> done) {
-    ClusterSync sync = new ClusterSync(connector, pushes, host, environment, options, done);
+    ClusterSync sync = new ClusterSync(connector, keptUp, host, environment, options, done);
     sync.saveSeal();
     if (connector.isConnected()) {
       sync.rounds.connected();
@@ -80,7 +88,7 @@ public final class ClusterSync {
 
   private ClusterSync(
       @Nullable Connector lasting,
-      Pushes pushes,
+      BooleanSupplier keptUp,
       SyncHost host,
       Environment environment,
       SyncOptions options,
@@ -90,7 +98,8 @@ public final class ClusterSync {
     this.environment = environment;
     this.options = options;
     this.done = done;
-    this.findings = new Findings(host, options.listener(), pushes);
+    this.findings = new Findings(host, options.listener());
+    this.keptUp = keptUp;
     this.tally = findings.tally;
     this.acks = findings.acks;
     acks.seal();
@@ -154,10 +163,8 @@ public final class ClusterSync {
       acks.doubtConfirmed();
       if (onlyCaches) {
         sendCaches();
-      } else if (findings.pushes.keptUp) {
-        uploadFirst();
       } else {
-        startPass();
+        moveBulk();
       }
     }
 
@@ -194,12 +201,8 @@ public final class ClusterSync {
     }
 
     @Override
-    public void completed(Round round, boolean linger) {
-      if (linger) {
-        round.after(Pacing.lingerMillis(round), ClusterSync.this::sendCaches);
-      } else {
-        sendCaches();
-      }
+    public void completed() {
+      sendCaches();
     }
 
     @Override
@@ -212,6 +215,7 @@ public final class ClusterSync {
     public void unfinished(Round round) {
       troubles.clear();
       troubles.addAll(round.troubles);
+      findings.asksAll |= !round.troubles.isEmpty();
       if (round.troubles.isEmpty()) {
         startPass();
       } else if (round.gatewayCutOff) {
@@ -227,28 +231,39 @@ public final class ClusterSync {
     }
   }
 
-  /** A read beside the upload would take no lease, and find little that has not been pushed. */
-  private void uploadFirst() {
+  /** Uploads, and prefetches meanwhile. A revocation must go first, which only a pass sees to. */
+  private void moveBulk() {
     List<Entry> pending = acks.pending(false);
-    if (pending.isEmpty()) {
+    if (pending.isEmpty() || !host.revocations().unacked().isEmpty()) {
       startPass();
       return;
     }
-    Round first = rounds.next();
-    Runnable next =
-        () -> {
-          acks.forgetRejections();
-          if (first.gatewayCutOff) {
-            connector.drop(CUT_OFF);
-          } else {
-            startPass();
-          }
-        };
-    send(first, pending, () -> first.soon(next));
+    Round round = rounds.next();
+    Set<Hash> spaces = options.accessOnly() ? new LinkedHashSet<>() : host.following().spaces();
+    Set<Hash> written = new LinkedHashSet<>(spaces);
+    written.retainAll(pending.stream().map(Entry::space).collect(toSet()));
+    ClusterIntake intake = new ClusterIntake(round, findings, rounds.linkHasDropped());
+    Prefetch prefetch =
+        new Prefetch(round, intake, written, () -> round.soon(() -> bulkMoved(round)));
+    // The offers go first, so that their replies wait behind no stream.
+    send(round, pending, () -> round.soon(prefetch::stop));
+    prefetch.start(keptUp.getAsBoolean() ? Set.of() : spaces);
+  }
+
+  private void bulkMoved(Round round) {
+    acks.forgetRejections();
+    host.afterDownload();
+    if (round.gatewayCutOff) {
+      connector.drop(CUT_OFF);
+    } else {
+      startPass();
+    }
   }
 
   private void send(Round round, List<Entry> entries, Runnable next) {
-    Upload upload = new Upload(round, acks, entries, rounds.pacing.receiptWaitMillis(round), next);
+    long receiptWait = rounds.pacing.receiptWaitMillis(round);
+    Upload upload =
+        new Upload(round, acks, entries, new Upload.Manner(receiptWait, !findings.asksAll), next);
     upload.start();
     rounds.watchForStall(round, upload);
   }

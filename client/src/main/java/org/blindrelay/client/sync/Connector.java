@@ -33,7 +33,6 @@ final class Connector implements Link.Listener {
   private static final int MIN_RETRY_MILLIS = 25;
   private static final int MAX_RETRY_MILLIS = 500;
   private static final int OUTAGE_FRACTION = 32;
-  private static final int MAX_RESUMED_OUTAGE_MILLIS = 10_000;
   private static final int MIN_CHECK_MILLIS = 100;
   private static final int IDLE_CHECK_MILLIS = 1000;
   private static final int MAX_PATIENCE = 5;
@@ -85,9 +84,6 @@ final class Connector implements Link.Listener {
   private long earlierBytesSent;
   private long earlierBytesReceived;
   private boolean idle;
-  private boolean hasHadItsWait;
-  private boolean isHeld;
-  private boolean resumes;
   private boolean stopped;
 
   Connector(SyncHost host, Loop loop, Dialer dialer) {
@@ -204,11 +200,6 @@ final class Connector implements Link.Listener {
     earlierBytesReceived += ended.bytesReceived();
   }
 
-  /** Whether a link that was lost just now had been admitted, or was sent on from a line. */
-  boolean resumes() {
-    return resumes;
-  }
-
   int gateway() {
     return gateway;
   }
@@ -323,8 +314,6 @@ final class Connector implements Link.Listener {
       abortAttempts();
       link = opened;
       sentOnceDrained = 0;
-      isHeld = false;
-      resumes = hasHadItsWait && loop.nowMillis() - offlineSince < MAX_RESUMED_OUTAGE_MILLIS;
       gateway = attempt.node;
       dialled = candidates.indexOf(gateway) + 1;
       hedges = 0;
@@ -349,7 +338,6 @@ final class Connector implements Link.Listener {
       host.revocations().turnedAway(frame.getRefusal());
       drop(Wire.detail(frame.getRefusal()), true);
     } else if (frame.getRefusal().getReason() == Refusal.Reason.GO_ELSEWHERE) {
-      hasHadItsWait |= isHeld;
       referrals.sentOnBy(gateway);
       drop(Wire.detail(frame.getRefusal()));
     } else if (frame.hasRefusal() && frame.getRequest() == 0) {
@@ -362,8 +350,6 @@ final class Connector implements Link.Listener {
         news.refused(frame.getMapVersion());
       }
     } else {
-      hasHadItsWait |= frame.hasAnswer();
-      isHeld = frame.getPulse().getHolding();
       requireNonNull(events).received(frame);
     }
   }

@@ -5,8 +5,10 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Deque;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.blindrelay.access.Chunks;
 import org.blindrelay.format.ClusterMap;
 import org.blindrelay.format.Encoder;
 import org.blindrelay.format.Hash;
@@ -21,51 +23,52 @@ import org.blindrelay.wire.Read;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One round's reading: asks all three replicas of every space under one fresh nonce, checks their
+ * One round's reading: asks the replicas of every space under one fresh nonce, checks their
  * signatures, and fetches what the first quorum of each lists.
  */
 final class Download {
   private static final int NONCE_BYTES = 16;
   private static final int MAX_ASKS_PER_READ = 256;
-  private static final int MAX_SPACES_FETCHING = 24;
-  private static final int GATEWAY_WAIT_MILLIS = 300;
-  private static final int GATEWAY_WAITS_PER_LEASE = 3;
+  static final int MAX_SPACES_FETCHING = 24;
 
   interface Events {
-    /** A request goes out, whose reply may be this large. */
+    /** This much more may be on its way. */
     void fetching(long bytes);
 
     void done();
   }
 
+  final boolean quorumOnly;
   private final Round round;
   private final ClusterIntake intake;
   private final Events events;
   private final ByteString nonce;
-  private final List<SpaceDownload> spaces = new ArrayList<>();
+  private final Map<Hash, SpaceDownload> spaces = new LinkedHashMap<>();
   private final Deque<SpaceDownload> ready = new ArrayDeque<>();
   private int leaseMillis;
   private int running;
+  private int streaming;
   private int unfinished;
 
-  /** {@code held} names, by space, new items that the replicas need not send back. */
+  /** {@code quorumOnly} has two replicas of each space answer, and one of them stream. */
   Download(
       Round round,
       ClusterIntake intake,
       Collection<Hash> ids,
       @Nullable Topic topic,
-      Map<Hash, List<Hash>> held,
+      boolean quorumOnly,
       Events events) {
     this.round = round;
     this.intake = intake;
     this.events = events;
+    this.quorumOnly = quorumOnly;
+    intake.shareWindow(ids.size());
     byte[] random = new byte[NONCE_BYTES];
     round.host.random().nextBytes(random);
     this.nonce = Wire.bytes(random);
     for (Hash id : ids) {
       Topic read = topic != null ? topic : round.host.following().topic(id, round.host.outbox());
-      spaces.add(
-          new SpaceDownload(this, round, intake, id, read, held.getOrDefault(id, List.of())));
+      spaces.put(id, new SpaceDownload(this, round, intake, id, read));
     }
     unfinished = spaces.size();
   }
@@ -80,25 +83,16 @@ final class Download {
   }
 
   List<SpaceDownload> spaces() {
-    return spaces;
-  }
-
-  /** How long a quorum may wait for the gateway's own answer, and still leave time to fetch. */
-  int gatewayWaitMillis() {
-    return leaseMillis == 0
-        ? GATEWAY_WAIT_MILLIS
-        : Math.min(GATEWAY_WAIT_MILLIS, leaseMillis / GATEWAY_WAITS_PER_LEASE);
+    return new ArrayList<>(spaces.values());
   }
 
   void start(int leaseMillis, boolean watch) {
     this.leaseMillis = leaseMillis;
-    round.onUnreachable(node -> spaces.forEach(space -> space.unreachable(node)));
-    for (int from = 0; from < spaces.size(); from += MAX_ASKS_PER_READ) {
-      List<SpaceDownload> batch =
-          spaces.subList(from, Math.min(spaces.size(), from + MAX_ASKS_PER_READ));
+    round.onUnreachable(node -> spaces().forEach(space -> space.unreachable(node)));
+    for (List<SpaceDownload> batch : Chunks.of(spaces(), MAX_ASKS_PER_READ)) {
       Read.Builder builder =
           Read.newBuilder().setNonce(nonce).setLeaseMs(leaseMillis).setWatch(watch);
-      builder.setResumes(round.resumes);
+      builder.setQuorumOnly(quorumOnly);
       batch.forEach(space -> builder.addAsks(space.ask()));
       Read read = builder.build();
       round.calls.ask(Frame.newBuilder().setRead(read), reply -> replied(read, batch, reply));
@@ -115,13 +109,18 @@ final class Download {
           batch.get(index).refused(node, cause);
         }
       }
+    } else if (reply.hasObjects()) {
+      SpaceDownload space = spaces.get(Wire.hash(reply.getObjects().getItemsOf()));
+      if (space != null) {
+        space.streamed(node, reply);
+      }
     } else if (isSigned(read, batch, node, reply.getAnswer())) {
       for (Listing listing : reply.getAnswer().getListingsList()) {
         batch.get(listing.getIndex()).answered(node, listing);
       }
     } else {
       String cause = round.wronglySigned(node, "answer");
-      batch.forEach(space -> space.refused(node, cause));
+      batch.forEach(space -> space.misanswered(node, cause));
     }
   }
 
@@ -151,11 +150,16 @@ final class Download {
   }
 
   private void startReady() {
-    intake.shareWindow(Math.min(unfinished, MAX_SPACES_FETCHING));
+    intake.shareWindow(Math.max(streaming, Math.min(unfinished, MAX_SPACES_FETCHING)));
     while (running < MAX_SPACES_FETCHING && !ready.isEmpty()) {
       running++;
-      ready.remove().pullNext();
+      ready.remove().start();
     }
+  }
+
+  /** A space has begun, or ceased, to take a stream, which waits for no turn. */
+  void streaming(boolean now) {
+    streaming += now ? 1 : -1;
   }
 
   void fetching(long bytes) {

@@ -11,7 +11,12 @@ import org.blindrelay.store.Store;
 final class Findings {
   final Tally tally;
   final Acks acks;
-  final Pushes pushes;
+
+  /**
+   * Whether a round has fallen short. Until then, reads and offers go to as few replicas as will
+   * do. From then on they go to all.
+   */
+  boolean asksAll;
 
   /** The spaces that turned the device away in the last round. */
   final Set<Hash> closedSpaces = new LinkedHashSet<>();
@@ -21,11 +26,10 @@ final class Findings {
   private final SyncHost host;
   private Set<Hash> lacking = Set.of();
 
-  Findings(SyncHost host, SyncListener listener, Pushes pushes) {
+  Findings(SyncHost host, SyncListener listener) {
     this.host = host;
     this.tally = new Tally(host.holdings().store().engine(), listener);
     this.acks = new Acks(host, tally, listener);
-    this.pushes = pushes;
   }
 
   /** A removed device cannot fetch what is damaged, and is up to date without it. */

@@ -61,7 +61,6 @@ public final class LiveSync {
   private final ClusterSync.Environment environment;
   private final SyncListener listener;
   private final Standby standby;
-  private final Pushes pushes = new Pushes();
   private final Tally pushed;
   private final Deque<Request> requests = new ArrayDeque<>();
   private Connector connector;
@@ -70,6 +69,9 @@ public final class LiveSync {
   private long startedAt;
   private boolean runningUnasked;
   private boolean behind;
+
+  /** Whether a sync completed on this connection, and every push since then could be used. */
+  private boolean keptUp;
 
   /** Connects. The listener hears of everything that is acked or stored from now on. */
   public LiveSync(SyncHost host, ClusterSync.Environment environment, SyncListener listener) {
@@ -141,9 +143,9 @@ public final class LiveSync {
     long sent = connector.bytesSent();
     long received = connector.bytesReceived();
     SyncOptions options = request.optionsNow().withListener(both(request.options.listener()));
-    pushes.syncStarts();
     running =
-        ClusterSync.over(connector, pushes, host, environment, options, r -> ended(request, r));
+        ClusterSync.over(
+            connector, () -> keptUp, host, environment, options, r -> ended(request, r));
     next =
         environment
             .loop()
@@ -165,7 +167,7 @@ public final class LiveSync {
 
   private void ended(Request request, SyncResult result) {
     running = null;
-    pushes.keptUp = result.upToDate() && !request.options.accessOnly() && !behind;
+    keptUp = result.upToDate() && !request.options.accessOnly() && !behind;
     pushed.makeDurable();
     request.done.accept(result);
     if (result.upToDate()) {
@@ -184,7 +186,7 @@ public final class LiveSync {
       startAfter(GATHER_MILLIS);
     }
     behind = true;
-    pushes.keptUp = false;
+    keptUp = false;
   }
 
   private void startAfter(long millis) {
@@ -217,7 +219,7 @@ public final class LiveSync {
         return;
       }
       listener.connected();
-      pushes.keptUp = false;
+      keptUp = false;
       if (running != null) {
         running.events().connected();
       } else {
@@ -271,7 +273,6 @@ public final class LiveSync {
       fellBehind();
       return;
     }
-    pushes.stored(item.space(), item.id());
     pushed.stored(item);
     environment.loop().execute(pushed::makeDurable); // Pushes that have arrived share an fsync.
   }

@@ -18,7 +18,6 @@ final class Pacing {
   private static final int MIN_RECEIPT_WAIT_MILLIS = 600;
   private static final int MIN_STALL_MILLIS = 3000;
   private static final int SLOWEST_LINK_BYTES_PER_MILLI = 8;
-  private static final int MIN_LINGER_MILLIS = 20;
   private static final int MAX_DOUBLINGS = 4;
 
   private long leasedFetchBytes = MAX_LEASED_FETCH_BYTES;
@@ -70,11 +69,6 @@ final class Pacing {
     long backoff = (long) MIN_BACKOFF_MILLIS << Math.min(failedRounds++, MAX_DOUBLINGS + 1);
     long delay = Math.max(Math.min(backoff, MAX_BACKOFF_MILLIS), failed.retryAfterMillis);
     return Round.retryDelay(delay, failed.host.random());
-  }
-
-  /** How long a complete sync waits for a third replica's answer. */
-  static long lingerMillis(Round round) {
-    return MIN_LINGER_MILLIS + round.roundTripMillis;
   }
 
   private static long doubled(long millis, int times) {

@@ -3,9 +3,7 @@ package org.blindrelay.client.sync;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
-import java.util.stream.Collectors;
 import org.blindrelay.client.sync.Outbox.Entry;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.Notice;
@@ -29,8 +27,7 @@ final class Pass implements Download.Events {
     /** The sync is up to date at this very moment. {@link #completed} follows. */
     void completing();
 
-    /** {@code linger} says whether a third replica's answer is worth a short wait. */
-    void completed(Round round, boolean linger);
+    void completed();
 
     /** All that the answers named is here, but the leases may have run out. */
     void late();
@@ -54,7 +51,6 @@ final class Pass implements Download.Events {
   private final Download download;
   private final Upload upload;
   private final RevocationRound revocations;
-  private final ReadAhead readAhead;
   private final int leaseMillis;
   private long sentAt;
   private long fetchedBytes;
@@ -73,18 +69,9 @@ final class Pass implements Download.Events {
     this.damage = findings.damageIn(spaces);
     this.intake = new ClusterIntake(round, findings, rounds.linkHasDropped());
     List<Entry> pending = acks.pending(false);
-    Map<Hash, List<Hash>> held = acks.hints();
-    findings.pushes.addTo(held);
-    download = new Download(round, intake, spaces, topic, held, this);
-    Set<Hash> written = new LinkedHashSet<>(spaces);
-    written.retainAll(pending.stream().map(Entry::space).collect(Collectors.toSet()));
-    readAhead =
-        new ReadAhead(
-            round,
-            listener -> new Download(round, intake, written, topic, acks.hints(), listener),
-            this::jobDone);
+    download = new Download(round, intake, spaces, topic, !findings.asksAll, this);
     long receiptWait = rounds.pacing.receiptWaitMillis(round);
-    upload = new Upload(round, acks, pending, receiptWait, readAhead::stop);
+    upload = new Upload(round, acks, pending, new Upload.Manner(receiptWait, false), this::jobDone);
     revocations = new RevocationRound(round);
     boolean mayBeLast = pending.isEmpty() && damage.isEmpty();
     leaseMillis = mayBeLast ? rounds.pacing.leaseMillis(round, spaces.size()) : 0;
@@ -125,7 +112,6 @@ final class Pass implements Download.Events {
 
   @Override
   public void done() {
-    readAhead.start();
     revocations.afterDownload(leaseMillis > 0 ? download.spaces() : List.of(), this::jobDone);
   }
 
@@ -189,8 +175,7 @@ final class Pass implements Download.Events {
     if (!problems.isEmpty()) {
       events.failed(problems);
     } else if (inTime) {
-      events.completed(
-          round, download.spaces().stream().anyMatch(SpaceDownload::awaitsStaleReplica));
+      events.completed();
     } else {
       rounds.pacing.leaseRanOut(fetchedBytes);
       events.late();

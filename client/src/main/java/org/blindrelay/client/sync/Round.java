@@ -29,7 +29,6 @@ final class Round {
   final Calls.Group calls;
   final Forecheck forecheck;
   final int gateway;
-  final boolean resumes;
   final long roundTripMillis;
 
   /** Why this round falls short, in words for the user. */
@@ -56,7 +55,6 @@ final class Round {
     this.connector = connector;
     this.calls = connector.calls.group(connector::send);
     this.forecheck = connector.forecheck;
-    this.resumes = connector.resumes();
     this.gateway = connector.gateway();
     this.roundTripMillis = connector.roundTripMillis();
   }

@@ -5,7 +5,6 @@ import static java.util.stream.Collectors.toList;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashSet;
@@ -17,6 +16,7 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.blindrelay.format.ClusterMap;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.Notice;
 import org.blindrelay.format.Part;
@@ -38,15 +38,10 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One space in one round. It waits for answers that form a quorum, and pulls from each in turn: the
- * first sends the bodies, and the second usually has nothing to add.
+ * first sends the bodies, and the second usually has nothing to add. A stream is taken as it comes,
+ * even before there is a quorum.
  */
 final class SpaceDownload {
-  /** A third replica's answer is worth a short wait if its cursor is this far behind. */
-  private static final int STALE_CURSOR_ENTRIES = 64;
-
-  /** The gateway's own answer is worth a short wait if this much would cross a second link. */
-  private static final int BULK_BYTES = 64 * 1024;
-
   private record Heard(int slot, Listing listing) {
     Vote vote() {
       return new Vote(slot, listing.getIncarnationsList());
@@ -64,8 +59,7 @@ final class SpaceDownload {
   private final Hash space;
   private final Quorums quorums;
   private final List<Integer> replicas;
-  private final List<Pull.Target> targets = new ArrayList<>();
-  private final List<@Nullable ReadMark> marks = new ArrayList<>();
+  private final Marks marks;
   private final @Nullable Topic topic;
   private final Ask ask;
   private final long lengthWhenAsked;
@@ -73,27 +67,19 @@ final class SpaceDownload {
   private final Set<Integer> failedSlots = new HashSet<>();
   private final Set<String> refusals = new LinkedHashSet<>();
   private final Deque<Heard> toPull = new ArrayDeque<>();
-  private final List<Outcome> outcomes = new ArrayList<>();
 
-  /** By slot, the ends of the logs that were read. */
-  private final Map<Integer, ReadMark> reached = new LinkedHashMap<>();
+  /** By slot. One runs at a time. */
+  private final Map<Integer, Pull> pulls = new LinkedHashMap<>();
 
   private List<Heard> chosen = List.of();
-  private @Nullable Pull pull;
-  private int pullSlot = -1;
+  private boolean hasItsTurn;
   private boolean decided;
-  private boolean waitedForGateway;
   private boolean hasQuorum;
   private boolean triedThird;
   private boolean finished;
 
   SpaceDownload(
-      Download download,
-      Round round,
-      ClusterIntake intake,
-      Hash space,
-      @Nullable Topic topic,
-      List<Hash> held) {
+      Download download, Round round, ClusterIntake intake, Hash space, @Nullable Topic topic) {
     this.download = download;
     this.round = round;
     this.intake = intake;
@@ -101,17 +87,16 @@ final class SpaceDownload {
     this.topic = topic;
     this.quorums = round.quorums(space);
     this.replicas = quorums.members();
+    this.marks = new Marks(round, space, topic);
+    int source = marks.source();
+    Ask.Builder builder = marks.target(source).ask().setEpoch(quorums.epoch()).setSource(source);
     for (int slot = 0; slot < replicas.size(); slot++) {
-      targets.add(new Pull.Target(space, quorums.node(slot).key(), topic));
+      builder.addPlaces(Pull.place(marks.mark(slot)));
     }
-    Ask.Builder builder = targets.get(0).ask().setEpoch(quorums.epoch());
-    for (Pull.Target target : targets) {
-      ReadMark mark = target.mark(intake.holdings().store());
-      marks.add(mark);
-      builder.addPlaces(Pull.place(mark));
+    if (download.quorumOnly) {
+      marks.target(source).stream(builder, marks.mark(source), intake, intake.streamBytes());
     }
     this.lengthWhenAsked = length();
-    held.forEach(id -> builder.addHeld(id.longAt(0)));
     this.ask = builder.build();
   }
 
@@ -139,28 +124,26 @@ final class SpaceDownload {
   }
 
   private boolean quorumEnded(Outcome how) {
-    return hasQuorum && outcomes.equals(Collections.nCopies(chosen.size(), how));
+    return hasQuorum && chosen.stream().allMatch(one -> outcome(one) == how);
+  }
+
+  private @Nullable Outcome outcome(Heard answer) {
+    Pull pull = pulls.get(answer.slot);
+    return pull == null ? null : pull.outcome();
+  }
+
+  private boolean anyEnded(Outcome how) {
+    return chosen.stream().anyMatch(one -> outcome(one) == how);
+  }
+
+  private ReadMark reached(Heard answer) {
+    return requireNonNull(pulls.get(answer.slot)).reached();
   }
 
   /** Whether a quorum was read to its end, but for items that could not be had. */
   boolean isExhausted() {
     return isComplete()
-        || (hasQuorum
-            && !outcomes.contains(Outcome.TURNED_AWAY)
-            && !outcomes.subList(0, chosen.size()).contains(Outcome.FAILED));
-  }
-
-  /** Whether the third replica has yet to answer, and its cursor would fall far behind. */
-  boolean awaitsStaleReplica() {
-    long end = length();
-    for (int slot = 0; slot < replicas.size(); slot++) {
-      if (isAwaited(slot)
-          && topic == null
-          && ask.getPlaces(slot).getPosition() + STALE_CURSOR_ENTRIES < end) {
-        return true;
-      }
-    }
-    return false;
+        || (hasQuorum && !anyEnded(Outcome.TURNED_AWAY) && !anyEnded(Outcome.FAILED));
   }
 
   /**
@@ -173,10 +156,10 @@ final class SpaceDownload {
     }
     Store store = intake.holdings().store();
     PositionSet listed = new PositionSet();
-    reached.values().forEach(mark -> listed.addAll(mark.listed()));
-    List<Integer> unsound = new ArrayList<>(reached.keySet());
-    unsound.removeIf(slot -> isSound(slot, requireNonNull(reached.get(slot))));
-    unsound.forEach(slot -> targets.get(slot).forgetMark(store));
+    chosen.forEach(one -> listed.addAll(reached(one).listed()));
+    List<Heard> unsound = new ArrayList<>(chosen);
+    unsound.removeIf(this::isSound);
+    unsound.forEach(one -> marks.target(one.slot).forgetMark(store));
     if (!unsound.isEmpty()) {
       return false;
     }
@@ -193,26 +176,23 @@ final class SpaceDownload {
    * trees were compared has not, and neither has a bare cursor. Trees may also show items that came
    * later, which the next round's listing passes. A topic's mark has at least the founding record.
    */
-  private boolean isSound(int slot, ReadMark mark) {
+  private boolean isSound(Heard answer) {
+    ReadMark mark = reached(answer);
     long listed = mark.listed().size();
     long passed = mark.cursor().position();
     if (topic != null) {
       return listed > 0 || passed == 0;
     }
-    return listed == passed || (listed > passed && !isFollowed(slot));
-  }
-
-  private boolean isFollowed(int slot) {
-    return chosen.stream()
-        .anyMatch(one -> one.slot == slot && one.listing.getStatus() == Listing.Status.FOLLOWS);
+    return listed == passed
+        || (listed > passed && answer.listing.getStatus() == Listing.Status.DIVERGED);
   }
 
   /** Once it is complete, whether each replica of the quorum has all that the device has. */
   boolean isAllOnTwoReplicas() {
     return topic == null
         && !isTurnedAway()
-        && reached.values().stream()
-            .allMatch(mark -> !unlisted(mark.listed(), length()).findAny().isPresent());
+        && chosen.stream()
+            .allMatch(one -> !unlisted(reached(one).listed(), length()).findAny().isPresent());
   }
 
   /** Caches are left out, since nothing depends on them and no device uploads another's. */
@@ -254,12 +234,32 @@ final class SpaceDownload {
     if (hasAnswered(answer.slot)) {
       return;
     }
-    heard.add(node == round.gateway ? 0 : heard.size(), answer);
+    heard.add(answer.slot == marks.source() ? 0 : heard.size(), answer);
     if (finished) {
       advanceCursor(answer);
-    } else {
-      decide();
+      return;
     }
+    if (!decided && answer.slot == marks.source() && listing.getStreamedCount() > 0) {
+      download.streaming(true);
+      download.fetching(Integer.toUnsignedLong(listing.getStreamedBytes()));
+      pull(answer, () -> download.streaming(false));
+    }
+    decide();
+  }
+
+  void streamed(int node, Frame objects) {
+    Pull pull = pulls.get(slotOf(node));
+    if (pull != null) {
+      pull.streamed(objects);
+    }
+  }
+
+  /** The gateway takes that answer for good, and so asks no other replica in its place. */
+  void misanswered(int node, String cause) {
+    if (download.quorumOnly && slotOf(node) >= 0 && !hasAnswered(slotOf(node))) {
+      replicas.stream().filter(other -> other != node).forEach(one -> failedSlots.add(slotOf(one)));
+    }
+    refused(node, cause);
   }
 
   void refused(int node, String cause) {
@@ -273,7 +273,8 @@ final class SpaceDownload {
     int slot = slotOf(node);
     if (slot >= 0) {
       failedSlots.add(slot);
-      if (pull != null && slot == pullSlot) {
+      Pull pull = pulls.get(slot);
+      if (pull != null) {
         pull.fail("it is unreachable");
       }
       decide();
@@ -288,16 +289,13 @@ final class SpaceDownload {
     chosen = quorums.find(heard, Heard::vote, (one, other) -> one.serves() == other.serves());
     hasQuorum = !chosen.isEmpty();
     if (!hasQuorum) {
-      if (replicas.stream().anyMatch(node -> isAwaited(slotOf(node)))
+      if (!isAllThatWasAsked()
+          && replicas.stream().anyMatch(node -> isAwaited(slotOf(node)))
           && quorums.canForm(slot -> isAwaited(slot) || hasAnswered(slot))) {
         return;
       }
       round.noQuorum(space, "vouch for", refusals);
       chosen = List.copyOf(heard);
-    } else if (!waitedForGateway && isGatewayWorthWaitingFor()) {
-      waitedForGateway = true;
-      round.after(download.gatewayWaitMillis(), this::decide);
-      return;
     }
     decided = true;
     chosen.stream()
@@ -308,13 +306,9 @@ final class SpaceDownload {
     download.ready(this);
   }
 
-  private boolean isGatewayWorthWaitingFor() {
-    int slot = slotOf(round.gateway);
-    if (slot < 0 || !isAwaited(slot)) {
-      return false;
-    }
-    SpaceStore stored = intake.holdings().store().space(space);
-    return weigh(chosen.get(0).listing, id -> !stored.knows(id)) >= BULK_BYTES;
+  /** Two answers that disagree satisfy the gateway. The next round asks all three. */
+  private boolean isAllThatWasAsked() {
+    return download.quorumOnly && replicas.size() == ClusterMap.REPLICAS && heard.size() >= 2;
   }
 
   /** Adds up the weights of some of a listing's items. A malformed one fails when it is pulled. */
@@ -329,35 +323,60 @@ final class SpaceDownload {
     return bytes;
   }
 
-  void pullNext() {
-    Heard next = toPull.poll();
-    if (next != null) {
-      newPull(next.slot, next.listing).start(marks.get(next.slot), next.listing);
+  /** Its turn to fetch has come. */
+  void start() {
+    hasItsTurn = true;
+    pullNext();
+  }
+
+  private void pullNext() {
+    if (!hasItsTurn || pulls.values().stream().anyMatch(pull -> pull.outcome() == null)) {
       return;
     }
-    if (hasQuorum && outcomes.contains(Outcome.INCOMPLETE) && !triedThird) {
+    toPull.removeIf(one -> pulls.containsKey(one.slot));
+    Heard next = toPull.poll();
+    if (next != null) {
+      // Whatever it streamed has been passed over by now.
+      pull(new Heard(next.slot, next.listing.toBuilder().clearStreamed().build()), () -> {});
+      return;
+    }
+    if (hasQuorum && anyEnded(Outcome.INCOMPLETE) && !triedThird) {
       triedThird = true;
       List<Integer> others = new ArrayList<>(replicas);
       chosen.forEach(one -> others.remove(replicas.get(one.slot)));
-      newPull(slotOf(others.get(0)), Listing.getDefaultInstance()).start();
+      newPull(slotOf(others.get(0)), Listing.getDefaultInstance(), () -> {}).start();
       return;
     }
     finished = true;
-    heard.stream().filter(one -> !chosen.contains(one)).forEach(this::advanceCursor);
+    heard.stream().filter(one -> !pulls.containsKey(one.slot)).forEach(this::advanceCursor);
     if (hasQuorum && isTurnedAway() && belongs()) {
       offerAccessRecords();
     }
     download.finished();
   }
 
-  private Pull newPull(int slot, Listing signed) {
+  private void pull(Heard answer, Runnable ended) {
+    newPull(answer.slot, answer.listing, ended).start(marks.mark(answer.slot), answer.listing);
+  }
+
+  private Pull newPull(int slot, Listing signed, Runnable ended) {
+    int node = replicas.get(slot);
     Source source =
         (Frame.Builder request, Consumer<Frame> replies) -> {
           download.fetching(replyBytes(request, signed));
-          round.calls.ask(request.setNode(replicas.get(slot)), replies);
+          round.calls.ask(request.setNode(node), replies);
         };
-    pullSlot = slot;
-    pull = new Pull(intake, targets.get(slot), source, this::pulled);
+    Consumer<Pull> done =
+        pull -> {
+          if (pull.outcome() == Outcome.FAILED) {
+            String from = round.host.describe(space) + " from node " + node;
+            round.troubles.add("could not read space " + from + ": " + pull.failure());
+          }
+          ended.run();
+          pullNext();
+        };
+    Pull pull = new Pull(intake, marks.target(slot), source, done);
+    pulls.put(slot, pull);
     return pull;
   }
 
@@ -369,17 +388,6 @@ final class SpaceDownload {
     return request.hasGet() && items.isEmpty() ? bytes : Integer.MAX_VALUE;
   }
 
-  private void pulled(Pull ended) {
-    Outcome outcome = ended.outcome();
-    reached.put(pullSlot, ended.reached());
-    outcomes.add(outcome == null ? Outcome.FAILED : outcome);
-    if (outcome == Outcome.FAILED) {
-      String from = round.host.describe(space) + " from node " + replicas.get(pullSlot);
-      round.troubles.add("could not read space " + from + ": " + ended.failure());
-    }
-    pullNext();
-  }
-
   /**
    * Uses an answer from outside the quorum, if it names nothing new. It may come after the sync's
    * moment of completion, when nothing more may be stored.
@@ -389,8 +397,8 @@ final class SpaceDownload {
     if (answer.serves()
         && stored.end().position() > 0
         && weigh(answer.listing, id -> !stored.holds(id)) == 0) {
-      new Pull(intake, targets.get(answer.slot), (request, replies) -> {}, unused -> {})
-          .start(marks.get(answer.slot), answer.listing);
+      new Pull(intake, marks.target(answer.slot), (request, replies) -> {}, unused -> {})
+          .start(marks.mark(answer.slot), answer.listing);
     }
   }
 

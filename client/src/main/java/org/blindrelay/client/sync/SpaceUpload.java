@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import org.blindrelay.access.Chunks;
 import org.blindrelay.client.sync.Outbox.Entry;
 import org.blindrelay.format.Bundle;
 import org.blindrelay.format.FormatException;
@@ -32,8 +33,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One pass over one space's outbox: offer ids, send what the replicas lack, and collect receipts.
- * An item is acked only by signed receipts that form a quorum. Whatever goes wrong ends the pass,
- * and the next round offers again.
+ * The first try asks just one replica what it lacks, and sends the other ids with the bodies. An
+ * item is acked only by signed receipts that form a quorum. Whatever goes wrong ends the pass, and
+ * the next round offers again.
  */
 final class SpaceUpload {
   private static final int MAX_IDS_PER_OFFER = 2048;
@@ -56,6 +58,13 @@ final class SpaceUpload {
   private final PutPlan plan;
   private final boolean othersMayHave;
   private @Nullable Recheck recheck;
+
+  /** The ids that are to be acked without their bodies, once a query has been answered. */
+  private final Deque<List<Hash>> claims = new ArrayDeque<>();
+
+  /** The one node that is asked what it lacks, or -1 if all are. */
+  private int queried = -1;
+
   private boolean offering;
   private boolean sentBodies;
   private boolean leftOut;
@@ -87,16 +96,18 @@ final class SpaceUpload {
         .forEach(entry -> unacked.put(entry.id(), entry));
     othersMayHave = offering;
     if (offering) {
-      prepareOffers(stored, positions);
+      queried = upload.manner.queries() ? replicas.get(new Marks(round, space, null).source()) : -1;
+      prepareOffers();
     } else {
       planBodies(true);
     }
   }
 
-  private void prepareOffers(SpaceStore stored, Map<Hash, Long> positions) {
+  private void prepareOffers() {
+    SpaceStore stored = holdings.store().space(space);
     Set<Hash> parts = new LinkedHashSet<>();
     for (Entry entry : unacked.values()) {
-      long position = positions.getOrDefault(entry.id(), 0L);
+      long position = stored.position(entry.id());
       if (position != 0 && stored.entry(position).partCount() > 0) {
         Item item = upload.acks.itemToSend(entry);
         parts.addAll(item == null ? List.of() : holdings.reachableParts(item));
@@ -115,6 +126,11 @@ final class SpaceUpload {
 
   private void planBodies(boolean everything) {
     Set<Hash> plannedParts = new HashSet<>();
+    if (queried >= 0 && !everything) {
+      List<Hash> held = new ArrayList<>(unacked.keySet());
+      held.removeIf(lacked::contains);
+      claims.addAll(Chunks.of(held, MAX_IDS_PER_OFFER));
+    }
     for (Entry entry : new ArrayList<>(unacked.values())) {
       boolean lacking = everything || lacked.contains(entry.id());
       Item item = lacking ? upload.acks.itemToSend(entry) : null;
@@ -151,7 +167,7 @@ final class SpaceUpload {
     if (finished || offers.isEmpty()) {
       return false;
     }
-    send(offers.remove(), List.of());
+    send(offers.remove().setQuery(queried >= 0), List.of());
     return true;
   }
 
@@ -159,7 +175,12 @@ final class SpaceUpload {
   boolean sendBodies(boolean attachmentsToo) {
     Put.Builder put = newPut();
     List<Hash> items = new ArrayList<>();
-    if (finished || offering || !plan.next(put, items, attachmentsToo)) {
+    if (finished || offering) {
+      return false;
+    } else if (!claims.isEmpty()) {
+      put.setOfferedItems(Wire.bytes(claims.remove()));
+    }
+    if (!plan.next(put, items, attachmentsToo) && put.getOfferedItems().isEmpty()) {
       return false;
     }
     send(put.setAlone(!sentBodies), items);
@@ -173,7 +194,7 @@ final class SpaceUpload {
     open.add(sent);
     upload.inFlight(sent.bytes);
     round.calls.ask(
-        Frame.newBuilder().setPut(built),
+        Frame.newBuilder().setPut(built).setNode(Math.max(0, queried)),
         reply -> replied(reply, stored -> sent.stored(reply.getNode(), stored)));
   }
 
@@ -203,7 +224,9 @@ final class SpaceUpload {
       return;
     }
     Receipt receipt = reply.getReceipt();
-    if (reply.hasRefusal()) {
+    if (reply.hasRefusal() && offering && queried >= 0) {
+      offerToAll();
+    } else if (reply.hasRefusal()) {
       refused(node, reply.getRefusal());
     } else if (reply.hasStored() || receipt.hasStored()) {
       onStored.accept(reply.hasStored() ? reply.getStored() : receipt.getStored());
@@ -211,6 +234,16 @@ final class SpaceUpload {
     if (!finished && Wire.hashes(receipt.getIds()).stream().anyMatch(unacked::containsKey)) {
       receipt(node, receipt.toBuilder().clearStored().build());
     }
+  }
+
+  /** The one replica that was asked cannot say. */
+  private void offerToAll() {
+    queried = -1;
+    open.forEach(sent -> upload.inFlight(-sent.bytes));
+    open.clear();
+    offers.clear();
+    lacked.clear();
+    prepareOffers();
   }
 
   /** One Put, until a quorum has said what they stored. */
@@ -236,14 +269,17 @@ final class SpaceUpload {
       Vote vote = new Vote(replicas.indexOf(node), stored.getIncarnationsList());
       withheld |= stored.getWithheld();
       List<Hash> missing = Wire.hashes(stored.getMissingItems());
-      noteAbsent(vote, isOffer ? missing : added(stored));
+      boolean isQuery = isOffer && queried >= 0;
+      if (!isQuery) {
+        noteAbsent(vote, isOffer ? missing : added(stored));
+      }
       missing.addAll(Wire.hashes(stored.getMissingParts()));
       lacked.addAll(missing);
       if (!isOffer && !missing.isEmpty()) {
         refusals.add("node " + node + " lacks what an item needs");
         failed(node);
       }
-      if (!finished && areQuorum(replied) && open.remove(this)) {
+      if (!finished && (isQuery || areQuorum(replied)) && open.remove(this)) {
         round.tally.progress += isOffer ? 0 : 1;
         upload.inFlight(-bytes);
         settled();
@@ -287,8 +323,8 @@ final class SpaceUpload {
   }
 
   private void awaitReceiptsIfAllSent() {
-    if (!offering && open.isEmpty() && plan.isEmpty()) {
-      round.after(unacked.isEmpty() ? 0 : upload.receiptWaitMillis, this::giveUp);
+    if (!offering && open.isEmpty() && plan.isEmpty() && claims.isEmpty()) {
+      round.after(unacked.isEmpty() ? 0 : upload.manner.receiptWaitMillis(), this::giveUp);
     }
   }
 
@@ -322,6 +358,9 @@ final class SpaceUpload {
   }
 
   void unreachable(int node) {
+    if (offering && node == queried) {
+      offerToAll();
+    }
     if (replicas.contains(node)) {
       failed(node);
     }

@@ -143,7 +143,8 @@ final class Standby {
     watched.forEach(space -> asks.add(ask(space)));
     for (int from = 0; from < asks.size(); from += ASKS_PER_READ) {
       int to = Math.min(asks.size(), from + ASKS_PER_READ);
-      Read.Builder read = Read.newBuilder().setWatch(true).addAllAsks(asks.subList(from, to));
+      Read.Builder read =
+          Read.newBuilder().setWatch(true).setQuorumOnly(true).addAllAsks(asks.subList(from, to));
       Calls.Group unread = link.calls.group(link::send);
       unread.ask(Frame.newBuilder().setRead(read), reply -> {});
       unread.forget();

@@ -31,9 +31,16 @@ final class Upload {
   private static final int RECHECK_MILLIS = 200;
   private static final int MAX_SPACES_AT_ONCE = 128;
 
+  /**
+   * How to go about it.
+   *
+   * @param queries whether one replica's word on what is missing will do
+   */
+  record Manner(long receiptWaitMillis, boolean queries) {}
+
   final Round round;
   final Acks acks;
-  final long receiptWaitMillis;
+  final Manner manner;
   private final Runnable done;
   private final Deque<List<Entry>> inboxes = new ArrayDeque<>();
   private final Deque<List<Entry>> spaces = new ArrayDeque<>();
@@ -47,10 +54,10 @@ final class Upload {
   private boolean pumpQueued;
   private boolean finished;
 
-  Upload(Round round, Acks acks, List<Entry> entries, long receiptWaitMillis, Runnable done) {
+  Upload(Round round, Acks acks, List<Entry> entries, Manner manner, Runnable done) {
     this.round = round;
     this.acks = acks;
-    this.receiptWaitMillis = receiptWaitMillis;
+    this.manner = manner;
     this.done = done;
     Map<Hash, List<Entry>> bySpace = new LinkedHashMap<>();
     for (Entry entry : entries) {

@@ -1,0 +1,63 @@
+package org.blindrelay.replica;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.blindrelay.format.Encoder;
+import org.blindrelay.format.PublicKey;
+import org.blindrelay.reconcile.Quorums;
+import org.blindrelay.reconcile.Vouching;
+import org.blindrelay.reconcile.Wire;
+import org.blindrelay.wire.Answer;
+import org.blindrelay.wire.Ask;
+import org.blindrelay.wire.Frame;
+import org.blindrelay.wire.Listing;
+import org.blindrelay.wire.Objects;
+import org.blindrelay.wire.Read;
+
+/**
+ * A node's one signed answer to a Read, to which each of its shards adds its spaces. A shard adds
+ * only what it can vouch for at that moment, so waiting for the others is no different from a slow
+ * network. Thread-safe.
+ */
+final class JointAnswer {
+  /** What one replica vouches for, and the bodies that follow it. */
+  record Entry(Ask ask, Quorums quorums, int slot, Listing listing, List<Objects> stream) {}
+
+  private final Node.Config config;
+  private final Read read;
+  private final Frame request;
+  private final Consumer<Frame.Builder> reply;
+  private final List<Entry> entries = new ArrayList<>();
+  private int shardsLeft;
+
+  JointAnswer(Node.Config config, Frame request, int shards, Consumer<Frame.Builder> reply) {
+    this.config = config;
+    this.request = request;
+    this.read = request.getRead();
+    this.shardsLeft = shards;
+    this.reply = reply;
+  }
+
+  /** Each shard calls it once, even with nothing. */
+  void add(List<Entry> vouched) {
+    synchronized (entries) {
+      entries.addAll(vouched);
+      if (--shardsLeft > 0 || entries.isEmpty()) {
+        return;
+      }
+    }
+    PublicKey device = PublicKey.fromBytes(request.getDevice().toByteArray());
+    Encoder signed = Vouching.beginAnswer(config.map().cluster(), device, read);
+    Answer.Builder answer = Answer.newBuilder();
+    for (Entry entry : entries) {
+      Vouching.addListing(signed, entry.ask, entry.quorums, entry.slot, entry.listing);
+      answer.addListings(entry.listing);
+    }
+    answer.setSignature(Wire.bytes(config.signer().sign(signed.hash())));
+    reply.accept(Frame.newBuilder().setAnswer(answer));
+    for (Entry entry : entries) {
+      entry.stream.forEach(objects -> reply.accept(Frame.newBuilder().setObjects(objects)));
+    }
+  }
+}
