@@ -124,7 +124,9 @@ final class ThreeWay {
   private void widen(Hunk hunk) {
     int before = wordAt(hunk.first, -1);
     int after = wordAt(hunk.last, 1);
-    boolean isInsideWord = hunk.erased.isEmpty() && before >= 0 && after >= 0;
+    // Typing between two letters parts a word, and only erasing between two makes one.
+    boolean isInsideWord =
+        (hunk.erased.isEmpty() || hunk.typed.length() == 0) && before >= 0 && after >= 0;
     if (before >= 0 && (joins(hunk, cells.get(before).run.last(), true) || isInsideWord)) {
       hunk.first = wordEnd(before, -1);
       hunk.cutsWord = true;
