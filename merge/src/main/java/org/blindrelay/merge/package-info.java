@@ -3,7 +3,7 @@
  * changes applied to it. Start at {@link org.blindrelay.merge.Document}. Nothing here uses keys, a
  * disk, threads or a clock.
  *
- * <p>Behind the public classes, which are all that other modules need, lie five layers:
+ * <p>Behind the public classes, which are all that other modules need, lie six layers:
  *
  * <ul>
  *   <li>The graph of changes: {@code History}, with {@code Graph}, {@code Ancestry} and {@code
@@ -11,7 +11,9 @@
  *   <li>A change's plaintext: {@code Operation}, with its reader and writer.
  *   <li>The merge rules: {@code State}, {@code Slot} and the four kinds of {@code Container}, over
  *       {@code Sequence} and {@code Fugue}.
- *   <li>Editing: {@code Editor}, {@code Differ} and {@code JsonPatch}.
+ *   <li>Conflicts: {@code Suspects} and {@code ConflictFinder}, over {@code TextReview} for text
+ *       and {@code Recall} for what was removed.
+ *   <li>Editing: {@code Editor}, {@code Differ} with {@code RowPairing}, and {@code JsonPatch}.
  *   <li>Snapshots: {@code Numbering}, {@code Sections}, {@code StateWriter} and {@code
  *       StateReader}.
  * </ul>

@@ -13,6 +13,7 @@ import org.blindrelay.format.Bundle;
 import org.blindrelay.format.BundleBuilder;
 import org.blindrelay.format.Change;
 import org.blindrelay.format.ChangeContext;
+import org.blindrelay.format.Decoder;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.Topic;
 import org.blindrelay.merge.Json;
@@ -109,6 +110,35 @@ class LoadingTest {
     reader.count(1);
     assertThat(reader.report().json()).isEqualTo("{\"n\":1501}");
     assertThat(reader.core.documents().unsealedChanges()).isEqualTo(1);
+  }
+
+  @Test
+  void aLocalSnapshotOfAnEarlierVersionIsMadeAgainFromTheHistory() {
+    author.count(1500);
+    reader.pullFrom(author);
+    reader.report().read();
+    Batch aged = new Batch();
+    reader.disk.scan(
+        PRIVATE,
+        Rows.SNAPSHOT.key().toBytes(),
+        (key, value) -> {
+          Decoder in = new Decoder(value);
+          in.hashes();
+          in.bytes();
+          int rootLength = in.bytes().length;
+          byte[] row = value.clone();
+          row[row.length - in.remaining() - rootLength] = 1;
+          return aged.put(PRIVATE, key, row) != null;
+        });
+    assertThat(aged.writes()).isNotEmpty();
+    reader.disk.write(aged);
+
+    for (int decrypted : new int[] {1500, 0}) {
+      reader.restart();
+      assertThat(reader.report().json()).isEqualTo("{\"n\":1500}");
+      assertThat(reader.core.documents().changesDecrypted())
+          .isBetween((long) decrypted, decrypted * 2L);
+    }
   }
 
   @Test
