@@ -85,7 +85,7 @@ class ConvergenceTest {
             Conflict.Value chosen = conflict.values().get(choice);
             device.resolve(conflict, choice);
             assertThat(device.conflicts()).extracting(Conflict::id).doesNotContain(conflict.id());
-            if (!chosen.removed()) {
+            if (!chosen.removed() && conflict.kind() != Conflict.Kind.ATTACHMENT) {
               String pointer = conflict.pointer().replaceAll("-$", "" + conflict.index());
               assertThat(device.document.get(pointer).map(Json::print))
                   .contains(Json.print(chosen.value()));

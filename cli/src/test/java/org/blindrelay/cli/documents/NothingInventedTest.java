@@ -100,6 +100,18 @@ class NothingInventedTest extends WithPort {
     assertThat(ada.conflicts()).isEmpty();
   }
 
+  @Test
+  void undoingTheRemovalBringsTheEditBackAndEndsTheConflict() {
+    share("{'findings':[{'severity':1}]}");
+    ada.edit(edit -> edit.remove("/findings/0"));
+    bo.edit(edit -> edit.set("/findings/0/severity", 4));
+    agreed();
+    only();
+    ada.undo();
+    assertThat(agreed()).isEqualTo(json("{'findings':[{'severity':4}]}"));
+    assertThat(bo.conflicts()).isEmpty();
+  }
+
   private Conflict only() {
     assertThat(ada.conflicts()).hasSize(1).isEqualTo(bo.conflicts());
     assertThat(withConflicts()).contains(ada.name());
