@@ -89,7 +89,8 @@ public final class FrameReader implements AutoCloseable {
     if (!line.startsWith(NAME)) {
       throw new BlindrelayException(file + " is no sync file of blindrelay.");
     } else if (!line.equals(NAME + VERSION)) {
-      throw new NewerFormatException(file.toString());
+      boolean numbered = line.substring(NAME.length()).matches("[1-9][0-9\n]");
+      throw numbered ? new NewerFormatException(file.toString()) : spoilt("is damaged");
     }
   }
 
