@@ -28,13 +28,29 @@ public final class PublicKey extends FixedBytes<PublicKey> {
 
   /** Whether this key has full order and made that signature of the hash. */
   public boolean signed(Hash hash, byte[] signature) {
+    return signed(hash, signature, ValidKeys.NONE);
+  }
+
+  boolean signed(Hash hash, byte[] signature, ValidKeys valid) {
     Ed25519.PublicPoint point = validated;
     if (point == null) {
-      point = Ed25519.validatePublicKeyFullExport(bytes, 0);
+      point = validate(valid);
       validated = point;
     }
     return point != null
         && signature.length == SIGNATURE_BYTES
         && Ed25519.verify(signature, 0, point, hash.bytes, 0, Hash.BYTES);
+  }
+
+  /** The partial validation decodes the same point, and leaves out only the test of its order. */
+  private Ed25519.@Nullable PublicPoint validate(ValidKeys valid) {
+    if (valid.contains(this)) {
+      return Ed25519.validatePublicKeyPartialExport(bytes, 0);
+    }
+    Ed25519.PublicPoint point = Ed25519.validatePublicKeyFullExport(bytes, 0);
+    if (point != null) {
+      valid.add(this);
+    }
+    return point;
   }
 }

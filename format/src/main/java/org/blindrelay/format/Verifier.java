@@ -8,9 +8,19 @@ public final class Verifier {
   private static final int MAX_REMEMBERED_KEYS = 2048;
 
   private final Map<PublicKey, PublicKey> keys = new LruMap<>(MAX_REMEMBERED_KEYS);
+  private final ValidKeys valid;
+
+  public Verifier() {
+    this(ValidKeys.NONE);
+  }
+
+  /** Asks {@code valid} about each key that is new to it, and adds those that it validates. */
+  public Verifier(ValidKeys valid) {
+    this.valid = valid;
+  }
 
   public boolean signed(PublicKey signer, Hash hash, byte[] signature) {
-    return remembered(signer).signed(hash, signature);
+    return remembered(signer).signed(hash, signature, valid);
   }
 
   private synchronized PublicKey remembered(PublicKey signer) {
