@@ -49,7 +49,7 @@ class AppStatusTest {
       browser.press("Annual survey");
       browser.awaitText(".state", "Held");
       browser.awaitText(".row", "Held");
-      browser.awaitText(".report-notes", "their author was removed");
+      browser.awaitText(".held-work", "by " + leaver.name() + ". Their author was removed");
 
       app.sync().setOnline(false);
       port.cluster.down();

@@ -109,7 +109,10 @@ export function conflictsButton(editor) {
   const update = (isReadOnly) => {
     const { length } = editor.absence ? [] : editor.conflicts;
     element.hidden = length === 0;
-    redraw(element, length, () => [icon('alert'), h('span', {}, `${length} to decide`)]);
+    redraw(element, length, () => [
+      icon('alert'),
+      h('span', {}, `${length}`, h('span.words', {}, ' to decide')),
+    ]);
     cards.disabled = isReadOnly;
     if (length === 0) dialog?.close();
     else if (dialog?.open) section.update();
