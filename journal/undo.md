@@ -59,3 +59,39 @@ back, or a held or waiting change, falls back to the whole history. [slow-calls.
 list. Each undo must return to the earlier value, and lose none of the shipmate's marks. 2,000 seeds passed.
 With the cancelled edits left in effect, 17 of its 32 cases failed. Two thirds of the seeds now have a snapshot before
 or among their steps, and a copy of the device without it must make each undo and redo alike.
+
+## Undos that meet
+
+The design above failed on several devices. The fault report (its figures, not mine) found two cases. An
+increment that had raced a string made a later undo do nothing, in about 1 of 70 short random histories: the rule
+"someone edited inside the new value" took the old increment for such an edit. And when 12 was overwritten with 11
+and 10 and both authors undid, each wrote the other's value back, since only its author knew an undo for one.
+
+`UndoModelTest` came first. Three devices edit, undo, redo and sync at random, and a model that treats an undo
+as a switch says what must show. The released code failed 128 of 200 seeds on two fields, and 66 of 200 on a text or list.
+
+| Option | Outcome |
+| --- | --- |
+| A merge rule that cancels a change | Not built. Released devices would show another value, so the first undo in a space would have to shut them out. |
+| Write the old value as a hidden loser, by choosing the undo's dependencies | Right on paper for two concurrent writes. For three writes in a row, the order that the losers need has a cycle. |
+| A mark that released devices ignore, the old difference, and a second pass to the merge with all undone edits held | 10 of 200 field seeds and 40 of 200 sequence seeds still failed, and 61 of `UndoTest`'s 200. The second pass had to skip every place where an edit named a copy, and got one kind of them wrong. |
+| **The mark also names each copy's original, and that merge translates edits of copies to the originals** | No failure in 300 seeds of each. It replaced the old difference altogether. |
+
+I had expected the third to be enough, since copies seemed a corner. They are not: any undo of an erasure makes one.
+
+Two undos that cross cannot be right by any merge of ordinary writes, so their authors write a correction after the
+sync. Only authors do, or every writer in a large space would. I first let just one of them add text, since two would add it
+twice. With families that needs no leader: both remove the same duplicate next time.
+
+A write overwrites all that it saw, so undoing the winner of three rivals would drop the third. That write now goes in a
+change that does not depend on the rivals.
+
+`ReversalTest` draws nested edits of every kind. "Undo everything, and the start is back" passed at once. "An edit, its undo
+and its redo change nothing" failed 12 of 1,500 seeds, for three reasons:
+
+- An insertion names its right neighbour, often a hidden one whose original lies elsewhere. It now follows its left one.
+- Of two concurrent copies of a string, the loser counted as shown, so erasing from the winner did not count.
+- The first splice of a string erases rival text. The translated one did not.
+
+That left 1 of 1,500. The new conflicts over text and removals then showed in 7 of 150 seeds after everything had been undone,
+so a correction now settles those that the intended document lacks.

@@ -126,8 +126,8 @@ public interface Document {
    * It works for every kind of edit, across restarts, and after the edit has been synced. What
    * others have done meanwhile stays: if they overwrote all of the edit, nothing shows.
    *
-   * <p>This and the next two methods read the whole history. {@link #canUndo} and {@link #canRedo}
-   * need not just after an edit.
+   * <p>This and the next two methods may read the whole history. {@link #canUndo} and {@link
+   * #canRedo} need not just after an edit.
    */
   Hash undo();
 
@@ -192,7 +192,7 @@ public interface Document {
     return attach(name, new ByteArrayInputStream(content));
   }
 
-  /** The attachments' names, in order. */
+  /** The attachments' names, in order. Of files that share a name, each is listed under its own. */
   List<String> attachments();
 
   /** For each attachment's name, an id that changes whenever another file takes that name. */

@@ -107,8 +107,10 @@ final class Translation {
   private static long seenBefore(Sequence sequence, long element, Context context) {
     Span span = sequence.find(element);
     for (long id = element; span != null && id != Ids.START; ) {
-      span = id == span.id ? span.previous : span;
-      id = span.holds(id) ? id - 1 : span.lastId();
+      // Only a run of keystrokes has several authors.
+      boolean leaves = id == span.id || (id != element && !Ids.isKeystroke(id));
+      span = leaves ? span.previous : span;
+      id = leaves ? span.lastId() : id - 1;
       if (saw(context, id)) {
         return id;
       }

@@ -103,6 +103,7 @@ public final class UndoMark {
   PrimitiveIterator.OfLong originals(History history) {
     byte[] encoded = Base64.getDecoder().decode(originals.getBytes(UTF_8));
     List<Operation> ranges = OperationReader.readNewest(encoded, history);
+    ranges.removeIf(range -> range.place().element() == Ids.START);
     return new PrimitiveIterator.OfLong() {
       private int index;
       private long offset;
@@ -116,7 +117,7 @@ public final class UndoMark {
       public long nextLong() {
         Operation range = ranges.get(index);
         long id = range.place().element() + offset++;
-        if (id >= range.subject() || Ids.isKeystroke(id) || id == Ids.START) {
+        if (id >= range.subject() || Ids.isKeystroke(id)) {
           index++;
           offset = 0;
         }

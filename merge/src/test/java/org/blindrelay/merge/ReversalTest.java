@@ -26,6 +26,7 @@ class ReversalTest {
   private final List<Device> devices = Device.sharing(3, START);
   private final Map<Device, Deque<Hash>> done = new HashMap<>();
   private final Map<Device, Deque<Hash>> undone = new HashMap<>();
+  private boolean lies;
   private int made;
 
   static IntStream seeds() {
@@ -66,6 +67,26 @@ class ReversalTest {
     assertThat(device.json()).isEqualTo(after);
   }
 
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void falseMarksStopNoUndoAndStartNoEndlessCorrections(int seed) {
+    Random random = new Random(seed);
+    lies = true;
+    mix(random);
+    syncAll();
+    assertThat(devices.stream().map(Device::json).distinct()).hasSize(1);
+  }
+
+  /** Claims that whatever the edit made are copies of any elements at all. */
+  private static void markFalsely(Transaction edit, Random random) {
+    List<Long> originals = new ArrayList<>();
+    for (int left = random.nextInt(8); left > 0; left--) {
+      long id = Ids.of(random.nextInt(edit.editor.node() + 1), random.nextInt(6));
+      originals.add(random.nextInt(6) == 0 ? Ids.START : id);
+    }
+    UndoMark.write(edit.editor, 0, originals, Set.of());
+  }
+
   private void mix(Random random) {
     for (Device device : devices) {
       done.put(device, new ArrayDeque<>());
@@ -91,6 +112,10 @@ class ReversalTest {
     Consumer<Transaction> edit =
         transaction ->
             RandomEdits.perform(edits.next(transaction.get("").orElseThrow()), transaction);
+    if (lies && random.nextInt(3) == 0) {
+      commit(device, null, edit.andThen(transaction -> markFalsely(transaction, random)));
+      return;
+    }
     done.get(device).push(commit(device, null, random.nextBoolean() ? edit : edit.andThen(edit)));
     undone.get(device).clear();
   }

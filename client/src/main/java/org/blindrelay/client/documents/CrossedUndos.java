@@ -14,6 +14,7 @@ import org.blindrelay.format.Topic;
 import org.blindrelay.merge.Document;
 import org.blindrelay.merge.Reversal;
 import org.blindrelay.merge.SnapshotException;
+import org.blindrelay.merge.TooLargeException;
 import org.blindrelay.merge.UndoHistory;
 import org.blindrelay.secrets.ChangeCipher;
 import org.blindrelay.store.Batch;
@@ -62,12 +63,14 @@ final class CrossedUndos {
     for (Address document : Rows.documents(engine, Rows.CROSSED.key())) {
       try {
         complete(document);
-        engine.write(Batch.recomputable().delete(PRIVATE, key(document)));
+      } catch (TooLargeException e) {
+        // It keeps the plain merge: another try would end the same.
       } catch (StoreException e) {
         throw e;
       } catch (BlindrelayException refused) {
-        // The document shows the plain merge meanwhile.
+        continue;
       }
+      engine.write(Batch.recomputable().delete(PRIVATE, key(document)));
     }
   }
 
