@@ -95,3 +95,13 @@ and its redo change nothing" failed 12 of 1,500 seeds, for three reasons:
 
 That left 1 of 1,500. The new conflicts over text and removals then showed in 7 of 150 seeds after everything had been undone,
 so a correction now settles those that the intended document lacks.
+
+A sweep of 6,000 seeds then failed that property 14 times. In most, the intended text took in a rival string that the splicing
+author had never seen in it; the translation now erases such rivals as the editor does. 4 still fail. Of the two that I read, one
+swaps two concurrent runs in a restored text, and one loses an empty object. `UndoModelTest` failed 1 of 10,000 histories.
+
+The first mark reader trusted its ids. With random false marks, 540 of 1,200 histories threw in a later undo or correction, because
+a mark can name the start of a list. Those entries are now skipped.
+
+On one document of 100,000 keystrokes, the local API's median undo went from 83 to 106 ms, and a redo from 48 to 62
+(`ApiBenchmark`, one run each, at load 40 on 32 cores, so within the noise).

@@ -63,7 +63,7 @@ final class BuiltOn {
     List<Write> needed = new ArrayList<>();
     for (Write write : editedInside) {
       Slot slot = Translation.slotAt(intended, write.path);
-      if (slot != null && slot.type() != write.type && slot.visible(write.type) != null) {
+      if (slot != null && slot.isVisible() && slot.type() != write.type) {
         needed.add(write);
       }
     }

@@ -57,10 +57,13 @@ final class Rivals {
 
   /** Whether a map, list, text or counter that does not show should be gone. */
   boolean hasStaleContent(Slot now, Slot wanted) {
-    return Slot.CONTAINERS.stream()
-        .anyMatch(
-            type ->
-                type != now.type() && now.visible(type) != null && wanted.visible(type) == null);
+    return (hasLostEdits(now) && !hasLostEdits(wanted) && wanted.survivors().isEmpty())
+        || Slot.CONTAINERS.stream()
+            .anyMatch(
+                type ->
+                    type != now.type()
+                        && now.visible(type) != null
+                        && wanted.visible(type) == null);
   }
 
   /**
@@ -153,6 +156,12 @@ final class Rivals {
     List<Write> losers = new ArrayList<>(slot.writes());
     losers.removeIf(write -> write.value().equals(slot.winner().value()));
     return losers;
+  }
+
+  private static boolean hasLostEdits(Slot slot) {
+    List<Integer> editors = new ArrayList<>();
+    slot.forEachLostEdit(slot.type(), editors::add);
+    return !editors.isEmpty();
   }
 
   private static boolean isScalar(Write write) {

@@ -23,7 +23,7 @@ final class Translation {
     Kind kind = operation.kind();
     Place place = operation.place();
     if (kind.editsText() && !context.held) {
-      dropUnshown(place.element(), here, context);
+      dropUnshown(operation, here, context);
     }
     if (here.isEmpty() || !kind.hasPlace()) {
       apply(operation, here.path, place, operation.subject(), context);
@@ -65,14 +65,40 @@ final class Translation {
     }
   }
 
-  /** The first splice of a string erases the text that competes with it, as an editor's does. */
-  private void dropUnshown(long named, Copies here, Context context) {
+  /** A splice erases the rivals that it would bring into the text, as an editor's does. */
+  private void dropUnshown(Operation splice, Copies here, Context context) {
     Slot slot = slotAt(intended.state(), here.path);
-    if (slot != null
-        && slot.type() == ValueType.STRING
-        && slot.winner().node() == Ids.seedNode(here.original(named))) {
+    if (slot == null || slot.writes().isEmpty() || !context.saw(slot.winner().node())) {
+      return;
+    }
+    if (slot.type() == ValueType.STRING && isSpliced(slot.winner(), splice, here)) {
       slot.text().clear(context);
     }
+    for (Slot.Write loser : slot.writes().subList(0, slot.writes().size() - 1)) {
+      long seed = Ids.seed(loser.node());
+      if (loser.value().type() == ValueType.STRING
+          && context.saw(loser.node())
+          && slot.text().sequence().contains(seed)
+          && !isSpliced(loser, splice, here)) {
+        long last = seed + Ids.SEED_LENGTH - 1;
+        intended.apply(
+            new Operation(Kind.ERASE, here.path, Place.after(seed), last, Value.NULL, Ids.START),
+            context);
+      }
+    }
+  }
+
+  /** Whether a splice names a string, or is of a text that shows some of it. */
+  private boolean isSpliced(Slot.Write string, Operation splice, Copies here) {
+    Sequence text = sequence(now, splice.path(), splice.kind());
+    for (Span span = text == null ? null : text.start; span != null; span = span.next) {
+      if (span.visible && Ids.seedNode(here.original(span.id)) == string.node()) {
+        return true;
+      }
+    }
+    return !splice.place().before()
+        && Ids.seedNode(here.original(splice.place().element())) == string.node()
+        && (text == null || splice.kind() == Kind.ADOPT);
   }
 
   /** Right after the original of what the author inserted after. */
