@@ -145,6 +145,9 @@ class SmallHeapTest extends WithPort {
             blindrelay doc put inputs d list || blindrelay import inputs line ||
               blindrelay doc attach inputs d film film || {
               echo '[{"op":"splice","path":"/t","at":5,"delete":1}]' | blindrelay doc edit inputs notes
+              blindrelay doc undo inputs notes || exit 9
+              echo '[{"op":"splice","path":"/t","at":0,"delete":900000}]' |
+                blindrelay doc edit inputs notes
               blindrelay doc undo inputs notes
             }
             """,

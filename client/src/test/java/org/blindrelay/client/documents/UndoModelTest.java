@@ -6,6 +6,7 @@ import com.google.gson.JsonElement;
 import com.google.gson.JsonPrimitive;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
@@ -135,7 +136,10 @@ class UndoModelTest {
     boolean isText = place.equals("/text");
     int at = random.nextInt(shown.size() + 1);
     String fresh = Character.toString('@' + made);
-    if (at < shown.size() && random.nextBoolean()) {
+    // Two undos that crossed show two copies for a while. Removing one is no removal of both.
+    if (at < shown.size()
+        && random.nextBoolean()
+        && Collections.frequency(shown, shown.get(at)) == 1) {
       Consumer<Transaction> drop =
           isText ? edit -> edit.splice(place, at, 1, "") : edit -> edit.remove(place + "/" + at);
       commit(one, Kind.DROP, place, shown.get(at), drop);
