@@ -6,21 +6,22 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BiFunction;
+import org.jspecify.annotations.Nullable;
 
 /** Changes that one device released together in one space, under one signature. */
 public final class Bundle implements Item {
   static final byte TAG = 1;
 
   private final BundleHeader header;
-  private final List<Change> changes;
+  private final byte[] changeIds;
   private final List<Topic> documents;
   private final byte[] encoded;
   private final Hash id;
+  private volatile @Nullable List<Change> changes;
 
-  Bundle(
-      BundleHeader header, List<Change> changes, List<Topic> documents, byte[] encoded, Hash id) {
+  Bundle(BundleHeader header, byte[] changeIds, List<Topic> documents, byte[] encoded, Hash id) {
     this.header = header;
-    this.changes = changes;
+    this.changeIds = changeIds;
     this.documents = Collections.unmodifiableList(documents);
     this.encoded = encoded;
     this.id = id;
@@ -32,9 +33,8 @@ public final class Bundle implements Item {
       byte[] encoded,
       Topic document,
       BiFunction<BundleHeader, List<Change>, T> result) {
-    Decoder in = new Decoder(encoded);
-    BundleHeader header = BundleHeader.decode(space, in);
-    return result.apply(header, BundleCodec.decodeChanges(header, in, document, new ArrayList<>()));
+    BundleParser parser = new BundleParser(space, encoded, null);
+    return result.apply(parser.header, parser.changesOf(document));
   }
 
   /** Whether a stored item is a bundle, without parsing it. */
@@ -50,17 +50,33 @@ public final class Bundle implements Item {
     return header.context();
   }
 
+  /** Makes the changes at the first call. Storing and relaying a bundle have no need of them. */
   public List<Change> changes() {
-    return changes;
+    List<Change> made = changes;
+    if (made == null) {
+      made = new BundleParser(space(), encoded, changeIds).changes();
+      changes = made;
+    }
+    return made;
+  }
+
+  /** The document of each change whose id starts with a zero byte: one in 256, by chance. */
+  public List<Topic> sampledDocuments() {
+    for (int at = 0; at < changeIds.length; at += Hash.BYTES) {
+      if (changeIds[at] == 0) {
+        return new BundleParser(space(), encoded, changeIds).sampledDocuments();
+      }
+    }
+    return List.of();
   }
 
   /** Each change with the proof that lets it be verified alone, in order. */
   public List<SignedChange> signedChanges() {
     byte[] signature = Verifier.signatureOf(encoded);
-    List<List<Hash>> paths = ChangeTree.paths(changes);
+    List<List<Hash>> paths = ChangeTree.paths(changeIds);
     List<SignedChange> signed = new ArrayList<>();
-    for (int i = 0; i < changes.size(); i++) {
-      signed.add(new SignedChange(changes.get(i), header, i, paths.get(i), signature));
+    for (int i = 0; i < changeCount(); i++) {
+      signed.add(new SignedChange(changes().get(i), header, i, paths.get(i), signature));
     }
     return signed;
   }
@@ -99,6 +115,6 @@ public final class Bundle implements Item {
 
   @Override
   public int changeCount() {
-    return changes.size();
+    return header.changeCount();
   }
 }

@@ -1,6 +1,5 @@
 package org.blindrelay.format;
 
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.SortedSet;
@@ -17,7 +16,7 @@ public final class BundleBuilder {
 
   private final ChangeContext context;
   private final @Nullable Hash previous;
-  private final List<Change> changes = new ArrayList<>();
+  private final Encoder changeIds = new Encoder();
   private final SortedSet<Hash> sources = new TreeSet<>();
   private final SortedSet<Hash> parts = new TreeSet<>();
   private final BundleCodec.Writer body = new BundleCodec.Writer();
@@ -44,7 +43,7 @@ public final class BundleBuilder {
         || OVERHEAD_BYTES + body.out.size() + bound(change, headerIds) > Item.MAX_BYTES) {
       return false;
     }
-    changes.add(change);
+    changeIds.id(change.id());
     body.write(change);
     sources.addAll(itsSources);
     parts.addAll(itsParts);
@@ -52,12 +51,12 @@ public final class BundleBuilder {
   }
 
   public int changeCount() {
-    return changes.size();
+    return changeIds.size() / Hash.BYTES;
   }
 
   /** Signs the changes added so far, of which there must be at least one. */
   public Bundle seal(Signer author) {
-    if (changes.isEmpty() || !author.publicKey().equals(context.author())) {
+    if (changeCount() == 0 || !author.publicKey().equals(context.author())) {
       throw new IllegalStateException("a bundle needs a change, and its author's key");
     }
     if (previous != null) {
@@ -65,14 +64,15 @@ public final class BundleBuilder {
     }
     BundleHeader header =
         new BundleHeader(
-            context, previous, List.copyOf(sources), List.copyOf(parts), changes.size());
-    Hash id = header.id(ChangeTree.root(changes));
+            context, previous, List.copyOf(sources), List.copyOf(parts), changeCount());
+    byte[] ids = changeIds.toBytes();
+    Hash id = header.id(ChangeTree.root(ids));
     byte[] encoded =
         header
             .encode(new Encoder(body.out.size() + 512))
             .raw(body.out.toBytes())
             .raw(author.sign(id))
             .toBytes();
-    return new Bundle(header, List.copyOf(changes), body.documents(), encoded, id);
+    return new Bundle(header, ids, body.documents(), encoded, id);
   }
 }

@@ -12,6 +12,8 @@ public final class Change {
   /** Leaves room in a bundle for its header and for the ids of an attachment's parts. */
   public static final int MAX_CIPHERTEXT_BYTES = 192 * 1024;
 
+  static final String OUT_OF_ORDER = "a change's dependencies are not in order";
+
   private final ChangeContext context;
   private final Topic document;
   private final List<Hash> dependencies;
@@ -26,33 +28,43 @@ public final class Change {
       List<Hash> dependencies,
       byte[] nonce,
       byte[] ciphertext) {
-    this(context, document, dependencies, nonce, ciphertext, new Scratch(256 + ciphertext.length));
+    this(
+        context,
+        document,
+        dependencies,
+        nonce,
+        ciphertext,
+        header(new Encoder(256 + ciphertext.length), context, document, dependencies)
+            .raw(nonce)
+            .raw(ciphertext)
+            .hash());
+    checkLimits(document, dependencies.size(), ciphertext.length);
+    for (int i = 1; i < dependencies.size(); i++) {
+      check(dependencies.get(i - 1).compareTo(dependencies.get(i)) < 0, OUT_OF_ORDER);
+    }
+    check(nonce.length == NONCE_BYTES, "a nonce must have 12 bytes");
   }
 
-  /** Hashes in a buffer that a whole bundle's changes can share. */
+  /** For a change that the parser has checked and hashed. */
   Change(
       ChangeContext context,
       Topic document,
       List<Hash> dependencies,
       byte[] nonce,
       byte[] ciphertext,
-      Scratch scratch) {
-    check(!document.equals(Topic.ACCESS), "a change names a reserved document id");
-    check(dependencies.size() <= MAX_DEPENDENCIES, "a change has more than 64 dependencies");
-    for (int i = 1; i < dependencies.size(); i++) {
-      check(
-          dependencies.get(i - 1).compareTo(dependencies.get(i)) < 0,
-          "a change's dependencies are not in order");
-    }
-    check(nonce.length == NONCE_BYTES, "a nonce must have 12 bytes");
-    check(ciphertext.length <= MAX_CIPHERTEXT_BYTES, "a change is larger than 192 KiB");
+      Hash id) {
     this.context = context;
     this.document = document;
     this.dependencies = dependencies;
     this.nonce = nonce;
     this.ciphertext = ciphertext;
-    header(scratch.begin(), context, document, dependencies).raw(nonce).raw(ciphertext);
-    this.id = scratch.hash();
+    this.id = id;
+  }
+
+  static void checkLimits(Topic document, int dependencyCount, int ciphertextBytes) {
+    check(!document.equals(Topic.ACCESS), "a change names a reserved document id");
+    check(dependencyCount <= MAX_DEPENDENCIES, "a change has more than 64 dependencies");
+    check(ciphertextBytes <= MAX_CIPHERTEXT_BYTES, "a change is larger than 192 KiB");
   }
 
   /** The bytes that a change's encryption must authenticate. */
@@ -63,12 +75,16 @@ public final class Change {
 
   private static Encoder header(
       Encoder out, ChangeContext context, Topic document, List<Hash> dependencies) {
-    int count = dependencies.size();
-    out.u8(Domain.CHANGE.tag).id(context.digest()).id(document).varint(count);
-    for (int i = 0; i < count; i++) { // An iterator here is a tenth of parsing a bundle.
+    start(out, context, document, dependencies.size());
+    for (int i = 0; i < dependencies.size(); i++) {
       out.id(dependencies.get(i));
     }
     return out;
+  }
+
+  /** Writes what an id covers before the dependencies, the nonce and the ciphertext. */
+  static Encoder start(Encoder out, ChangeContext context, Topic document, int dependencyCount) {
+    return out.u8(Domain.CHANGE.tag).id(context.digest()).id(document).varint(dependencyCount);
   }
 
   public Hash id() {

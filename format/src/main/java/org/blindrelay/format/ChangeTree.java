@@ -5,29 +5,33 @@ import java.util.List;
 
 /**
  * The Merkle tree over a bundle's changes. Leaves are change ids, which are hashed in another
- * domain than inner nodes. The odd node at the end of a level moves up unchanged.
+ * domain than inner nodes. The odd node at the end of a level moves up unchanged. A level is its
+ * hashes end to end.
  */
 final class ChangeTree {
   private ChangeTree() {}
 
-  static Hash root(List<Change> changes) {
-    Hash[] level = leaves(changes);
-    while (level.length > 1) {
+  static Hash root(byte[] leaves) {
+    byte[] level = leaves;
+    while (level.length > Hash.BYTES) {
       level = parents(level);
     }
-    return level[0];
+    return Hash.at(level, 0);
   }
 
   /** For each change, the siblings on its way to the root. */
-  static List<List<Hash>> paths(List<Change> changes) {
+  static List<List<Hash>> paths(byte[] leaves) {
     List<List<Hash>> paths = new ArrayList<>();
-    changes.forEach(change -> paths.add(new ArrayList<>()));
+    while (paths.size() < leaves.length / Hash.BYTES) {
+      paths.add(new ArrayList<>());
+    }
     int height = 0;
-    for (Hash[] level = leaves(changes); level.length > 1; level = parents(level), height++) {
+    for (byte[] level = leaves; level.length > Hash.BYTES; level = parents(level), height++) {
+      List<Hash> nodes = new Decoder(level).hashes(level.length / Hash.BYTES);
       for (int i = 0; i < paths.size(); i++) {
         int sibling = (i >> height) ^ 1;
-        if (sibling < level.length) {
-          paths.get(i).add(level[sibling]);
+        if (sibling < nodes.size()) {
+          paths.get(i).add(nodes.get(sibling));
         }
       }
     }
@@ -38,37 +42,33 @@ final class ChangeTree {
     FormatException.check(index < count, "a change's place is outside its bundle");
     Hash hash = leaf;
     int used = 0;
-    Scratch scratch = new Scratch();
     for (int at = index, size = count; size > 1; at /= 2, size = (size + 1) / 2) {
       if ((at ^ 1) < size) {
         FormatException.check(used < path.size(), "a Merkle path is too short");
         Hash sibling = path.get(used++);
-        hash = at % 2 == 0 ? join(scratch, hash, sibling) : join(scratch, sibling, hash);
+        hash = at % 2 == 0 ? join(hash, sibling) : join(sibling, hash);
       }
     }
     FormatException.check(used == path.size(), "a Merkle path is too long");
     return hash;
   }
 
-  private static Hash[] leaves(List<Change> changes) {
-    Hash[] leaves = new Hash[changes.size()];
-    for (int i = 0; i < leaves.length; i++) {
-      leaves[i] = changes.get(i).id();
-    }
-    return leaves;
+  private static Hash join(Hash left, Hash right) {
+    return root(new Encoder().id(left).id(right).toBytes());
   }
 
-  private static Hash[] parents(Hash[] level) {
-    Hash[] parents = new Hash[(level.length + 1) / 2];
+  private static byte[] parents(byte[] level) {
+    int count = level.length / Hash.BYTES;
+    byte[] parents = new byte[(count + 1) / 2 * Hash.BYTES];
     Scratch scratch = new Scratch();
-    for (int i = 0; i < level.length; i += 2) {
-      parents[i / 2] = i + 1 < level.length ? join(scratch, level[i], level[i + 1]) : level[i];
+    for (int at = 0; at < count / 2 * Hash.BYTES; at += Hash.BYTES) {
+      scratch.begin().u8(Domain.CHANGE_TREE.tag).raw(level, 2 * at, 2 * Hash.BYTES);
+      scratch.hashInto(parents, at);
+    }
+    if (count % 2 == 1) {
+      System.arraycopy(
+          level, level.length - Hash.BYTES, parents, parents.length - Hash.BYTES, Hash.BYTES);
     }
     return parents;
-  }
-
-  private static Hash join(Scratch scratch, Hash left, Hash right) {
-    scratch.begin().u8(Domain.CHANGE_TREE.tag).id(left).id(right);
-    return scratch.hash();
   }
 }

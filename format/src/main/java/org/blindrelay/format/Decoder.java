@@ -108,7 +108,10 @@ public final class Decoder {
 
   /** Reads a list of hashes in any order. */
   public List<Hash> hashes() {
-    int count = varint(remaining() / Hash.BYTES);
+    return hashes(varint(remaining() / Hash.BYTES));
+  }
+
+  List<Hash> hashes(int count) {
     List<Hash> hashes = new ArrayList<>(count);
     for (int i = 0; i < count; i++) {
       hashes.add(hash());

@@ -95,17 +95,21 @@ public final class Encoder {
 
   /** Returns the SHA-256 of the bytes so far. Start them with {@link Domain#begin}. */
   public Hash hash() {
-    return hash(Hash.threadDigest());
+    return Hash.of(Hash.threadDigest(), buffer, size);
   }
 
-  /** For a caller that hashes many short values, and so looks up its thread's digest once. */
-  Hash hash(MessageDigest digest) {
-    return Hash.of(digest, buffer, size);
+  void feed(MessageDigest digest) {
+    digest.update(buffer, 0, size);
   }
 
   private void reserve(int more) {
     if (more > buffer.length - size) {
-      buffer = Arrays.copyOf(buffer, Math.max(buffer.length * 2, Math.addExact(size, more)));
+      grow(more);
     }
+  }
+
+  /** Apart, so that the quick compiler finds {@link #reserve} small enough to inline. */
+  private void grow(int more) {
+    buffer = Arrays.copyOf(buffer, Math.max(buffer.length * 2, Math.addExact(size, more)));
   }
 }

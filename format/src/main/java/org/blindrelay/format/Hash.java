@@ -24,6 +24,11 @@ public final class Hash extends FixedBytes<Hash> {
     return new Hash(unhex(hex));
   }
 
+  /** Copies one out of many that lie end to end. */
+  static Hash at(byte[] hashes, int offset) {
+    return new Hash(Arrays.copyOfRange(hashes, offset, offset + BYTES));
+  }
+
   /** Hashes a large value without copying it. */
   static Hash of(Domain domain, byte[] value) {
     MessageDigest digest = threadDigest();

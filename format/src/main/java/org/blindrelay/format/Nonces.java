@@ -9,10 +9,14 @@ public final class Nonces {
   /** Returns the big-endian successor, wrapping around. */
   public static byte[] next(byte[] nonce) {
     byte[] next = Arrays.copyOf(nonce, nonce.length);
-    int at = next.length - 1;
-    while (at >= 0 && ++next[at] == 0) {
+    advance(next);
+    return next;
+  }
+
+  static void advance(byte[] nonce) {
+    int at = nonce.length - 1;
+    while (at >= 0 && ++nonce[at] == 0) {
       at--;
     }
-    return next;
   }
 }

@@ -26,7 +26,11 @@ public final class Part {
   }
 
   public static Part of(List<Hash> children, byte[] payload) {
-    return new Part(new Encoder().ids(children).raw(payload).toBytes());
+    return new Part(
+        new Encoder(Hash.BYTES * children.size() + payload.length + 10)
+            .ids(children)
+            .raw(payload)
+            .toBytes());
   }
 
   /** Takes ownership of the array. */

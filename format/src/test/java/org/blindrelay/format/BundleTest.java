@@ -60,6 +60,20 @@ class BundleTest {
     return changes.stream().map(Change::id).toList();
   }
 
+  /** Checks and hashes a change as its author does, not as the parser does. */
+  private static Change rebuilt(Change c) {
+    return new Change(c.context(), c.document(), c.dependencies(), c.nonce(), c.ciphertext());
+  }
+
+  @Test
+  void theSampleIsOfTheChangesWhoseIdsStartWithZero() {
+    List<Change> changes = changes(2000, 7, 30);
+    assertThat(((Bundle) Item.parseStored(space, seal(changes).encoded())).sampledDocuments())
+        .isNotEmpty()
+        .isEqualTo(
+            changes.stream().filter(c -> c.id().byteAt(0) == 0).map(Change::document).toList());
+  }
+
   @Test
   void aReaderRecomputesEveryChangeAndTheId() {
     List<Change> changes = changes(50, 7, 30);
@@ -158,12 +172,15 @@ class BundleTest {
       byte[] mutant = Mutations.of(encoded, random);
       Bundle read;
       try {
-        read = BundleCodec.decode(space, mutant);
+        read = new BundleParser(space, mutant, null).bundle();
       } catch (FormatException e) {
         continue;
       }
       BundleCodec.Writer body = new BundleCodec.Writer();
-      read.changes().forEach(body::write);
+      for (Change change : read.changes()) {
+        assertThat(rebuilt(change).id()).isEqualTo(change.id());
+        body.write(change);
+      }
       Encoder again = read.header().encode(new Encoder()).raw(body.out.toBytes());
       assertThat(again.raw(Verifier.signatureOf(mutant)).toBytes()).isEqualTo(mutant);
       parsed++;

@@ -71,13 +71,9 @@ final class BundleReader {
     return Slice.ofStored(store.id(), id, body, document);
   }
 
-  /** About what encrypted changes take of the heap, when they are listed by document too. */
-  private static long footprint(List<Change> changes) {
-    long bytes = 0;
-    for (Change change : changes) {
-      bytes += 400 + 72L * change.dependencies().size() + change.ciphertext().length;
-    }
-    return bytes;
+  /** About what a bundle takes of the heap once its changes are made, and listed by document. */
+  private static long footprint(Bundle bundle) {
+    return 3L * bundle.encoded().length + 450L * bundle.changeCount();
   }
 
   void reload() {
@@ -86,7 +82,7 @@ final class BundleReader {
 
   private Parsed keep(Bundle bundle) {
     Parsed entry = new Parsed(bundle);
-    parsed.put(bundle.id(), entry, bundle.encoded().length + footprint(bundle.changes()));
+    parsed.put(bundle.id(), entry, footprint(bundle));
     return entry;
   }
 }

@@ -8,10 +8,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
 import org.blindrelay.format.Bundle;
-import org.blindrelay.format.Change;
 import org.blindrelay.format.Decoder;
 import org.blindrelay.format.Encoder;
 import org.blindrelay.format.Hash;
+import org.blindrelay.format.Topic;
 import org.blindrelay.store.Batch;
 import org.blindrelay.store.Engine;
 
@@ -35,10 +35,8 @@ final class Growth {
 
   /** Costs no I/O, since a sync waits for it. */
   void arrived(Bundle bundle) {
-    for (Change change : bundle.changes()) {
-      if (change.id().byteAt(0) == 0) {
-        unsaved.merge(new Address(bundle.space(), change.document()), 1, Integer::sum);
-      }
+    for (Topic document : bundle.sampledDocuments()) {
+      unsaved.merge(new Address(bundle.space(), document), 1, Integer::sum);
     }
   }
 
