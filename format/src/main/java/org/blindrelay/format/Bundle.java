@@ -17,14 +17,25 @@ public final class Bundle implements Item {
   private final List<Topic> documents;
   private final byte[] encoded;
   private final Hash id;
+  final boolean signedHere;
   private volatile @Nullable List<Change> changes;
 
-  Bundle(BundleHeader header, byte[] changeIds, List<Topic> documents, byte[] encoded, Hash id) {
+  Bundle(
+      BundleHeader header,
+      byte[] changeIds,
+      List<Topic> documents,
+      byte[] encoded,
+      Hash id,
+      boolean signedHere) {
+    if (encoded.length > MAX_BYTES || changeIds.length != header.changeCount() * Hash.BYTES) {
+      throw new IllegalStateException("bundle " + id.brief() + " would not parse again");
+    }
     this.header = header;
     this.changeIds = changeIds;
     this.documents = Collections.unmodifiableList(documents);
     this.encoded = encoded;
     this.id = id;
+    this.signedHere = signedHere;
   }
 
   /** Reads one document's changes from a stored bundle, without hashing the others. */

@@ -73,6 +73,6 @@ public final class BundleBuilder {
             .raw(body.out.toBytes())
             .raw(author.sign(id))
             .toBytes();
-    return new Bundle(header, ids, body.documents(), encoded, id);
+    return new Bundle(header, ids, body.documents(), encoded, id, /* signedHere= */ true);
   }
 }

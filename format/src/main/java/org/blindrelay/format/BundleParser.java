@@ -69,7 +69,8 @@ final class BundleParser {
     in.finish();
     List<Topic> documents = new ArrayList<>(strands.size());
     strands.forEach(each -> documents.add(each.document));
-    return new Bundle(header, ids, documents, encoded, header.id(ChangeTree.root(ids)));
+    Hash id = header.id(ChangeTree.root(ids));
+    return new Bundle(header, ids, documents, encoded, id, /* signedHere= */ false);
   }
 
   /** All the changes, whose ids must have been given. */

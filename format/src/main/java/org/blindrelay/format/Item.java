@@ -4,7 +4,7 @@ import java.util.List;
 
 /**
  * A member of a space's grow-only set: immutable, named by its hash, and with exactly one encoding.
- * Bytes from anyone else become an item only through {@link Verifier}.
+ * A store admits one only as {@link Verified}.
  */
 public sealed interface Item permits Bundle, Statement, Notice {
   int MAX_BYTES = 256 * 1024;

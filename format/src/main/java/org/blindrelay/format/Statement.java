@@ -6,6 +6,7 @@ import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
 import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A signed item other than a bundle: an access record or a snapshot's header. Its payload is parsed
@@ -25,8 +26,9 @@ public final class Statement implements Item {
   private final List<Hash> parts;
   private final byte[] payload;
   private final byte[] encoded;
+  final boolean signedHere;
 
-  private Statement(Hash claimedSpace, byte[] encoded) {
+  private Statement(Hash claimedSpace, byte[] encoded, @Nullable Hash justSigned) {
     Decoder in = new Decoder(encoded);
     boolean access = in.u8() == ACCESS_TAG;
     this.author = in.publicKey();
@@ -41,10 +43,11 @@ public final class Statement implements Item {
     this.id = idOf(founds ? Hash.ZERO : claimedSpace, encoded, signedBytes);
     this.space = founds ? id : claimedSpace;
     this.encoded = encoded;
+    this.signedHere = id.equals(justSigned);
   }
 
   static Statement decode(Hash space, byte[] encoded) {
-    Statement statement = new Statement(space, encoded);
+    Statement statement = new Statement(space, encoded, null);
     check(statement.space.equals(space), "a founding record belongs to another space");
     return statement;
   }
@@ -76,9 +79,10 @@ public final class Statement implements Item {
   private static Statement sign(
       Hash space, Signer author, Encoder start, Collection<Hash> parts, byte[] payload) {
     byte[] signed = start.ids(new TreeSet<>(parts)).bytes(payload).toBytes();
-    byte[] encoded = start.raw(author.sign(idOf(space, signed, signed.length))).toBytes();
+    Hash id = idOf(space, signed, signed.length);
+    byte[] encoded = start.raw(author.sign(id)).toBytes();
     check(encoded.length <= MAX_BYTES, "a record is larger than 256 KiB");
-    return new Statement(space, encoded);
+    return new Statement(space, encoded, id);
   }
 
   private static Hash idOf(Hash space, byte[] encoded, int length) {

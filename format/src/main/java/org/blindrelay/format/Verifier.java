@@ -31,19 +31,21 @@ public final class Verifier {
    * Parses an item of that space and checks its signature. Whether the author had the right to make
    * it is a separate question, which the space's access records answer.
    */
-  public Item verify(Hash space, byte[] encoded) {
-    Item item = Item.parseStored(space, encoded);
-    checkSignature(item);
-    return item;
+  public Verified verify(Hash space, byte[] encoded) {
+    return verify(Item.parseStored(space, encoded));
   }
 
-  /** Throws {@link FormatException} if the item is not signed by its author. */
-  public void checkSignature(Item item) {
-    if (item instanceof Bundle bundle) {
+  /**
+   * Throws {@link FormatException} if the item is not signed by its author. This costs nothing for
+   * the very object that signing returned, nor for a notice, which has no author.
+   */
+  public Verified verify(Item item) {
+    if (item instanceof Bundle bundle && !bundle.signedHere) {
       checkSignature(item, bundle.context().author());
-    } else if (item instanceof Statement statement) {
+    } else if (item instanceof Statement statement && !statement.signedHere) {
       checkSignature(item, statement.author());
     }
+    return new Verified(item);
   }
 
   private void checkSignature(Item item, PublicKey author) {

@@ -78,7 +78,7 @@ class BundleTest {
   void aReaderRecomputesEveryChangeAndTheId() {
     List<Change> changes = changes(50, 7, 30);
     Bundle sealed = seal(changes);
-    Bundle read = (Bundle) verifier.verify(space, sealed.encoded());
+    Bundle read = (Bundle) verifier.verify(space, sealed.encoded()).item();
     assertThat(read.id()).isEqualTo(sealed.id());
     assertThat(ids(read.changes())).isEqualTo(ids(changes));
     assertThat(read.topics()).hasSize(7);
@@ -116,6 +116,14 @@ class BundleTest {
             .isInstanceOf(FormatException.class);
       }
     }
+  }
+
+  @Test
+  void parsingAloneDoesNotExcuseABundleFromItsCheck() {
+    byte[] forged = seal(changes(3, 1, 8)).encoded().clone();
+    forged[forged.length - 9] ^= 1;
+    Item parsed = Item.parseStored(space, forged);
+    assertThatThrownBy(() -> verifier.verify(parsed)).hasMessageContaining("signature");
   }
 
   @Test

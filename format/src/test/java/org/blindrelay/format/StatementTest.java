@@ -17,7 +17,7 @@ class StatementTest {
 
   @Test
   void aFoundingRecordNamesItsSpaceAndNoOther() {
-    assertThat(verifier.verify(space, founding.encoded()).id()).isEqualTo(space);
+    assertThat(verifier.verify(space, founding.encoded()).item().id()).isEqualTo(space);
     assertThatThrownBy(() -> verifier.verify(Hash.ZERO, founding.encoded()))
         .hasMessageContaining("another space");
   }
@@ -25,7 +25,7 @@ class StatementTest {
   @Test
   void aNoticeBelongsInItsRecipientsInbox() {
     Notice notice = new Notice(author.publicKey(), space, founding.id());
-    assertThat(verifier.verify(notice.space(), notice.encoded())).isEqualTo(notice);
+    assertThat(verifier.verify(notice.space(), notice.encoded()).item()).isEqualTo(notice);
     assertThatThrownBy(() -> verifier.verify(space, notice.encoded()))
         .hasMessageContaining("another inbox");
   }
@@ -39,7 +39,7 @@ class StatementTest {
             founding,
             Statement.access(space, author, ids, List.of(), new byte[5]),
             Statement.snapshot(space, author, topic, ids, ids, new byte[5]))) {
-      assertThat(verifier.verify(space, record.encoded()).id()).isEqualTo(record.id());
+      assertThat(verifier.verify(space, record.encoded()).item().id()).isEqualTo(record.id());
       for (int round = 0; round < 3000; round++) {
         byte[] mutant = Mutations.of(record.encoded(), random);
         if (!Arrays.equals(mutant, record.encoded())) {

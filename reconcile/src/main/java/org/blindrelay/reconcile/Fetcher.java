@@ -17,6 +17,7 @@ import org.blindrelay.format.Hash;
 import org.blindrelay.format.Item;
 import org.blindrelay.format.Part;
 import org.blindrelay.format.Statement;
+import org.blindrelay.format.Verified;
 import org.blindrelay.store.SpaceStore;
 import org.blindrelay.wire.Frame;
 import org.blindrelay.wire.Get;
@@ -48,7 +49,7 @@ final class Fetcher {
 
     private boolean settled;
     private boolean rechecked;
-    private @Nullable Item item;
+    private @Nullable Verified verified;
     private String failure = "";
 
     /** For a part, the item that first named it. */
@@ -186,7 +187,7 @@ final class Fetcher {
         asked.add(want);
         askedBytes += want.weight;
         want.counted = true;
-        Item here = want.streamed ? null : intake.setAside(space, want.id);
+        Verified here = want.streamed ? null : intake.setAside(space, want.id);
         if (here != null) {
           arrived(want, here);
         } else if (!want.streamed) {
@@ -200,8 +201,9 @@ final class Fetcher {
   }
 
   /** From now on the item counts for its own size, and no longer for its parts. */
-  private void arrived(Want want, Item item) {
-    want.item = item;
+  private void arrived(Want want, Verified verified) {
+    Item item = verified.item();
+    want.verified = verified;
     want.settled = true;
     int weight = Math.max(MIN_WEIGHT, item.encoded().length);
     askedBytes += want.counted ? weight - want.weight : 0;
@@ -213,13 +215,13 @@ final class Fetcher {
 
   /** Queues those of an item's missing parts that have not been tried, and returns them all. */
   private List<Hash> queueParts(Want want) {
-    Item item = want.item;
+    Verified here = want.verified;
     List<Hash> missing;
     try {
-      missing = item == null || stored().holds(want.id) ? List.of() : missingParts(item);
+      missing = here == null || stored().holds(want.id) ? List.of() : missingParts(here.item());
     } catch (FormatException e) {
       want.failure = String.valueOf(e.getMessage());
-      want.item = null;
+      want.verified = null;
       return List.of();
     }
     for (Hash id : missing) {
@@ -322,10 +324,10 @@ final class Fetcher {
           unexamined.addFirst(want.owner);
         }
       } else {
-        Item item = intake.verify(space, encoded);
-        check(item.id().equals(want.id), "its bytes do not match its id");
-        arrived(want, item);
-        intake.setAside(item);
+        Verified verified = intake.verify(space, encoded);
+        check(verified.item().id().equals(want.id), "its bytes do not match its id");
+        arrived(want, verified);
+        intake.setAside(verified);
       }
     } catch (FormatException e) {
       if (!encoded.isEmpty() && !want.rechecked) {
@@ -355,10 +357,10 @@ final class Fetcher {
     if (!Collections.disjoint(awaitedParts, missing)) {
       return false;
     }
-    Item item = want.item;
-    if (item != null && !stored().holds(want.id)) {
+    Verified verified = want.verified;
+    if (verified != null && !stored().holds(want.id)) {
       try {
-        store(item, missing);
+        store(verified, missing);
       } catch (FormatException e) {
         want.failure = String.valueOf(e.getMessage());
       }
@@ -369,14 +371,15 @@ final class Fetcher {
           "the source no longer has what it listed");
       passable &= intake.giveUpOnItem(space, want.id, want.failure);
     }
-    want.item = null;
+    want.verified = null;
     askedBytes -= asked.remove().weight;
     itemsDone++;
     return true;
   }
 
   /** {@code missing} are the parts that the source could not supply. */
-  private void store(Item item, List<Hash> missing) {
+  private void store(Verified verified, List<Hash> missing) {
+    Item item = verified.item();
     for (Hash need : item.needs()) {
       check(stored().knows(need) || intake.excuses(need), "it needs an item that was not sent");
     }
@@ -394,7 +397,7 @@ final class Fetcher {
     for (Hash part : missing) {
       check(intake.giveUpOnPart(item, part), "the source has no readable copy of one of its parts");
     }
-    intake.store(item);
+    intake.store(verified);
   }
 
   private SpaceStore stored() {

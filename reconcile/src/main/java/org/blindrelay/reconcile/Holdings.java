@@ -19,6 +19,7 @@ import org.blindrelay.format.LruMap;
 import org.blindrelay.format.Notice;
 import org.blindrelay.format.Statement;
 import org.blindrelay.format.Topic;
+import org.blindrelay.format.Verified;
 import org.blindrelay.format.Verifier;
 import org.blindrelay.store.Batch;
 import org.blindrelay.store.SpaceStore;
@@ -127,7 +128,7 @@ public final class Holdings {
     Item item = item(space, position);
     if (item != null) {
       try {
-        verifier.checkSignature(item);
+        verifier.verify(item);
       } catch (FormatException e) {
         store.space(space).markDamaged(item.id());
         return null;
@@ -144,11 +145,12 @@ public final class Holdings {
     }
   }
 
-  /** Stores a verified item whose needs and parts must all be here. */
-  public void add(Item item, Batch alsoWrite) {
+  /** Stores an item whose needs and parts must all be here. */
+  public void add(Verified verified, Batch alsoWrite) {
+    Item item = verified.item();
     FormatException.check(missingNeeds(item).isEmpty(), "an item needs one that is not stored");
     FormatException.check(missingParts(item).isEmpty(), "an item has a part that is not stored");
-    admit(item, alsoWrite);
+    admit(verified, alsoWrite);
   }
 
   /**
@@ -161,14 +163,15 @@ public final class Holdings {
         missingNeeds(item).stream().allMatch(space::isDamaged)
             && missingParts(item).stream().allMatch(space::isDamaged),
         "an item needs an item or a part that is not stored");
-    admitTrusted(item, alsoWrite);
+    admitTrusted(verifier.verify(item), alsoWrite);
   }
 
   /**
    * As {@link #admit}, for an item that this device made or a fellow replica admitted. While damage
    * keeps the space's rights from being known here, their word is taken.
    */
-  public void admitTrusted(Item item, Batch alsoWrite) {
+  public void admitTrusted(Verified verified, Batch alsoWrite) {
+    Item item = verified.item();
     SpaceStore space = store.space(item.space());
     if (!space.holds(item.id()) && isAccessDamaged(item.space())) {
       space.add(item, alsoWrite);
@@ -178,15 +181,16 @@ public final class Holdings {
       }
       observers.forEach(observer -> observer.accept(item));
     } else {
-      admit(item, alsoWrite);
+      admit(verified, alsoWrite);
     }
   }
 
   /**
-   * Stores a verified item whose needs and parts the caller has seen to. Throws {@link
-   * FormatException}, and stores nothing, if its author had no right to make it.
+   * Stores an item whose needs and parts the caller has seen to. Throws {@link FormatException},
+   * and stores nothing, if its author had no right to make it.
    */
-  public void admit(Item item, Batch alsoWrite) {
+  public void admit(Verified verified, Batch alsoWrite) {
+    Item item = verified.item();
     SpaceStore space = store.space(item.space());
     if (space.holds(item.id())) {
       store.engine().write(alsoWrite);

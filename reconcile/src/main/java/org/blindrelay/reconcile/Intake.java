@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import java.util.List;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.Item;
+import org.blindrelay.format.Verified;
 import org.jspecify.annotations.Nullable;
 
 /** What differs between those who pull: a replica, a device from the cluster, one from a peer. */
@@ -11,12 +12,12 @@ public interface Intake {
   Holdings holdings();
 
   /** Parses an item and checks its signature, or throws. */
-  default Item verify(Hash space, ByteString encoded) {
+  default Verified verify(Hash space, ByteString encoded) {
     return holdings().verifier().verify(space, encoded.toByteArray());
   }
 
-  /** Admits a verified item whose needs and wanted parts are here. */
-  void store(Item item);
+  /** Admits an item whose needs and wanted parts are here. */
+  void store(Verified verified);
 
   /** How many bytes may be on their way at once. */
   int windowBytes();
@@ -31,11 +32,11 @@ public interface Intake {
     return true;
   }
 
-  /** Hears of a verified item that may have to wait for its turn, and could keep it meanwhile. */
-  default void setAside(Item item) {}
+  /** Hears of an item that may have to wait for its turn, and could keep it meanwhile. */
+  default void setAside(Verified verified) {}
 
   /** An item that an earlier pull fetched but did not live to store. */
-  default @Nullable Item setAside(Hash space, Hash id) {
+  default @Nullable Verified setAside(Hash space, Hash id) {
     return null;
   }
 

@@ -15,6 +15,7 @@ import org.blindrelay.format.Hash;
 import org.blindrelay.format.Item;
 import org.blindrelay.format.Notice;
 import org.blindrelay.format.PublicKey;
+import org.blindrelay.format.Verified;
 import org.blindrelay.store.Batch;
 import org.blindrelay.store.Cursor;
 import org.blindrelay.store.MemoryEngine;
@@ -50,7 +51,7 @@ class PullTest {
 
   private static void add(Holdings holdings, int from, int to) {
     for (int number = from; number < to; number++) {
-      holdings.add(item(number), new Batch());
+      holdings.add(holdings.verifier().verify(item(number)), new Batch());
     }
   }
 
@@ -96,7 +97,7 @@ class PullTest {
     }
 
     @Override
-    public void store(Item item) {
+    public void store(Verified item) {
       reader.admit(item, new Batch());
     }
 

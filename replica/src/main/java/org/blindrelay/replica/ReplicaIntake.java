@@ -2,6 +2,7 @@ package org.blindrelay.replica;
 
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.Item;
+import org.blindrelay.format.Verified;
 import org.blindrelay.reconcile.Holdings;
 import org.blindrelay.reconcile.Intake;
 import org.blindrelay.store.Batch;
@@ -15,8 +16,8 @@ record ReplicaIntake(Holdings holdings) implements Intake {
   private static final int STREAM_BYTES = 32 * 1024;
 
   @Override
-  public void store(Item item) {
-    holdings.admitTrusted(item, new Batch());
+  public void store(Verified verified) {
+    holdings.admitTrusted(verified, new Batch());
   }
 
   @Override

@@ -14,6 +14,7 @@ import org.blindrelay.format.Part;
 import org.blindrelay.format.PublicKey;
 import org.blindrelay.format.Statement;
 import org.blindrelay.format.Topic;
+import org.blindrelay.format.Verified;
 import org.blindrelay.reconcile.Holdings;
 import org.blindrelay.reconcile.Refused;
 import org.blindrelay.reconcile.Vouching;
@@ -198,7 +199,7 @@ final class Writes {
     if (!item.topics().equals(List.of(Topic.ACCESS))) {
       require(item.isCache() ? isMember() : isOrWasMember());
     }
-    holdings.verifier().checkSignature(item);
+    Verified verified = holdings.verifier().verify(item);
     List<Hash> needs = holdings.missingNeeds(item);
     if (lacksParts(item) || !needs.isEmpty()) {
       missingItems.add(item.id());
@@ -206,7 +207,7 @@ final class Writes {
       replica.pullNow(space.id());
       return;
     }
-    store(item.encoded(), () -> holdings.admit(item, new Batch()));
+    store(item.encoded(), () -> holdings.admit(verified, new Batch()));
     stored.addAdded(index);
     if (!addToReceipt(item.id(), space.position(item.id()))) {
       missingItems.add(item.id());

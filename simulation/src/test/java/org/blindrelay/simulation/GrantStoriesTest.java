@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Set;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.Notice;
+import org.blindrelay.format.Verifier;
 import org.blindrelay.reconcile.Wire;
 import org.blindrelay.simulation.machine.Disk;
 import org.blindrelay.store.Batch;
@@ -169,7 +170,12 @@ class GrantStoriesTest {
     // As if she had read it from the one replica that it had reached, which then lost its disk.
     quay.anna
         .run()
-        .act(run -> core(quay.anna).run(() -> run.core.holdings().admit(notice, new Batch())));
+        .act(
+            run ->
+                core(quay.anna)
+                    .run(
+                        () ->
+                            run.core.holdings().admit(new Verifier().verify(notice), new Batch())));
     List.copyOf(disk.bodies()).stream()
         .filter(body -> rots && !before.contains(body))
         .forEach(body -> disk.rot(body, Disk.Rot.FAILS_CHECKSUM));

@@ -90,7 +90,7 @@ class RelayedKeysTest {
         AccessRecord.sign(space, core.signer(), grant, List.of(), repair, Wraps.of(Map.of()));
     Statement record =
         Statement.access(space, core.signer(), model.needs(), List.of(Hash.ZERO), model.payload());
-    core.run(() -> core.holdings().admit(record, new Batch()));
+    core.run(() -> core.holdings().admit(core.holdings().verifier().verify(record), new Batch()));
 
     meetAtSea(vandal, mate);
     mate.space("tug").document("log").put("{}");

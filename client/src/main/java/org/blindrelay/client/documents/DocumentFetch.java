@@ -268,7 +268,7 @@ final class DocumentFetch {
         false,
         (id, encoded) -> {
           try {
-            items.put(id, host.holdings().verifier().verify(space, encoded));
+            items.put(id, host.holdings().verifier().verify(space, encoded).item());
           } catch (FormatException e) {
             return false;
           }

@@ -104,7 +104,7 @@ public final class ExportReader {
   private boolean take(Decoder entry, SpaceAccess access, Topic topic) {
     int tag = entry.u8();
     if (tag == ExportEntry.RECORD.tag) {
-      takeRecord(verifier.verify(access.space(), entry.raw(entry.remaining())), access);
+      takeRecord(verifier.verify(access.space(), entry.raw(entry.remaining())).item(), access);
     } else if (tag == ExportEntry.KEY.tag) {
       keys.put(entry.hash(), DocumentKey.fromSecretBytes(entry.bytes()));
     } else if (tag == ExportEntry.NAME.tag) {

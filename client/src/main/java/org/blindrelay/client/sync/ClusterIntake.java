@@ -8,6 +8,7 @@ import org.blindrelay.client.coverage.Coverage;
 import org.blindrelay.format.Bundle;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.Item;
+import org.blindrelay.format.Verified;
 import org.blindrelay.store.Batch;
 import org.jspecify.annotations.Nullable;
 
@@ -53,12 +54,13 @@ final class ClusterIntake extends DeviceIntake {
   }
 
   @Override
-  public Item verify(Hash space, ByteString encoded) {
+  public Verified verify(Hash space, ByteString encoded) {
     return forecheck.verify(space, encoded);
   }
 
   @Override
-  public void store(Item item) {
+  public void store(Verified verified) {
+    Item item = verified.item();
     Batch batch = new Batch();
     if (leavesParts(item) && !holdings().missingParts(item).isEmpty()) {
       // This device could not upload it again, so the sync first sees two replicas vouch for it.
@@ -67,18 +69,18 @@ final class ClusterIntake extends DeviceIntake {
         host.outbox().put(batch, Outbox.Entry.of(item, true));
       }
     }
-    holdings().admit(item, batch);
+    holdings().admit(verified, batch);
     shelf.remove(item);
     tally.stored(item);
   }
 
   @Override
-  public void setAside(Item item) {
-    shelf.add(item);
+  public void setAside(Verified verified) {
+    shelf.add(verified);
   }
 
   @Override
-  public @Nullable Item setAside(Hash space, Hash id) {
+  public @Nullable Verified setAside(Hash space, Hash id) {
     return shelf.get(space, id);
   }
 

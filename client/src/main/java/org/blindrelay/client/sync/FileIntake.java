@@ -23,6 +23,7 @@ import org.blindrelay.format.Item;
 import org.blindrelay.format.Part;
 import org.blindrelay.format.PublicKey;
 import org.blindrelay.format.Statement;
+import org.blindrelay.format.Verified;
 import org.blindrelay.format.Verifier;
 import org.blindrelay.reconcile.Holdings;
 import org.blindrelay.reconcile.RevocationWire;
@@ -163,14 +164,14 @@ public final class FileIntake {
             ? record.isAccessRecord()
             : item instanceof Bundle && host.following().wantsDocuments(item.space());
     if (wanted && !holdings.store().space(item.space()).holds(item.id())) {
-      holdings.verifier().checkSignature(item);
+      Verified verified = holdings.verifier().verify(item);
       check(
           holdings.missingNeeds(item).isEmpty(),
           "it builds on work that this device lacks; ask for a file with the whole space");
       check(
           item instanceof Statement || holdings.missingParts(item).isEmpty(),
           "the file lacks its attachment");
-      host.outbox().relay(item);
+      host.outbox().relay(verified);
       if (fromCluster && item instanceof Statement) {
         Receipts.putHearsay(holdings.store().engine(), item.id());
       }

@@ -6,7 +6,7 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import org.blindrelay.format.FormatException;
 import org.blindrelay.format.Hash;
-import org.blindrelay.format.Item;
+import org.blindrelay.format.Verified;
 import org.blindrelay.format.Verifier;
 import org.blindrelay.reconcile.Link;
 import org.blindrelay.reconcile.Loop;
@@ -38,11 +38,11 @@ final class Forecheck implements Link.Listener {
   }
 
   /** As {@link Verifier#verify}. Call it from the loop. */
-  Item verify(Hash space, ByteString encoded) {
+  Verified verify(Hash space, ByteString encoded) {
     Check check = checks.remove(encoded);
-    Item item = check == null ? null : check.soundItem();
-    return item != null && item.space().equals(space)
-        ? item
+    Verified sound = check == null ? null : check.soundItem();
+    return sound != null && sound.item().space().equals(space)
+        ? sound
         : verifier.verify(space, encoded.toByteArray());
   }
 
@@ -82,7 +82,7 @@ final class Forecheck implements Link.Listener {
   private final class Check {
     final Hash space;
     final ByteString encoded;
-    private @Nullable Item item;
+    private @Nullable Verified item;
     private boolean made;
 
     Check(Hash space, ByteString encoded) {
@@ -90,7 +90,7 @@ final class Forecheck implements Link.Listener {
       this.encoded = encoded;
     }
 
-    synchronized @Nullable Item soundItem() {
+    synchronized @Nullable Verified soundItem() {
       if (!made) {
         made = true;
         try {

@@ -12,6 +12,7 @@ import org.blindrelay.format.Bundle;
 import org.blindrelay.format.FormatException;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.Item;
+import org.blindrelay.format.Verified;
 import org.blindrelay.reconcile.Holdings;
 import org.blindrelay.reconcile.Loop;
 import org.blindrelay.reconcile.Wire;
@@ -264,11 +265,12 @@ public final class LiveSync {
       if (!host.following().coverage().isFollowed(space)) {
         return;
       }
-      item = holdings.verifier().verify(space, push.getItem().toByteArray());
+      Verified verified = holdings.verifier().verify(space, push.getItem().toByteArray());
+      item = verified.item();
       FormatException.check(
           item instanceof Bundle && host.following().isMember(space),
           "only a sync takes this item");
-      holdings.add(item, new Batch());
+      holdings.add(verified, new Batch());
     } catch (FormatException e) {
       fellBehind();
       return;

@@ -16,6 +16,7 @@ import org.blindrelay.format.Notice;
 import org.blindrelay.format.PublicKey;
 import org.blindrelay.format.Statement;
 import org.blindrelay.format.Topic;
+import org.blindrelay.format.Verified;
 import org.blindrelay.reconcile.Holdings;
 import org.blindrelay.store.Batch;
 import org.blindrelay.store.Cursor;
@@ -78,10 +79,11 @@ public final class Outbox {
     holdings.addOwn(item, queue(item, alsoWrite));
   }
 
-  /** Stores and queues a verified item from a shipmate, who may never reach the cluster. */
-  void relay(Item item) {
+  /** Stores and queues an item from a shipmate, who may never reach the cluster. */
+  void relay(Verified verified) {
+    Item item = verified.item();
     addNotices(item);
-    holdings.admit(item, item.isCache() ? new Batch() : queue(item, new Batch()));
+    holdings.admit(verified, item.isCache() ? new Batch() : queue(item, new Batch()));
   }
 
   /** Queues a stored item that the cluster had, but now may not. */
@@ -115,7 +117,7 @@ public final class Outbox {
           entry.kind == Kind.ACCESS && position != 0 ? holdings.item(entry.space, position) : null;
       for (Notice remade : grant == null ? List.<Notice>of() : notices(grant)) {
         if (remade.id().equals(notice.id)) {
-          holdings.admit(remade, new Batch());
+          holdings.admit(holdings.verifier().verify(remade), new Batch());
           return remade;
         }
       }
@@ -134,7 +136,7 @@ public final class Outbox {
    */
   private void addNotices(Item item) {
     for (Notice notice : notices(item)) {
-      holdings.admit(notice, queue(notice, new Batch()));
+      holdings.admit(holdings.verifier().verify(notice), queue(notice, new Batch()));
       doubt(notice.space(), notice.id());
     }
   }

@@ -21,6 +21,7 @@ import org.blindrelay.format.Hash;
 import org.blindrelay.format.Item;
 import org.blindrelay.format.PublicKey;
 import org.blindrelay.format.Topic;
+import org.blindrelay.format.Verified;
 import org.blindrelay.reconcile.Calls;
 import org.blindrelay.reconcile.Hellos;
 import org.blindrelay.reconcile.Holdings;
@@ -249,9 +250,9 @@ public final class PeerSync implements Link.Listener {
     }
 
     @Override
-    public void store(Item item) {
-      host.outbox().relay(item);
-      tally.stored(item);
+    public void store(Verified verified) {
+      host.outbox().relay(verified);
+      tally.stored(verified.item());
     }
 
     /** This device may be the one to upload a record, so it takes everyone's sheets of keys. */

@@ -4,6 +4,7 @@ import java.util.HashMap;
 import java.util.Map;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.Item;
+import org.blindrelay.format.Verified;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,22 +14,23 @@ import org.jspecify.annotations.Nullable;
 final class Shelf {
   private static final int MAX_BYTES = 8 * 1024 * 1024;
 
-  private final Map<Hash, Item> items = new HashMap<>();
+  private final Map<Hash, Verified> items = new HashMap<>();
   private long bytes;
 
-  void add(Item item) {
-    if (bytes < MAX_BYTES && items.putIfAbsent(item.id(), item) == null) {
+  void add(Verified verified) {
+    Item item = verified.item();
+    if (bytes < MAX_BYTES && items.putIfAbsent(item.id(), verified) == null) {
       bytes += item.encoded().length;
     }
   }
 
   void remove(Item item) {
-    Item removed = items.remove(item.id());
-    bytes -= removed == null ? 0 : removed.encoded().length;
+    Verified removed = items.remove(item.id());
+    bytes -= removed == null ? 0 : removed.item().encoded().length;
   }
 
-  @Nullable Item get(Hash space, Hash id) {
-    Item item = items.get(id);
-    return item != null && item.space().equals(space) ? item : null;
+  @Nullable Verified get(Hash space, Hash id) {
+    Verified found = items.get(id);
+    return found != null && found.item().space().equals(space) ? found : null;
   }
 }

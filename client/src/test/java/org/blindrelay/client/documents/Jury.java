@@ -132,7 +132,7 @@ final class Jury {
     Holdings replica = new Holdings(new Store(new MemoryEngine(), 0), office.admin.organization());
     for (Item item : upload) {
       assertThat(replica.missingNeeds(item)).isEmpty();
-      replica.admit(item, new Batch());
+      replica.admit(replica.verifier().verify(item), new Batch());
     }
     assertThat(hear(List.copyOf(upload), 0).report().read().keySet()).contains("verdict");
   }

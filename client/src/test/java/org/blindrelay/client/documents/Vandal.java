@@ -26,6 +26,7 @@ import org.blindrelay.format.Item;
 import org.blindrelay.format.Part;
 import org.blindrelay.format.Statement;
 import org.blindrelay.format.Topic;
+import org.blindrelay.format.Verified;
 import org.blindrelay.merge.Draft;
 import org.blindrelay.merge.Transaction;
 import org.blindrelay.reconcile.Holdings;
@@ -176,8 +177,9 @@ final class Vandal {
         () -> {
           Holdings holdings = to.holdings();
           try {
-            Item verified = holdings.verifier().verify(space, item.encoded());
-            FormatException.check(holdings.missingNeeds(verified).isEmpty(), "it lacks a need");
+            Verified verified = holdings.verifier().verify(space, item.encoded());
+            FormatException.check(
+                holdings.missingNeeds(verified.item()).isEmpty(), "it lacks a need");
             holdings.admit(verified, new Batch());
             return true;
           } catch (FormatException e) {

@@ -114,7 +114,7 @@ public final class Office {
           next = SpaceAccess.childrenFor(receiver, Part.decode(sheet));
         }
       }
-      to.run(() -> to.holdings().admit(item, new Batch()));
+      to.run(() -> to.holdings().admit(to.holdings().verifier().verify(item), new Batch()));
     }
     to.afterDownload();
   }

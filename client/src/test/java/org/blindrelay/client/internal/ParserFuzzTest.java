@@ -124,7 +124,11 @@ class ParserFuzzTest {
               Hash in = record.needs().isEmpty() ? Hash.ZERO : space;
               Item mutant =
                   Statement.access(in, admin.signer(), record.needs(), List.of(), payload);
-              member.run(() -> member.holdings().add(mutant, new Batch()));
+              member.run(
+                  () ->
+                      member
+                          .holdings()
+                          .add(member.holdings().verifier().verify(mutant), new Batch()));
             });
       }
     }

@@ -69,7 +69,8 @@ class SpaceHistoryTest {
     Workload large = Workloads.smokeWith("'value_bytes': [4, 90000], 'burst_changes': [1, 60]");
     Map<Hash, Hash> bundleOfChange = new HashMap<>();
     for (Bundle bundle : build(plan(large), 1)) {
-      assertThat(new Verifier().verify(Hash.ZERO, bundle.encoded()).id()).isEqualTo(bundle.id());
+      assertThat(new Verifier().verify(Hash.ZERO, bundle.encoded()).item().id())
+          .isEqualTo(bundle.id());
       Set<Hash> named = new HashSet<>(bundle.needs());
       named.add(bundle.id());
       for (var change : bundle.changes()) {
