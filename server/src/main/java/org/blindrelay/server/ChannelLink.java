@@ -23,7 +23,10 @@ import org.blindrelay.transport.LinkThreads;
 import org.blindrelay.transport.Records;
 import org.jspecify.annotations.Nullable;
 
-/** A node's link, over a socket that never blocks. All its work is done on one reactor. */
+/**
+ * A node's link, over a socket that never blocks. It is opened, read and closed on the reactor. Any
+ * worker may write to it, so that encryption can use every core.
+ */
 final class ChannelLink extends FramedLink {
   private static final int CONNECT_MILLIS = 5000;
 
@@ -36,6 +39,16 @@ final class ChannelLink extends FramedLink {
   private static final ByteBuffer NOTHING = ByteBuffer.allocateDirect(0);
   private static final byte[] NONE = {};
 
+  /** More than TLS adds to the largest write. */
+  private static final int TLS_SLACK_BYTES = 64 << 10;
+
+  /** Each worker's buffers for writing, before and after encryption. */
+  private static final ThreadLocal<ByteBuffer> PLAIN =
+      ThreadLocal.withInitial(() -> ByteBuffer.allocateDirect(Records.MAX_BYTES));
+
+  private static final ThreadLocal<ByteBuffer> OUTGOING =
+      ThreadLocal.withInitial(() -> ByteBuffer.allocateDirect(Records.MAX_BYTES + TLS_SLACK_BYTES));
+
   private final Reactor reactor;
   private final SSLEngine tls;
   private final Supplier<Hash> tlsPin;
@@ -46,6 +59,9 @@ final class ChannelLink extends FramedLink {
 
   /** The start of a TLS record whose end has yet to arrive. */
   private byte[] unread = NONE;
+
+  /** Held while encrypting and writing, and to change what a writer reads. */
+  private final Object output = new Object();
 
   /** Encrypted bytes for which the socket had no room. */
   private ByteBuffer unsent = NOTHING;
@@ -168,7 +184,7 @@ final class ChannelLink extends FramedLink {
     }
     if ((operations & SelectionKey.OP_WRITE) != 0) {
       want(SelectionKey.OP_WRITE, false);
-      reactor.atEndOfTurn(writer);
+      startWriting();
     }
   }
 
@@ -200,7 +216,7 @@ final class ChannelLink extends FramedLink {
 
   /** Takes one TLS record, and returns whether another may follow. */
   private boolean decrypt(ByteBuffer in) throws IOException {
-    ByteBuffer plain = reactor.plain.clear();
+    ByteBuffer plain = reactor.decrypted.clear();
     SSLEngineResult result = tls.unwrap(in, plain);
     if (!opened || result.getHandshakeStatus() == HandshakeStatus.NEED_WRAP) {
       shakeHands();
@@ -216,16 +232,19 @@ final class ChannelLink extends FramedLink {
 
   /** Sends what TLS has to say for itself, and opens the link once the handshake is over. */
   private void shakeHands() throws IOException {
-    ByteBuffer out = reactor.outgoing.clear();
-    while (tls.getHandshakeStatus() == HandshakeStatus.NEED_WRAP) {
-      encrypt(NOTHING, out);
-    }
-    transmit(out.flip());
-    if (!opened && tls.getHandshakeStatus() == HandshakeStatus.NOT_HANDSHAKING) {
+    synchronized (output) {
+      ByteBuffer out = OUTGOING.get().clear();
+      while (tls.getHandshakeStatus() == HandshakeStatus.NEED_WRAP) {
+        encrypt(NOTHING, out);
+      }
+      transmit(out.flip());
+      if (opened || tls.getHandshakeStatus() != HandshakeStatus.NOT_HANDSHAKING) {
+        return;
+      }
       opened = true;
-      open(tlsPin.get());
-      reactor.atEndOfTurn(writer);
     }
+    open(tlsPin.get());
+    startWriting();
   }
 
   private void encrypt(ByteBuffer plain, ByteBuffer out) throws SSLException {
@@ -235,8 +254,10 @@ final class ChannelLink extends FramedLink {
   }
 
   private void write() {
-    if (!released) {
-      attempt(this::writeSome);
+    synchronized (output) {
+      if (!released) {
+        attempt(this::writeSome);
+      }
     }
   }
 
@@ -244,21 +265,20 @@ final class ChannelLink extends FramedLink {
     if (unsent.hasRemaining()) {
       countSent(requireNonNull(channel).write(unsent));
       unsent = unsent.hasRemaining() ? unsent : NOTHING;
-      want(SelectionKey.OP_WRITE, unsent.hasRemaining());
+      awaitRoom();
     }
     for (int i = 0; opened && !unsent.hasRemaining(); i++) {
       if (i == WRITES_PER_TURN) {
-        reactor.execute(writer);
+        startWriting();
         return;
       }
       Records records = next();
       if (records == null) {
         return;
       }
-      ByteBuffer plain = reactor.plain.clear();
+      ByteBuffer plain = PLAIN.get().clear();
       records.writeTo(plain);
-      reactor.wrote();
-      ByteBuffer out = reactor.outgoing.clear();
+      ByteBuffer out = OUTGOING.get().clear();
       for (plain.flip(); plain.hasRemaining(); ) {
         encrypt(plain, out);
       }
@@ -277,7 +297,13 @@ final class ChannelLink extends FramedLink {
       }
       ByteBuffer kept = ByteBuffer.allocate(bytes);
       unsent = (unsent.hasRemaining() ? kept.put(unsent) : kept).put(out).flip();
-      want(SelectionKey.OP_WRITE, true);
+      awaitRoom();
+    }
+  }
+
+  private void awaitRoom() {
+    if (unsent.hasRemaining()) {
+      reactor.execute(() -> want(SelectionKey.OP_WRITE, true));
     }
   }
 
@@ -295,11 +321,7 @@ final class ChannelLink extends FramedLink {
 
   @Override
   protected void startWriting() {
-    if (reactor.isCurrent()) {
-      reactor.atEndOfTurn(writer);
-    } else {
-      reactor.execute(() -> reactor.atEndOfTurn(writer));
-    }
+    reactor.write(writer);
   }
 
   @Override
@@ -313,11 +335,13 @@ final class ChannelLink extends FramedLink {
   }
 
   private void release() {
-    if (released) {
-      return;
+    synchronized (output) {
+      if (released) {
+        return;
+      }
+      released = true;
+      unsent = NOTHING;
     }
-    released = true;
-    unsent = NOTHING;
     try (SocketChannel unusedSocket = channel) {
       // This frees the engine's native memory. Nothing more is sent.
       tls.closeOutbound();

@@ -3,6 +3,7 @@ package org.blindrelay.server;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import org.blindrelay.reconcile.Loop;
 
@@ -13,6 +14,7 @@ import org.blindrelay.reconcile.Loop;
 final class Loops {
   private final Consumer<Throwable> onFailure;
   private final List<ThreadLoop> threads = new ArrayList<>();
+  private final AtomicInteger running = new AtomicInteger();
   private volatile boolean stopped;
 
   Loops(Consumer<Throwable> onFailure) {
@@ -21,49 +23,49 @@ final class Loops {
 
   /** Adds a loop with a thread of its own. */
   Loop add(String name) {
-    ThreadLoop thread = new ThreadLoop(name, onFailure);
+    ThreadLoop thread = new ThreadLoop(name);
     threads.add(thread);
-    thread.start();
     return share(thread);
   }
 
-  /** Adds a loop on a thread that outlives the node. Its tasks must not use the store. */
-  Loop share(Loop thread) {
+  /** Adds a loop whose threads outlive the node. */
+  Loop share(Loop loop) {
     return new Loop() {
       @Override
       public void execute(Runnable task) {
-        thread.execute(() -> run(task));
+        loop.execute(() -> run(task));
       }
 
       @Override
       public Timer after(long delayMillis, Runnable task) {
-        return thread.after(delayMillis, () -> run(task));
+        return loop.after(delayMillis, () -> run(task));
       }
 
       @Override
       public long nowMillis() {
-        return thread.nowMillis();
+        return loop.nowMillis();
       }
     };
   }
 
-  /** Drops the queued tasks, and waits for those that run on threads of their own. */
+  /** Drops the queued tasks, and waits for those that run. */
   void stop() {
     stopped = true;
     threads.forEach(ThreadLoop::stop);
-    for (ThreadLoop thread : threads) {
-      Polling.until(Duration.ofDays(365), thread::hasEnded);
-    }
+    Polling.until(Duration.ofDays(365), () -> running.get() == 0);
   }
 
   private void run(Runnable task) {
-    if (!stopped) {
-      try {
+    running.incrementAndGet();
+    try {
+      if (!stopped) {
         task.run();
-      } catch (RuntimeException | Error e) {
-        stopped = true;
-        onFailure.accept(e);
       }
+    } catch (RuntimeException | Error e) {
+      stopped = true;
+      onFailure.accept(e);
+    } finally {
+      running.decrementAndGet();
     }
   }
 }

@@ -10,13 +10,9 @@ import java.security.GeneralSecurityException;
 import java.security.KeyFactory;
 import java.security.PrivateKey;
 import java.security.Provider;
-import java.time.Duration;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
-import java.util.stream.IntStream;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLEngine;
 import org.blindrelay.format.BlindrelayException;
@@ -31,33 +27,27 @@ import org.blindrelay.transport.TlsIdentity;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A node's links, in both directions, with BoringSSL's TLS. They are dealt to one reactor for each
- * two cores, on which their listeners are called.
+ * A node's links, in both directions, with BoringSSL's TLS. One {@link Reactor} calls their
+ * listeners.
  */
 final class Network implements Dialer, AutoCloseable {
   private static final int MAX_CONNECTIONS = 16_384;
-  private static final int MAX_REACTORS = 4;
   private static final int BACKLOG = 4096;
   private static final int ACCEPTS_PER_TURN = 64;
   private static final int ACCEPT_RETRY_MILLIS = 100;
 
   private final Provider provider = BoringSsl.load();
   private final CompletableFuture<Void> broken = new CompletableFuture<>();
-  private final List<Reactor> reactors;
-  private final AtomicInteger links = new AtomicInteger();
+  private final Reactor reactor =
+      new Reactor(Runtime.getRuntime().availableProcessors(), broken::completeExceptionally);
 
   Network() {
-    int count = Math.min(MAX_REACTORS, (Runtime.getRuntime().availableProcessors() + 1) / 2);
-    reactors =
-        IntStream.range(0, count)
-            .mapToObj(i -> new Reactor("network-" + i, broken::completeExceptionally))
-            .toList();
-    reactors.forEach(Reactor::start);
+    reactor.start();
   }
 
-  /** The loop for work that never blocks and is mostly sending: it needs no other thread woken. */
-  Loop loop() {
-    return reactors.get(0);
+  /** A loop on the network's own threads, so that a frame reaches it with no thread woken. */
+  Loop newLoop() {
+    return reactor.newLoop();
   }
 
   /** Fails if one of the threads has died. The process must then end. */
@@ -69,7 +59,7 @@ final class Network implements Dialer, AutoCloseable {
   public Link dial(String address, @Nullable Hash tlsPin, Link.Listener listener) {
     PinnedTrust trust = new PinnedTrust(tlsPin);
     SSLEngine tls = engine(Tls.dialling(provider, trust), true);
-    return ChannelLink.dial(nextReactor(), address, tls, trust::pin, listener);
+    return ChannelLink.dial(reactor, address, tls, trust::pin, listener);
   }
 
   /**
@@ -93,12 +83,7 @@ final class Network implements Dialer, AutoCloseable {
   /** Ends the threads, and with them every socket. */
   @Override
   public void close() {
-    reactors.forEach(Reactor::stop);
-    Polling.until(Duration.ofSeconds(10), () -> reactors.stream().allMatch(Reactor::hasEnded));
-  }
-
-  private Reactor nextReactor() {
-    return reactors.get(Math.floorMod(links.getAndIncrement(), reactors.size()));
+    reactor.stop();
   }
 
   private static SSLEngine engine(SSLContext context, boolean dialled) {
@@ -121,7 +106,6 @@ final class Network implements Dialer, AutoCloseable {
 
   /** A socket that listens. */
   final class Port implements AutoCloseable {
-    private final Reactor reactor = reactors.get(reactors.size() - 1);
     private final SSLContext tls;
     private final Hash tlsPin;
     private final Acceptor acceptor;
@@ -177,9 +161,7 @@ final class Network implements Dialer, AutoCloseable {
           if (accepted == null) {
             return;
           }
-          Reactor home = nextReactor();
-          home.execute(
-              () -> ChannelLink.accept(home, accepted, engine(tls, false), tlsPin, acceptor, pace));
+          ChannelLink.accept(reactor, accepted, engine(tls, false), tlsPin, acceptor, pace);
         }
       } catch (IOException e) {
         watch(0); // Out of file descriptors for now.

@@ -3,6 +3,7 @@ package org.blindrelay.server;
 import java.security.SecureRandom;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.blindrelay.reconcile.Dialer;
 import org.blindrelay.reconcile.Link;
@@ -26,15 +27,15 @@ final class NodeRun {
       Node.Config config,
       Engine engine,
       Dialer dialer,
-      Loop network,
+      Supplier<Loop> newLoop,
       Node.Events events,
       Consumer<Throwable> onFailure) {
     this.events = events;
     loops = new Loops(onFailure);
-    gateway = loops.share(network);
+    gateway = loops.share(newLoop.get());
     List<Loop> shards =
         IntStream.range(0, Math.min(MAX_SHARDS, Runtime.getRuntime().availableProcessors()))
-            .mapToObj(i -> loops.add("shard-" + i))
+            .mapToObj(i -> loops.share(newLoop.get()))
             .toList();
     Dialer tracked =
         (address, pin, listener) ->

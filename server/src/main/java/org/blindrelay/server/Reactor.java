@@ -10,42 +10,90 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
-import org.blindrelay.transport.Records;
+import org.blindrelay.reconcile.Loop;
 
 /**
- * A loop that also serves sockets. A turn reads what has arrived, runs the tasks, and then writes,
- * so all that a link is given in one turn leaves in one system call. Its links share its buffers,
- * and an idle link holds none.
+ * The loop that reads a node's sockets and rings its timers. It is one more job of the {@link
+ * Workers}, so the thread that reads a frame goes on to the loops that handle it, then writes what
+ * they sent, and then reads again.
  */
-final class Reactor extends ThreadLoop {
+final class Reactor implements Loop {
   private static final int READ_BYTES = 256 << 10;
 
-  /** More than TLS adds to the largest write. */
-  private static final int TLS_SLACK_BYTES = 64 << 10;
+  /** Writes let the loops go first, so that all that a link is given leaves in one system call. */
+  private static final long WRITE_SLACK_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
+
+  /** Reads come last, so that what has been read is answered first. */
+  private static final long READ_SLACK_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
 
   /** Bounds how long a crowd of new connections can hold up the links that are open. */
   private static final int GREETINGS_PER_TURN = 8;
 
+  /** For reading only. All links share them, and an idle link holds none. */
   final ByteBuffer incoming = ByteBuffer.allocateDirect(READ_BYTES);
-  final ByteBuffer plain = ByteBuffer.allocateDirect(Records.MAX_BYTES);
-  final ByteBuffer outgoing = ByteBuffer.allocateDirect(Records.MAX_BYTES + TLS_SLACK_BYTES);
+
+  final ByteBuffer decrypted = ByteBuffer.allocateDirect(READ_BYTES);
 
   private final Selector selector;
+  private final Workers workers;
+  private final Alarms alarms;
+  private final WritePace pace;
+  private final Runnable turn = this::turn;
+  private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
   private final List<SelectionKey> ready = new ArrayList<>();
   private final Consumer<SelectionKey> noteReady = ready::add;
   private final Queue<Runnable> greetings = new ArrayDeque<>();
-  private final List<Runnable> writers = new ArrayList<>();
-  private final WritePace pace = new WritePace();
-  private boolean holdsWrites;
 
-  Reactor(String name, Consumer<Throwable> onFailure) {
-    super(name, onFailure);
+  /** A task must not throw. If one does, {@code onFailure} is told, and the process must end. */
+  Reactor(int cores, Consumer<Throwable> onFailure) {
     try {
       selector = Selector.open();
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+    workers = new Workers(cores, selector::wakeup, onFailure);
+    alarms = new Alarms(workers::interruptSelector);
+    pace = new WritePace(this, cores, writer -> workers.submit(writer, WRITE_SLACK_NANOS));
+  }
+
+  void start() {
+    workers.submit(turn, 0);
+  }
+
+  /** Ends the threads, and closes every socket. */
+  void stop() {
+    workers.stop();
+    try (selector) {
+      for (SelectionKey key : selector.keys()) {
+        key.channel().close();
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Another loop on the same threads. */
+  Loop newLoop() {
+    return new Strand(workers, alarms);
+  }
+
+  @Override
+  public void execute(Runnable task) {
+    tasks.add(task);
+    workers.interruptSelector();
+  }
+
+  @Override
+  public Timer after(long delayMillis, Runnable task) {
+    return alarms.set(delayMillis, this, task);
+  }
+
+  @Override
+  public long nowMillis() {
+    return Alarms.nowMillis();
   }
 
   /** Runs the handler whenever the channel is ready for one of the key's operations. */
@@ -54,14 +102,9 @@ final class Reactor extends ThreadLoop {
     return channel.configureBlocking(false).register(selector, operations, handler);
   }
 
-  /** Counts a link's write toward the {@link WritePace}. */
-  void wrote() {
-    pace.wrote(nowMillis());
-  }
-
-  /** Runs a writer at the end of this turn, or under load a later one. Call this from the loop. */
-  void atEndOfTurn(Runnable writer) {
-    writers.add(writer);
+  /** Runs a link's writer soon, beside this loop and on any worker. Any thread may call. */
+  void write(Runnable writer) {
+    pace.write(writer);
   }
 
   /** Queues a step of a handshake or a hello, which takes about a millisecond. */
@@ -69,26 +112,12 @@ final class Reactor extends ThreadLoop {
     greetings.add(step);
   }
 
-  @Override
-  void await(long millis) {
+  private void turn() {
     try {
-      if (millis > 0 && greetings.isEmpty()) {
-        selector.select(noteReady, millis);
-      } else {
-        selector.selectNow(noteReady);
-      }
+      select();
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-  }
-
-  @Override
-  void wake() {
-    selector.wakeup();
-  }
-
-  @Override
-  void awoke() {
     for (int i = 0; i < ready.size(); i++) {
       if (ready.get(i).isValid()) {
         ((Runnable) ready.get(i).attachment()).run();
@@ -98,43 +127,24 @@ final class Reactor extends ThreadLoop {
     for (int i = 0; i < GREETINGS_PER_TURN && !greetings.isEmpty(); i++) {
       greetings.remove().run();
     }
+    alarms.ring(); // After reading, so that a pause of this node is not taken for a peer's silence.
+    for (int left = tasks.size(); left > 0; left--) {
+      tasks.remove().run();
+    }
+    workers.submit(turn, READ_SLACK_NANOS);
   }
 
-  /** Its tasks are short, so it wakes others once a turn. */
-  @Override
-  void ranTask() {}
-
-  @Override
-  void endTurn() {
-    wakeOthers();
-    if (writers.isEmpty() || holdsWrites) {
-      return;
-    }
-    long wait = pace.waitMillis(nowMillis());
-    if (wait > 0) {
-      holdsWrites = true;
-      after(wait, this::write); // Bulk that is written meanwhile must not prolong the wait.
+  private void select() throws IOException {
+    boolean idle = workers.enterSelector();
+    // Only now, since a task or an alarm that comes after entering interrupts the wait.
+    long millis = idle && greetings.isEmpty() && tasks.isEmpty() ? alarms.waitMillis() : 0;
+    if (millis > 0) {
+      selector.select(noteReady, millis);
     } else {
-      write();
+      selector.selectNow(noteReady);
     }
-  }
-
-  private void write() {
-    holdsWrites = false;
-    for (int i = 0; i < writers.size(); i++) {
-      writers.get(i).run();
-    }
-    writers.clear();
-  }
-
-  @Override
-  void ended() {
-    try (selector) {
-      for (SelectionKey key : selector.keys()) {
-        key.channel().close();
-      }
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
+    if (idle) {
+      workers.leaveSelector();
     }
   }
 }

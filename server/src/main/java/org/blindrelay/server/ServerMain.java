@@ -65,7 +65,7 @@ public final class ServerMain {
     try (FileChannel unusedLock = directory.tryLock().orElseThrow(() -> inUse(path));
         Network network = new Network()) {
       Dialer dialer = dialer(network);
-      Supervisor supervisor = new Supervisor(config, directory, dialer, network.loop());
+      Supervisor supervisor = new Supervisor(config, directory, dialer, network::newLoop);
       stopWithThisProcess(supervisor, stopped);
       try (Membership membership = new Membership(directory, charter, config, dialer, supervisor)) {
         serve(directory, config, supervisor, membership, network);

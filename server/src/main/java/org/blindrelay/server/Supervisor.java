@@ -5,6 +5,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.ClusterMap;
 import org.blindrelay.reconcile.Dialer;
@@ -35,7 +36,7 @@ final class Supervisor implements Runnable, Node.Events {
   private final NodeSettings settings;
   private final Meters meters = new Meters();
   private final Dialer dialer;
-  private final Loop network;
+  private final Supplier<Loop> newLoop;
   private final CompletableFuture<Void> firstAttempt = new CompletableFuture<>();
   private volatile CompletableFuture<@Nullable Throwable> interruption = new CompletableFuture<>();
   private volatile @Nullable NodeRun current;
@@ -45,13 +46,13 @@ final class Supervisor implements Runnable, Node.Events {
   private volatile boolean stopping;
   private volatile boolean superseded;
 
-  Supervisor(Node.Config config, NodeDirectory directory, Dialer dialer, Loop network) {
+  Supervisor(Node.Config config, NodeDirectory directory, Dialer dialer, Supplier<Loop> newLoop) {
     this.config = config;
     this.newestMap = config.map();
     this.directory = directory;
     this.settings = directory.settings();
     this.dialer = dialer;
-    this.network = network;
+    this.newLoop = newLoop;
     this.votesFromVersion = new RestoreMark(directory).isSet() ? Long.MAX_VALUE : 0;
   }
 
@@ -167,7 +168,7 @@ final class Supervisor implements Runnable, Node.Events {
         Chores unusedChores = new Chores(engine, directory, meters)) {
       reportLoss(engine.lostRows());
       NodeRun run =
-          new NodeRun(config, meters.timing(engine), dialer, network, this, ended::complete);
+          new NodeRun(config, meters.timing(engine), dialer, newLoop, this, ended::complete);
       try {
         run.start();
         Optional.ofNullable(settings.scrub()).ifPresent(run.node()::scrub);

@@ -1,26 +1,53 @@
 package org.blindrelay.server;
 
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Executor;
+import org.blindrelay.reconcile.Loop;
+
 /**
- * Spaces out a busy reactor's rounds of writes, so that each carries more frames. A small packet
- * costs both machines far more than the frames in it do. Below the sustained rate, and in a short
- * burst, nothing waits.
+ * Spaces out a busy node's rounds of writes, so that each carries more frames. A small packet costs
+ * both machines far more than the frames in it do. Below the sustained rate, and in a short burst,
+ * nothing waits. Thread-safe.
  */
 final class WritePace {
-  private static final int WRITES_PER_MILLI = 2;
   private static final int BURST_MILLIS = 100;
   private static final int MAX_WAIT_MILLIS = 8;
+
+  private final Loop clock;
+  private final int writesPerMilli;
+  private final Executor workers;
+  private final List<Runnable> held = new ArrayList<>();
 
   /** When the writes so far are paid for, in units of one write. */
   private long paidAt = Long.MIN_VALUE;
 
-  void wrote(long nowMillis) {
-    long earliest = (nowMillis - BURST_MILLIS) * WRITES_PER_MILLI;
-    long latest = (nowMillis + MAX_WAIT_MILLIS) * WRITES_PER_MILLI;
-    paidAt = Math.min(latest, Math.max(paidAt, earliest) + 1);
+  /** The clock must take timers from any thread. */
+  WritePace(Loop clock, int cores, Executor workers) {
+    this.clock = clock;
+    this.writesPerMilli = Math.max(2, cores);
+    this.workers = workers;
   }
 
-  /** How long the next round of writes should wait. */
-  long waitMillis(long nowMillis) {
-    return Math.max(nowMillis, paidAt / WRITES_PER_MILLI) - nowMillis;
+  /** Hands a writer to the workers, now or with the next round. */
+  synchronized void write(Runnable writer) {
+    long now = clock.nowMillis();
+    long wait = Math.max(now, paidAt / writesPerMilli) - now;
+    long earliest = (now - BURST_MILLIS) * writesPerMilli;
+    long latest = (now + MAX_WAIT_MILLIS) * writesPerMilli;
+    paidAt = Math.min(latest, Math.max(paidAt, earliest) + 1);
+    if (wait == 0) {
+      workers.execute(writer);
+      return;
+    }
+    if (held.isEmpty()) {
+      clock.after(wait, this::release);
+    }
+    held.add(writer);
+  }
+
+  private synchronized void release() {
+    held.forEach(workers::execute);
+    held.clear();
   }
 }

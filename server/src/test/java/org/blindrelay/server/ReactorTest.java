@@ -3,54 +3,129 @@ package org.blindrelay.server;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.blindrelay.server.Heard.await;
 
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.blindrelay.reconcile.Loop;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ReactorTest {
+  private final CompletableFuture<Object> done = new CompletableFuture<>();
+  private final List<Reactor> started = new ArrayList<>();
+
+  private Reactor start(int cores) {
+    Reactor reactor = new Reactor(cores, done::completeExceptionally);
+    started.add(reactor);
+    reactor.start();
+    return reactor;
+  }
+
+  @AfterEach
+  void stop() {
+    done.complete(false);
+    started.forEach(Reactor::stop);
+  }
+
   @Test
   void otherWorkOvertakesACrowdOfHandshakesWhichAllGetTheirTurn() throws Exception {
     CompletableFuture<Integer> greetedFirst = new CompletableFuture<>();
-    CompletableFuture<Integer> greetedInAll = new CompletableFuture<>();
     AtomicInteger greeted = new AtomicInteger();
-    Reactor reactor = new Reactor("test", greetedInAll::completeExceptionally);
-    reactor.start();
+    Reactor reactor = start(1);
     reactor.execute(
         () -> {
           for (int i = 0; i < 1000; i++) {
             reactor.greet(greeted::incrementAndGet);
           }
-          reactor.greet(() -> greetedInAll.complete(greeted.get()));
+          reactor.greet(() -> done.complete(greeted.get()));
           reactor.execute(() -> greetedFirst.complete(greeted.get()));
         });
 
     assertThat(await(greetedFirst)).isLessThan(20);
-    assertThat(await(greetedInAll)).isEqualTo(1000);
-    reactor.stop();
+    assertThat(await(done)).isEqualTo(1000);
   }
 
   @Test
-  void aLinkThatNeverRunsOutOfBulkDoesNotHoldTheOthersWritesForEver() throws Exception {
-    CompletableFuture<Boolean> written = new CompletableFuture<>();
-    Reactor reactor = new Reactor("test", written::completeExceptionally);
-    reactor.start();
-    reactor.execute(
-        () -> {
-          writeBulkInEveryTurn(reactor);
-          reactor.atEndOfTurn(() -> written.complete(true));
-        });
-
-    try {
-      assertThat(await(written)).isTrue();
-    } finally {
-      reactor.stop();
-    }
+  void workThatNeverRunsOutHoldsUpNoLoopTimerOrWrite() throws Exception {
+    Reactor reactor = start(1);
+    repeatForEver(reactor);
+    repeatForEver(reactor.newLoop());
+    repeatForEver(reactor::write);
+    passThroughEverything(reactor);
+    assertThat(await(done)).isEqualTo(true);
   }
 
-  private static void writeBulkInEveryTurn(Reactor reactor) {
-    for (int i = 0; i < 1000; i++) {
-      reactor.wrote();
+  @ParameterizedTest
+  @ValueSource(ints = {1, 4})
+  void shardsThatAllHangHoldUpNoLoopTimerOrWrite(int cores) throws Exception {
+    Reactor reactor = start(cores);
+    for (int i = 0; i < cores; i++) {
+      CompletableFuture<Boolean> hangs = new CompletableFuture<>();
+      reactor
+          .newLoop()
+          .execute(
+              () -> {
+                hangs.complete(true);
+                done.join();
+              });
+      await(hangs);
     }
-    reactor.execute(() -> writeBulkInEveryTurn(reactor));
+    passThroughEverything(reactor);
+    assertThat(await(done)).isEqualTo(true);
+  }
+
+  @Test
+  void aLoopRunsItsTasksAloneAndInOrderWhicheverThreadsQueueThem() throws Exception {
+    Reactor reactor = start(4);
+    Loop target = reactor.newLoop();
+    List<List<Integer>> ran = Stream.<List<Integer>>generate(ArrayList::new).limit(4).toList();
+    int[] unguardedCount = {0};
+    for (List<Integer> fromOneSender : ran) {
+      Loop sender = reactor.newLoop();
+      IntStream.range(0, 50_000)
+          .<Runnable>mapToObj(
+              i ->
+                  () -> {
+                    fromOneSender.add(i);
+                    if (++unguardedCount[0] == 200_000) {
+                      done.complete(true);
+                    }
+                  })
+          .forEach(task -> sender.execute(() -> target.execute(task)));
+    }
+    await(done);
+    assertThat(ran).allSatisfy(numbers -> assertThat(numbers).hasSize(50_000).isSorted());
+  }
+
+  @Test
+  void aTimerThatIsCancelledAfterItHasRungNeverRuns() throws Exception {
+    Reactor reactor = start(1);
+    Loop loop = reactor.newLoop();
+    loop.execute(
+        () -> {
+          Loop.Timer timer = loop.after(0, () -> done.complete(false));
+          CompletableFuture<Boolean> rung = new CompletableFuture<>();
+          reactor.after(1, () -> rung.complete(true));
+          rung.join();
+          timer.cancel();
+          loop.execute(() -> done.complete(true));
+        });
+    assertThat(await(done)).isEqualTo(true);
+  }
+
+  private void passThroughEverything(Reactor reactor) {
+    Loop loop = reactor.newLoop();
+    Runnable write = () -> reactor.write(() -> done.complete(true));
+    reactor.execute(() -> loop.execute(() -> loop.after(20, write)));
+  }
+
+  private static void repeatForEver(Executor executor) {
+    executor.execute(() -> repeatForEver(executor));
   }
 }

@@ -1,0 +1,227 @@
+package org.blindrelay.server;
+
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.PriorityQueue;
+import java.util.Queue;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
+import org.blindrelay.transport.Daemons;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The threads that run a node's jobs, earliest deadline first. Thread-safe.
+ *
+ * <p>Waking a thread costs more than most jobs do. So one worker does everything for as long as it
+ * keeps up, and when it has nothing left it waits in the selector. Another is called in only when a
+ * job is overdue and a core is free, or to stand in for one that is stuck in a job, as on a disk
+ * that hangs. A job that is stuck therefore holds up no other for long.
+ */
+final class Workers {
+  /** A job that has waited this long past its deadline is worth another thread's wake-up. */
+  private static final long OVERDUE_NANOS = TimeUnit.MICROSECONDS.toNanos(500);
+
+  /** Together these bound a node's silence, to well under the 100 ms between its pulses. */
+  private static final long STUCK_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+
+  private static final Duration LOOK_EVERY = Duration.ofMillis(25);
+
+  private record Job(long dueNanos, Runnable work) implements Comparable<Job> {
+    @Override
+    public int compareTo(Job other) {
+      return Long.signum(dueNanos - other.dueNanos);
+    }
+  }
+
+  private final int cores;
+  private final Runnable wakeSelector;
+  private final Consumer<Throwable> onFailure;
+
+  /** Guards the fields below, and those of each worker. */
+  private final Object lock = new Object();
+
+  private final Queue<Job> jobs = new PriorityQueue<>();
+  private final List<Worker> all = new ArrayList<>();
+  private final Deque<Worker> parked = new ArrayDeque<>();
+  private @Nullable Worker selecting;
+
+  /** The workers that will soon look for a job: those that are not parked, selecting or stuck. */
+  private int active;
+
+  private volatile boolean stopped;
+
+  /** A job must not throw. If one does, its thread ends and {@code onFailure} is told. */
+  Workers(int cores, Runnable wakeSelector, Consumer<Throwable> onFailure) {
+    this.cores = cores;
+    this.wakeSelector = wakeSelector;
+    this.onFailure = onFailure;
+    Daemons.start("stand-ins", this::replaceStuckWorkers);
+  }
+
+  /**
+   * Queues a job.
+   *
+   * @param slackNanos for how long later jobs may overtake it. It never waits for an idle node.
+   */
+  void submit(Runnable work, long slackNanos) {
+    Job job = new Job(System.nanoTime() + slackNanos, work);
+    Runnable call;
+    synchronized (lock) {
+      jobs.add(job);
+      call = active == 0 ? callOne() : null;
+    }
+    run(call);
+  }
+
+  /**
+   * Returns whether the calling job may block in the selector, because no other job waits. If so it
+   * must call {@link #leaveSelector} afterwards.
+   */
+  boolean enterSelector() {
+    synchronized (lock) {
+      if (stopped || !jobs.isEmpty()) {
+        return false;
+      }
+      selecting = (Worker) Thread.currentThread();
+      selecting.setActive(false);
+      return true;
+    }
+  }
+
+  void leaveSelector() {
+    synchronized (lock) {
+      selecting = null;
+      ((Worker) Thread.currentThread()).activate();
+    }
+  }
+
+  /** Ends the wait in the selector, if there is one. */
+  void interruptSelector() {
+    Runnable call;
+    synchronized (lock) {
+      call = selecting == null ? null : callOne();
+    }
+    run(call);
+  }
+
+  /** Drops the queued jobs, and waits a while for those that run. */
+  void stop() {
+    List<Worker> ending;
+    synchronized (lock) {
+      stopped = true;
+      ending = List.copyOf(all);
+    }
+    wakeSelector.run();
+    ending.forEach(LockSupport::unpark);
+    Polling.until(Duration.ofSeconds(10), () -> ending.stream().noneMatch(Thread::isAlive));
+  }
+
+  /** Makes one more worker active, and returns what wakes it, to be run outside the lock. */
+  private @Nullable Runnable callOne() {
+    if (stopped) {
+      return null;
+    }
+    if (selecting != null) {
+      selecting.activate();
+      selecting = null;
+      return wakeSelector;
+    }
+    if (!parked.isEmpty()) {
+      Worker worker = parked.pop();
+      worker.activate();
+      return () -> LockSupport.unpark(worker);
+    }
+    // Enough for a stand-in for each shard, the gateway and the selector.
+    if (all.size() == 2 * cores + 2) {
+      return null;
+    }
+    Worker worker = new Worker("worker-" + all.size());
+    all.add(worker);
+    worker.activate();
+    return worker::start;
+  }
+
+  private @Nullable Runnable callOneIfBehind(long now) {
+    Job first = jobs.peek();
+    boolean behind = first != null && (active == 0 || now - first.dueNanos > OVERDUE_NANOS);
+    return behind && active < cores ? callOne() : null;
+  }
+
+  private void replaceStuckWorkers() {
+    while (!stopped) {
+      Polling.pause(LOOK_EVERY);
+      Runnable call;
+      synchronized (lock) {
+        long now = System.nanoTime();
+        for (Worker worker : all) {
+          if (now - worker.sinceNanos > STUCK_NANOS) {
+            worker.setActive(false);
+          }
+        }
+        call = callOneIfBehind(now);
+      }
+      run(call);
+    }
+  }
+
+  private static void run(@Nullable Runnable call) {
+    if (call != null) {
+      call.run();
+    }
+  }
+
+  private final class Worker extends Thread {
+    private boolean isActive;
+    private long sinceNanos;
+
+    Worker(String name) {
+      super(name);
+      setDaemon(true);
+      setUncaughtExceptionHandler((unused, failure) -> onFailure.accept(failure));
+    }
+
+    void activate() {
+      setActive(true);
+      sinceNanos = System.nanoTime();
+    }
+
+    void setActive(boolean now) {
+      active += Boolean.compare(now, isActive);
+      isActive = now;
+    }
+
+    @Override
+    public void run() {
+      while (!stopped) {
+        Job job = take();
+        if (job == null) {
+          LockSupport.park();
+        } else {
+          job.work.run();
+        }
+      }
+    }
+
+    /** Returns null if this worker is not needed. */
+    private @Nullable Job take() {
+      Job job;
+      Runnable call;
+      synchronized (lock) {
+        parked.remove(this); // A park may end for no reason.
+        activate();
+        job = active > cores ? null : jobs.poll();
+        if (job == null) {
+          setActive(false);
+          parked.push(this);
+        }
+        call = callOneIfBehind(sinceNanos);
+      }
+      Workers.run(call);
+      return job;
+    }
+  }
+}
