@@ -261,9 +261,7 @@ public final class ClusterSync {
   }
 
   private void send(Round round, List<Entry> entries, Runnable next) {
-    long receiptWait = rounds.pacing.receiptWaitMillis(round);
-    Upload upload =
-        new Upload(round, acks, entries, new Upload.Manner(receiptWait, !findings.asksAll), next);
+    Upload upload = new Upload(round, acks, entries, rounds.manner(round, !findings.asksAll), next);
     upload.start();
     rounds.watchForStall(round, upload);
   }

@@ -115,7 +115,7 @@ public final class FileOutput {
 
   private PutPlan plan(Hash space, List<Hash> ids, Set<Hash> plannedParts) {
     Holdings holdings = host.holdings();
-    PutPlan plan = new PutPlan(holdings, space);
+    PutPlan plan = new PutPlan(holdings, space, PutPlan.SMALL_FRAME_BYTES);
     for (Hash id : ids) {
       long position = stored(space).position(id);
       Item item = position == 0 ? null : holdings.item(space, position);

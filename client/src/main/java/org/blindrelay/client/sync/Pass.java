@@ -70,8 +70,7 @@ final class Pass implements Download.Events {
     this.intake = new ClusterIntake(round, findings, rounds.linkHasDropped());
     List<Entry> pending = acks.pending(false);
     download = new Download(round, intake, spaces, topic, !findings.asksAll, this);
-    long receiptWait = rounds.pacing.receiptWaitMillis(round);
-    upload = new Upload(round, acks, pending, new Upload.Manner(receiptWait, false), this::jobDone);
+    upload = new Upload(round, acks, pending, rounds.manner(round, false), this::jobDone);
     revocations = new RevocationRound(round);
     boolean mayBeLast = pending.isEmpty() && damage.isEmpty();
     leaseMillis = mayBeLast ? rounds.pacing.leaseMillis(round, spaces.size()) : 0;

@@ -9,6 +9,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.Item;
+import org.blindrelay.format.Statement;
 import org.blindrelay.reconcile.Holdings;
 import org.blindrelay.reconcile.Wire;
 import org.blindrelay.store.SpaceStore;
@@ -16,17 +17,23 @@ import org.blindrelay.wire.Put;
 
 /** The order in which one space's bodies go up: each after its needs, and attachments last. */
 final class PutPlan {
-  private static final int FRAME_BYTES = 64 * 1024;
+  /** A link that drops loses the frame that it was sending. */
+  static final int SMALL_FRAME_BYTES = 64 * 1024;
 
-  private record Step(Hash id, boolean isPart) {}
+  /** Each frame costs every replica a receipt and an fsync. With one more item, it still fits. */
+  static final int LARGE_FRAME_BYTES = 512 * 1024;
+
+  private record Step(Hash id, boolean isPart, boolean isRecord) {}
 
   private final Holdings holdings;
   private final Hash space;
+  private final int frameBytes;
   private final Deque<Step> plain = new ArrayDeque<>();
   private final Deque<Step> withAttachments = new ArrayDeque<>();
   private final Set<Hash> behindAttachments = new HashSet<>();
 
-  PutPlan(Holdings holdings, Hash space) {
+  PutPlan(Holdings holdings, Hash space, int frameBytes) {
+    this.frameBytes = frameBytes;
     this.holdings = holdings;
     this.space = space;
   }
@@ -38,8 +45,8 @@ final class PutPlan {
     if (waits) {
       behindAttachments.add(item.id());
     }
-    parts.forEach(part -> steps.add(new Step(part, true)));
-    steps.add(new Step(item.id(), false));
+    parts.forEach(part -> steps.add(new Step(part, true, false)));
+    steps.add(new Step(item.id(), false, item instanceof Statement));
   }
 
   boolean isEmpty() {
@@ -66,15 +73,17 @@ final class PutPlan {
    * added to {@code items}.
    */
   boolean next(Put.Builder put, List<Hash> items, boolean attachmentsToo) {
-    Deque<Step> steps = plain.isEmpty() && attachmentsToo ? withAttachments : plain;
     SpaceStore stored = holdings.store().space(space);
-    boolean any = !steps.isEmpty();
-    int bytes = 0;
-    while (!steps.isEmpty() && bytes < FRAME_BYTES) {
-      if (steps.element().isPart && put.getItemsCount() > 0) {
-        break; // A frame's parts are taken first, and these may need the grant among its items.
+    boolean any = false;
+    boolean hasRecord = false;
+    for (int bytes = 0; bytes < frameBytes; any = true) {
+      Deque<Step> steps = plain.isEmpty() && attachmentsToo ? withAttachments : plain;
+      // A frame's parts are taken first, and these may need a grant among its items.
+      if (steps.isEmpty() || (steps.element().isPart && hasRecord)) {
+        break;
       }
       Step step = steps.remove();
+      hasRecord |= step.isRecord;
       byte[] body = step.isPart ? stored.part(step.id) : stored.body(step.id);
       if (body != null) {
         bytes += body.length;

@@ -31,6 +31,7 @@ final class Rounds implements Connector.Events {
   private boolean fetchedAny;
   private boolean droppedSinceFetch;
   private long usefulFrames;
+  private int links;
 
   Rounds(SyncHost host, Loop loop, Tally tally, Connector connector, Events events) {
     this.host = host;
@@ -57,6 +58,10 @@ final class Rounds implements Connector.Events {
     return droppedSinceFetch;
   }
 
+  Upload.Manner manner(Round round, boolean queries) {
+    return new Upload.Manner(pacing.receiptWaitMillis(round), queries, links == 1);
+  }
+
   /** Ends the running round, and begins another. */
   Round next() {
     end();
@@ -74,6 +79,7 @@ final class Rounds implements Connector.Events {
 
   @Override
   public void connected() {
+    links++;
     events.connected();
   }
 

@@ -81,7 +81,11 @@ final class SpaceUpload {
     this.quorums = round.quorums(space);
     this.receipts = new ReceiptCount(round.host.map().cluster(), quorums, space);
     this.replicas = quorums.members();
-    this.plan = new PutPlan(holdings, space);
+    this.plan =
+        new PutPlan(
+            holdings,
+            space,
+            upload.isFast() ? PutPlan.LARGE_FRAME_BYTES : PutPlan.SMALL_FRAME_BYTES);
     SpaceStore stored = holdings.store().space(space);
     Map<Hash, Long> positions = new HashMap<>();
     for (Entry entry : entries) {

@@ -35,8 +35,9 @@ final class Upload {
    * How to go about it.
    *
    * @param queries whether one replica's word on what is missing will do
+   * @param linkHolds whether this sync has yet to lose a link
    */
-  record Manner(long receiptWaitMillis, boolean queries) {}
+  record Manner(long receiptWaitMillis, boolean queries, boolean linkHolds) {}
 
   final Round round;
   final Acks acks;
@@ -67,13 +68,16 @@ final class Upload {
       (isInbox(group) ? inboxes : spaces).add(group);
     }
     inboxesLeft = inboxes.size();
-    queueBytes =
-        round.roundTripMillis < FAST_ROUND_TRIP_MILLIS ? FAST_QUEUE_BYTES : SLOW_QUEUE_BYTES;
+    queueBytes = isFast() ? FAST_QUEUE_BYTES : SLOW_QUEUE_BYTES;
     recheckAt = round.nowMillis() + round.roundTripMillis + RECHECK_MILLIS;
   }
 
   private static boolean isInbox(List<Entry> group) {
     return group.get(0).kind() == Outbox.Kind.NOTICE;
+  }
+
+  boolean isFast() {
+    return manner.linkHolds && round.roundTripMillis < FAST_ROUND_TRIP_MILLIS;
   }
 
   boolean allAcked() {
@@ -102,7 +106,7 @@ final class Upload {
       active.add(new SpaceUpload(this, group, isInbox(group)));
     }
     send(SpaceUpload::sendOffer);
-    send(space -> space.sendBodies(false));
+    send(space -> space.sendBodies(isFast()));
     send(space -> space.sendBodies(true));
     if (active.isEmpty() && inboxes.isEmpty() && spaces.isEmpty() && !finished) {
       finished = true;
