@@ -17,8 +17,9 @@ record CheckpointRequest(NodeDirectory node) {
   /** The node may be busy compacting its store. */
   private static final Duration LIMIT = Duration.ofHours(1);
 
+  /** Not the folder that version 0.1 used, which would back it up without its segments. */
   Path checkpoint() {
-    return node.path().resolve("checkpoint");
+    return node.path().resolve("data.checkpoint");
   }
 
   private Path file() {

@@ -4,7 +4,6 @@ import java.time.Duration;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import org.blindrelay.format.BlindrelayException;
-import org.blindrelay.replica.Measure;
 import org.blindrelay.store.rocksdb.RocksEngine;
 
 /**
@@ -19,16 +18,16 @@ final class Chores implements AutoCloseable {
 
   private final RocksEngine engine;
   private final CheckpointRequest request;
-  private final Meters meters;
   private final CountDownLatch closed = new CountDownLatch(1);
   private final Thread thread = new Thread(this::run, "chores");
-  private long reclaimed;
-  private int ticksToRelease;
+  private long deleted;
 
-  Chores(RocksEngine engine, NodeDirectory node, Meters meters) {
+  /** An earlier run may have ended before its turn came. */
+  private int ticksToRelease = QUIET_TICKS;
+
+  Chores(RocksEngine engine, NodeDirectory node) {
     this.engine = engine;
     this.request = new CheckpointRequest(node);
-    this.meters = meters;
     thread.start();
   }
 
@@ -48,11 +47,11 @@ final class Chores implements AutoCloseable {
   }
 
   private void releaseRoom() {
-    if (meters.total(Measure.RECLAIMED_PARTS) != reclaimed) {
-      reclaimed = meters.total(Measure.RECLAIMED_PARTS);
+    if (engine.deletedBodies() != deleted) {
+      deleted = engine.deletedBodies();
       ticksToRelease = QUIET_TICKS;
     } else if (ticksToRelease > 0 && --ticksToRelease == 0) {
-      Log.line("compacting the store, to free the room of reclaimed parts");
+      Log.line("compacting the store, to free the room of deleted bodies");
       engine.releaseRoom();
       Log.line("compacted the store");
     }

@@ -165,7 +165,7 @@ final class Supervisor implements Runnable, Node.Events {
     CompletableFuture<@Nullable Throwable> ended = new CompletableFuture<>();
     interruption = ended;
     try (RocksEngine engine = RocksEngine.open(directory.data());
-        Chores unusedChores = new Chores(engine, directory, meters)) {
+        Chores unusedChores = new Chores(engine, directory)) {
       reportLoss(engine.lostRows());
       NodeRun run =
           new NodeRun(config, meters.timing(engine), dialer, newLoop, this, ended::complete);

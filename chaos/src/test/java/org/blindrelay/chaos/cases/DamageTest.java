@@ -132,8 +132,8 @@ class DamageTest {
   private static void rot(Path data, byte[] value) throws IOException {
     String sought = new String(value, ISO_8859_1);
     int hits = 0;
-    try (Stream<Path> files = Files.list(data)) {
-      for (Path file : files.filter(path -> path.toString().endsWith(".blob")).toList()) {
+    try (Stream<Path> files = Files.walk(data)) {
+      for (Path file : files.filter(path -> path.toString().endsWith(".segment")).toList()) {
         byte[] bytes = Files.readAllBytes(file);
         int at = new String(bytes, ISO_8859_1).indexOf(sought);
         if (at >= 0) {

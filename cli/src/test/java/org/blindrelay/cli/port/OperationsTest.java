@@ -147,8 +147,7 @@ class OperationsTest {
     log(author, "rot").attach("photo", new ByteArrayInputStream(photo));
     sync(author);
     Console.await("a copy", () -> CONSOLE.metric(0, "scrubbed_bytes_total") > photo.length);
-    backUp(0); // Moves the bodies from memory into a blob file.
-    flipAByteOfTheLargestBlobFile();
+    flipAByteOfTheLargestSegment();
 
     Console.await("a find", () -> CONSOLE.metric(0, "scrub_finds_total") > 0);
     Console.await("a repair", () -> CONSOLE.metric(0, "damaged_objects") == 0);
@@ -161,13 +160,13 @@ class OperationsTest {
     assertThat(read.toByteArray()).isEqualTo(photo);
   }
 
-  private static void flipAByteOfTheLargestBlobFile() throws IOException {
-    Path blobs =
+  private static void flipAByteOfTheLargestSegment() throws IOException {
+    Path segment =
         Disk.tree(port.cluster.dataDir(0)).stream()
-            .filter(file -> file.toString().endsWith(".blob"))
+            .filter(file -> file.toString().endsWith(".segment"))
             .max(Comparator.comparingLong(file -> file.toFile().length()))
             .orElseThrow();
-    flipABit(blobs, blobs.toFile().length() / 2);
+    flipABit(segment, segment.toFile().length() / 2);
   }
 
   private static void flipABit(Path path, long at) throws IOException {
@@ -188,10 +187,10 @@ class OperationsTest {
     port.cluster.stop(2);
     Path log =
         Disk.tree(port.cluster.dataDir(2)).stream()
-            .filter(file -> file.toString().endsWith(".log"))
-            .max(Comparator.comparingLong(file -> file.toFile().length()))
+            .filter(file -> file.toString().endsWith(".segment"))
+            .max(Comparator.naturalOrder())
             .orElseThrow();
-    flipABit(log, 20);
+    flipABit(log, Files.size(log) - 1);
 
     port.cluster.up();
 

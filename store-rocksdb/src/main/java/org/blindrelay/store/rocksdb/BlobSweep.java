@@ -1,5 +1,8 @@
 package org.blindrelay.store.rocksdb;
 
+import java.nio.file.Path;
+import java.util.Comparator;
+import java.util.List;
 import java.util.function.LongSupplier;
 import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.CompactRangeOptions;
@@ -9,13 +12,14 @@ import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 
 /**
- * Gives the room of deleted bodies back to the disk. Nearly every blob file holds some history, so
- * none ever empties by itself. They are rewritten here alone, and only once a tenth is dead.
+ * Gives back the room of deleted bodies that version 0.1 stored in RocksDB's blob files. Nearly
+ * every such file holds some history, so none ever empties by itself. They are rewritten here
+ * alone, and only once a tenth is dead.
  */
 final class BlobSweep implements AutoCloseable {
   private static final double WORTHWHILE_SHARE = 0.1;
-  private static final int MAX_ROUNDS = 16;
 
+  private final Path dir;
   private final RocksDB db;
   private final ColumnFamilyHandle bodies;
   private final CompactRangeOptions options =
@@ -23,7 +27,8 @@ final class BlobSweep implements AutoCloseable {
           .setExclusiveManualCompaction(false)
           .setBottommostLevelCompaction(BottommostLevelCompaction.kForceOptimized);
 
-  BlobSweep(RocksDB db, ColumnFamilyHandle bodies) {
+  BlobSweep(Path dir, RocksDB db, ColumnFamilyHandle bodies) {
+    this.dir = dir;
     this.db = db;
     this.bodies = bodies;
     options.setCanceled(false); // Makes the flag, which a running compaction then watches.
@@ -34,19 +39,42 @@ final class BlobSweep implements AutoCloseable {
     try {
       // This copies only keys. A blob counts as dead once its key has met its deletion.
       db.compactRange(bodies, null, null, options);
-      for (int round = 0; round < MAX_ROUNDS; round++) {
-        double all = (double) db.getLongProperty(bodies, "rocksdb.live-blob-file-size");
-        long dead = db.getLongProperty(bodies, "rocksdb.live-blob-file-garbage-size");
-        if (dead <= all * WORTHWHILE_SHARE) {
+      for (int left = fileSizes().size(); left > 0 && isWorthwhile(); ) {
+        List<Long> sizes = fileSizes();
+        int count = 0;
+        for (long room = freeBytes.getAsLong() / 2; count < sizes.size(); count++) {
+          room -= sizes.get(count);
+          if (room < 0) {
+            break;
+          }
+        }
+        if (count == 0) {
           return;
         }
-        rewriteOldest(Math.min(1, freeBytes.getAsLong() / 2.0 / all));
+        // RocksDB takes a share of the files, and rounds it down.
+        rewriteOldest(Math.min(1, (count + 0.5) / sizes.size()));
+        left -= count;
       }
     } catch (RocksDBException e) {
       if (!options.canceled()) {
         throw e;
       }
     }
+  }
+
+  private boolean isWorthwhile() throws RocksDBException {
+    long all = db.getLongProperty(bodies, "rocksdb.live-blob-file-size");
+    long dead = db.getLongProperty(bodies, "rocksdb.live-blob-file-garbage-size");
+    return dead > all * WORTHWHILE_SHARE;
+  }
+
+  /** Oldest first. */
+  private List<Long> fileSizes() throws RocksDBException {
+    return db.getLiveFiles(false).files.stream()
+        .filter(name -> name.endsWith(".blob"))
+        .sorted(Comparator.comparingInt(String::length).thenComparing(Comparator.naturalOrder()))
+        .map(name -> Path.of(dir.toString(), name).toFile().length())
+        .toList();
   }
 
   private void rewriteOldest(double share) throws RocksDBException {

@@ -1,101 +1,99 @@
 package org.blindrelay.store.rocksdb;
 
+import java.io.Closeable;
 import java.io.IOException;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
-import java.util.List;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import org.blindrelay.store.Batch;
 import org.blindrelay.store.DamagedException;
 import org.blindrelay.store.DiskRoom;
 import org.blindrelay.store.Engine;
-import org.blindrelay.store.NativeLibraries;
 import org.blindrelay.store.StoreException;
 import org.jspecify.annotations.Nullable;
-import org.rocksdb.Checkpoint;
-import org.rocksdb.ColumnFamilyHandle;
-import org.rocksdb.ReadOptions;
-import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
-import org.rocksdb.RocksIterator;
-import org.rocksdb.Slice;
 import org.rocksdb.Status;
-import org.rocksdb.WriteBatch;
-import org.rocksdb.WriteOptions;
-import org.rocksdb.util.Environment;
 
 /**
- * An engine in a RocksDB directory, which it locks until it is closed or its process ends.
+ * A server's engine: an append-only log of segments, which keep the bodies for good, and an index
+ * in RocksDB. It locks its directory until it is closed or its process ends.
  *
- * <p>Thread-safe, but for {@link #close}, which must follow all other calls. Threads that sync at
- * the same time share one fsync. After a failed write or sync, close it and open it again.
+ * <ul>
+ *   <li>Each batch goes to the log and then to the index, in the same order for both.
+ *   <li>Only the log is fsynced on the way to an ack. The index on disk is never ahead of it.
+ *   <li>Opening replays what the index lacks, and shows nothing that is not durable.
+ * </ul>
+ *
+ * <p>Thread-safe, but for {@link #close}, which must follow all other calls. After a failed write
+ * or sync, close it and open it again. It keeps the arrays that it is given until the next sync.
  */
 public final class RocksEngine implements Engine {
-  /** Enough to flush every memtable and finish a compaction. */
+  /** Enough to flush the index, finish a compaction and pack a segment. */
   private static final long RESERVE_BYTES = 1L << 30;
 
-  /** The version in pom.xml. RocksDB cannot tell its own before it is loaded. */
-  static final String ROCKSDB_VERSION = "11.8.1";
+  private static final int SEGMENT_BYTES = 128 << 20;
 
-  static {
-    String inJar = Environment.getJniLibraryFileName("rocksdb");
-    NativeLibraries.folder(
-            "rocksdb-" + ROCKSDB_VERSION,
-            Environment.getJniLibraryFileName("rocksdbjni"),
-            () -> RocksDB.class.getResourceAsStream("/" + inJar))
-        .ifPresentOrElse(
-            folder -> RocksDB.loadLibrary(List.of(folder.toString())), RocksDB::loadLibrary);
-  }
+  /** Each start and each backup begins a segment, so they may be many without any being full. */
+  private static final int MAX_REPLAYED_SEGMENTS = 4;
+
+  /** What tests replace. */
+  record Surroundings(DiskFile.Opener disk, LongSupplier freeBytes, int segmentBytes) {}
 
   private final Path dir;
-  private final RocksSettings settings = new RocksSettings();
-  private final List<ColumnFamilyHandle> families = new ArrayList<>();
-  private final WriteOptions unsynced = new WriteOptions();
-  private final RocksDB db;
+  private final int segmentBytes;
   private final DiskRoom room;
-  private final BlobSweep sweep;
-  private final SyncMark mark;
+  private final Deque<Closeable> opened = new ArrayDeque<>();
+  private final RocksIndex index;
+  private final SegmentLog log;
+  private final Upkeep upkeep;
   private final long lostRows;
-  private final AtomicLong batchesWritten = new AtomicLong();
-  private final Object syncLock = new Object();
-  private volatile long batchesSynced;
-  private volatile boolean syncFailed;
-  private volatile boolean closed;
+  private final Object writeLock = new Object();
+  private final AtomicLong deletedBodies = new AtomicLong();
+  private volatile boolean unusable;
 
-  private RocksEngine(Path dir) {
+  RocksEngine(Path dir, Surroundings surroundings) {
     this.dir = dir;
-    this.room = new DiskRoom(dir.toFile(), RESERVE_BYTES);
+    this.segmentBytes = surroundings.segmentBytes;
     try {
-      db = RocksDB.open(settings.recovering(dir), dir.toString(), settings.families(), families);
+      DiskFile.sync(Files.createDirectories(dir).resolve(".."));
+      room = new DiskRoom(dir.toFile(), RESERVE_BYTES);
+      index = own(new RocksIndex(dir));
+      Segments segments = own(new Segments(dir, surroundings.disk));
+      SyncMark mark = own(new SyncMark(segments.folder));
+      LogPosition indexed = index.position();
+      Replay replay = new Replay(segments, indexed, mark.found);
+      for (byte[] batch : replay.batches) {
+        index.write(batch);
+      }
+      lostRows = Math.max(0, mark.found - replay.rows());
+      int next = Math.max(indexed.segment(), segments.lastNumber()) + 1;
+      log = own(new SegmentLog(segments, mark, next, replay.rows()));
+      index.follow(log);
+      upkeep = own(new Upkeep(index, segments, indexed.segment(), surroundings.freeBytes));
+      if (segments.between(indexed.segment(), next).size() > MAX_REPLAYED_SEGMENTS) {
+        upkeep.retireBefore(next);
+      }
     } catch (RocksDBException | IOException e) {
-      unsynced.close();
-      settings.close();
-      throw failure(dir, e);
+      close();
+      throw failure(e);
     }
-    sweep = new BlobSweep(db, family(Table.BODIES));
-    try {
-      mark = new SyncMark(dir);
-    } catch (StoreException e) {
-      closeDatabase();
-      throw e;
-    }
-    lostRows = Math.max(0, mark.found - db.getLatestSequenceNumber());
   }
-
-  /** Calling it runs this class's initializer. */
-  static void loadLibrary() {}
 
   /** Opens the directory, or creates it. */
   public static RocksEngine open(Path dir) {
     Path absolute = dir.toAbsolutePath();
-    try (FileChannel parent = FileChannel.open(Files.createDirectories(absolute).getParent())) {
-      parent.force(true);
-    } catch (IOException e) {
-      throw new StoreException("cannot create the store " + dir + " (" + e + ")", e);
-    }
-    return new RocksEngine(absolute);
+    return new RocksEngine(
+        absolute,
+        new Surroundings(DiskFile::new, absolute.toFile()::getUsableSpace, SEGMENT_BYTES));
+  }
+
+  private <T extends Closeable> T own(T part) {
+    opened.push(part);
+    return part;
   }
 
   /**
@@ -108,97 +106,131 @@ public final class RocksEngine implements Engine {
 
   @Override
   public byte @Nullable [] get(Table table, byte[] key) {
+    checkUsable();
     try {
-      return db.get(family(table), key);
-    } catch (RocksDBException e) {
-      if (table != Table.INDEX && has(e, Status.Code.Corruption)) {
-        throw new DamagedException("a value in " + dir + " is damaged: " + e.getMessage(), e);
+      if (table != Table.BODIES) {
+        return index.get(family(table), key);
       }
-      throw failure(dir, e);
+      byte[] address = index.get(Family.ADDRESSES, key);
+      return address != null ? log.read(BodyAddress.decode(address)) : blob(key);
+    } catch (RocksDBException e) {
+      throw table == Table.PRIVATE && isDamage(e) ? damaged(e) : failure(e);
+    } catch (IOException e) {
+      throw failure(e);
+    }
+  }
+
+  private byte @Nullable [] blob(byte[] key) {
+    try {
+      return index.hasBlobs() ? index.get(Family.BLOBS, key) : null;
+    } catch (RocksDBException e) {
+      throw isDamage(e) ? damaged(e) : failure(e);
     }
   }
 
   @Override
   public void scan(Table table, byte[] from, byte[] to, Visitor visitor) {
-    try (Slice end = new Slice(to);
-        ReadOptions bounds = new ReadOptions().setIterateUpperBound(end);
-        RocksIterator rows = db.newIterator(family(table), bounds)) {
-      rows.seek(from);
-      while (rows.isValid() && visitor.row(rows.key(), rows.value())) {
-        rows.next();
-      }
-      rows.status();
-    } catch (RocksDBException e) {
-      throw failure(dir, e);
+    checkUsable();
+    if (table == Table.BODIES) {
+      scanKeys(
+          table,
+          from,
+          to,
+          key -> {
+            byte[] body = get(table, key);
+            return body == null || visitor.row(key, body);
+          });
+    } else {
+      attempt(() -> index.scan(family(table), from, to, visitor));
+    }
+  }
+
+  @Override
+  public void scanKeys(Table table, byte[] from, byte[] to, Predicate<byte[]> visitor) {
+    if (table == Table.BODIES) {
+      attempt(() -> index.scanBodyKeys(from, to, visitor));
+    } else {
+      Engine.super.scanKeys(table, from, to, visitor);
     }
   }
 
   @Override
   public void write(Batch batch) {
-    try (WriteBatch rows = new WriteBatch()) {
-      for (Batch.Write write : batch.writes()) {
-        byte[] value = write.value();
-        if (value == null) {
-          rows.delete(family(write.table()), write.key());
-        } else {
-          rows.put(family(write.table()), write.key(), value);
+    synchronized (writeLock) {
+      checkUsable();
+      boolean done = false;
+      try {
+        log.checkSound();
+        if (!batch.writes().isEmpty()) {
+          index.write(append(batch));
+        }
+        done = true;
+      } catch (RocksDBException | IOException e) {
+        throw failure(e);
+      } finally {
+        if (!done) {
+          unusable = true; // The log may have a batch that the index lacks.
         }
       }
-      checkUsable();
-      db.write(unsynced, rows);
-      batchesWritten.incrementAndGet();
-    } catch (RocksDBException e) {
-      throw failure(dir, e);
+      if (log.segmentBytes() >= segmentBytes) {
+        upkeep.retireBefore(log.seal());
+      }
     }
+    attempt(log::limitQueue);
+  }
+
+  /** Appends a batch to the log, and returns its rows for the index. */
+  private byte[] append(Batch batch) {
+    IndexBatch rows = new IndexBatch(batch.writes().size());
+    for (Batch.Write write : batch.writes()) {
+      int family = index.id(family(write.table()));
+      boolean isBody = write.table() == Table.BODIES;
+      byte[] value = write.value();
+      if (value != null) {
+        rows.put(family, write.key(), isBody ? log.appendBody(value).encode() : value);
+      } else {
+        rows.delete(family, write.key());
+        deletedBodies.addAndGet(isBody ? 1 : 0);
+        if (isBody && index.hasBlobs()) {
+          rows.delete(index.id(Family.BLOBS), write.key());
+        }
+      }
+    }
+    byte[] encoded = rows.finish(index.id(Family.POSITION));
+    log.appendRows(encoded, batch.writes().size());
+    return encoded;
   }
 
   @Override
   public void sync() {
-    long needed = batchesWritten.get();
-    if (batchesSynced >= needed) {
-      return;
-    }
-    synchronized (syncLock) {
-      if (batchesSynced < needed) {
-        checkUsable();
-        long covered = batchesWritten.get();
-        long rows = db.getLatestSequenceNumber();
-        try {
-          db.flushWal(true);
-        } catch (RocksDBException e) {
-          // The system may have dropped the pages, so a later fsync that succeeds proves nothing.
-          syncFailed = true;
-          throw failure(dir, e);
-        }
-        mark.set(rows);
-        batchesSynced = covered;
-      }
-    }
+    attempt(log::sync);
   }
 
   /** Makes a new directory on the same disk, of hard links, that holds the store as it is now. */
   public void checkpoint(Path to) {
-    checkUsable();
-    try (Checkpoint checkpoint = Checkpoint.create(db)) {
-      checkpoint.createCheckpoint(to.toAbsolutePath().toString());
-    } catch (RocksDBException e) {
-      throw failure(dir, e);
-    }
+    attempt(() -> upkeep.checkpoint(to.toAbsolutePath(), log, this::seal));
   }
 
-  /** Frees the room of deleted bodies, if it is much. This may rewrite all the others. */
+  /** How many bodies have been deleted since it was opened. */
+  public long deletedBodies() {
+    return deletedBodies.get();
+  }
+
+  /** Frees the room of deleted bodies, where it is much. This may rewrite all the others. */
   public void releaseRoom() {
-    checkUsable();
-    try {
-      sweep.run(dir.toFile()::getUsableSpace);
-    } catch (RocksDBException e) {
-      throw failure(dir, e);
+    attempt(() -> upkeep.releaseRoom(seal()));
+  }
+
+  private int seal() {
+    synchronized (writeLock) {
+      checkUsable();
+      return log.seal();
     }
   }
 
   /** Makes {@link #releaseRoom} return soon, now and from now on. */
   public void stopReleasingRoom() {
-    sweep.cancel();
+    upkeep.stop();
   }
 
   @Override
@@ -208,49 +240,61 @@ public final class RocksEngine implements Engine {
 
   @Override
   public void close() {
-    if (!closed) {
-      closed = true;
-      closeDatabase();
-      mark.close();
+    unusable = true;
+    while (!opened.isEmpty()) {
+      try {
+        opened.pop().close();
+      } catch (IOException e) {
+        // What was synced is safe, and the rest was never promised.
+      }
     }
   }
 
-  private void closeDatabase() {
-    families.forEach(ColumnFamilyHandle::close);
-    db.close();
-    sweep.close();
-    unsynced.close();
-    settings.close();
+  private static Family family(Table table) {
+    return switch (table) {
+      case INDEX -> Family.INDEX;
+      case BODIES -> Family.ADDRESSES;
+      case PRIVATE -> Family.PRIVATE;
+    };
   }
 
-  private ColumnFamilyHandle family(Table table) {
+  private interface Work {
+    void run() throws RocksDBException, IOException;
+  }
+
+  private void attempt(Work work) {
     checkUsable();
-    return families.get(
-        switch (table) {
-          case INDEX -> 0;
-          case BODIES -> 1;
-          case PRIVATE -> 2;
-        });
+    try {
+      work.run();
+    } catch (RocksDBException | IOException e) {
+      throw failure(e);
+    }
   }
 
   private void checkUsable() {
-    if (closed || syncFailed) {
+    if (unusable) {
       throw new StoreException("the store " + dir + " was closed or has failed; open it again");
     }
   }
 
-  private static boolean has(Exception failure, Status.Code code) {
+  /** Changed bytes, or a read that failed in a file that could be opened. */
+  static boolean isDamage(Exception failure) {
     return failure instanceof RocksDBException e
         && e.getStatus() != null
-        && e.getStatus().getCode() == code;
+        && (e.getStatus().getCode() == Status.Code.Corruption
+            || String.valueOf(e.getMessage()).contains("While pread"));
   }
 
-  private static StoreException failure(Path dir, Exception e) {
+  private DamagedException damaged(RocksDBException e) {
+    return new DamagedException("a value in " + dir + " is damaged: " + e.getMessage(), e);
+  }
+
+  private StoreException failure(Exception e) {
     String advice =
-        has(e, Status.Code.Corruption)
+        isDamage(e)
             ? "stop the node, move that directory away and start it again to rebuild from its peers"
             : "check that its disk has room and that no other process has it open";
-    return new StoreException(
-        "cannot use the store " + dir + " (" + e.getMessage() + "); " + advice, e);
+    String cause = e instanceof RocksDBException ? e.getMessage() : e.toString();
+    return new StoreException("cannot use the store " + dir + " (" + cause + "); " + advice, e);
   }
 }

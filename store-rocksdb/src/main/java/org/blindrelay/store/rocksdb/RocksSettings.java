@@ -1,8 +1,5 @@
 package org.blindrelay.store.rocksdb;
 
-import java.io.IOException;
-import java.nio.charset.StandardCharsets;
-import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
@@ -16,15 +13,15 @@ import org.rocksdb.CompressionType;
 import org.rocksdb.DBOptions;
 import org.rocksdb.InfoLogLevel;
 import org.rocksdb.LRUCache;
-import org.rocksdb.RocksDB;
 import org.rocksdb.WALRecoveryMode;
 
 /**
  * RocksDB's options. Each bound here keeps memory, or the time to reopen, flat as a store grows.
  */
 final class RocksSettings implements AutoCloseable {
-  private static final long MAX_LOG_BYTES = 128L << 20;
-  private static final long MEMTABLE_BYTES = 48L << 20;
+  /** What opening may have to replay, unless flushes had fallen behind. */
+  private static final long MEMTABLE_BYTES = 24L << 20;
+
   private static final int MAX_MEMTABLES = 3;
   private static final long BLOCK_CACHE_BYTES = 128L << 20;
 
@@ -34,7 +31,7 @@ final class RocksSettings implements AutoCloseable {
   private static final int MAX_OPEN_FILES = 1024;
   private static final long MIN_BLOB_BYTES = 128;
 
-  /** A storm flushes small tables every second or two, and each compaction rewrites a level. */
+  /** A storm flushes small tables every few seconds, and each compaction rewrites a level. */
   private static final int FLUSHES_PER_COMPACTION = 12;
 
   private final Deque<AbstractNativeReference> owned = new ArrayDeque<>();
@@ -44,14 +41,12 @@ final class RocksSettings implements AutoCloseable {
     return own(new DBOptions())
         .setCreateIfMissing(true)
         .setCreateMissingColumnFamilies(true)
-        .setMaxTotalWalSize(MAX_LOG_BYTES)
-        // One write call for each sync instead of one for each batch.
-        .setManualWalFlush(true)
-        // Recovery keeps a prefix of the log, and fsyncs it into tables before anyone can read it.
+        // Version 0.1 left a write-ahead log. A prefix of it goes into tables at the first opening.
         .setWalRecoveryMode(WALRecoveryMode.PointInTimeRecovery)
         .setAvoidFlushDuringRecovery(false)
-        // Tables of one family that were ahead of another's would fit no prefix of a damaged log.
+        // Tables of one family that were ahead of another's would fit no prefix of the log.
         .setAtomicFlush(true)
+        .setAvoidFlushDuringShutdown(true)
         .setMaxOpenFiles(MAX_OPEN_FILES)
         .setSkipStatsUpdateOnDbOpen(true)
         .setMaxManifestFileSize(8L << 20)
@@ -66,22 +61,20 @@ final class RocksSettings implements AutoCloseable {
         .setStatsPersistPeriodSec(0);
   }
 
-  /** The same, for opening a store whose log may be torn. */
-  DBOptions recovering(Path dir) throws IOException {
-    return database().setWalFilter(own(new GapFilter(GapFilter.blankLogs(dir))));
+  List<ColumnFamilyDescriptor> families(List<Family> families) {
+    return families.stream()
+        .map(family -> new ColumnFamilyDescriptor(family.storedName(), options(family)))
+        .toList();
   }
 
-  /** The column families for the index, the bodies and the private rows, in that order. */
-  List<ColumnFamilyDescriptor> families() {
-    // Bodies are written once, so blob files are never rewritten.
-    ColumnFamilyOptions bodies = family().setEnableBlobFiles(true).setMinBlobSize(MIN_BLOB_BYTES);
-    // Most lookups by id are for something new, so a filter spares the search of the memtable.
-    ColumnFamilyOptions index =
-        family().setMemtableWholeKeyFiltering(true).setMemtablePrefixBloomSizeRatio(0.02);
-    return List.of(
-        new ColumnFamilyDescriptor(RocksDB.DEFAULT_COLUMN_FAMILY, index),
-        new ColumnFamilyDescriptor("bodies".getBytes(StandardCharsets.US_ASCII), bodies),
-        new ColumnFamilyDescriptor("private".getBytes(StandardCharsets.US_ASCII), family()));
+  private ColumnFamilyOptions options(Family family) {
+    return switch (family) {
+      // Most lookups by id are for something new, so a filter spares the search of the memtable.
+      case INDEX ->
+          family().setMemtableWholeKeyFiltering(true).setMemtablePrefixBloomSizeRatio(0.02);
+      case BLOBS -> family().setEnableBlobFiles(true).setMinBlobSize(MIN_BLOB_BYTES);
+      case PRIVATE, ADDRESSES, POSITION -> family();
+    };
   }
 
   private ColumnFamilyOptions family() {
@@ -103,7 +96,7 @@ final class RocksSettings implements AutoCloseable {
         .setCompressionType(CompressionType.NO_COMPRESSION);
   }
 
-  private <T extends AbstractNativeReference> T own(T resource) {
+  <T extends AbstractNativeReference> T own(T resource) {
     owned.push(resource);
     return resource;
   }

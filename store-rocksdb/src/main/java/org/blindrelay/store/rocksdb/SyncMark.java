@@ -1,59 +1,55 @@
 package org.blindrelay.store.rocksdb;
 
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import java.io.Closeable;
 import java.io.IOException;
-import java.io.RandomAccessFile;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
-import org.blindrelay.store.StoreException;
 
 /**
- * A file beside the log that says how many rows had been fsynced. RocksDB cannot tell damage to its
- * log from an end that was never written, and drops the rest either way.
+ * A file beside the log that says how many rows had been fsynced. The log alone cannot tell damage
+ * from an end that was never written.
  *
- * <p>It is written after each fsync, and is not fsynced itself. So it may lag after a power cut,
+ * <p>It is written after each fsync, and is seldom fsynced itself. So it may lag after a power cut,
  * but it is never ahead of a sound log.
  */
-final class SyncMark implements AutoCloseable {
-  private final Path path;
-  private final RandomAccessFile file;
+final class SyncMark implements Closeable {
+  private final DiskFile file;
 
   /** The number, and its complement to show damage. */
-  private final ByteBuffer bytes = ByteBuffer.allocate(2 * Long.BYTES);
+  private final ByteBuffer bytes = ByteBuffer.allocateDirect(2 * Long.BYTES);
 
   /** What the last process left, or 0. */
   final long found;
 
-  SyncMark(Path dir) {
-    path = dir.resolve("SYNCED");
+  SyncMark(Path dir) throws IOException {
+    file = new DiskFile(dir.resolve("SYNCED"), CREATE, READ, WRITE);
+    found = read();
+  }
+
+  private long read() {
     try {
-      file = new RandomAccessFile(path.toFile(), "rw");
-      boolean whole = file.read(bytes.array()) == bytes.capacity();
-      found = whole && bytes.getLong(0) == ~bytes.getLong(Long.BYTES) ? bytes.getLong(0) : 0;
-    } catch (IOException e) {
-      throw failure(e);
+      long rows = file.read(bytes, 0).getLong();
+      return rows == ~bytes.getLong() ? rows : 0;
+    } catch (IOException shortOrDamaged) {
+      return 0;
     }
   }
 
   /** One thread at a time may call. */
-  void set(long rows) {
-    try {
-      file.seek(0);
-      file.write(bytes.putLong(0, rows).putLong(Long.BYTES, ~rows).array());
-    } catch (IOException e) {
-      throw failure(e);
-    }
+  void set(long rows) throws IOException {
+    file.write(bytes.clear().putLong(rows).putLong(~rows).flip(), 0);
+  }
+
+  void sync() throws IOException {
+    file.sync();
   }
 
   @Override
-  public void close() {
-    try {
-      file.close();
-    } catch (IOException e) {
-      throw failure(e);
-    }
-  }
-
-  private StoreException failure(IOException cause) {
-    return new StoreException("cannot use " + path + " (" + cause + "); check its disk", cause);
+  public void close() throws IOException {
+    file.close();
   }
 }

@@ -3,120 +3,207 @@ package org.blindrelay.store.rocksdb;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.blindrelay.store.Engine.Table.BODIES;
+import static org.blindrelay.store.Engine.Table.PRIVATE;
+import static org.blindrelay.store.rocksdb.FaultyDisk.files;
+import static org.blindrelay.store.rocksdb.FaultyDisk.flipABit;
+import static org.blindrelay.store.rocksdb.Numbered.BODY_BYTES;
+import static org.blindrelay.store.rocksdb.Numbered.batch;
+import static org.blindrelay.store.rocksdb.Numbered.bodies;
+import static org.blindrelay.store.rocksdb.Numbered.body;
+import static org.blindrelay.store.rocksdb.Numbered.deleteBodies;
+import static org.blindrelay.store.rocksdb.Numbered.key;
+import static org.blindrelay.store.rocksdb.Numbered.put;
+import static org.blindrelay.store.rocksdb.Numbered.range;
+import static org.blindrelay.store.rocksdb.Numbered.rows;
 
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
-import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
-import org.blindrelay.store.Batch;
 import org.blindrelay.store.Engine;
 import org.blindrelay.store.StoreException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** Backups, and the room of deleted bodies. */
+/** Backups, and the room of logged rows and deleted bodies. */
 class RocksUpkeepTest {
-  private static final int BODY_BYTES = 20_000;
+  private static final int SEGMENT_BYTES = 20 * BODY_BYTES;
 
   @TempDir Path dir;
+  private final FaultyDisk disk = new FaultyDisk();
   private int checkpoints;
 
-  private static byte[] key(int number) {
-    return new byte[] {(byte) number};
+  private RocksEngine open() {
+    return disk.engine(dir.resolve("data"), SEGMENT_BYTES);
   }
 
-  private static byte[] body(int number) {
-    byte[] body = new byte[BODY_BYTES];
-    new Random(number).nextBytes(body);
-    return body;
-  }
-
-  private static void put(Engine engine, int from, int to) {
-    IntStream.range(from, to).forEach(i -> engine.write(new Batch().put(BODIES, key(i), body(i))));
-    engine.sync();
-  }
-
-  private static List<Integer> soundKeys(Engine engine) {
-    List<Integer> keys =
-        IntStream.range(0, 128).filter(i -> engine.get(BODIES, key(i)) != null).boxed().toList();
-    keys.forEach(i -> assertThat(engine.get(BODIES, key(i))).isEqualTo(body(i)));
-    return keys;
-  }
-
-  private List<Path> blobs(String folder) throws IOException {
-    try (Stream<Path> files = Files.walk(dir.resolve(folder))) {
-      return files.filter(file -> file.toString().endsWith(".blob")).toList();
-    }
-  }
-
-  private long bodiesInBlobs(String folder) throws IOException {
-    return blobs(folder).stream().mapToLong(file -> file.toFile().length()).sum() / BODY_BYTES;
+  /** Of all segments, in bodies. */
+  private long room(String folder) {
+    return Arrays.stream(dir.resolve(folder).resolve(Segment.FOLDER).toFile().listFiles())
+            .mapToLong(File::length)
+            .sum()
+        / BODY_BYTES;
   }
 
   private RocksBackups backups() throws IOException {
     return new RocksBackups(Files.createDirectories(dir.resolve("backups")));
   }
 
-  private int backUp(RocksEngine engine) throws IOException {
+  private void backUp(RocksEngine engine) throws IOException {
     Path checkpoint = dir.resolve("checkpoint-" + checkpoints++);
     engine.checkpoint(checkpoint);
-    return backups().add(checkpoint, "label", 2, 0).id();
+    backups().add(checkpoint, "label", 2, 0);
+  }
+
+  private List<Integer> restored(int id) throws IOException {
+    backups().restore(id, dir.resolve("restored-" + id));
+    try (RocksEngine engine = RocksEngine.open(dir.resolve("restored-" + id))) {
+      assertThat(engine.lostRows()).isZero();
+      return bodies(engine);
+    }
   }
 
   @Test
   void eachBackupAddsOnlyWhatIsNewAndRestoresItsOwnMoment() throws IOException {
-    try (RocksEngine engine = RocksEngine.open(dir.resolve("data"))) {
+    try (RocksEngine engine = open()) {
       for (int i = 0; i < 3; i++) {
         put(engine, 10 * i, 10 * i + 10);
         backUp(engine);
       }
-    }
-    assertThat(backups().list()).extracting(RocksBackups.Backup::id).containsExactly(2, 3);
-    assertThat(bodiesInBlobs("backups")).isEqualTo(30);
-    backups().restore(2, dir.resolve("restored"));
-    try (Engine restored = RocksEngine.open(dir.resolve("restored"))) {
-      assertThat(soundKeys(restored)).isEqualTo(IntStream.range(0, 20).boxed().toList());
+      assertThat(backups().list()).extracting(RocksBackups.Backup::id).containsExactly(2, 3);
+      assertThat(backups().list().get(1).bytes()).isGreaterThan(30 * BODY_BYTES);
+      assertThat(room("backups")).isEqualTo(31);
+      assertThat(restored(2)).isEqualTo(range(0, 20));
+
+      deleteBodies(engine, IntStream.range(0, 25));
+      engine.releaseRoom();
+      backUp(engine);
+      assertThat(restored(3)).isEqualTo(range(0, 30));
+      backUp(engine);
+      assertThat(room("backups")).isEqualTo(5);
+      assertThat(restored(5)).isEqualTo(range(25, 30));
     }
   }
 
   @Test
-  void aDamagedBackupIsNotRestored() throws IOException {
-    try (RocksEngine engine = RocksEngine.open(dir.resolve("data"))) {
+  void aBackupBesideAWriterHoldsWholeBatches() throws IOException {
+    try (RocksEngine engine = open()) {
+      put(engine, 0, 10);
+      CompletableFuture<Void> writer =
+          CompletableFuture.runAsync(() -> range(10, 400).forEach(i -> put(engine, i, i + 1)));
+      backUp(engine);
+      writer.join();
+    }
+    List<Integer> bodies = restored(1);
+    try (Engine engine = RocksEngine.open(dir.resolve("restored-1"))) {
+      assertThat(rows(engine)).isEqualTo(bodies).isEqualTo(range(0, Math.max(10, bodies.size())));
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {".segment_", ".list_"})
+  void aDamagedBackupIsNotRestored(String kind) throws IOException {
+    try (RocksEngine engine = open()) {
       put(engine, 0, 3);
       backUp(engine);
     }
-    Path blob = blobs("backups").get(0);
-    byte[] bytes = Files.readAllBytes(blob);
-    bytes[4000] ^= 1;
-    Files.write(blob, bytes);
-    assertThatThrownBy(() -> backups().restore(1, dir.resolve("restored")))
+    for (Path file : files(dir.resolve("backups"), "")) {
+      if (file.toString().contains(kind)) {
+        flipABit(file, 30);
+      }
+    }
+    assertThatThrownBy(() -> restored(1))
         .isInstanceOf(StoreException.class)
-        .hasMessageContaining("cannot restore from");
+        .hasMessageContainingAll("cannot restore from", "fails its checksum");
+  }
+
+  @Test
+  void rowsLeaveTheLogOnceTheIndexHoldsThem() {
+    try (Engine engine = open()) {
+      for (int i = 0; i < 200; i++) {
+        engine.write(batch(i).put(PRIVATE, key(0), new byte[BODY_BYTES]));
+      }
+    }
+    assertThat(room("data")).isBetween(200L, 211L);
+    try (Engine engine = open()) {
+      assertThat(bodies(engine)).isEqualTo(range(0, 200));
+    }
   }
 
   @Test
   void theRoomOfDeletedBodiesIsFreedOnceItIsWorthARewrite() throws IOException {
     try (RocksEngine engine = RocksEngine.open(dir.resolve("data"))) {
-      put(engine, 0, 100);
+      put(engine, 0, 110);
+      deleteBodies(engine, IntStream.range(100, 110));
       engine.releaseRoom();
-      engine.write(new Batch().delete(BODIES, key(0)));
+      deleteBodies(engine, IntStream.of(0));
       engine.releaseRoom();
-      assertThat(bodiesInBlobs("data")).isEqualTo(100);
+      assertThat(room("data")).isEqualTo(100);
 
-      IntStream.range(1, 60).forEach(i -> engine.write(new Batch().delete(BODIES, key(i))));
+      deleteBodies(engine, IntStream.range(1, 60));
       engine.releaseRoom();
-      assertThat(bodiesInBlobs("data")).isEqualTo(40);
-      assertThat(soundKeys(engine)).isEqualTo(IntStream.range(60, 100).boxed().toList());
+      assertThat(room("data")).isEqualTo(40);
+      assertThat(bodies(engine)).isEqualTo(range(60, 100));
 
-      IntStream.range(60, 90).forEach(i -> engine.write(new Batch().delete(BODIES, key(i))));
+      deleteBodies(engine, IntStream.range(60, 90));
       engine.stopReleasingRoom();
       engine.releaseRoom();
-      assertThat(bodiesInBlobs("data")).isEqualTo(40);
+      assertThat(room("data")).isEqualTo(40);
       put(engine, 0, 1);
-      assertThat(soundKeys(engine)).hasSize(11);
+      assertThat(bodies(engine)).hasSize(11);
+    }
+  }
+
+  @Test
+  void freeingRoomTakesOneSegmentMoreAtMostAndNeverHalfOfWhatIsFree() {
+    try (Engine engine = open()) {
+      put(engine, 0, 400);
+    }
+    try (RocksEngine engine = open()) {
+      deleteBodies(engine, IntStream.range(0, 400).filter(i -> i % 4 == 0));
+      engine.sync();
+      long before = room("data");
+      AtomicLong peak = new AtomicLong();
+      disk.afterSync = () -> peak.accumulateAndGet(room("data"), Math::max);
+      disk.freeBytes = SEGMENT_BYTES / 10;
+      engine.releaseRoom();
+      assertThat(room("data")).isGreaterThanOrEqualTo(400);
+      disk.freeBytes = 2 * SEGMENT_BYTES;
+      engine.releaseRoom();
+      assertThat(peak.get()).isBetween(before, before + SEGMENT_BYTES / BODY_BYTES);
+      assertThat(room("data")).isEqualTo(300);
+      assertThat(bodies(engine)).hasSize(300);
+    }
+  }
+
+  @Test
+  void readersNeverNoticeARewrite() {
+    try (RocksEngine engine = open()) {
+      put(engine, 0, 200);
+      AtomicBoolean done = new AtomicBoolean();
+      CompletableFuture<Void> reader =
+          CompletableFuture.runAsync(
+              () -> {
+                for (int i = 0; !done.get(); i = (i + 10) % 200) {
+                  assertThat(engine.get(BODIES, key(i))).isEqualTo(body(i));
+                }
+              });
+      for (int round = 1; round < 10; round++) {
+        int digit = round;
+        deleteBodies(engine, IntStream.range(0, 200).filter(i -> i % 10 == digit));
+        engine.releaseRoom();
+      }
+      done.set(true);
+      reader.join();
+      assertThat(room("data")).isEqualTo(20);
     }
   }
 }

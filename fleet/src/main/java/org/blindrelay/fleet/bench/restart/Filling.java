@@ -78,13 +78,14 @@ final class Filling implements AutoCloseable {
     engine.sync();
     engine.close();
     for (int node = 1; node < ClusterMap.REPLICAS; node++) {
-      Path folder = Files.createDirectories(cluster.dataDir(node));
+      Path folder = cluster.dataDir(node);
       for (Path file : StoreFiles.list(cluster.dataDir(0))) {
-        String name = file.getFileName().toString();
-        if (name.endsWith(".sst") || name.endsWith(".blob")) {
-          Files.createLink(folder.resolve(name), file);
+        Path copy = folder.resolve(cluster.dataDir(0).relativize(file));
+        Files.createDirectories(copy.getParent());
+        if (file.toString().endsWith(".sst") || file.toString().endsWith(".packed")) {
+          Files.createLink(copy, file);
         } else {
-          Files.copy(file, folder.resolve(name));
+          Files.copy(file, copy);
         }
       }
     }

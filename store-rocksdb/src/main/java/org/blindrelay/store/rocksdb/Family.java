@@ -1,0 +1,25 @@
+package org.blindrelay.store.rocksdb;
+
+import java.nio.charset.StandardCharsets;
+
+/** RocksDB's column families. */
+enum Family {
+  INDEX("default"),
+  /** The bodies that version 0.1 stored. Nothing is added. */
+  BLOBS("bodies"),
+  PRIVATE("private"),
+  /** A body's key, to its {@link BodyAddress}. */
+  ADDRESSES("addresses"),
+  /** One {@link LogPosition}. Version 0.1 refuses a family that it does not know, and names it. */
+  POSITION("this-store-needs-a-newer-blindrelay");
+
+  private final String stored;
+
+  Family(String stored) {
+    this.stored = stored;
+  }
+
+  byte[] storedName() {
+    return stored.getBytes(StandardCharsets.US_ASCII);
+  }
+}

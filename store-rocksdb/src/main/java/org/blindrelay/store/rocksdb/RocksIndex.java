@@ -1,0 +1,205 @@
+package org.blindrelay.store.rocksdb;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.LongSupplier;
+import java.util.function.Predicate;
+import org.blindrelay.store.Engine;
+import org.blindrelay.store.NativeLibraries;
+import org.jspecify.annotations.Nullable;
+import org.rocksdb.AbstractEventListener;
+import org.rocksdb.Checkpoint;
+import org.rocksdb.ColumnFamilyHandle;
+import org.rocksdb.FlushJobInfo;
+import org.rocksdb.FlushOptions;
+import org.rocksdb.ReadOptions;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.RocksIterator;
+import org.rocksdb.Slice;
+import org.rocksdb.WriteBatch;
+import org.rocksdb.WriteOptions;
+import org.rocksdb.util.Environment;
+
+/**
+ * Every row but the bodies, in RocksDB with no write-ahead log. All its families are flushed
+ * together, and only after the log has been fsynced. So what it holds on disk is a prefix of the
+ * log's batches, and {@link #position} says which. Thread-safe, but for {@link #close}.
+ */
+final class RocksIndex implements Closeable {
+  /** The version in pom.xml. RocksDB cannot tell its own before it is loaded. */
+  static final String ROCKSDB_VERSION = "11.8.1";
+
+  static {
+    String inJar = Environment.getJniLibraryFileName("rocksdb");
+    NativeLibraries.folder(
+            "rocksdb-" + ROCKSDB_VERSION,
+            Environment.getJniLibraryFileName("rocksdbjni"),
+            () -> RocksDB.class.getResourceAsStream("/" + inJar))
+        .ifPresentOrElse(
+            folder -> RocksDB.loadLibrary(List.of(folder.toString())), RocksDB::loadLibrary);
+  }
+
+  private final RocksSettings settings = new RocksSettings();
+  private final List<ColumnFamilyHandle> families = new ArrayList<>();
+  private final WriteOptions unlogged = settings.own(new WriteOptions()).setDisableWAL(true);
+  private final RocksDB db;
+  private final int[] ids;
+  private final BlobSweep sweep;
+  private final boolean hasBlobs;
+  private volatile @Nullable SegmentLog log;
+
+  private final class LogFirst extends AbstractEventListener {
+    LogFirst() {
+      super(EnabledEventCallback.ON_FLUSH_BEGIN);
+    }
+
+    @Override
+    public void onFlushBegin(RocksDB unused, FlushJobInfo flush) {
+      SegmentLog followed = log;
+      try {
+        if (followed != null) {
+          followed.sync();
+        }
+      } catch (IOException e) {
+        db.cancelAllBackgroundWork(false); // The one way to keep this flush from taking effect.
+      }
+    }
+  }
+
+  /** Locks the directory. */
+  RocksIndex(Path dir) throws RocksDBException {
+    try {
+      db =
+          RocksDB.open(
+              settings.database().setListeners(List.of(settings.own(new LogFirst()))),
+              dir.toString(),
+              settings.families(List.of(Family.values())),
+              families);
+    } catch (RocksDBException e) {
+      settings.close();
+      throw e;
+    }
+    ids = families.stream().mapToInt(ColumnFamilyHandle::getID).toArray();
+    sweep = new BlobSweep(dir, db, handle(Family.BLOBS));
+    hasBlobs = db.getColumnFamilyMetaData(handle(Family.BLOBS)).fileCount() > 0;
+  }
+
+  /** Calling it runs this class's initializer. */
+  static void loadLibrary() {}
+
+  /** Call it before writing any batch that is not yet durable. */
+  void follow(SegmentLog followed) {
+    log = followed;
+  }
+
+  /** The end of the last batch written here. */
+  LogPosition position() throws RocksDBException {
+    byte[] row = get(Family.POSITION, IndexBatch.POSITION_KEY);
+    return row == null ? LogPosition.START : LogPosition.decode(row);
+  }
+
+  boolean hasBlobs() {
+    return hasBlobs;
+  }
+
+  int id(Family family) {
+    return ids[family.ordinal()];
+  }
+
+  byte @Nullable [] get(Family family, byte[] key) throws RocksDBException {
+    return db.get(handle(family), key);
+  }
+
+  void scan(Family family, byte[] from, byte @Nullable [] to, Engine.Visitor visitor)
+      throws RocksDBException {
+    try (Slice end = to == null ? null : new Slice(to);
+        ReadOptions bounds = new ReadOptions();
+        RocksIterator rows =
+            db.newIterator(
+                handle(family),
+                end == null ? bounds.setFillCache(false) : bounds.setIterateUpperBound(end))) {
+      rows.seek(from);
+      while (rows.isValid() && visitor.row(rows.key(), rows.value())) {
+        rows.next();
+      }
+      rows.status();
+    }
+  }
+
+  /** Visits the keys of all bodies in a range, wherever they are, and reads none. */
+  void scanBodyKeys(byte[] from, byte[] to, Predicate<byte[]> visitor) throws RocksDBException {
+    try (Slice end = new Slice(to);
+        ReadOptions bounds = new ReadOptions().setIterateUpperBound(end);
+        RocksIterator addresses = db.newIterator(handle(Family.ADDRESSES), bounds);
+        RocksIterator blobs = db.newIterator(handle(Family.BLOBS), bounds)) {
+      addresses.seek(from);
+      blobs.seek(from);
+      for (boolean more = true; more; ) {
+        byte[] address = keyAt(addresses);
+        byte[] blob = keyAt(blobs);
+        int order = address == null ? 1 : blob == null ? -1 : Arrays.compareUnsigned(address, blob);
+        byte[] key = order <= 0 ? address : blob;
+        more = key != null && visitor.test(key);
+        if (more && order <= 0) {
+          addresses.next();
+        }
+        if (more && order >= 0) {
+          blobs.next();
+        }
+      }
+    }
+  }
+
+  private static byte @Nullable [] keyAt(RocksIterator rows) throws RocksDBException {
+    rows.status();
+    return rows.isValid() ? rows.key() : null;
+  }
+
+  /** Takes what {@link IndexBatch} made. */
+  void write(byte[] batch) throws RocksDBException {
+    try (WriteBatch rows = new WriteBatch(batch)) {
+      db.write(unlogged, rows);
+    }
+  }
+
+  /** Returns once every batch written so far is in the index's files. */
+  void flush() throws RocksDBException {
+    try (FlushOptions waiting = new FlushOptions()) {
+      db.flush(waiting.setWaitForFlush(true).setAllowWriteStall(true), families);
+    }
+  }
+
+  void checkpoint(Path to) throws RocksDBException {
+    try (Checkpoint checkpoint = Checkpoint.create(db)) {
+      checkpoint.createCheckpoint(to.toString());
+    }
+  }
+
+  void sweepBlobs(LongSupplier freeBytes) throws RocksDBException {
+    if (hasBlobs) {
+      sweep.run(freeBytes);
+    }
+  }
+
+  void stopSweeping() {
+    sweep.cancel();
+  }
+
+  private ColumnFamilyHandle handle(Family family) {
+    return families.get(family.ordinal());
+  }
+
+  @Override
+  public void close() {
+    db.cancelAllBackgroundWork(true);
+    families.forEach(ColumnFamilyHandle::close);
+    db.close();
+    sweep.close();
+    settings.close();
+  }
+}

@@ -1,0 +1,136 @@
+package org.blindrelay.store.rocksdb;
+
+import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Stream;
+import java.util.zip.CRC32C;
+
+/**
+ * The segments of a store's backups. Each is copied once, and named {@code NAME_SIZE_CHECKSUM}.
+ * Each backup has a list of those names, whose own name ends in its checksum likewise.
+ */
+final class SegmentBackups {
+  private static final int CHUNK_BYTES = 1 << 20;
+
+  private final Path folder;
+
+  SegmentBackups(Path folder) {
+    this.folder = folder;
+  }
+
+  /** Copies the segments that are not here yet, and returns the name of a list of them all. */
+  String add(Path segments, long bytesPerSecond) throws IOException {
+    DiskFile.sync(Files.createDirectories(folder).resolve(".."));
+    Map<String, String> present = new HashMap<>();
+    for (String name : names()) {
+      present.put(name.substring(0, name.lastIndexOf('_') + 1), name);
+    }
+    Path partial = folder.resolve("partial");
+    List<String> list = new ArrayList<>();
+    for (Segment segment : Segment.list(segments)) {
+      String stem = segment.name() + "_" + Files.size(segment.path()) + "_";
+      String name = present.get(stem);
+      if (name == null) {
+        name = stem + copy(segment.path(), partial, bytesPerSecond);
+        Files.move(partial, folder.resolve(name), ATOMIC_MOVE);
+      }
+      list.add(name);
+    }
+    byte[] text = String.join("\n", list).getBytes(StandardCharsets.US_ASCII);
+    String name = UUID.randomUUID() + ".list_" + Integer.toHexString(Frame.checksum(text));
+    DiskFile.sync(Files.write(folder.resolve(name), text));
+    DiskFile.sync(folder);
+    return name;
+  }
+
+  void restore(String list, Path segments) throws IOException {
+    Files.createDirectories(segments);
+    for (String name : read(list)) {
+      Path target = segments.resolve(name.substring(0, name.indexOf('_')));
+      check(name, copy(folder.resolve(name), target, 0));
+    }
+    DiskFile.sync(segments);
+  }
+
+  /** The size of a list's segments. Zero if it is damaged, which only a restore must mind. */
+  long bytes(String list) {
+    try {
+      return read(list).stream().mapToLong(name -> folder.resolve(name).toFile().length()).sum();
+    } catch (IOException e) {
+      return 0;
+    }
+  }
+
+  /** Deletes all but these lists and their segments. */
+  void keepOnly(List<String> lists) throws IOException {
+    Set<String> kept = new HashSet<>(lists);
+    for (String list : lists) {
+      try {
+        kept.addAll(read(list));
+      } catch (IOException e) {
+        return; // It may need any of them, until its backup is deleted in its turn.
+      }
+    }
+    for (String name : names()) {
+      if (!kept.contains(name)) {
+        Files.delete(folder.resolve(name));
+      }
+    }
+  }
+
+  private List<String> names() throws IOException {
+    try (Stream<Path> files = Files.list(folder)) {
+      return files.map(file -> String.valueOf(file.getFileName())).toList();
+    }
+  }
+
+  private List<String> read(String list) throws IOException {
+    byte[] text = Files.readAllBytes(folder.resolve(list));
+    check(list, Integer.toHexString(Frame.checksum(text)));
+    return new String(text, StandardCharsets.US_ASCII).lines().toList();
+  }
+
+  private static void check(String name, String checksum) throws IOException {
+    if (!name.endsWith("_" + checksum)) {
+      throw new IOException(name + " fails its checksum");
+    }
+  }
+
+  /** Returns the checksum. A rate of zero is no limit. */
+  private static String copy(Path from, Path to, long bytesPerSecond) throws IOException {
+    CRC32C checksum = new CRC32C();
+    ByteBuffer chunk = ByteBuffer.allocate(CHUNK_BYTES);
+    long start = System.nanoTime();
+    try (DiskFile source = new DiskFile(from, READ);
+        DiskFile target = new DiskFile(to, CREATE, TRUNCATE_EXISTING, WRITE)) {
+      for (long at = 0, size = source.size(); at < size; at += chunk.limit()) {
+        source.read(chunk.clear().limit((int) Math.min(CHUNK_BYTES, size - at)), at);
+        checksum.update(chunk.array(), 0, chunk.limit());
+        target.write(chunk, at);
+        if (bytesPerSecond > 0) {
+          long due = start + (long) (1e9 * (at + chunk.limit()) / bytesPerSecond);
+          LockSupport.parkNanos(due - System.nanoTime());
+        }
+      }
+      target.sync();
+    }
+    return Integer.toHexString((int) checksum.getValue());
+  }
+}
