@@ -22,6 +22,7 @@ import picocli.CommandLine.Option;
       BenchFetchCommand.class,
       BenchQueryCommand.class,
       RestartCommand.class,
+      PowerCutCommand.class,
       RebuildCommand.class
     })
 final class BenchCommand {

@@ -190,7 +190,7 @@ class OperationsTest {
             .filter(file -> file.toString().endsWith(".segment"))
             .max(Comparator.naturalOrder())
             .orElseThrow();
-    flipABit(log, Files.size(log) - 1);
+    flipABit(log, log.toFile().length() - 1);
 
     port.cluster.up();
 

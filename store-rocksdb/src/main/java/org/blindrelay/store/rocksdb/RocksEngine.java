@@ -60,7 +60,11 @@ public final class RocksEngine implements Engine {
     this.segmentBytes = surroundings.segmentBytes;
     try {
       DiskFile.sync(Files.createDirectories(dir).resolve(".."));
-      room = new DiskRoom(dir.toFile(), RESERVE_BYTES);
+    } catch (IOException e) {
+      throw new StoreException("cannot create the store " + dir + " (" + e + ")", e);
+    }
+    room = new DiskRoom(dir.toFile(), RESERVE_BYTES);
+    try {
       index = own(new RocksIndex(dir));
       Segments segments = own(new Segments(dir, surroundings.disk));
       SyncMark mark = own(new SyncMark(segments.folder));
