@@ -77,18 +77,19 @@ final class LiveHostView {
       List<Path> files = Disk.tree(store).stream().filter(Files::isRegularFile).toList();
       List<Long> now = files.stream().map(file -> file.toFile().length()).toList();
       if (!now.equals(sizes)) {
-        changes = readCopy(files);
+        changes = readCopy(store, files);
         sizes = now;
       }
       return changes;
     }
   }
 
-  private List<Change> readCopy(List<Path> files) {
+  private List<Change> readCopy(Path store, List<Path> files) {
     try {
-      Files.createDirectory(copy);
       for (Path file : files) {
-        Files.copy(file, copy.resolve(file.getFileName()));
+        Path target = copy.resolve(store.relativize(file));
+        Files.createDirectories(target.getParent());
+        Files.copy(file, target);
       }
       return HostDisks.changes(sandbox.cluster(), copy, space);
     } catch (IOException e) {

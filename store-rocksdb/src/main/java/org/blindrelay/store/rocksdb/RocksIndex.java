@@ -5,7 +5,10 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.EnumMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import org.blindrelay.store.Engine;
@@ -48,10 +51,12 @@ final class RocksIndex implements Closeable {
   private final List<ColumnFamilyHandle> families = new ArrayList<>();
   private final WriteOptions unlogged = settings.own(new WriteOptions()).setDisableWAL(true);
   private final RocksDB db;
-  private final int[] ids;
+  private final Map<Family, Opened> byFamily = new EnumMap<>(Family.class);
   private final BlobSweep sweep;
   private final boolean hasBlobs;
   private volatile @Nullable SegmentLog log;
+
+  private record Opened(ColumnFamilyHandle handle, int id) {}
 
   private final class LogFirst extends AbstractEventListener {
     LogFirst() {
@@ -84,7 +89,10 @@ final class RocksIndex implements Closeable {
       settings.close();
       throw e;
     }
-    ids = families.stream().mapToInt(ColumnFamilyHandle::getID).toArray();
+    for (Family family : Family.values()) {
+      ColumnFamilyHandle handle = families.get(byFamily.size());
+      byFamily.put(family, new Opened(handle, handle.getID()));
+    }
     sweep = new BlobSweep(dir, db, handle(Family.BLOBS));
     hasBlobs = db.getColumnFamilyMetaData(handle(Family.BLOBS)).fileCount() > 0;
   }
@@ -108,7 +116,7 @@ final class RocksIndex implements Closeable {
   }
 
   int id(Family family) {
-    return ids[family.ordinal()];
+    return Objects.requireNonNull(byFamily.get(family)).id;
   }
 
   byte @Nullable [] get(Family family, byte[] key) throws RocksDBException {
@@ -191,7 +199,7 @@ final class RocksIndex implements Closeable {
   }
 
   private ColumnFamilyHandle handle(Family family) {
-    return families.get(family.ordinal());
+    return Objects.requireNonNull(byFamily.get(family)).handle;
   }
 
   @Override
