@@ -314,7 +314,11 @@ public final class Core implements SyncHost {
 
   @Override
   public void afterDownload() {
-    run(() -> workspace().spaces.catchUp());
+    run(
+        () -> {
+          workspace().spaces.catchUp();
+          workspace().knownKeys.save();
+        });
   }
 
   @Override

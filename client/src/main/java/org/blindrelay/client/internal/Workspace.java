@@ -13,6 +13,7 @@ import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.Bundle;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.Item;
+import org.blindrelay.format.Verifier;
 import org.blindrelay.reconcile.Holdings;
 import org.blindrelay.store.Engine;
 import org.blindrelay.store.Store;
@@ -23,6 +24,7 @@ public final class Workspace {
   final Identity identity;
   final Organization organization;
   final Random random;
+  final KnownKeys knownKeys;
   final Holdings holdings;
   final Outbox outbox;
   final RevocationStore revocations;
@@ -44,7 +46,8 @@ public final class Workspace {
     this.identity = identity;
     this.organization = organization;
     this.random = random;
-    holdings = new Holdings(new Store(engine, 0), organization);
+    knownKeys = new KnownKeys(engine);
+    holdings = new Holdings(new Store(engine, 0), organization, new Verifier(knownKeys));
     outbox = new Outbox(holdings);
     revocations = new RevocationStore(holdings);
     trust = new Trust(holdings, revocations, identity.id());
