@@ -17,6 +17,7 @@ import org.blindrelay.store.sqlite.SqliteSchema;
 final class Connection implements AutoCloseable {
   private final SQLiteDatabase database;
   private boolean inTransaction;
+  private boolean isOlder;
 
   Connection(Path file, boolean fsync) {
     int flags = SQLiteDatabase.CREATE_IF_NECESSARY | SQLiteDatabase.NO_LOCALIZED_COLLATORS;
@@ -38,7 +39,7 @@ final class Connection implements AutoCloseable {
       number("PRAGMA journal_mode = TRUNCATE");
       SqliteSchema.PAGES.forEach(this::number);
       database.execSQL("VACUUM");
-    } else if (version != SqliteSchema.VERSION) {
+    } else if (version > SqliteSchema.VERSION) {
       throw new SQLiteException("it was written by a newer version of this program");
     }
     SqliteSchema.settings(fsync).forEach(this::number);
@@ -47,6 +48,7 @@ final class Connection implements AutoCloseable {
       write(statement);
     }
     commit();
+    isOlder = version != 0 && version < SqliteSchema.VERSION;
   }
 
   /** Runs a statement to its end, and returns its first value, or 0. */
@@ -71,6 +73,10 @@ final class Connection implements AutoCloseable {
     if (!inTransaction) {
       database.execSQL("SAVEPOINT unsynced");
       inTransaction = true;
+    }
+    if (isOlder) {
+      database.execSQL(SqliteSchema.SET_VERSION);
+      isOlder = false;
     }
     try (SQLiteStatement statement = database.compileStatement(sql)) {
       bind(statement, arguments);

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * may fail in a later call, which then drops all that is gathered. Not thread-safe.
  */
 public final class BufferedEngine extends ForwardingEngine {
-  private static final int MAX_UNWRITTEN_BYTES = 128 << 10;
+  private static final int MAX_UNWRITTEN_BYTES = 2 << 20;
   private static final int MAX_KNOWN_BYTES = 1 << 20;
   private static final int ROW_OVERHEAD_BYTES = 128;
 

@@ -51,6 +51,7 @@ public final class DeviceHome implements AutoCloseable {
     this.keyFile = keyFile;
     this.lock = HomeLock.acquire(directory, mode.lockWait);
     List<ContentKey> keys;
+    LargeBodyEngine bodies;
     try {
       Path path = directory.resolve(STORE_FILE);
       if (!keyFile.exists()) {
@@ -65,18 +66,21 @@ public final class DeviceHome implements AutoCloseable {
           mode.platform == null
               ? SqliteEngine.open(path, mode.fsync)
               : mode.platform.openStore(path, mode.fsync);
-      this.encrypted = new EncryptedEngine(file, keys, random);
+      bodies = new LargeBodyEngine(file, directory, mode.fsync);
+      this.encrypted = new EncryptedEngine(bodies, keys, random);
       this.engine = new BufferedEngine(encrypted);
     } catch (IOException | RuntimeException e) {
       lock.close();
       throw e;
     }
-    if (keys.size() > 1) {
-      try {
+    try {
+      if (keys.size() > 1) {
         dropOldKeys();
-      } catch (IOException | StoreException e) {
-        // A full or damaged disk must not keep the device shut. The next opening tries again.
+      } else if (bodies.isUntidy()) {
+        bodies.shrink();
       }
+    } catch (IOException | StoreException e) {
+      // A full or damaged disk must not keep the device shut. The next opening tries again.
     }
   }
 
@@ -119,7 +123,7 @@ public final class DeviceHome implements AutoCloseable {
       }
     }
     try (Stream<Path> files = Files.list(directory)) {
-      if (files.allMatch(file -> OWN_FILES.contains(file.getFileName().toString()))) {
+      if (files.map(file -> file.getFileName().toString()).allMatch(name -> OWN_FILES.contains(name) || BodyFiles.isOne(name))) {
         PrivateFiles.closeToOthers(directory);
       }
     }

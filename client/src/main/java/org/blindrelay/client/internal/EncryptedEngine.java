@@ -88,6 +88,9 @@ final class EncryptedEngine extends ForwardingEngine {
         }
         write(batch);
         sync();
+        if (!hasRoom()) {
+          shrink(); // A large body's old copy keeps its room until then.
+        }
         rows = storedRows(table, Keys.successor(rows.get(rows.size() - 1).key()));
       }
     }

@@ -30,6 +30,7 @@ public final class SqliteEngine implements Engine {
   private final DiskRoom room;
   private final Map<Table, TableStatements> statements = new EnumMap<>(Table.class);
   private boolean dirty;
+  private boolean claimed;
   private boolean closed;
 
   private SqliteEngine(Path file, Connection connection) {
@@ -96,6 +97,10 @@ public final class SqliteEngine implements Engine {
   @Override
   public synchronized void write(Batch batch) {
     try {
+      if (!claimed && !batch.writes().isEmpty()) {
+        SqliteFile.claim(connection);
+        claimed = true;
+      }
       for (Batch.Write write : batch.writes()) {
         TableStatements table = statements(write.table());
         byte[] value = write.value();
@@ -166,6 +171,7 @@ public final class SqliteEngine implements Engine {
   /** Starts afresh. SQLite may or may not have rolled back, and the driver may drop statements. */
   private StoreException failed(SQLException cause) {
     dirty = false;
+    claimed = false;
     statements.values().forEach(table -> table.close(cause));
     statements.clear();
     for (String step : new String[] {"ROLLBACK", "BEGIN"}) {

@@ -84,6 +84,15 @@ final class SqliteFile {
     }
   }
 
+  /** Marks the file as this version's, in the present transaction. */
+  static void claim(Connection connection) throws SQLException {
+    try (Statement sql = connection.createStatement()) {
+      if (number(sql, "user_version") < SqliteSchema.VERSION) {
+        sql.executeUpdate(SqliteSchema.SET_VERSION);
+      }
+    }
+  }
+
   private static long number(Statement sql, String pragma) throws SQLException {
     try (ResultSet row = sql.executeQuery("PRAGMA " + pragma)) {
       return row.getLong(1);
@@ -113,7 +122,7 @@ final class SqliteFile {
     long version = number(sql, "user_version");
     if (version == 0) {
       sql.executeUpdate("BEGIN;" + String.join(";", SqliteSchema.tables()) + "; COMMIT");
-    } else if (version != SqliteSchema.VERSION) {
+    } else if (version > SqliteSchema.VERSION) {
       throw new SQLException("it was written by a newer version of this program");
     }
   }

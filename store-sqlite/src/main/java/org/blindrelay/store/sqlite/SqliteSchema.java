@@ -6,7 +6,12 @@ import org.blindrelay.store.Engine.Table;
 
 /** The file's layout and settings, whichever driver opens it. Each string is one statement. */
 public final class SqliteSchema {
-  public static final int VERSION = 1;
+  /** Since version 2, a row may stand for a body in another file. Version 1 needs no change. */
+  public static final int VERSION = 2;
+
+  /** Goes with the first write to an older file, so that a full disk does not keep that shut. */
+  public static final String SET_VERSION = "PRAGMA user_version = " + VERSION;
+
   public static final int PAGE_BYTES = 16_384;
   public static final int LOG_BYTES = 8 << 20;
 
@@ -48,7 +53,7 @@ public final class SqliteSchema {
           ("CREATE TABLE " + nameOf(table) + " (k BLOB NOT NULL PRIMARY KEY, v BLOB NOT NULL)")
               + (table == Table.INDEX ? " WITHOUT ROWID" : ""));
     }
-    statements.add("PRAGMA user_version = " + VERSION);
+    statements.add(SET_VERSION);
     return statements;
   }
 
