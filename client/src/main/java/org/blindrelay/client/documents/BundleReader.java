@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.blindrelay.format.Bundle;
+import org.blindrelay.format.BundleHeader;
 import org.blindrelay.format.Change;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.Item;
@@ -17,44 +18,63 @@ import org.jspecify.annotations.Nullable;
 /**
  * Reads one document's changes out of stored bundles.
  *
- * <p>A large bundle holds changes to many documents. Its first reader hashes only its own; if a
- * second comes soon, or the bundle has just arrived, it is parsed once for all of them.
+ * <p>A large bundle holds changes to many documents. Its first few readers each make only their own.
+ * If more come soon, its changes are made once for all of them.
  */
 final class BundleReader {
   private static final long MAX_CACHED_BYTES = Math.min(32 << 20, Footprint.LIMIT / 4);
-  private static final int MAX_REMEMBERED_READS = 64;
+  private static final int MAX_REMEMBERED_BUNDLES = 64;
   private static final int MIN_CACHED_BUNDLE_BYTES = 4096;
 
-  private final SizedCache<Hash, Parsed> parsed = new SizedCache<>(MAX_CACHED_BYTES);
-  private final Map<Hash, Topic> lastReader = new LruMap<>(MAX_REMEMBERED_READS);
+  /** So many passes over a bundle cost about as much as making all its changes. */
+  private static final int FEW_READS = 8;
 
-  private static final class Parsed {
-    final Bundle bundle;
+  private final SizedCache<Hash, Cached> cached = new SizedCache<>(MAX_CACHED_BYTES);
+
+  /** The bundles that were read once of late, each with its reader. */
+  private final Map<Hash, Topic> lastReader = new LruMap<>(MAX_REMEMBERED_BUNDLES);
+
+  private static final class Cached {
+    final Hash space;
+    final Hash id;
+    final byte[] encoded;
     final Map<Topic, List<Change>> byDocument = new HashMap<>();
+    @Nullable Bundle bundle;
+    int reads;
 
-    Parsed(Bundle bundle) {
+    Cached(Hash space, Hash id, byte[] encoded, @Nullable Bundle bundle) {
+      this.space = space;
+      this.id = id;
+      this.encoded = encoded;
       this.bundle = bundle;
     }
 
     Slice slice(Topic document) {
+      if (reads < FEW_READS) {
+        reads++;
+        return Slice.ofStored(space, id, encoded, document);
+      }
+      if (bundle == null) {
+        bundle = (Bundle) Item.parseStored(space, encoded);
+      }
       if (byDocument.isEmpty()) {
         for (Change change : bundle.changes()) {
           byDocument.computeIfAbsent(change.document(), unused -> new ArrayList<>()).add(change);
         }
       }
-      return new Slice(bundle.id(), bundle.header(), byDocument.getOrDefault(document, List.of()));
+      return new Slice(id, bundle.header(), byDocument.getOrDefault(document, List.of()));
     }
   }
 
   void arrived(Bundle bundle) {
     if (bundle.encoded().length >= MIN_CACHED_BUNDLE_BYTES) {
-      keep(bundle);
+      keep(new Cached(bundle.space(), bundle.id(), bundle.encoded(), bundle), bundle.header());
     }
   }
 
   /** Returns null if the item at that position is damaged, or is not a bundle. */
   @Nullable Slice read(SpaceStore store, long position, Hash id, Topic document) {
-    Parsed known = parsed.get(id);
+    Cached known = cached.get(id);
     if (known != null) {
       return known.slice(document);
     }
@@ -62,27 +82,22 @@ final class BundleReader {
     if (body == null || !Bundle.isBundle(body)) {
       return null;
     }
+    Slice slice = Slice.ofStored(store.id(), id, body, document);
     if (body.length >= MIN_CACHED_BUNDLE_BYTES) {
       Topic before = lastReader.put(id, document);
       if (before != null && !before.equals(document)) {
-        return keep((Bundle) Item.parseStored(store.id(), body)).slice(document);
+        keep(new Cached(store.id(), id, body, null), slice.header());
       }
     }
-    return Slice.ofStored(store.id(), id, body, document);
-  }
-
-  /** About what a bundle takes of the heap once its changes are made, and listed by document. */
-  private static long footprint(Bundle bundle) {
-    return 3L * bundle.encoded().length + 450L * bundle.changeCount();
+    return slice;
   }
 
   void reload() {
-    parsed.clear();
+    cached.clear();
   }
 
-  private Parsed keep(Bundle bundle) {
-    Parsed entry = new Parsed(bundle);
-    parsed.put(bundle.id(), entry, footprint(bundle));
-    return entry;
+  /** It is charged what it takes once its changes are made, and listed by document. */
+  private void keep(Cached bundle, BundleHeader header) {
+    cached.put(bundle.id, bundle, 3L * bundle.encoded.length + 450L * header.changeCount());
   }
 }
