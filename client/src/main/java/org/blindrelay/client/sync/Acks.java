@@ -153,7 +153,7 @@ final class Acks {
 
   /** Reads an item in order to send it, and keeps it for the listener while there is room. */
   @Nullable Item itemToSend(Entry entry) {
-    Item item = item(entry);
+    Item item = itemAsSent(entry);
     if (item != null
         && !entry.saved()
         && keptBytes < MAX_KEPT_BYTES
