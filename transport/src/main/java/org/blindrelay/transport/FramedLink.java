@@ -299,6 +299,7 @@ public abstract class FramedLink implements Link {
           synchronized (calls) {
             if (listener != null) {
               listener.closed(this, reason);
+              listener = null; // TLS's finalizer keeps this link, and would keep a whole device.
             }
           }
         });
