@@ -16,14 +16,16 @@ import org.blindrelay.store.Batch;
 import org.blindrelay.store.Engine;
 
 /**
- * Notices which documents have grown by about a thousand changes, across syncs and restarts.
+ * Notices which documents have grown by about two thousand changes, across syncs and restarts.
  *
  * <p>An exact count would cost a write for every document that a sync touches. Change ids are
  * hashes, so counting only those that start with a zero byte samples one change in 256. A missed
  * sample merely puts a snapshot off.
  */
 final class Growth {
-  private static final int SAMPLES_PER_UPKEEP = 4;
+  /** Twice what makes a snapshot due, so that chance seldom has a document replayed for nothing. */
+  private static final int SAMPLES_PER_UPKEEP = 8;
+
   private static final int MAX_UNSAVED_DOCUMENTS = 4096;
 
   private final Engine engine;
