@@ -107,6 +107,20 @@ public class AndroidTest {
   }
 
   @Test
+  public void anOlderStoreTakesThisVersionWithItsFirstWrite() {
+    android.openStore(path("a.db"), true).close();
+    try (Connection plain = new Connection(path("a.db"), true)) {
+      plain.number("PRAGMA user_version = 1");
+    }
+    try (Engine engine = android.openStore(path("a.db"), true)) {
+      engine.write(new Batch().put(BODIES, KEY, KEY));
+    }
+    try (Connection plain = new Connection(path("a.db"), true)) {
+      assertThat(plain.number("PRAGMA user_version")).isEqualTo(2);
+    }
+  }
+
+  @Test
   public void aDamagedStoreIsReportedAndNotDeleted() throws IOException {
     byte[] junk = "not a database ".repeat(1000).getBytes(UTF_8);
     Files.write(path("a.db"), junk);

@@ -19,6 +19,7 @@ import org.blindrelay.client.Document;
 import org.blindrelay.client.ImportOptions;
 import org.blindrelay.client.Space;
 import org.blindrelay.client.internal.Core;
+import org.blindrelay.fleet.host.Folders;
 import org.blindrelay.format.BundleBuilder;
 import org.blindrelay.format.ChangeContext;
 import org.blindrelay.format.Hash;
@@ -155,7 +156,7 @@ class SmallHeapTest extends WithPort {
         "line 1 of line: the JSON is too large",
         "at most 1000000000 bytes",
         "to be undone is too large");
-    assertThat(Files.size(dir.resolve("tablet/store.db"))).isLessThan(200_000_000);
+    assertThat(Folders.size(dir.resolve("tablet").toFile())).isLessThan(200_000_000);
   }
 
   /** Signs 80,000 changes, none of which follows any other. */

@@ -194,19 +194,24 @@ class DeviceFolderTest {
   }
 
   @Test
-  void aNewFolderAndThoseMadeForItAreFsynced() throws IOException {
+  void aNewFolderThoseMadeForItAndAFileOfBodiesAreFsynced() throws IOException {
     Path home = dir.resolve("fleet/tablet");
     Path events = dir.resolve("events.jfr");
     try (Recording recording = new Recording()) {
       recording.enable("jdk.FileForce").withThreshold(Duration.ZERO);
       recording.start();
-      Device.request(home, OLD, "tablet", DeviceOptions.defaults()).close();
+      try (Device device = Device.createOrganization(home, OLD, "o", DeviceOptions.defaults())) {
+        Document survey = device.createSpace("aurora").document("survey");
+        survey.put("{}");
+        survey.attach("photo", new byte[200_000]);
+      }
       recording.stop();
       recording.dump(events);
     }
     assertThat(RecordingFile.readAllEvents(events))
         .extracting(event -> Path.of(event.getString("path")).normalize())
-        .contains(dir, home.getParent(), home);
+        .contains(dir, home.getParent(), home, home.resolve("bodies.1"));
+    assertThat(mode(home.resolve("bodies.1"))).isEqualTo("rw-------");
   }
 
   private Path founded() {
@@ -264,7 +269,7 @@ class DeviceFolderTest {
   }
 
   /** A piece of the ciphertext of each encrypted row. */
-  private static List<String> samples(Path home) {
+  private static List<String> samples(Path home) throws IOException {
     List<String> samples = new ArrayList<>();
     try (Engine file = SqliteEngine.open(home.resolve("store.db"), false)) {
       for (Table table : List.of(Table.BODIES, Table.PRIVATE)) {
@@ -272,16 +277,20 @@ class DeviceFolderTest {
             table,
             new byte[1],
             new byte[] {-1, -1, -1, -1},
-            (key, value) -> samples.add(new String(value, 12, 16, ISO_8859_1)));
+            (key, value) ->
+                value.length == 12 || samples.add(new String(value, 12, 16, ISO_8859_1)));
       }
+    }
+    String large = Files.readString(home.resolve("bodies.1"), ISO_8859_1);
+    for (int at = 0; at + 16 < large.length(); at += 60_000) {
+      samples.add(large.substring(at, at + 16));
     }
     return samples;
   }
 
   private static void assertNoFileHolds(Path home, List<String> samples) throws IOException {
-    for (String name : List.of("store.db", "store.db-wal")) {
-      Path file = home.resolve(name);
-      String content = Files.exists(file) ? Files.readString(file, ISO_8859_1) : "";
+    for (String name : home.toFile().list((folder, each) -> !each.equals("lock"))) {
+      String content = Files.readString(home.resolve(name), ISO_8859_1);
       assertThat(samples.stream().filter(content::contains).count()).as(name).isZero();
     }
   }

@@ -65,6 +65,7 @@ class StorageControlTest extends WithPort {
     tablet.subscribe(new SyncListener() {});
     tablet.space("old").freeStorage();
     assertThat(Files.size(port.home(tablet.name()).resolve("store.db"))).isLessThan(500_000);
+    assertThat(port.home(tablet.name())).isDirectoryNotContaining("glob:**/bodies.*");
 
     log.put("{\"later\": true}");
     sync(author);

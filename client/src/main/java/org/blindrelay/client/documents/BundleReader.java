@@ -18,8 +18,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Reads one document's changes out of stored bundles.
  *
- * <p>A large bundle holds changes to many documents. Its first few readers each make only their own.
- * If more come soon, its changes are made once for all of them.
+ * <p>A large bundle holds changes to many documents. Its first few readers each make only their
+ * own. If more come soon, its changes are made once for all of them.
  */
 final class BundleReader {
   private static final long MAX_CACHED_BYTES = Math.min(32 << 20, Footprint.LIMIT / 4);

@@ -89,10 +89,10 @@ final class BodyFiles {
   /** Returns no bytes if the file is gone, or cannot be read there. */
   byte[] read(Place place) throws IOException {
     Path path = path(place.file);
-    if (place.offset < 0 || place.length < 0 || place.length > FULL_BYTES) {
-      return new byte[0];
-    }
     try (RandomAccessFile file = new RandomAccessFile(path.toFile(), "r")) {
+      if (place.length < 0 || place.length > file.length()) {
+        return new byte[0];
+      }
       byte[] body = new byte[place.length];
       file.seek(place.offset);
       file.readFully(body);

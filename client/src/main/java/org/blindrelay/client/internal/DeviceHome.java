@@ -123,7 +123,9 @@ public final class DeviceHome implements AutoCloseable {
       }
     }
     try (Stream<Path> files = Files.list(directory)) {
-      if (files.map(file -> file.getFileName().toString()).allMatch(name -> OWN_FILES.contains(name) || BodyFiles.isOne(name))) {
+      if (files
+          .map(file -> file.getFileName().toString())
+          .allMatch(name -> OWN_FILES.contains(name) || BodyFiles.isOne(name))) {
         PrivateFiles.closeToOthers(directory);
       }
     }
