@@ -151,6 +151,7 @@ class DeviceFolderTest {
         admin.space("aurora").add("tablet", Role.WRITER);
         Office.deliver(admin.core(), Office.items(admin.core(), space), tablet.core());
         tablet.space("aurora").document("own").put("{\"a\":1}");
+        tablet.space("aurora").document("own").attach("photo", new byte[200_000]);
         admin.space("aurora").remove("tablet");
         Office.deliver(admin.core(), Office.items(admin.core(), space), tablet.core());
       }
@@ -281,9 +282,11 @@ class DeviceFolderTest {
                 value.length == 12 || samples.add(new String(value, 12, 16, ISO_8859_1)));
       }
     }
-    String large = Files.readString(home.resolve("bodies.1"), ISO_8859_1);
-    for (int at = 0; at + 16 < large.length(); at += 60_000) {
-      samples.add(large.substring(at, at + 16));
+    for (String name : home.toFile().list((folder, each) -> each.startsWith("bodies."))) {
+      String large = Files.readString(home.resolve(name), ISO_8859_1);
+      for (int at = 0; at + 16 < large.length(); at += 500_000) {
+        samples.add(large.substring(at, at + 16));
+      }
     }
     return samples;
   }
