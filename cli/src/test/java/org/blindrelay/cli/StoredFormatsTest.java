@@ -56,7 +56,8 @@ class StoredFormatsTest {
     assertThat(survey.read().toString())
         .isEqualTo("{\"findings\":[1.50],\"hours\":10500,\"notes\":\"rust\"}");
     assertThat(survey.warnings()).isEmpty();
-    assertThat(survey.snapshots()).hasSize(1);
+    // The newcomer's upkeep may have published one of today's version by now.
+    assertThat(survey.snapshots()).filteredOn(each -> each.author().equals("writer")).hasSize(1);
     ByteArrayOutputStream photo = new ByteArrayOutputStream();
     survey.attachment("photo", photo);
     assertThat(photo.toString(StandardCharsets.UTF_8)).isEqualTo("photo bytes");
