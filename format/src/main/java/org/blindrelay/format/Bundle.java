@@ -71,6 +71,11 @@ public final class Bundle implements Item {
     return made;
   }
 
+  /** Makes one document's changes, in a pass over the whole bundle. */
+  public List<Change> changesOf(Topic document) {
+    return new BundleParser(space(), encoded, changeIds).changesOf(document);
+  }
+
   /** The document of each change whose id starts with a zero byte: one in 256, by chance. */
   public List<Topic> sampledDocuments() {
     for (int at = 0; at < changeIds.length; at += Hash.BYTES) {

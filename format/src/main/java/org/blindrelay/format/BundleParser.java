@@ -41,6 +41,8 @@ final class BundleParser {
   /** The changes' ids, end to end. */
   private final byte[] ids;
 
+  private final boolean idsKnown;
+
   // The current change.
   private int index = -1;
   private Strand strand = new Strand(Topic.ACCESS);
@@ -57,6 +59,7 @@ final class BundleParser {
     in = new Decoder(encoded);
     header = BundleHeader.decode(space, in);
     int most = Math.min(header.changeCount(), in.remaining() / MIN_CHANGE_BYTES);
+    idsKnown = knownIds != null;
     ids = knownIds != null ? knownIds : new byte[most * Hash.BYTES];
   }
 
@@ -98,7 +101,9 @@ final class BundleParser {
     List<Change> changes = new ArrayList<>();
     while (next()) {
       if (strand.document.equals(document)) {
-        identify();
+        if (!idsKnown) {
+          identify();
+        }
         changes.add(change());
       }
     }

@@ -93,7 +93,8 @@ class BundleTest {
             ids(
                 Bundle.storedChanges(
                     space, seal(changes).encoded(), topic, (header, found) -> found)))
-        .isEqualTo(ids(changes.stream().filter(c -> c.document().equals(topic)).toList()));
+        .isEqualTo(ids(changes.stream().filter(c -> c.document().equals(topic)).toList()))
+        .isEqualTo(ids(seal(changes).changesOf(topic)));
   }
 
   @Test

@@ -52,7 +52,9 @@ final class BundleReader {
     Slice slice(Topic document) {
       if (reads < FEW_READS) {
         reads++;
-        return Slice.ofStored(space, id, encoded, document);
+        return bundle == null
+            ? Slice.ofStored(space, id, encoded, document)
+            : new Slice(id, bundle.header(), bundle.changesOf(document));
       }
       if (bundle == null) {
         bundle = (Bundle) Item.parseStored(space, encoded);
