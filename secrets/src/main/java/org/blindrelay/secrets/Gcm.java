@@ -31,8 +31,16 @@ final class Gcm {
   }
 
   byte[] encrypt(SecretKey key, byte[] nonce, byte[] associatedData, byte[] plaintext) {
+    return encrypt(key, nonce, associatedData, plaintext, 0);
+  }
+
+  /** The same, with room for so many bytes in front. */
+  byte[] encrypt(SecretKey key, byte[] nonce, byte[] associatedData, byte[] plaintext, int room) {
+    byte[] out = new byte[room + plaintext.length + TAG_BYTES];
     try {
-      return run(Cipher.ENCRYPT_MODE, key, nonce, associatedData, plaintext);
+      begin(Cipher.ENCRYPT_MODE, key, nonce, associatedData);
+      cipher.doFinal(plaintext, 0, plaintext.length, out, room);
+      return out;
     } catch (GeneralSecurityException e) {
       throw new IllegalStateException(e);
     }
@@ -40,11 +48,18 @@ final class Gcm {
 
   /** Returns null unless the bytes are authentic. */
   byte @Nullable [] decrypt(SecretKey key, byte[] nonce, byte[] associatedData, byte[] ciphertext) {
-    if (ciphertext.length < TAG_BYTES) {
+    return decrypt(key, nonce, associatedData, ciphertext, 0);
+  }
+
+  /** The same, for the ciphertext that starts at an offset. */
+  byte @Nullable [] decrypt(
+      SecretKey key, byte[] nonce, byte[] associatedData, byte[] bytes, int from) {
+    if (bytes.length - from < TAG_BYTES) {
       return null; // Providers differ in what they throw for this.
     }
     try {
-      return run(Cipher.DECRYPT_MODE, key, nonce, associatedData, ciphertext);
+      begin(Cipher.DECRYPT_MODE, key, nonce, associatedData);
+      return cipher.doFinal(bytes, from, bytes.length - from);
     } catch (AEADBadTagException e) {
       return null;
     } catch (GeneralSecurityException e) {
@@ -52,10 +67,9 @@ final class Gcm {
     }
   }
 
-  private byte[] run(int mode, SecretKey key, byte[] nonce, byte[] associatedData, byte[] input)
+  private void begin(int mode, SecretKey key, byte[] nonce, byte[] associatedData)
       throws GeneralSecurityException {
     cipher.init(mode, key, new GCMParameterSpec(TAG_BYTES * Byte.SIZE, nonce));
     cipher.updateAAD(associatedData);
-    return cipher.doFinal(input);
   }
 }

@@ -1,10 +1,9 @@
 package org.blindrelay.secrets;
 
+import java.util.Arrays;
 import java.util.Random;
 import javax.crypto.spec.SecretKeySpec;
-import org.blindrelay.format.Decoder;
 import org.blindrelay.format.Nonces;
-import org.bouncycastle.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,16 +26,14 @@ public final class SecretBox {
       random.nextBytes(lastNonce);
     }
     lastNonce = Nonces.next(lastNonce);
-    byte[] ciphertext = gcm.encrypt(key, lastNonce, context, plaintext);
-    return Arrays.concatenate(lastNonce, ciphertext);
+    byte[] sealed = gcm.encrypt(key, lastNonce, context, plaintext, Gcm.NONCE_BYTES);
+    System.arraycopy(lastNonce, 0, sealed, 0, Gcm.NONCE_BYTES);
+    return sealed;
   }
 
   /** Returns the plaintext, or null if the bytes were not sealed with this key and context. */
   public byte @Nullable [] open(byte[] sealed, byte[] context) {
-    if (sealed.length < Gcm.NONCE_BYTES) {
-      return null;
-    }
-    Decoder in = new Decoder(sealed);
-    return gcm.decrypt(key, in.raw(Gcm.NONCE_BYTES), context, in.raw(in.remaining()));
+    byte[] nonce = Arrays.copyOf(sealed, Gcm.NONCE_BYTES);
+    return gcm.decrypt(key, nonce, context, sealed, Gcm.NONCE_BYTES);
   }
 }
