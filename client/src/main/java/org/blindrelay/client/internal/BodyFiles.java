@@ -64,9 +64,18 @@ final class BodyFiles {
     if (tail == 0) {
       tail = Math.max(1, last());
     }
-    if (length(tail) >= FULL_BYTES) {
-      tail++;
+    List<Place> places = new ArrayList<>();
+    while (places.size() < bodies.size()) {
+      if (length(tail) >= FULL_BYTES) {
+        tail++;
+      } else {
+        places.addAll(fillTail(bodies.subList(places.size(), bodies.size())));
+      }
     }
+    return places;
+  }
+
+  private List<Place> fillTail(List<byte[]> bodies) throws IOException {
     Path path = path(tail);
     List<Place> places = new ArrayList<>();
     try (RandomAccessFile file = new RandomAccessFile(path.toFile(), "rw")) {
@@ -76,7 +85,8 @@ final class BodyFiles {
         force(folder);
       }
       file.seek(end);
-      for (byte[] body : bodies) {
+      for (int i = 0; i < bodies.size() && end < FULL_BYTES; i++) {
+        byte[] body = bodies.get(i);
         file.write(body);
         places.add(new Place(tail, end, body.length));
         end += body.length;

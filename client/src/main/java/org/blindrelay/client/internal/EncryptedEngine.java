@@ -14,7 +14,6 @@ import org.blindrelay.secrets.ContentKey;
 import org.blindrelay.secrets.SecretBox;
 import org.blindrelay.store.Batch;
 import org.blindrelay.store.DamagedException;
-import org.blindrelay.store.Engine;
 import org.blindrelay.store.ForwardingEngine;
 import org.blindrelay.store.Keys;
 import org.jspecify.annotations.Nullable;
@@ -27,13 +26,13 @@ final class EncryptedEngine extends ForwardingEngine {
   private static final int STEP_BYTES = 4 << 20;
   private static final int ROW_OVERHEAD_BYTES = 128;
 
-  private final Engine plain;
+  private final LargeBodyEngine plain;
   private final Random random;
 
   /** The first seals. The others open rows that have not been moved to it yet. */
   private List<SecretBox> boxes;
 
-  EncryptedEngine(Engine engine, List<ContentKey> storeKeys, Random random) {
+  EncryptedEngine(LargeBodyEngine engine, List<ContentKey> storeKeys, Random random) {
     super(engine);
     this.plain = engine;
     this.boxes = boxesOf(storeKeys);
@@ -63,8 +62,7 @@ final class EncryptedEngine extends ForwardingEngine {
       if (value == null || write.table() == Table.INDEX) {
         sealed.writes().add(write);
       } else {
-        byte[] context = context(write.table(), write.key());
-        sealed.put(write.table(), write.key(), boxes.get(0).seal(value, context, random));
+        sealed.put(write.table(), write.key(), seal(write.table(), write.key(), value));
       }
     }
     super.write(sealed);
@@ -83,18 +81,19 @@ final class EncryptedEngine extends ForwardingEngine {
         for (Batch.Write row : rows) {
           byte[] value = open(1, table, row.key(), requireNonNull(row.value()));
           if (value != null) {
-            batch.put(table, row.key(), value);
+            batch.put(table, row.key(), seal(table, row.key(), value));
           }
         }
-        write(batch);
+        plain.rows.write(batch); // In place, so that it takes no more room.
         sync();
-        if (!hasRoom()) {
-          shrink(); // A large body's old copy keeps its room until then.
-        }
         rows = storedRows(table, Keys.successor(rows.get(rows.size() - 1).key()));
       }
     }
-    shrink();
+    plain.rewriteFiles(
+        (key, stored) -> {
+          byte[] value = open(1, Table.BODIES, key, stored);
+          return value == null ? stored : seal(Table.BODIES, key, value);
+        });
     boxes = boxes.subList(0, 1);
   }
 
@@ -103,7 +102,7 @@ final class EncryptedEngine extends ForwardingEngine {
     Arrays.fill(end, (byte) 0xff);
     List<Batch.Write> rows = new ArrayList<>();
     long[] bytes = {0};
-    plain.scan(
+    plain.rows.scan(
         table,
         from,
         end,
@@ -113,6 +112,10 @@ final class EncryptedEngine extends ForwardingEngine {
           return bytes[0] < STEP_BYTES;
         });
     return rows;
+  }
+
+  private byte[] seal(Table table, byte[] key, byte[] value) {
+    return boxes.get(0).seal(value, context(table, key), random);
   }
 
   private byte[] open(Table table, byte[] key, byte[] stored) {

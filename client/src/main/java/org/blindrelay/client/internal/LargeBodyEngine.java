@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
+import java.util.function.BinaryOperator;
 import org.blindrelay.client.internal.BodyFiles.Place;
 import org.blindrelay.store.Batch;
 import org.blindrelay.store.Engine;
@@ -41,7 +42,9 @@ final class LargeBodyEngine extends ForwardingEngine {
 
   private static final byte[] UNTIDY = {PREFIX};
 
-  private final Engine rows;
+  /** The engine beneath, in which a large body's row holds its place. */
+  final Engine rows;
+
   private final Path folder;
   private final BodyFiles files;
 
@@ -117,25 +120,34 @@ final class LargeBodyEngine extends ForwardingEngine {
     return write.table() == Table.BODIES && write.bytes() >= MIN_BODY_BYTES;
   }
 
-  /** Files that are all unused go first, since that takes next to no room. */
   @Override
   public void shrink() {
+    emptyFiles(false, (key, body) -> body);
+  }
+
+  /** Replaces every body in the files, a file at a time so as to need little room, and shrinks. */
+  void rewriteFiles(BinaryOperator<byte[]> fromKeyAndBody) {
+    emptyFiles(true, fromKeyAndBody);
+  }
+
+  /** Files that are all unused go first, since that takes next to no room. */
+  private void emptyFiles(boolean all, BinaryOperator<byte[]> replacement) {
     rows.sync();
     try {
-      List<Integer> partlyUsed = new ArrayList<>();
+      List<Integer> stillUsed = new ArrayList<>();
       for (int file : files.numbers()) {
         long used = used(file, new Batch()).stream().mapToLong(row -> place(row).length()).sum();
         if (used == 0) {
-          empty(file);
-        } else if (used != files.length(file)) {
-          partlyUsed.add(file);
+          empty(file, replacement);
+        } else if (all || used != files.length(file)) {
+          stillUsed.add(file);
         }
       }
-      if (!partlyUsed.isEmpty()) {
+      if (!stillUsed.isEmpty()) {
         files.startAnother();
       }
-      for (int file : partlyUsed) {
-        empty(file);
+      for (int file : stillUsed) {
+        empty(file, replacement);
       }
     } catch (IOException e) {
       throw failed(e);
@@ -144,10 +156,10 @@ final class LargeBodyEngine extends ForwardingEngine {
     rows.shrink();
   }
 
-  private void empty(int file) throws IOException {
+  private void empty(int file, BinaryOperator<byte[]> replacement) throws IOException {
     Batch batch = new Batch();
     for (Batch.Write row : used(file, batch)) {
-      batch.put(Table.BODIES, row.key(), files.read(place(row)));
+      batch.put(Table.BODIES, row.key(), replacement.apply(row.key(), files.read(place(row))));
     }
     write(batch);
     rows.sync();

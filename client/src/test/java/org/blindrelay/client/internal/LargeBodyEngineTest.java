@@ -123,6 +123,25 @@ class LargeBodyEngineTest {
     }
   }
 
+  @Test
+  void rewritingNeedsRoomForOneFile() {
+    long[] most = {0};
+    filled(rows);
+    Engine watched =
+        new ForwardingEngine(rows) {
+          @Override
+          public void sync() {
+            most[0] = Math.max(most[0], fileBytes(dir));
+            super.sync();
+          }
+        };
+    LargeBodyEngine engine = new LargeBodyEngine(watched, dir, false);
+    engine.rewriteFiles((key, body) -> body(key[0] + 1));
+    engine.rewriteFiles((key, body) -> Arrays.equals(body, body(key[0] + 1)) ? body(key[0]) : key);
+    assertHoldsOnly(engine, dir, i -> true);
+    assertThat(most[0]).isEqualTo((long) COUNT * BODY_BYTES + (8 << 20));
+  }
+
   private void copyFiles(Path to) {
     try {
       Files.createDirectory(to);
