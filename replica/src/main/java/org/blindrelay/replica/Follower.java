@@ -25,6 +25,7 @@ import org.blindrelay.store.Store;
 import org.blindrelay.wire.Feed;
 import org.blindrelay.wire.Follow;
 import org.blindrelay.wire.Frame;
+import org.blindrelay.wire.Growth;
 import org.blindrelay.wire.Listing;
 import org.jspecify.annotations.Nullable;
 
@@ -32,12 +33,22 @@ import org.jspecify.annotations.Nullable;
  * Keeps one replica in step with one of its peers: reads its feed, and pulls each space that grew.
  * The same loop announces the incarnation, catches up after a start, makes the third copy and
  * repairs damage.
+ *
+ * <p>Once its replica votes and it is level, it <em>rests</em> for as long as the peer's {@link
+ * Announcer} names only items that are here. It then reads the feed just often enough to keep the
+ * cursors fresh, from which the next process will catch up.
  */
 final class Follower {
   static final int RETRY_MILLIS = 250;
   private static final int TIMEOUT_MILLIS = 2000;
-  private static final int REPAIR_EVERY_MILLIS = 4000;
+  private static final int REPAIR_EVERY_MILLIS = 3500;
   static final int MAX_REPAIRS = 1024;
+
+  /** How stale a resting follower lets its cursors get: from this to twice this, by partition. */
+  private static final int REFRESH_MILLIS = 20_000;
+
+  /** No serial follows this, since a first announcement omits what came before the peer's vote. */
+  private static final long NONE = -1;
 
   /** A reply to any of this many polls counts, so a peer slower than the timeout is still heard. */
   private static final int MAX_OPEN_POLLS = 16;
@@ -58,6 +69,7 @@ final class Follower {
   private final PublicKey peer;
   private final String cursorName;
   private final Calls.Group calls;
+  private final int refreshMillis;
   private Loop.@Nullable Timer timer;
 
   /** Counts polls, so that work left over from an earlier one can be told apart. */
@@ -73,6 +85,17 @@ final class Follower {
   private boolean confirmed;
   private boolean caughtUp;
   private boolean behind = true;
+  private boolean resting;
+
+  /** Whether the peer has announced anything since this follower last rested in vain. */
+  private boolean announces;
+
+  /** Whether the peer may have something that is not here, and that no poll so far will show. */
+  private boolean missed;
+
+  private long serial = NONE;
+  private long feedPosition;
+  private long refreshAt;
 
   Follower(Replica replica, int slot) {
     this.replica = replica;
@@ -84,6 +107,7 @@ final class Follower {
     this.cursorName = "feed/" + peer;
     this.calls = newCalls();
     this.levelAt = loop.nowMillis();
+    this.refreshMillis = REFRESH_MILLIS + 1000 * (replica.partition % (REFRESH_MILLIS / 1000));
   }
 
   int slot() {
@@ -117,7 +141,7 @@ final class Follower {
     return caughtUp;
   }
 
-  /** How long ago its feed was last read to the end. */
+  /** How long ago it was last seen to have nothing that is not here. */
   long lagMillis() {
     return loop.nowMillis() - levelAt;
   }
@@ -126,13 +150,64 @@ final class Follower {
   void sawProcess(long process) {
     if (process != peerProcess) {
       peerProcess = process;
+      announces = false;
+      serial = NONE;
       poll();
     }
+  }
+
+  /** Takes the peer's announcement. */
+  void heard(long process, Growth growth) {
+    if (!replica.isVoting()) {
+      return;
+    }
+    announces = true;
+    missed |= process != peerProcess || growth.getSerial() != serial + 1 || !holdsAll(growth);
+    serial = growth.getSerial();
+    if (!resting) {
+      return;
+    }
+    if (missed || (growth.getFeedEnd() != feedPosition && loop.nowMillis() >= refreshAt)) {
+      poll();
+    } else {
+      levelAt = loop.nowMillis();
+      maintain();
+      rest();
+    }
+  }
+
+  private boolean holdsAll(Growth growth) {
+    try {
+      for (Growth.Space grown : growth.getSpacesList()) {
+        SpaceStore space = store.space(Wire.hash(grown.getSpace()));
+        if (!Wire.hashes(grown.getIds()).stream().allMatch(space::holds)) {
+          return false;
+        }
+      }
+      return !growth.getMore();
+    } catch (FormatException e) {
+      return false; // The feed will tell.
+    }
+  }
+
+  private void rest() {
+    resting = true;
+    cancelTimer();
+    timer =
+        loop.after(
+            TIMEOUT_MILLIS + FeedServer.MAX_HOLD_MILLIS,
+            () -> {
+              announces = false;
+              poll();
+            });
   }
 
   /** Abandons whatever is under way, and asks afresh. */
   void poll() {
     turn++;
+    behind |= resting || missed;
+    resting = false;
+    missed = false;
     if (++unanswered > MAX_OPEN_POLLS) {
       forgetPolls();
     }
@@ -256,17 +331,25 @@ final class Follower {
     if (!behind && reply.getReplica().getVoting()) {
       copiedVote = new Vote(slot, Incarnations.numbers(reply.getReplica().getIncarnationsList()));
     }
+    feedPosition = feed.getPosition();
+    refreshAt = loop.nowMillis() + refreshMillis;
     replica.considerVoting();
+    maintain();
+    if (!behind && replica.startup().lacksCopyFrom(this)) {
+      behind = true;
+      pollAfter(RETRY_MILLIS);
+    } else if (!behind && announces && !missed) {
+      rest();
+    } else {
+      poll();
+    }
+  }
+
+  private void maintain() {
     if (loop.nowMillis() >= repairAt) {
       repairAt = loop.nowMillis() + REPAIR_EVERY_MILLIS;
       replica.tidy();
       repair(unused -> {});
-    }
-    if (!behind && replica.startup().lacksCopyFrom(this)) {
-      behind = true;
-      pollAfter(RETRY_MILLIS);
-    } else {
-      poll();
     }
   }
 

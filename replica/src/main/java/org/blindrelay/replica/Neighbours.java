@@ -32,6 +32,7 @@ final class Neighbours {
   private final Maps maps;
   private final Shards shards;
   private final Departures departures;
+  private final NewsBatches batches;
   private final Scout scout;
   private final Random random;
   private final BiConsumer<Integer, Frame> forDevice;
@@ -61,6 +62,7 @@ final class Neighbours {
     this.random = environment.random();
     this.scout = new Scout(new Search(), loop, environment.dialer(), SCOUT_EVERY_MILLIS);
     this.departures = new Departures(maps, shards, this::send);
+    this.batches = new NewsBatches(loop, this::send);
   }
 
   private final class Search implements Scout.Seeker {
@@ -92,7 +94,8 @@ final class Neighbours {
 
   /** Sends one of this node's replicas' own requests. May be called from any loop. */
   void sendSoon(int node, Frame.Builder frame) {
-    loop.execute(() -> send(node, frame));
+    loop.execute(
+        frame.hasGrowth() ? () -> batches.add(node, frame.build()) : () -> send(node, frame));
   }
 
   private boolean send(int node, Frame.Builder frame) {

@@ -5,6 +5,7 @@ import static org.blindrelay.reconcile.Quorums.NEWCOMER;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.blindrelay.format.Hash;
@@ -18,6 +19,7 @@ import org.blindrelay.replica.scrub.Scrub;
 import org.blindrelay.store.Batch;
 import org.blindrelay.store.Store;
 import org.blindrelay.wire.Frame;
+import org.blindrelay.wire.Growth;
 import org.blindrelay.wire.Refusal;
 import org.blindrelay.wire.ReplicaHeader;
 
@@ -37,9 +39,10 @@ final class Replica {
   final Incarnations incarnations;
   final Scrub scrub;
   final Cutoffs cutoffs;
-  private final int partition;
+  final int partition;
   private final long process;
   private final FeedServer feed;
+  private final Announcer announcer = new Announcer(this);
   private final List<Follower> followers = new ArrayList<>();
   private final Startup startup;
   private final Set<Hash> pullingNow = new HashSet<>();
@@ -166,6 +169,10 @@ final class Replica {
     }
   }
 
+  void announce(Growth growth) {
+    followers.forEach(peer -> sendToPeer(peer.node(), Frame.newBuilder().setGrowth(growth)));
+  }
+
   private ReplicaHeader.Builder header() {
     return ReplicaHeader.newBuilder()
         .setPartition(partition)
@@ -199,9 +206,10 @@ final class Replica {
     Consumer<Frame.Builder> reply = message -> unstampedReply.accept(message.setReplica(header()));
     if (frame.hasFollow()) {
       feed.follow(from, frame.getFollow(), reply);
-      followers.stream()
-          .filter(follower -> follower.slot() == from)
-          .forEach(follower -> follower.sawProcess(header.getProcess()));
+      followerOf(from).ifPresent(follower -> follower.sawProcess(header.getProcess()));
+    } else if (frame.hasGrowth()) {
+      followerOf(from)
+          .ifPresent(follower -> follower.heard(header.getProcess(), frame.getGrowth()));
     } else if (Responder.serves(frame)) {
       shard.refusing(
           () -> {
@@ -215,6 +223,10 @@ final class Replica {
     } else {
       shard.calls.deliver(frame);
     }
+  }
+
+  private Optional<Follower> followerOf(int peer) {
+    return followers.stream().filter(follower -> follower.slot() == peer).findAny();
   }
 
   private void heardWhileStarting(ReplicaHeader header) {
@@ -246,6 +258,7 @@ final class Replica {
 
   private void vote() {
     voting = running;
+    announcer.start();
     report();
   }
 
@@ -271,6 +284,7 @@ final class Replica {
   private void added(Item item) {
     shard.watchers.added(holdings, item);
     feed.grew();
+    announcer.added(item);
     cutoffs.added(item);
     if (!tidyDue) {
       tidyDue = true;

@@ -31,6 +31,7 @@ import org.blindrelay.store.Engine;
 import org.blindrelay.wire.Ask;
 import org.blindrelay.wire.Frame;
 import org.blindrelay.wire.NodeStatus;
+import org.blindrelay.wire.Pulse;
 import org.blindrelay.wire.Read;
 import org.blindrelay.wire.Refusal;
 import org.blindrelay.wire.Release;
@@ -146,6 +147,12 @@ final class Shards {
     try {
       if (frame.hasReplica()) {
         owner(frame.getReplica().getPartition()).offer(frame, reply);
+      } else if (frame.hasNews()) {
+        for (Frame growth : frame.getNews().getPartitionsList()) {
+          check(growth.hasReplica() && growth.hasGrowth(), "the news is malformed");
+          owner(growth.getReplica().getPartition()).offer(growth, unused -> {});
+        }
+        stamped.accept(Frame.newBuilder().setPulse(Pulse.getDefaultInstance()));
       } else if (frame.hasRead()) {
         Map<Shard, Read.Builder> reads = splitRead(frame.getRead());
         JointAnswer answer = new JointAnswer(config, frame, reads.size(), reply);

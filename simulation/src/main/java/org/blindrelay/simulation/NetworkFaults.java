@@ -30,6 +30,7 @@ final class NetworkFaults {
           Frame::hasRelease,
           Frame::hasFollow,
           Frame::hasFeed,
+          Frame::hasNews,
           NetworkFaults::carriesItems);
 
   private final World world;
