@@ -86,9 +86,10 @@ final class SegmentLog implements Closeable {
   /** Ends a batch of so many rows, and stamps it with its position. */
   void appendRows(byte[] batch, int count) {
     int end = offset + Frame.HEADER_BYTES + batch.length;
-    IndexBatch.stamp(batch, rows, new LogPosition(segment, end, rows + count));
-    enqueue(new Queued(segment, nextFrame(false, batch), batch, rows + count));
-    rows += count;
+    long after = rows + count;
+    IndexBatch.stamp(batch, rows, new LogPosition(segment, end, after));
+    enqueue(new Queued(segment, nextFrame(false, batch), batch, after));
+    rows = after;
   }
 
   private Frame nextFrame(boolean isBody, byte[] payload) {
