@@ -26,6 +26,7 @@ final class Gateway {
   final int self;
   final Loop loop;
   final Admission admission;
+  final AnswerTimes answerTimes = new AnswerTimes();
   final Reception reception;
   final Node.Events events;
   private final Shards shards;

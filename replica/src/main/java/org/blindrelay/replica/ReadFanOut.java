@@ -32,16 +32,18 @@ final class ReadFanOut {
   private static final class Question {
     final Ask ask;
     final List<Integer> members;
+    final int needed;
     final BitSet asked = new BitSet();
     final BitSet answered = new BitSet();
 
-    Question(Ask ask, List<Integer> members) {
+    Question(Ask ask, List<Integer> members, int needed) {
+      this.needed = needed;
       this.ask = ask;
       this.members = members;
     }
 
     boolean isOpen() {
-      return answered.cardinality() < QUORUM && asked.cardinality() < members.size();
+      return answered.cardinality() < needed && asked.cardinality() < members.size();
     }
 
     boolean awaits(int node) {
@@ -70,9 +72,11 @@ final class ReadFanOut {
     this.request = request;
     List<Ask> asks = request.getRead().getAsksList();
     check(asks.size() <= Reads.MAX_ASKS, "a read names more than 256 spaces");
+    int needed = request.getRead().getNonce().isEmpty() ? 1 : QUORUM;
     for (Ask ask : asks) {
       Ask numbered = ask.toBuilder().setIndex(questions.size()).build();
-      questions.add(new Question(numbered, Routes.members(map, ask.getSpace(), ask.getEpoch())));
+      questions.add(
+          new Question(numbered, Routes.members(map, ask.getSpace(), ask.getEpoch()), needed));
     }
   }
 
@@ -85,20 +89,21 @@ final class ReadFanOut {
     Set<Integer> used = new HashSet<>(List.of(self));
     Map<Integer, Read.Builder> reads = new TreeMap<>();
     for (Question question : questions) {
-      if (question.ask.getStreamBytes() > 0 && question.ask.getSource() < question.members.size()) {
+      if (question.ask.getSource() < question.members.size()) {
         used.add(question.members.get(Math.max(0, question.ask.getSource())));
       }
     }
     for (Question question : questions) {
       List<Integer> slots = new ArrayList<>();
       question.members.forEach(unused -> slots.add(slots.size()));
-      if (read().getQuorumOnly() && slots.size() == ClusterMap.REPLICAS) {
+      boolean few = read().getQuorumOnly() && slots.size() == ClusterMap.REPLICAS;
+      if (few) {
         slots.sort(preference(question, used, suspect));
-        slots.remove(QUORUM);
+        slots.subList(question.needed, slots.size()).clear();
       }
       for (int slot : slots) {
         used.add(question.members.get(slot));
-        add(reads, question, slot);
+        add(reads, question, slot, !few || slot == slots.get(0));
       }
     }
     return frames(reads);
@@ -109,8 +114,7 @@ final class ReadFanOut {
       Question question, Set<Integer> used, IntPredicate suspect) {
     int turn = request.getDevice().byteAt(0) & 0xff;
     return Comparator.comparing((Integer slot) -> suspect.test(question.members.get(slot)))
-        .thenComparing(
-            slot -> slot != question.ask.getSource() || question.ask.getStreamBytes() == 0)
+        .thenComparing(slot -> slot != question.ask.getSource())
         .thenComparing(question::isStale)
         .thenComparing(slot -> !used.contains(question.members.get(slot)))
         .thenComparing(slot -> (slot + turn) % ClusterMap.REPLICAS);
@@ -147,21 +151,28 @@ final class ReadFanOut {
     return questions.stream().anyMatch(Question::isOpen);
   }
 
+  boolean isAnswered() {
+    return questions.stream().allMatch(one -> one.answered.cardinality() >= one.needed);
+  }
+
   private Map<Integer, Frame> widen(Predicate<Question> which) {
     Map<Integer, Read.Builder> reads = new TreeMap<>();
     for (Question question : questions) {
       if (question.isOpen() && which.test(question)) {
-        add(reads, question, question.asked.nextClearBit(0));
+        add(reads, question, question.asked.nextClearBit(0), true);
       }
     }
     return frames(reads);
   }
 
-  private void add(Map<Integer, Read.Builder> reads, Question question, int slot) {
+  private void add(Map<Integer, Read.Builder> reads, Question question, int slot, boolean pushes) {
     question.asked.set(slot);
     reads
         .computeIfAbsent(question.members.get(slot), unused -> read().toBuilder().clearAsks())
-        .addAsks(question.ask);
+        .addAsks(
+            pushes || !read().getWatch()
+                ? question.ask
+                : question.ask.toBuilder().setUnwatched(true).build());
   }
 
   private Map<Integer, Frame> frames(Map<Integer, Read.Builder> reads) {

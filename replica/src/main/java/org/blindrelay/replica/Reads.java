@@ -4,8 +4,10 @@ import static org.blindrelay.format.FormatException.check;
 
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.PublicKey;
@@ -58,7 +60,11 @@ final class Reads {
       }
     }
     if (read.getWatch()) {
-      shard.watchers.watch(request, device, shown.keySet(), reply);
+      Set<Hash> watched = new LinkedHashSet<>();
+      entries.stream()
+          .filter(entry -> !entry.ask.getUnwatched())
+          .forEach(entry -> watched.add(Wire.hash(entry.ask.getSpace())));
+      shard.watchers.watch(request, device, watched, reply);
     }
     if (lease > 0 && !entries.isEmpty()) {
       shard.leases.take(device, read.getNonce(), shown, lease);

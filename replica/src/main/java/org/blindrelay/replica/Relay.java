@@ -20,12 +20,9 @@ import org.blindrelay.wire.Release;
  * push, and asks a read's third replicas when the first two will not do.
  */
 final class Relay {
-  /** Well above a healthy node's answer, and well within the shortest lease. */
-  private static final int HEDGE_MILLIS = 50;
-
   private static final int MAX_RELEASED_SPACES = 8;
 
-  private record OpenRead(ReadFanOut fanOut, Loop.Timer hedge) {}
+  private record OpenRead(ReadFanOut fanOut, long sentAt, Loop.Timer hedge) {}
 
   private final Gateway gateway;
   private final IntConsumer unreachable;
@@ -55,14 +52,14 @@ final class Relay {
     Map<Integer, Frame> routes = read.start(gateway.self, gateway.neighbours.peers::isSuspect);
     if (read.isOpen()) {
       forget(id);
-      reads.put(id, new OpenRead(read, gateway.loop.after(HEDGE_MILLIS, () -> hedge(id, read))));
+      Loop.Timer hedge = gateway.loop.after(gateway.answerTimes.hedgeMillis(), () -> hedge(read));
+      reads.put(id, new OpenRead(read, gateway.loop.nowMillis(), hedge));
     }
     forward(routes, false);
     updateBusy();
   }
 
-  private void hedge(long id, ReadFanOut read) {
-    reads.remove(id);
+  private void hedge(ReadFanOut read) {
     gateway.events.measured(Measure.READS_HEDGED, 1);
     forward(read.late(), true);
     updateBusy();
@@ -125,9 +122,10 @@ final class Relay {
 
   void replied(int node, Frame reply) {
     OpenRead read = reads.get(reply.getRequest());
-    if (read != null) {
+    if (read != null && !reply.hasObjects() && !reply.hasPush()) {
+      gateway.answerTimes.answered(gateway.loop.nowMillis() - read.sentAt);
       forward(read.fanOut.replied(node, reply), false);
-      if (!read.fanOut.isOpen()) {
+      if (read.fanOut.isAnswered()) {
         forget(reply.getRequest());
       }
     }

@@ -18,8 +18,8 @@ import org.blindrelay.wire.Push;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The online devices to which a shard pushes new items. A push promises nothing and may be lost;
- * all three replicas send it, so losing one of them delays nobody.
+ * The online devices to which a shard pushes new items. A push promises nothing and may be lost. A
+ * device has one replica push to each of its two links, so losing one of them delays nobody.
  */
 final class Watchers {
   /** Devices renew far sooner. This only clears away those whose gateway died. */

@@ -12,7 +12,6 @@ final class Pacing {
   private static final double LEASE_USABLE_SHARE = 0.9;
 
   private static final int LEASE_MARGIN_MILLIS = 10;
-  private static final int MAX_LEASED_FETCH_BYTES = 768 * 1024;
   private static final int MIN_BACKOFF_MILLIS = 20;
   private static final int MAX_BACKOFF_MILLIS = 500;
   private static final int MIN_RECEIPT_WAIT_MILLIS = 600;
@@ -20,7 +19,6 @@ final class Pacing {
   private static final int SLOWEST_LINK_BYTES_PER_MILLI = 8;
   private static final int MAX_DOUBLINGS = 4;
 
-  private long leasedFetchBytes = MAX_LEASED_FETCH_BYTES;
   private int failedRounds;
   private int lateRounds;
   private int stalls;
@@ -36,17 +34,8 @@ final class Pacing {
     return elapsedMillis <= (long) (leaseMillis * LEASE_USABLE_SHARE) - LEASE_MARGIN_MILLIS;
   }
 
-  /** How much a round may fetch and still be the last. */
-  long leasedFetchBytes() {
-    return leasedFetchBytes;
-  }
-
-  void leaseRanOut(long fetchedBytes) {
-    if (fetchedBytes > 0) {
-      leasedFetchBytes = fetchedBytes / 4;
-    } else {
-      lateRounds++;
-    }
+  void leaseRanOut() {
+    lateRounds++;
   }
 
   /** From the last body stored to its receipts, which may wait for another reader's lease. */

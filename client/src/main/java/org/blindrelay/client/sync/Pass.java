@@ -22,6 +22,9 @@ import org.jspecify.annotations.Nullable;
  * holds one, and no round both holds leases and waits for receipts.
  */
 final class Pass implements Download.Events {
+  /** How much a round may fetch and still be the last. */
+  private static final int MAX_LEASED_FETCH_BYTES = 768 * 1024;
+
   /** Hears how the round ended. */
   interface Events {
     /** The sync is up to date at this very moment. {@link #completed} follows. */
@@ -97,7 +100,7 @@ final class Pass implements Download.Events {
   @Override
   public void fetching(long bytes) {
     fetchedBytes += bytes;
-    if (fetchedBytes > rounds.pacing.leasedFetchBytes()) {
+    if (fetchedBytes > MAX_LEASED_FETCH_BYTES) {
       release();
     }
   }
@@ -176,7 +179,7 @@ final class Pass implements Download.Events {
     } else if (inTime) {
       events.completed();
     } else {
-      rounds.pacing.leaseRanOut(fetchedBytes);
+      rounds.pacing.leaseRanOut();
       events.late();
     }
   }

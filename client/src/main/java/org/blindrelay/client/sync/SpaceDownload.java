@@ -89,10 +89,7 @@ final class SpaceDownload {
     this.replicas = quorums.members();
     this.marks = new Marks(round, space, topic);
     int source = marks.source();
-    Ask.Builder builder = marks.target(source).ask().setEpoch(quorums.epoch()).setSource(source);
-    for (int slot = 0; slot < replicas.size(); slot++) {
-      builder.addPlaces(Pull.place(marks.mark(slot)));
-    }
+    Ask.Builder builder = marks.ask(quorums.epoch());
     if (download.quorumOnly) {
       marks.target(source).stream(builder, marks.mark(source), intake, intake.streamBytes());
     }

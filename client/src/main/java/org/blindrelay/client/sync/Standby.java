@@ -10,9 +10,7 @@ import org.blindrelay.format.ClusterMap;
 import org.blindrelay.format.Hash;
 import org.blindrelay.reconcile.Calls;
 import org.blindrelay.reconcile.Loop;
-import org.blindrelay.reconcile.Pull;
 import org.blindrelay.reconcile.Quorums;
-import org.blindrelay.reconcile.Wire;
 import org.blindrelay.wire.Ask;
 import org.blindrelay.wire.Frame;
 import org.blindrelay.wire.Read;
@@ -40,6 +38,7 @@ final class Standby {
   private long renewAt = Long.MIN_VALUE;
   private long quickestSyncMillis = Long.MAX_VALUE;
   private long bytesAtSwap;
+  private int mainGateway;
   private int losses;
   private int swaps;
 
@@ -51,7 +50,8 @@ final class Standby {
   }
 
   /** Call it after each sync that completed through that gateway, with the time that it took. */
-  void tend(int mainGateway, long syncMillis) {
+  void tend(int gateway, long syncMillis) {
+    mainGateway = gateway;
     if (host.following().coverage().isMetered()) {
       stop();
       return;
@@ -152,14 +152,13 @@ final class Standby {
     link.rest();
   }
 
+  /** Names a replica on which the first link's pushes do not depend. */
   private Ask ask(Hash space) {
     ClusterMap map = host.map();
     Quorums quorums = new Quorums(map, map.partitionNumber(space));
-    Ask.Builder ask = Ask.newBuilder().setSpace(Wire.bytes(space)).setEpoch(quorums.epoch());
-    for (int slot = 0; slot < quorums.members().size(); slot++) {
-      Pull.Target target = new Pull.Target(space, quorums.node(slot).key(), null);
-      ask.addPlaces(Pull.place(target.mark(host.holdings().store())));
-    }
-    return ask.build();
+    List<Integer> members = quorums.members();
+    Marks marks = new Marks(host, quorums, mainGateway, space, null);
+    int pusher = marks.furthestBesides(members, mainGateway, members.get(marks.source()));
+    return marks.ask(quorums.epoch()).setSource(pusher).build();
   }
 }
