@@ -18,6 +18,7 @@ import org.blindrelay.reconcile.RevocationWire;
 import org.blindrelay.reconcile.Wire;
 import org.blindrelay.wire.Frame;
 import org.blindrelay.wire.Pulse;
+import org.blindrelay.wire.Push;
 import org.blindrelay.wire.Refusal;
 import org.blindrelay.wire.Release;
 
@@ -274,8 +275,9 @@ final class DeviceSession implements Link.Listener, Admission.Waiter {
   }
 
   void replied(int node, Frame frame) {
-    if (frame.hasPush() && pushed.put(frame.getPush().getId(), node) != null) {
-      return; // More than one replica pushes each item.
+    Push push = frame.getPush();
+    if (frame.hasPush() && pushed.put(push.getId(), node) != null && push.getMoreCount() == 0) {
+      return; // After a hedged read, or one of all replicas, more than one of them pushes.
     }
     gateway.allowance(account).spend(RequestCost.ofBytes(frame), loop.nowMillis());
     send(frame.toBuilder().clearSession().clearMapVersion().setNode(node));

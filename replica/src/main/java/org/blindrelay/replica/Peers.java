@@ -33,6 +33,9 @@ final class Peers {
    */
   private static final int SUSPECT_STRANGER_AFTER_CHECKS = 25;
 
+  /** A peer that has spoken this lately is not pinged for those who merely go on waiting. */
+  private static final int FRESH_MILLIS = 500;
+
   private static final int STRANGER_AFTER_MILLIS = 15_000;
   private static final int REDIAL_AFTER_CHECKS = 30;
   private static final int MIN_DIAL_GAP_MILLIS = 100;
@@ -74,7 +77,7 @@ final class Peers {
   /** Someone still waits for this peer, so find out if it has gone silent. */
   void watch(int node) {
     Peer peer = peers.get(node);
-    if (peer != null) {
+    if (peer != null && loop.nowMillis() >= peer.heardAt + FRESH_MILLIS) {
       peer.watch();
     }
   }
@@ -104,7 +107,7 @@ final class Peers {
     private boolean watching;
     private int silentChecks;
     private int patienceChecks;
-    private long strangerAt = Long.MIN_VALUE;
+    private long heardAt = Long.MIN_VALUE;
     private long bytesAtWatch;
 
     /** The version of a map in which the peer did not find this node's key, or zero. */
@@ -142,7 +145,9 @@ final class Peers {
         return false;
       }
       link.send(frame);
-      watch();
+      if (!frame.hasRelease()) { // Nothing answers that.
+        watch();
+      }
       return !suspect;
     }
 
@@ -150,7 +155,9 @@ final class Peers {
       if (!watching && link != null) {
         watching = true;
         patienceChecks =
-            loop.nowMillis() < strangerAt ? SUSPECT_AFTER_CHECKS : SUSPECT_STRANGER_AFTER_CHECKS;
+            loop.nowMillis() < heardAt + STRANGER_AFTER_MILLIS
+                ? SUSPECT_AFTER_CHECKS
+                : SUSPECT_STRANGER_AFTER_CHECKS;
         silentChecks = 0;
         bytesAtWatch = link.bytesReceived();
         loop.after(CHECK_MILLIS, this::check);
@@ -184,7 +191,7 @@ final class Peers {
 
     @Override
     public void received(Link from, Frame frame) {
-      strangerAt = loop.nowMillis() + STRANGER_AFTER_MILLIS;
+      heardAt = loop.nowMillis();
       if (frame.getRefusal().getReason() == Refusal.Reason.UNAUTHENTICATED) {
         turnedAwayBy = frame.getMapVersion();
       } else if (suspect && from.equals(link)) {

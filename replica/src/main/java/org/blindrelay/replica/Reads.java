@@ -4,10 +4,8 @@ import static org.blindrelay.format.FormatException.check;
 
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.Consumer;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.PublicKey;
@@ -60,10 +58,8 @@ final class Reads {
       }
     }
     if (read.getWatch()) {
-      Set<Hash> watched = new LinkedHashSet<>();
-      entries.stream()
-          .filter(entry -> !entry.ask.getUnwatched())
-          .forEach(entry -> watched.add(Wire.hash(entry.ask.getSpace())));
+      Map<Hash, Boolean> watched = new LinkedHashMap<>();
+      entries.forEach(one -> watched.put(Wire.hash(one.ask.getSpace()), !one.ask.getUnwatched()));
       shard.watchers.watch(request, device, watched, reply);
     }
     if (lease > 0 && !entries.isEmpty()) {

@@ -61,7 +61,7 @@ final class Shard {
     this.loop = loop;
     this.disk = new GroupCommit(engine, syncer, loop);
     this.leases = new Leases(loop, host.events);
-    this.watchers = new Watchers(loop);
+    this.watchers = new Watchers(loop, disk);
     this.slowLane = new SlowLane(loop);
     this.pulls = new PullQueue(loop, slowLane::isEmpty);
     this.seats = new Seats(this, host.config.map());

@@ -1,10 +1,14 @@
 package org.blindrelay.replica;
 
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import org.blindrelay.access.Chunks;
 import org.blindrelay.format.Bundle;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.Item;
@@ -26,6 +30,7 @@ final class Watchers {
   private static final int EXPIRY_MILLIS = 120_000;
 
   private static final int MAX_PUSHED_BYTES = 16 * 1024;
+  private static final int MAX_BATCH = 32;
   private static final int MAX_SPACES_PER_WATCHER = 16_384;
 
   private record Connection(int gateway, long session) {
@@ -39,6 +44,7 @@ final class Watchers {
     final Set<Hash> spaces = new LinkedHashSet<>();
     Consumer<Frame.Builder> reply = frame -> {};
     Loop.@Nullable Timer expiry;
+    boolean takesBatches;
 
     Watcher(PublicKey device) {
       this.device = device;
@@ -46,14 +52,22 @@ final class Watchers {
   }
 
   private final Loop loop;
+  private final GroupCommit disk;
+
+  /** What the running task has added to watched spaces. */
+  private final Map<Hash, List<Item>> added = new LinkedHashMap<>();
+
   private final Map<Connection, Watcher> byConnection = new HashMap<>();
   private final Map<Hash, Set<Watcher>> bySpace = new HashMap<>();
 
-  Watchers(Loop loop) {
+  Watchers(Loop loop, GroupCommit disk) {
+    this.disk = disk;
     this.loop = loop;
   }
 
-  void watch(Frame request, PublicKey device, Set<Hash> spaces, Consumer<Frame.Builder> reply) {
+  /** {@code spaces} says of each whether this replica is to push it. */
+  void watch(
+      Frame request, PublicKey device, Map<Hash, Boolean> spaces, Consumer<Frame.Builder> reply) {
     Connection connection = Connection.of(request);
     Watcher earlier = byConnection.get(connection);
     if (earlier != null && !earlier.device.equals(device)) {
@@ -61,15 +75,21 @@ final class Watchers {
     }
     Watcher watcher = byConnection.computeIfAbsent(connection, unused -> new Watcher(device));
     watcher.reply = reply;
+    watcher.takesBatches = request.getRead().getQuorumOnly();
     if (watcher.expiry != null) {
       watcher.expiry.cancel();
     }
     watcher.expiry = loop.after(EXPIRY_MILLIS, () -> remove(connection));
-    for (Hash space : spaces) {
-      if (watcher.spaces.size() < MAX_SPACES_PER_WATCHER && watcher.spaces.add(space)) {
-        bySpace.computeIfAbsent(space, unused -> new LinkedHashSet<>()).add(watcher);
-      }
-    }
+    spaces.forEach(
+        (space, pushes) -> {
+          if (!pushes && watcher.spaces.remove(space)) {
+            unindex(space, watcher);
+          } else if (pushes
+              && watcher.spaces.size() < MAX_SPACES_PER_WATCHER
+              && watcher.spaces.add(space)) {
+            bySpace.computeIfAbsent(space, unused -> new LinkedHashSet<>()).add(watcher);
+          }
+        });
   }
 
   void unwatch(Frame request) {
@@ -84,26 +104,56 @@ final class Watchers {
     if (watcher.expiry != null) {
       watcher.expiry.cancel();
     }
-    for (Hash space : watcher.spaces) {
-      Set<Watcher> others = bySpace.get(space);
-      if (others != null && others.remove(watcher) && others.isEmpty()) {
-        bySpace.remove(space);
+    watcher.spaces.forEach(space -> unindex(space, watcher));
+  }
+
+  private void unindex(Hash space, Watcher watcher) {
+    Set<Watcher> others = bySpace.get(space);
+    if (others != null && others.remove(watcher) && others.isEmpty()) {
+      bySpace.remove(space);
+    }
+  }
+
+  /** The items of one Put go in one frame, once they are durable. */
+  void added(Holdings holdings, Item item) {
+    if (!bySpace.containsKey(item.space())) {
+      return;
+    }
+    List<Item> items = added.computeIfAbsent(item.space(), unused -> new ArrayList<>());
+    items.add(item);
+    if (items.size() == 1) {
+      loop.execute(
+          () -> {
+            added.remove(item.space());
+            disk.whenDurable(() -> push(holdings, item.space(), items));
+          });
+    }
+  }
+
+  private void push(Holdings holdings, Hash space, List<Item> items) {
+    List<Push> pushes = items.stream().map(Watchers::pushOf).toList();
+    for (Watcher watcher : List.copyOf(bySpace.getOrDefault(space, Set.of()))) {
+      if (new Responder(holdings, watcher.device).mayRead(space)) {
+        List<Push> others = new ArrayList<>();
+        for (int i = 0; i < items.size(); i++) {
+          if (!(items.get(i) instanceof Bundle bundle
+              && bundle.context().author().equals(watcher.device))) {
+            others.add(pushes.get(i));
+          }
+        }
+        for (List<Push> batch : Chunks.of(others, watcher.takesBatches ? MAX_BATCH : 1)) {
+          Push.Builder push = batch.get(0).toBuilder().addAllMore(batch.subList(1, batch.size()));
+          watcher.reply.accept(Frame.newBuilder().setPush(push));
+        }
       }
     }
   }
 
-  void added(Holdings holdings, Item item) {
-    for (Watcher watcher : bySpace.getOrDefault(item.space(), Set.of())) {
-      boolean own =
-          item instanceof Bundle bundle && bundle.context().author().equals(watcher.device);
-      if (!own && new Responder(holdings, watcher.device).mayRead(item.space())) {
-        Push.Builder push = Push.newBuilder().setSpace(Wire.bytes(item.space()));
-        push.setId(Wire.bytes(item.id()));
-        if (item.encoded().length <= MAX_PUSHED_BYTES && item.parts().isEmpty()) {
-          push.setItem(Wire.bytes(item.encoded()));
-        }
-        watcher.reply.accept(Frame.newBuilder().setPush(push));
-      }
+  private static Push pushOf(Item item) {
+    Push.Builder push = Push.newBuilder().setSpace(Wire.bytes(item.space()));
+    if (item.encoded().length <= MAX_PUSHED_BYTES && item.parts().isEmpty()) {
+      push.setItem(Wire.bytes(item.encoded()));
     }
+    return push.setId(Wire.bytes(item.id())).build();
   }
 }

@@ -232,6 +232,7 @@ public final class LiveSync {
     public void received(Frame frame) {
       if (frame.hasPush()) {
         pushed(frame.getPush());
+        frame.getPush().getMoreList().forEach(LiveSync.this::pushed);
       } else if (isStandby()) {
         return;
       } else if (running != null) {
