@@ -90,7 +90,7 @@ final class Correction {
     boolean fits = type == wanted.type() || (type == ValueType.TEXT && isString(wanted));
     if (isContainer && fits && !rivals.hasStaleContent(slot, wanted)) {
       if (rivals.hasStale(slot, wanted)) {
-        editor.emit(Kind.KEEP, now.path, Value.mark(type));
+        editor.keep(now.path, slot);
       }
       if (type == ValueType.TEXT) {
         TextCorrection.make(this, now, wanted, here);

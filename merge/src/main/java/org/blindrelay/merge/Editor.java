@@ -111,8 +111,24 @@ final class Editor {
   /** A value that outlived its removal shows only while it has content, so mark it as wanted. */
   private void keep(Location container) {
     if (container.path.length > 0 && container.slot().writes().isEmpty()) {
-      emit(Kind.KEEP, container.path, Value.mark(requireNonNull(container.slot().type())));
+      keep(container.path, container.slot());
     }
+  }
+
+  /** Overwrites a slot's writes, and leaves the content of the container that shows. */
+  void keep(Path path, Slot slot) {
+    Value mark = Value.mark(requireNonNull(slot.type()));
+    for (Slot.Write write : slot.writes()) {
+      if (write.value().type() == ValueType.STRING) {
+        eraseString(path, write);
+      }
+    }
+    emit(Kind.KEEP, path, mark);
+  }
+
+  private void eraseString(Path path, Slot.Write string) {
+    long seed = Ids.seed(string.node());
+    emit(Kind.ERASE, path, Place.after(seed), seed + Ids.SEED_LENGTH - 1, Value.NULL);
   }
 
   void insert(Location list, int index, JsonElement json) {
@@ -170,7 +186,7 @@ final class Editor {
       long seed = Ids.seed(loser.node());
       // A held change has named this string, so any text operation adopts it.
       if (loser.value().type() == ValueType.STRING && text.sequence().contains(seed)) {
-        emit(Kind.ERASE, string.path, Place.after(seed), seed + Ids.SEED_LENGTH - 1, Value.NULL);
+        eraseString(string.path, loser);
       }
     }
   }

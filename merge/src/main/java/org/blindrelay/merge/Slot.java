@@ -101,19 +101,18 @@ final class Slot {
       switch (operation.kind()) {
         case INCREMENT -> counter().add(new BigDecimal(operation.value().text()), context);
         case SET, ATTACH, DELETE -> set(operation.value(), context);
-        case KEEP -> add(operation.value(), context);
+        case KEEP -> add(operation.value(), unseenOrStrings(context), context);
         default -> clear(context);
       }
     }
   }
 
   void set(Value value, Context context) {
-    add(value, context);
+    add(value, unseenWrites(context), context);
     clearContainers(context);
   }
 
-  private void add(Value value, Context context) {
-    List<Write> kept = unseenWrites(context);
+  private void add(Value value, List<Write> kept, Context context) {
     Write write = new Write(context.node, value);
     int found =
         Collections.binarySearch(
@@ -134,7 +133,12 @@ final class Slot {
       Write write = writes.get(i);
       if (write.node() == node && write.value().type() == ValueType.STRING) {
         List<Write> changed = new ArrayList<>(writes);
-        changed.set(i, new Write(node, Value.mark(ValueType.TEXT)));
+        if (writes.subList(i + 1, writes.size()).stream()
+            .anyMatch(later -> context.history.saw(later.node(), node))) {
+          changed.remove(i); // As that write would have, had it come second.
+        } else {
+          changed.set(i, new Write(node, Value.mark(ValueType.TEXT)));
+        }
         replace(changed, context);
         return write.value().text();
       }
@@ -300,6 +304,16 @@ final class Slot {
       }
     }
     return unseen;
+  }
+
+  /** Keeping a container clears no text, so it cannot clear what a splice may yet make text. */
+  private List<Write> unseenOrStrings(Context context) {
+    List<Write> kept = new ArrayList<>(writes);
+    kept.removeIf(
+        write ->
+            context.saw(write.node())
+                && (write.value().type() != ValueType.STRING || write.node() == context.node));
+    return kept;
   }
 
   private void replace(List<Write> changed, Context context) {

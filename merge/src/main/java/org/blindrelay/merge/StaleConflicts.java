@@ -39,7 +39,7 @@ final class StaleConflicts {
         editor.emit(Kind.REMOVE, at.path(), Value.NULL);
       } else if (type != ValueType.NUMBER
           && (at.slot().writes().isEmpty() || (review != null && !review.stranded.isEmpty()))) {
-        editor.emit(Kind.KEEP, at.path(), Value.mark(type));
+        editor.keep(at.path(), at.slot());
       }
     }
     if (!hasClashes && hasClashes(at)) {
