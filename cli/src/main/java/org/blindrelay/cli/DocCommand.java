@@ -136,6 +136,7 @@ final class DocCommand {
       if (!device.space(space).isFollowed()) {
         Output.warn(space + " is not followed, so this list may lack documents.");
       }
+      device.space(space).warnings().forEach(Output::warn);
       List<String> names =
           deleted ? device.space(space).deletedDocuments() : device.space(space).documents();
       report.print(names, names);

@@ -48,7 +48,8 @@ final class DocConflictCommands {
   private static List<String> describe(List<Conflict> conflicts) {
     List<String> lines = new ArrayList<>();
     for (Conflict conflict : conflicts) {
-      lines.add(conflict.pointer() + "  (" + explain(conflict) + ")  " + conflict.id());
+      String place = conflict.pointer().isEmpty() ? "the document" : conflict.pointer();
+      lines.add(place + "  (" + explain(conflict) + ")  " + conflict.id());
       for (int i = 0; i < conflict.values().size(); i++) {
         Conflict.Value value = conflict.values().get(i);
         boolean isBlend = i == 0 && conflict.kind() == Conflict.Kind.TEXT;

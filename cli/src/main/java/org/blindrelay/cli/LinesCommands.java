@@ -35,6 +35,7 @@ final class LinesCommands {
     @Override
     public Integer call() {
       ExportResult result = home.get(device -> device.space(space).exportJsonLines(Output.RESULTS));
+      result.warnings().forEach(Output::warn);
       result.problems().forEach(Exit::complain);
       Output.note(
           ("Exported " + Output.count(result.documents(), "document"))

@@ -21,7 +21,7 @@ public record Conflict(String id, Kind kind, String pointer, int index, List<Val
     VALUE,
     /** The same words of a text were changed. Each value is the whole text. */
     TEXT,
-    /** Something was removed, and edited inside. */
+    /** Something was removed, and edited inside. With an empty pointer, the whole document. */
     REMOVED,
     /**
      * Different files were attached under one name. Each value is the name by which one is read,

@@ -141,7 +141,10 @@ public interface Document {
 
   boolean canRedo();
 
-  /** The places where concurrent edits do not add up, each with the outcomes to choose from. */
+  /**
+   * The places where concurrent edits do not add up, each with the outcomes to choose from. A
+   * deleted document has one if its deletion had not seen some edit, and otherwise none.
+   */
   List<Conflict> conflicts();
 
   /**

@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.toList;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Deque;
 import java.util.List;
@@ -84,6 +85,18 @@ public final class Space {
     return gone.stream().distinct().filter(each -> document(each).isDeleted()).collect(toList());
   }
 
+  /** The names of the documents with held edits, even of those that have no other edit. */
+  public List<String> heldDocuments() {
+    return queries.withHeldEdits(id);
+  }
+
+  /** Why {@link #documents} and their values may lack some edits. */
+  public List<String> warnings() {
+    List<String> warnings = new ArrayList<>(queries.warnings(id));
+    warnings.addAll(queries.hiddenEdits(id));
+    return warnings;
+  }
+
   /**
    * Adds an index on this device, or changes the one of that name. Declaring the same again costs
    * nothing, so an application can at every start. The index is built in the background, and a
@@ -149,7 +162,7 @@ public final class Space {
    */
   public ExportResult exportJsonLines(OutputStream out) {
     List<String> names = documents();
-    return new Exporter(core, id, out).run(names, queries.warnings(id));
+    return new Exporter(core, id, out).run(names, queries.warnings(id), queries.hiddenEdits(id));
   }
 
   /**

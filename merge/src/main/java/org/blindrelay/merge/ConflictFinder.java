@@ -41,6 +41,10 @@ final class ConflictFinder {
   /** Without a past, it leaves out the conflicts and values that only the history can tell. */
   static List<Finding> find(State state, History history, @Nullable Past past) {
     ConflictFinder finder = new ConflictFinder(history);
+    if (past != null && state.isDeleted()) {
+      finder.examineDeletion(state, past);
+      return finder.found;
+    }
     List<Suspect> suspects = Suspects.in(state.wholeValue(), history);
     List<Path> places = new ArrayList<>();
     for (Suspect suspect : suspects) {
@@ -52,6 +56,15 @@ final class ConflictFinder {
     suspects.forEach(suspect -> finder.examine(suspect, recall));
     Attachments.contested(state).forEach(finder::examine);
     return finder.found;
+  }
+
+  private void examineDeletion(State state, Past past) {
+    int edit = Deletion.unseenEdit(state, history, past);
+    if (edit >= 0) {
+      Conflict.Value whole = candidate(state.wholeValue().toJson(), edit);
+      Conflict.Value deletion = removal(history.latest(state.deleters()));
+      report(Kind.REMOVED, Path.ROOT, "", -1, List.of(deletion, whole));
+    }
   }
 
   private void examine(List<Attachments.File> files) {
@@ -191,7 +204,10 @@ final class ConflictFinder {
   }
 
   private Conflict.Value removal(Removed removed) {
-    int node = removed.remover();
+    return removal(removed.remover());
+  }
+
+  private Conflict.Value removal(int node) {
     return new Conflict.Value(
         JsonNull.INSTANCE, true, history.ids.author(node), history.ids.id(node));
   }

@@ -216,7 +216,7 @@ public final class Document {
     return attachments;
   }
 
-  /** The conflicts in the value, in document order. */
+  /** The conflicts in document order. A deleted document has at most one, about its deletion. */
   public List<Conflict> conflicts(Past past) {
     return conflictsWith(past);
   }

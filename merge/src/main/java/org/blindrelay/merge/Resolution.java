@@ -47,6 +47,10 @@ public final class Resolution implements Consumer<Transaction> {
       Attachments.settle(editor, String.valueOf(path.key), kept);
       return;
     }
+    if (path.length == 0) {
+      editor.emit(chosen.removed() ? Kind.DELETE : Kind.UNDELETE, path, Value.NULL);
+      return;
+    }
     if (conflict.kind() == Conflict.Kind.TEXT) {
       settleText(editor, editor.root().require(conflict.pointer()), chosen.value().getAsString());
       return;

@@ -2,6 +2,7 @@ package org.blindrelay.merge;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -100,6 +101,13 @@ final class State {
 
   boolean isDeleted() {
     return deletions.isVisible();
+  }
+
+  /** The changes whose deletions stand, in the total order. */
+  List<Integer> deleters() {
+    List<Integer> deleters = new ArrayList<>();
+    deletions.forEachWriter(deleters::add);
+    return deleters;
   }
 
   private static void descend(SharedMap map, Operation operation, Context context) {

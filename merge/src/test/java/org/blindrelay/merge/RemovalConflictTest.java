@@ -71,6 +71,33 @@ class RemovalConflictTest extends TwoDevices {
   }
 
   @Test
+  void anEditOfADeletedDocumentCanBeDismissedOrBringItBack() {
+    for (int choice = 0; choice < 2; choice++) {
+      start(FINDINGS);
+      a.edit(Transaction::delete);
+      b.put(RAISED);
+      merged();
+      assertThat(only().pointer()).isEmpty();
+      assertThat(only().values()).extracting(Conflict.Value::author).containsExactly(a.key, b.key);
+      b.resolve(only(), choice);
+      assertThat(merged()).isEqualTo(RAISED);
+      assertThat(a.document.isDeleted()).isEqualTo(choice == 0);
+      assertThat(a.conflicts()).isEmpty();
+    }
+  }
+
+  @Test
+  void aDeletionThatHidesNoUnseenEditIsNoConflict() {
+    start(FINDINGS);
+    a.edit(Transaction::delete);
+    b.put(RAISED);
+    b.edit(Transaction::delete);
+    b.edit(nothing -> {});
+    merged();
+    assertThat(a.conflicts()).isEmpty();
+  }
+
+  @Test
   void anIncrementOfAnOverwrittenNumberOffersTheSum() {
     start("{'hours':5}");
     a.put("{'hours':'see log'}");

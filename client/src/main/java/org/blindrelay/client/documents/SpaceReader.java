@@ -7,6 +7,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.PrimitiveIterator;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Supplier;
@@ -208,12 +209,17 @@ public final class SpaceReader {
     boolean exists = name != null && merged.exists() && !merged.isDeleted();
     JsonObject value = exists && !merged.isOutline() ? merged.value() : null;
     String json = value == null ? "" : Json.print(value);
-    List<Conflict> conflicts = value == null ? List.of() : conflicts(merged, past, isPreview);
+    boolean isListed = value != null || (merged.isDeleted() && !merged.isOutline());
+    List<Conflict> conflicts = isListed ? conflicts(merged, past, isPreview) : List.of();
     Encoder seen = new Encoder().string(json).u8(name == null ? 0 : 1).ids(merged.heads());
     seen.string(status.name()).string(conflicts.toString());
     merged.attachments().forEach((file, content) -> seen.string(file).bytes(content));
     boolean isTooLarge = exists && value == null;
     return new Shown(name, value, json, status, !conflicts.isEmpty(), isTooLarge, seen.hash());
+  }
+
+  static List<Conflict> conflicts(Document merged, StoredPast past) {
+    return conflicts(merged, past, past.isPreview());
   }
 
   /** A conflict that cannot be read just now still counts, as an empty one. */
@@ -260,6 +266,24 @@ public final class SpaceReader {
               + ", unchecked until a sync brings their history");
     }
     return warnings;
+  }
+
+  /** The names of the first few documents with held edits, whether they exist or not. */
+  public List<String> withHeldEdits(LogView view, int limit) {
+    Set<Topic> topics = new LinkedHashSet<>();
+    PrimitiveIterator.OfInt positions = view.held().stream().iterator();
+    while (topics.size() < limit && positions.hasNext()) {
+      topics.addAll(documentsAt(positions.nextInt()));
+    }
+    List<String> names = new ArrayList<>();
+    topics.stream()
+        .limit(limit)
+        .forEach(
+            topic ->
+                new DocumentSource(shared, new Address(space, topic))
+                    .firstName()
+                    .ifPresent(names::add));
+    return names;
   }
 
   DocumentStatus status(Topic document, LogView view) {

@@ -220,8 +220,11 @@ final class StoredDocument implements Document {
 
   @Override
   public List<Conflict> conflicts() {
-    return viewExisting(
+    return viewWhole(
         merged -> {
+          if (!merged.exists()) {
+            throw missing();
+          }
           List<Conflict> conflicts = new ArrayList<>();
           for (org.blindrelay.merge.Conflict found : merged.conflicts(past())) {
             List<Conflict.Value> values = new ArrayList<>();
@@ -238,10 +241,10 @@ final class StoredDocument implements Document {
 
   @Override
   public Hash resolve(String conflict, int choice) {
-    return locked(() -> edit(new Resolution(conflict, choice, past())));
+    return locked(() -> commit(new Resolution(conflict, choice, past()), List.of(), true));
   }
 
-  private StoredPast past() {
+  StoredPast past() {
     return new StoredPast(source(), documents.preview(address()) != null);
   }
 
@@ -415,7 +418,7 @@ final class StoredDocument implements Document {
             throw missing();
           }
           if (merged.isDeleted()) {
-            throw deleted();
+            throw new BlindrelayException(deleted().getMessage() + contested(merged));
           }
           return action.apply(merged);
         });
@@ -488,6 +491,12 @@ final class StoredDocument implements Document {
             ? "; check the name, or sync"
             : " that it can read: " + String.join("; ", warnings);
     return new BlindrelayException("this device has no " + quoted() + why);
+  }
+
+  private String contested(org.blindrelay.merge.Document merged) {
+    return SpaceReader.conflicts(merged, past()).isEmpty()
+        ? ""
+        : ". It has edits that its deletion had not seen; see its conflicts";
   }
 
   private BlindrelayException deleted() {

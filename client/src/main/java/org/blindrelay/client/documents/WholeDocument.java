@@ -14,6 +14,7 @@ import org.blindrelay.client.internal.Core;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.FormatException;
 import org.blindrelay.format.Hash;
+import org.blindrelay.merge.Conflict;
 import org.blindrelay.merge.Transaction;
 import org.blindrelay.store.StoreException;
 import org.jspecify.annotations.Nullable;
@@ -82,6 +83,14 @@ public final class WholeDocument implements AutoCloseable {
   /** Null unless it exists. */
   public @Nullable JsonObject value() {
     return version.value;
+  }
+
+  /** Whether it now has a conflict, other than between files, which are all listed. */
+  public boolean hidesValues() {
+    return document.viewWhole(
+        merged ->
+            SpaceReader.conflicts(merged, document.past()).stream()
+                .anyMatch(conflict -> conflict.kind() != Conflict.Kind.ATTACHMENT));
   }
 
   /** What the document takes of the heap when it is loaded. */

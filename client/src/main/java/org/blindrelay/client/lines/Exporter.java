@@ -27,6 +27,7 @@ public final class Exporter {
   private final Hash space;
   private final OutputStream out;
   private final List<String> problems = new ArrayList<>();
+  private final List<String> warnings = new ArrayList<>();
   private long documents;
   private long attachments;
 
@@ -36,9 +37,11 @@ public final class Exporter {
     this.out = new BufferedOutputStream(out, 64 << 10);
   }
 
-  /** Exports these documents. The warnings count as problems. */
-  public ExportResult run(List<String> names, List<String> warnings) {
-    problems.addAll(warnings);
+  /** Exports these documents. It adds to the space's own problems and warnings. */
+  public ExportResult run(
+      List<String> names, List<String> spaceProblems, List<String> spaceWarnings) {
+    problems.addAll(spaceProblems);
+    warnings.addAll(spaceWarnings);
     try {
       for (String name : names) {
         export(name);
@@ -47,7 +50,7 @@ public final class Exporter {
     } catch (IOException e) {
       throw new BlindrelayException("could not write out the documents: " + e.getMessage(), e);
     }
-    return new ExportResult(documents, attachments, problems);
+    return new ExportResult(documents, attachments, problems, warnings);
   }
 
   private void export(String name) throws IOException {
@@ -64,6 +67,12 @@ public final class Exporter {
       write(new Form(name, value, sizes).print());
       for (String file : sizes.keySet()) {
         document.attachment(file, new DataWriter(name, file));
+      }
+      if (document.hidesValues()) {
+        warnings.add(
+            "document '"
+                + name
+                + "' has conflicts, and only what shows is written; see 'doc conflicts'");
       }
       documents++;
       attachments += sizes.size();

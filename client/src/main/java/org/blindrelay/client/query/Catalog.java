@@ -92,6 +92,11 @@ final class Catalog {
         : postings.find(Schema.TOO_LARGE, Values.NONE, Values.END);
   }
 
+  /** The deleted documents with edits that their deletion had not seen. */
+  BitSet contestedDeletions() {
+    return postings.find(Schema.CONTESTED_DELETIONS, Values.NONE, Values.END);
+  }
+
   /** The names of some documents, in order. */
   List<String> names(BitSet documents) {
     List<String> names = new ArrayList<>();

@@ -118,6 +118,7 @@ public final class Queries implements AutoCloseable {
     }
     String next = page.size() > taken ? sorter.cursor(page.get(taken - 1)) : null;
     List<String> warnings = catalogs.reader(space).warnings(catalog.view());
+    warnings.addAll(HiddenEdits.warnings(catalog, catalogs.reader(space)));
     for (String name : tooLarge) {
       warnings.add("document '" + name + "' is left out: it is too large for this device's memory");
     }
@@ -127,6 +128,16 @@ public final class Queries implements AutoCloseable {
   /** Why the space's documents may lack some edits. */
   public List<String> warnings(Hash space) {
     return catalogs.answer(space, catalog -> catalogs.reader(space).warnings(catalog.view()));
+  }
+
+  /** Warnings of held edits, and of those that a deletion hides. */
+  public List<String> hiddenEdits(Hash space) {
+    return catalogs.answer(space, catalog -> HiddenEdits.warnings(catalog, catalogs.reader(space)));
+  }
+
+  public List<String> withHeldEdits(Hash space) {
+    return catalogs.answer(
+        space, catalog -> catalogs.reader(space).withHeldEdits(catalog.view(), Integer.MAX_VALUE));
   }
 
   public Changes changes(Hash space, @Nullable String token, int limit) {

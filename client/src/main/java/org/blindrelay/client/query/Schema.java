@@ -35,6 +35,9 @@ record Schema(List<Index> declared) {
   /** Lists the documents that no query can judge. They have a name, but no status. */
   static final int TOO_LARGE = 127;
 
+  /** Lists the deleted documents with edits that their deletion had not seen. */
+  static final int CONTESTED_DELETIONS = 126;
+
   /** Each takes some 400 bytes of the heap while it is entered. */
   private static final long MAX_TERMS = Footprint.LIMIT / 400;
 
@@ -117,13 +120,16 @@ record Schema(List<Index> declared) {
   }
 
   /**
-   * All that a document is to be listed under: nothing, unless it exists. Throws if that is too
-   * much for the heap.
+   * All that a document is to be listed under: next to nothing, unless it exists. Throws if that is
+   * too much for the heap.
    */
   Set<Term> terms(Shown shown) {
     Set<Term> terms = new LinkedHashSet<>();
     String name = shown.name();
     JsonObject value = shown.value();
+    if (name != null && !shown.exists() && shown.hasConflicts()) {
+      terms.add(new Term(CONTESTED_DELETIONS, new Bytes(Values.encode(name)), true));
+    }
     if (name == null || !shown.exists()) {
       return terms;
     }

@@ -1,0 +1,83 @@
+package org.blindrelay.app;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.OutputStream;
+import java.nio.file.Path;
+import org.blindrelay.access.Role;
+import org.blindrelay.client.Conflict;
+import org.blindrelay.client.ExportResult;
+import org.blindrelay.client.Query;
+import org.blindrelay.client.Space;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Lists, queries and exports say when the space has edits that they do not show. */
+class HiddenEditsTest {
+  private Ship ship;
+  private Space space;
+
+  @BeforeEach
+  void shareASurvey(@TempDir Path dir) {
+    ship = new Ship(dir);
+    space = ship.shipmate.space(Ship.SPACE);
+    ship.ours("survey").put("{\"weld\": \"sound\"}");
+    ship.meet();
+    assertThat(space.query(Query.all()).warnings()).isEmpty();
+  }
+
+  @AfterEach
+  void close() {
+    ship.close();
+  }
+
+  @Test
+  void aReportDeletedWhileItWasEditedIsNamedUntilThatIsSettled() {
+    ship.theirs("survey").delete();
+    ship.ours("survey").put("{\"weld\": \"CRACKED\"}");
+    ship.meet();
+    assertAllWarn("deleted while being edited: 'survey'");
+    assertThatThrownBy(ship.ours("survey")::read).hasMessageContaining("see its conflicts");
+
+    Conflict conflict = ship.theirs("survey").conflicts().get(0);
+    assertThat(conflict.values().get(1).value().toString()).contains("CRACKED");
+    ship.theirs("survey").resolve(conflict.id(), 0);
+    assertThat(space.deletedDocuments()).containsExactly("survey");
+    assertThat(space.warnings()).isEmpty();
+  }
+
+  @Test
+  void aReportWhoseEveryEditIsHeldIsNamed() {
+    ship.ours("new").put("{}");
+    space.remove("tablet-1");
+    space.add("tablet-1", Role.WRITER);
+    ship.meet();
+    assertThat(space.documents()).containsExactly("survey");
+    assertThat(space.heldDocuments()).containsExactly("new");
+    assertAllWarn("edits of 'new' are held");
+  }
+
+  @Test
+  void anExportNamesTheDocumentsWhoseLosingValuesItLeavesOut() {
+    assertThat(export().warnings()).isEmpty();
+    ship.theirs("survey").put("{\"weld\": \"worn\"}");
+    ship.ours("survey").put("{\"weld\": \"CRACKED\"}");
+    ship.meet();
+    assertThat(export().warnings()).singleElement().asString().contains("'survey' has conflicts");
+  }
+
+  private void assertAllWarn(String words) {
+    assertThat(space.query(Query.all()).warnings()).singleElement().asString().contains(words);
+    assertThat(space.warnings()).singleElement().asString().contains(words);
+    assertThat(export().warnings()).singleElement().asString().contains(words);
+  }
+
+  private ExportResult export() {
+    ExportResult result = space.exportJsonLines(OutputStream.nullOutputStream());
+    assertThat(result.problems()).isEmpty();
+    return result;
+  }
+}

@@ -1,0 +1,39 @@
+package org.blindrelay.merge;
+
+import java.util.ArrayList;
+import java.util.List;
+
+/** Finds the edits that a document's deletion hides although its author had not seen them. */
+final class Deletion {
+  private Deletion() {}
+
+  /** The latest such edit, or -1. The past is read only if some change is no deletion's past. */
+  static int unseenEdit(State state, History history, Past past) {
+    List<Integer> deleters = state.deleters();
+    if (deleters.isEmpty()
+        || history.heads().values().stream().allMatch(head -> deleters.contains(head.node()))) {
+      return -1;
+    }
+    List<Integer> latest = new ArrayList<>();
+    past.forEach(
+        change -> {
+          int node =
+              isEdit(change)
+                  ? history.ids.find(change.id(), OperationReader.pageHint(change.plaintext()))
+                  : ChangeIds.ABSENT;
+          if (node != ChangeIds.ABSENT
+              && (latest.isEmpty() || history.compare(node, latest.get(0)) > 0)
+              && deleters.stream().noneMatch(deleter -> history.saw(deleter, node))) {
+            latest.clear();
+            latest.add(node);
+          }
+        });
+    return latest.isEmpty() ? -1 : latest.get(0);
+  }
+
+  private static boolean isEdit(Change change) {
+    return !change.held()
+        && ChangeSummary.operations(change.plaintext()).stream()
+            .anyMatch(operation -> operation.kind().hasPath() && !UndoMark.is(operation));
+  }
+}
