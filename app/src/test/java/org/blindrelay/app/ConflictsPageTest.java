@@ -19,6 +19,31 @@ import org.openqa.selenium.WebElement;
 /** Seeing and settling what shipmates did without seeing each other. */
 class ConflictsPageTest extends OpenSurvey {
   @Test
+  void aReportDeletedWhileItWasEditedSaysSoUntilSomeoneDecides() {
+    ship.theirs(SURVEY).delete();
+    typeAndAwait();
+    ship.meet();
+    browser.awaitText(".report-notes", "admin deleted it without having seen edits by tablet-1");
+    browser.awaitText(".list", "eleted while being edited");
+    browser.screenshot("deleted-while-edited");
+    browser.press("Keep deleted");
+    eventually(() -> assertThat(ship.ours(SURVEY).conflicts()).isEmpty());
+    assertThat(ship.ours(SURVEY).isDeleted()).isTrue();
+  }
+
+  @Test
+  void aReportWhoseEveryEditIsHeldIsListedAndOpens() {
+    ship.ours("keel-check").put("{}");
+    ship.shipmate.space(Ship.SPACE).remove("tablet-1");
+    ship.shipmate.space(Ship.SPACE).add("tablet-1", Role.WRITER);
+    ship.meet();
+    browser.driver.findElement(By.xpath("//label[span='Held']/input")).click();
+    browser.press("keel-check");
+    browser.awaitText(".held-work", "1 edit by tablet-1");
+    browser.screenshot("only-held");
+  }
+
+  @Test
   void aConflictShowsItsAuthorsAndIsSettledInOneClick() {
     ship.theirs(SURVEY).edit(edit -> edit.set("/hull/plating", "defect"));
     browser.rate("Shell plating", "monitor");

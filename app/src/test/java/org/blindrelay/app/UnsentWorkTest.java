@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
+import java.util.function.BooleanSupplier;
 import org.blindrelay.access.Role;
 import org.junit.jupiter.api.Test;
 import org.openqa.selenium.By;
@@ -171,6 +172,61 @@ class UnsentWorkTest extends OpenSurvey {
         };""");
     browser.field("/notes").sendKeys("12");
     eventually(() -> assertThat(stored("/notes")).isEqualTo("Bow sound. Stern dry.12"));
+  }
+
+  @Test
+  void aDeletionThatIsSentAgainLeavesAShipmatesRestoringAlone() {
+    loseTheAnswerToTheNextWrite();
+    browser.press("Delete report");
+    browser.driver.switchTo().alert().accept();
+    sendAgainAfter(() -> ship.ours(SURVEY).isDeleted(), ship.theirs(SURVEY)::restore);
+    assertThat(ship.ours(SURVEY).exists()).isTrue();
+  }
+
+  @Test
+  void aRestoringThatIsSentAgainLeavesAShipmatesDeletionAlone() {
+    ship.theirs(SURVEY).delete();
+    ship.meet();
+    loseTheAnswerToTheNextWrite();
+    browser.press("Restore report");
+    sendAgainAfter(() -> ship.ours(SURVEY).exists(), ship.theirs(SURVEY)::delete);
+    assertThat(ship.ours(SURVEY).isDeleted()).isTrue();
+  }
+
+  @Test
+  void aPhotosRemovalThatIsSentAgainLeavesAShipmatesNewPhotoAlone() {
+    Runnable attach = () -> ship.theirs(SURVEY).attach("bow.raw", new byte[1]);
+    attach.run();
+    ship.meet();
+    browser.press("bow.raw");
+    loseTheAnswerToTheNextWrite();
+    browser.press("Remove from report");
+    sendAgainAfter(() -> ship.ours(SURVEY).attachments().isEmpty(), attach);
+    assertThat(ship.ours(SURVEY).attachments()).containsExactly("bow.raw");
+  }
+
+  private void loseTheAnswerToTheNextWrite() {
+    browser.driver.executeScript(
+        """
+        const real = window.fetch;
+        window.fetch = async (target, options) => {
+          const response = await real(target, options);
+          const isWrite = target.includes('/documents/') && options.method !== 'GET';
+          return isWrite ? new Promise(() => {}) : response;
+        };""");
+  }
+
+  /** Once the device has made the write, closes the page, lets a shipmate act, and opens it. */
+  private void sendAgainAfter(BooleanSupplier isMade, Runnable shipmate) {
+    eventually(() -> assertThat(isMade.getAsBoolean()).isTrue());
+    eventually(() -> assertThat(drafts()).hasSize(1));
+    browser.driver.get("about:blank");
+    ship.meet();
+    shipmate.run();
+    ship.meet();
+    openTheApp();
+    browser.find(".list");
+    eventually(() -> assertThat(drafts()).isEmpty());
   }
 
   @Test

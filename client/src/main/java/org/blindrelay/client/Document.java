@@ -100,7 +100,8 @@ public interface Document {
   /**
    * As {@link #edit}, but of the version that a user saw: its {@link #heads} then, or the id that
    * the user's previous edit returned. Positions count in that version, and the change merges with
-   * whatever has arrived since. A version from long ago costs a read of the whole history.
+   * whatever has arrived since. A version from long ago costs a read of the whole history. An edit
+   * of a deleted version must undelete it.
    */
   Hash editAt(List<Hash> seen, Consumer<Transaction> edit);
 

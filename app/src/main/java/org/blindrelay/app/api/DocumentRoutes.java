@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.blindrelay.app.api.Targets.Written;
 import org.blindrelay.app.http.Call;
 import org.blindrelay.app.http.Fields;
@@ -19,6 +20,7 @@ import org.blindrelay.client.Conflict;
 import org.blindrelay.client.Document;
 import org.blindrelay.client.DocumentStatus;
 import org.blindrelay.format.Hash;
+import org.blindrelay.merge.TooLargeException;
 import org.blindrelay.merge.Transaction;
 
 /** Reading and writing one document. */
@@ -37,6 +39,9 @@ final class DocumentRoutes {
       List<Held> held,
       List<String> warnings) {}
 
+  /** What there is to know even of a document that is deleted, or whose every edit is held. */
+  private record State(List<Hash> heads, List<Conflict> conflicts, List<Held> held) {}
+
   private record Held(Hash bundle, String author, int changes) {}
 
   private record Admitted(List<Held> admitted) {}
@@ -49,6 +54,7 @@ final class DocumentRoutes {
 
   void addTo(Routes routes) {
     routes.add("GET", DOCUMENT, this::view);
+    routes.add("GET", DOCUMENT + "/state", this::state);
     routes.add("PUT", DOCUMENT, this::put);
     routes.add("DELETE", DOCUMENT, call -> new Written(targets.existing(call).delete()));
     routes.add("POST", DOCUMENT + "/edits", this::edit);
@@ -83,6 +89,17 @@ final class DocumentRoutes {
     throw new HttpError(Code.BUSY, "the document is changing too fast to read; try again");
   }
 
+  private State state(Call call) {
+    Document document = targets.document(call);
+    List<Conflict> conflicts;
+    try {
+      conflicts = document.isDeleted() || document.exists() ? document.conflicts() : List.of();
+    } catch (TooLargeException e) {
+      conflicts = List.of(); // It can still be restored.
+    }
+    return new State(document.heads(), conflicts, held(document));
+  }
+
   private Written put(Call call) throws IOException {
     Document document = targets.document(call);
     if (!(call.json() instanceof JsonObject value)) {
@@ -93,7 +110,7 @@ final class DocumentRoutes {
 
   private Written edit(Call call) throws IOException {
     Document document = targets.document(call);
-    Fields body = call.fields("patch", "back_to", "seen", "repeat");
+    Fields body = call.fields("patch", "back_to", "deleted", "detach", "seen", "repeat");
     Consumer<Transaction> edit = editOf(document, body);
     Optional<List<Hash>> seen = body.texts("seen").map(Targets::changes);
     if (body.flag("repeat")) {
@@ -105,19 +122,31 @@ final class DocumentRoutes {
   }
 
   private static Consumer<Transaction> editOf(Document document, Fields body) {
+    if (Stream.of("patch", "back_to", "deleted", "detach")
+            .flatMap(key -> body.value(key).stream())
+            .count()
+        > 1) {
+      throw HttpError.badRequest(
+          "an edit is a \"patch\", goes \"back_to\", sets \"deleted\" or is a \"detach\"; leave one out");
+    }
+    if (body.value("deleted").isPresent()) {
+      return body.flag("deleted") ? Transaction::delete : Transaction::undelete;
+    }
+    if (body.value("detach").isPresent()) {
+      String name = body.requiredText("detach");
+      return transaction -> transaction.detach(name);
+    }
     Optional<List<Hash>> version = body.texts("back_to").map(Targets::changes);
-    if (version.isEmpty()) {
-      JsonElement patch = body.required("patch");
-      return transaction -> transaction.patch(patch);
+    if (version.isPresent()) {
+      return document.backTo(version.get());
     }
-    if (body.value("patch").isPresent()) {
-      throw HttpError.badRequest("an edit is a \"patch\" or goes \"back_to\"; leave one out");
-    }
-    return document.backTo(version.get());
+    JsonElement patch = body.required("patch");
+    return transaction -> transaction.patch(patch);
   }
 
   private Written resolve(Call call) throws IOException {
-    Document document = targets.existing(call);
+    Document document =
+        targets.document(call).isDeleted() ? targets.document(call) : targets.existing(call);
     Fields body = call.fields("conflict", "choice");
     body.required("choice");
     int choice = body.number("choice", 0, 999_999_999, 0);

@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Function;
 import org.blindrelay.app.http.Call;
 import org.blindrelay.app.http.Fields;
 import org.blindrelay.app.http.HttpError;
@@ -38,6 +39,7 @@ final class QueryRoutes {
     routes.add("DELETE", SPACE + "/indexes/{index}", this::drop);
     routes.add("POST", SPACE + "/query", this::query);
     routes.add("POST", SPACE + "/deleted", this::deleted);
+    routes.add("POST", SPACE + "/held", this::held);
     routes.add("POST", SPACE + "/count", this::count);
     routes.add("GET", SPACE + "/changes", this::changes);
   }
@@ -80,10 +82,19 @@ final class QueryRoutes {
   }
 
   private QueryResult deleted(Call call) throws IOException {
+    return listed(call, Space::deletedDocuments);
+  }
+
+  private QueryResult held(Call call) throws IOException {
+    return listed(call, Space::heldDocuments);
+  }
+
+  /** Rows for documents that a query may not find. */
+  private QueryResult listed(Call call, Function<Space, List<String>> lister) throws IOException {
     Fields body = call.fields("limit", "select");
     int limit = body.number("limit", 1, MAX_ROWS, USUAL_ROWS);
     Space space = targets.space(call);
-    List<String> names = space.deletedDocuments();
+    List<String> names = lister.apply(space);
     List<QueryResult.Row> rows = new ArrayList<>();
     List<String> warnings = new ArrayList<>();
     long bytes = 0;
@@ -101,7 +112,9 @@ final class QueryRoutes {
 
   private static QueryResult.Row lastVersion(Document document) {
     JsonObject value = document.readAt(document.heads());
-    return new QueryResult.Row(document.name(), value, document.status(), false);
+    boolean hasConflicts =
+        (document.isDeleted() || document.exists()) && !document.conflicts().isEmpty();
+    return new QueryResult.Row(document.name(), value, document.status(), hasConflicts);
   }
 
   private static QueryResult.Row select(Fields body, QueryResult.Row row) {

@@ -123,7 +123,15 @@ final class StoredDocument implements Document {
   }
 
   private Hash editAt(SeenVersion.Base base, Consumer<Transaction> edit) {
-    return locked(() -> commit(unlessDeleted(edit), List.of(), true, base));
+    Consumer<Transaction> unlessItStaysDeleted =
+        transaction -> {
+          boolean wasDeleted = transaction.isDeleted();
+          edit.accept(transaction);
+          if (wasDeleted && transaction.isDeleted()) {
+            throw deleted();
+          }
+        };
+    return locked(() -> commit(unlessItStaysDeleted, List.of(), true, base));
   }
 
   @Override

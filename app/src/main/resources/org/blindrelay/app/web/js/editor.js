@@ -10,7 +10,7 @@ import { Outbox } from './outbox.js';
 import { apply, isObject, parentOf, valueAt } from './patch.js';
 import { Steps } from './steps.js';
 import { spliceBetween } from './text.js';
-import { send } from './writes.js';
+import { pinned, send } from './writes.js';
 
 // A change holds 192 KiB, so a long paste goes as several.
 const MAX_SPLICE_CODE_POINTS = 8000;
@@ -127,15 +127,15 @@ export class Editor extends EventTarget {
   }
 
   detach(name) {
-    this.command({ method: 'DELETE', target: ['attachments', name], ifDone: 'not_found' });
+    this.command(pinned({ detach: name }, [], 'refused'));
   }
 
   delete() {
-    this.command({ method: 'DELETE', target: [], ifDone: 'deleted' });
+    this.command(pinned({ deleted: true }, [], 'deleted'));
   }
 
   restore() {
-    const command = { method: 'POST', target: ['restore'], ifDone: 'refused' };
+    const command = pinned({ deleted: false }, ['state']);
     if (this.outbox.problem?.code !== 'deleted') this.command(command);
     else this.outbox.unblock({ command, step: { changes: [] }, doubtful: true });
   }
@@ -179,6 +179,13 @@ export class Editor extends EventTarget {
     Object.assign(this, { value, draft, loaded: true });
     this.#base = base;
     writes.forEach((write) => this.#add({ ...write, doubtful: true }));
+  }
+
+  /** Stores the draft again, after a write in it has changed. */
+  async redraft() {
+    this.#drafted = -1;
+    this.#updateDraft();
+    await this.draft.caughtUp();
   }
 
   /** While an on-screen keyboard is composing a word, changing the field would break it off. */
@@ -248,6 +255,9 @@ export class Editor extends EventTarget {
       this.#stale = false;
       const edits = this.#edits;
       const answer = await call('GET', this.path()).catch((error) => error);
+      if (['deleted', 'not_found'].includes(answer.code)) {
+        answer.state = await call('GET', this.path('state')).catch(() => undefined);
+      }
       if (edits !== this.#edits || !this.#isQuiet) this.#stale = true;
       else this.#take(answer);
     }
@@ -264,6 +274,8 @@ export class Editor extends EventTarget {
       this.absence = null;
     } else if (answer.code !== 'unreachable') {
       this.absence = answer;
+      this.conflicts = answer.state?.conflicts ?? [];
+      this.held = answer.state?.held ?? [];
     }
     this.#announce();
   }

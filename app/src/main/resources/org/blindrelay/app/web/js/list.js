@@ -13,7 +13,9 @@ const FILTERS = {
   All: {},
   'Not saved': { not: { status: 'saved' } },
   'To decide': { has_conflicts: true },
-  Deleted: null,
+  // No query finds these, so each has a call of its own.
+  Held: 'held',
+  Deleted: 'deleted',
 };
 
 export function reportList({ onOpen, onNew, statusOf }) {
@@ -34,7 +36,7 @@ export function reportList({ onOpen, onNew, statusOf }) {
   const chips = Object.keys(FILTERS).map((name) => {
     const onchange = () => {
       filter = name;
-      search.disabled = FILTERS[name] === null;
+      search.disabled = typeof FILTERS[name] === 'string';
       restart();
     };
     return h(
@@ -78,13 +80,13 @@ export function reportList({ onOpen, onNew, statusOf }) {
 
   async function load(asked) {
     const select = ['title', 'vessel', 'date', 'findings'];
-    const result = await (FILTERS[filter] === null
-      ? call('POST', path('spaces', asked, 'deleted'), { limit, select })
+    const result = await (typeof FILTERS[filter] === 'string'
+      ? call('POST', path('spaces', asked, FILTERS[filter]), { limit, select })
       : find(asked, select));
     if (asked !== space) return;
     rows = result.rows;
     more.hidden = rows.length >= result.total || limit >= MAX_ROWS;
-    footer.textContent = [tally(result.total), ...result.warnings.map(sentence)].join(' ');
+    footer.textContent = [tally(result.total), ...result.warnings.map(inOwnWords)].join(' ');
     draw();
   }
 
@@ -141,6 +143,15 @@ export function reportList({ onOpen, onNew, statusOf }) {
 
   const showsUnsaved = () => rows.some((row) => row.status === 'on_device');
   return { element, select, refresh, showsUnsaved, isLoading: () => loading };
+}
+
+/** The device's warnings point to commands, and the page has tabs for the same. */
+function inOwnWords(warning) {
+  return sentence(
+    warning
+      .replace(/see 'space held'$/, 'see Held')
+      .replace(/see 'doc conflicts'$/, 'see Deleted'),
+  );
 }
 
 function summary({ name, value, status, has_conflicts: disputed }) {

@@ -52,8 +52,13 @@ export function reportView(editor, { onBack, canWrite, isAdmin, statusOf }) {
     redo.disabled = form.element.disabled || editor.steps.redo.length === 0;
     remove.hidden = !shown || !canWrite();
     const deleted = absence?.code === 'deleted';
+    const contested = deleted && editor.conflicts[0];
+    const [deleter, author] = contested ? contested.values.map((value) => value.author) : [];
     const lines = absence
-      ? [deleted ? 'This report is deleted.' : absence.message]
+      ? [
+          deleted ? 'This report is deleted.' : editor.held.length === 0 && absence.message,
+          contested && `Note that ${deleter} deleted it without having seen edits by ${author}.`,
+        ]
       : [
           !canWrite() && 'This device can read this report, but not edit it.',
           // Held edits have a notice of their own.
@@ -62,6 +67,7 @@ export function reportView(editor, { onBack, canWrite, isAdmin, statusOf }) {
     redraw(notes, [lines, canWrite()], () => [
       ...lines.filter(Boolean).map((line) => h('p.note', {}, sentence(line))),
       deleted && canWrite() && button('primary', 'Restore report', () => editor.restore()),
+      contested && canWrite() && button('plain', 'Keep deleted', () => editor.choose(contested, 0)),
     ]);
     held.update();
     form.update();

@@ -4,13 +4,21 @@
 //   edit     a body for /edits, of the version `base.seen`, which then moves on to its change;
 //   photo    { name, size, file }, with the `id` of its copy in place of `file` after a reload;
 //   command  { method, target, body }, with `ifDone`, the error that a repeat of it gets, and
-//            `isChoice` if the user should choose afresh when it is refused;
+//            `isChoice` if the user should choose afresh when it is refused; or one that is `pinned`;
 //   undo     true, to take back the step's changes.
 // A write is `doubtful` if it may have been made already.
 
 import { call } from './api.js';
 import { contentOf } from './drafts.js';
 import { captionOf } from './layout.js';
+
+/**
+ * A command that is an edit of whatever version is there when its turn comes, as `headsAt` tells.
+ * That version goes into the draft first, so a repeat cannot override what was done since.
+ */
+export function pinned(body, headsAt, ifDone) {
+  return { method: 'POST', target: ['edits'], body, headsAt, ifDone };
+}
 
 /** Throws if the write must wait. If it is given up, this resolves to why. */
 export async function send(editor, write) {
@@ -41,9 +49,15 @@ async function sendPhoto(editor, { photo, step, doubtful }) {
   return undefined;
 }
 
-async function sendCommand(editor, { method, target, body, ifDone, isChoice }, write) {
+async function sendCommand(editor, command, write) {
+  const { method, target, ifDone, isChoice } = command;
   try {
-    const { change } = await call(method, editor.path(...target), body);
+    if (command.headsAt && !command.body.seen) {
+      const { heads } = await call('GET', editor.path(...command.headsAt));
+      command.body = { ...command.body, seen: heads, repeat: true };
+      await editor.redraft();
+    }
+    const { change } = await call(method, editor.path(...target), command.body);
     write.step.changes = change ? [change] : [];
   } catch (error) {
     const isDone = write.doubtful && error.code === ifDone;
