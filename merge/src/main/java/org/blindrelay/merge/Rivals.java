@@ -116,6 +116,9 @@ final class Rivals {
         content.forEachWriter(base::add);
       }
     }
+    if (!hasLostEdits(wanted)) {
+      now.forEachLostEdit(now.type(), base::add);
+    }
     int rivalDepth = deepestRival;
     return !base.contains(history.size())
         && base.stream().anyMatch(node -> history.graph.depth(node) >= rivalDepth)

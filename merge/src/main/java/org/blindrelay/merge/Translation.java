@@ -1,5 +1,7 @@
 package org.blindrelay.merge;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -24,6 +26,9 @@ final class Translation {
     Place place = operation.place();
     if (kind.editsText() && !context.held) {
       dropUnshown(operation, here, context);
+    }
+    if (kind == Kind.REMOVE && operation.path().length > 1 && !context.held) {
+      keep(operation.path().prefix(operation.path().length - 1), here, context);
     }
     if (here.isEmpty() || !kind.hasPlace()) {
       apply(operation, here.path, place, operation.subject(), context);
@@ -51,6 +56,22 @@ final class Translation {
     intended.apply(
         new Operation(operation.kind(), path, place, subject, operation.value(), operation.id()),
         context);
+  }
+
+  /** A removal keeps a container that shows only by its content, as an editor's does. */
+  private void keep(Path parent, Copies removed, Context context) {
+    Path original = removed.path.prefix(parent.length);
+    Slot real = slotAt(now.state(), parent);
+    Slot slot = slotAt(intended.state(), original);
+    if (real == null || real.writes().isEmpty() || slot == null || !slot.writes().isEmpty()) {
+      return;
+    }
+    Slot.Write written = real.winner();
+    if (written.value().type() == slot.type() && context.saw(written.node())) {
+      intended.apply(
+          new Operation(Kind.KEEP, original, Place.START, Ids.START, written.value(), Ids.START),
+          context);
+    }
   }
 
   /** Makes shared text of the strings from which these characters come. */
@@ -121,12 +142,25 @@ final class Translation {
       return Place.START;
     }
     // Where it can, it keeps its place, and so its order among concurrent insertions.
-    Place after = in.placeAfter(left);
+    Place after = seenAfter(in, left, context);
     boolean keepsPlace =
-        place.before()
-            ? in.accepts(place) && seenBefore(in, place.element(), context) == left
-            : left == place.element() && !(after.before() && saw(context, after.element()));
+        place.before() && in.accepts(place) && seenBefore(in, place.element(), context) == left;
     return keepsPlace ? place : after;
+  }
+
+  /** The place right after an element, as its author would have chosen it among those it saw. */
+  private static Place seenAfter(Sequence sequence, long left, Context context) {
+    Span span = requireNonNull(sequence.find(left));
+    if (left < span.lastId() && saw(context, left + 1)) {
+      return new Place(left + 1, true);
+    }
+    long level = span.level + left - span.id;
+    for (span = span.next; span != null && span.level > level; span = span.next) {
+      if (saw(context, span.id)) {
+        return new Place(span.id, true);
+      }
+    }
+    return Place.after(left);
   }
 
   /** The nearest element before this one that the change saw. */

@@ -30,7 +30,9 @@ class ReversalTest {
   private int made;
 
   static IntStream seeds() {
-    return IntStream.range(0, 150 * Integer.getInteger("merge.seeds", 1));
+    IntStream onceFailed = IntStream.of(321, 1432, 2561, 3300, 3513, 3957, 5497);
+    return IntStream.concat(
+        IntStream.range(0, 150 * Integer.getInteger("merge.seeds", 1)), onceFailed);
   }
 
   @ParameterizedTest
