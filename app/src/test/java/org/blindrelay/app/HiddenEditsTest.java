@@ -7,7 +7,10 @@ import java.io.OutputStream;
 import java.nio.file.Path;
 import org.blindrelay.access.Role;
 import org.blindrelay.client.Conflict;
+import org.blindrelay.client.Device;
+import org.blindrelay.client.Document;
 import org.blindrelay.client.ExportResult;
+import org.blindrelay.client.HeldEdits;
 import org.blindrelay.client.Query;
 import org.blindrelay.client.Space;
 import org.junit.jupiter.api.AfterEach;
@@ -58,6 +61,33 @@ class HiddenEditsTest {
     assertThat(space.documents()).containsExactly("survey");
     assertThat(space.heldDocuments()).containsExactly("new");
     assertAllWarn("edits of 'new' are held");
+  }
+
+  @Test
+  void anAdmittedEditThatWasBuiltOnAndThenOverwrittenUnseenIsAConflict() {
+    try (Device third = ship.enrol("tablet-2")) {
+      ship.meet();
+      ship.ours("survey").put("{\"weld\": \"CRACKED\", \"keel\": \"bent\"}");
+      Document survey = third.space(Ship.SPACE).document("survey");
+      ship.meet(third, ship.tablet);
+      survey.edit(edit -> edit.set("/rudder", "fine"));
+      space.remove("tablet-1");
+      ship.meet(third, ship.shipmate);
+      assertThat(survey.json()).contains("sound");
+      survey.edit(edit -> edit.set("/weld", "worn"));
+      survey.edit(edit -> edit.set("/weld", "painted"));
+      assertThat(survey.conflicts()).isEmpty();
+
+      space.admit(space.held().stream().map(HeldEdits::bundle).toList());
+      ship.meet(third, ship.shipmate);
+      assertThat(survey.json()).contains("painted", "bent");
+      assertThat(survey.conflicts()).hasSize(1).isEqualTo(ship.theirs("survey").conflicts());
+      assertThat(survey.conflicts().get(0).values())
+          .extracting(value -> value.value().getAsString() + " by " + value.author())
+          .containsExactly("painted by tablet-2", "CRACKED by tablet-1");
+      survey.edit(edit -> edit.set("/weld", "repaired"));
+      assertThat(survey.conflicts()).isEmpty();
+    }
   }
 
   @Test

@@ -56,6 +56,24 @@ final class Ship implements AutoCloseable {
     tablet.syncWithPeer("127.0.0.1:" + peers.port(), SyncOptions.defaults());
   }
 
+  /** The same for any two devices. */
+  void meet(Device caller, Device host) {
+    try (PeerServer server =
+        host.servePeers(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0))) {
+      caller.syncWithPeer("127.0.0.1:" + server.port(), SyncOptions.defaults());
+    }
+  }
+
+  /** Another writer, which the caller closes. */
+  Device enrol(String name) {
+    Device device =
+        Device.request(home.resolveSibling(name), UNLOCK, name, DeviceOptions.defaults());
+    device.join(shipmate.enroll(device.enrolmentRequest()));
+    shipmate.space(SPACE).add(name, Role.WRITER);
+    meet(device, shipmate);
+    return device;
+  }
+
   void serve() {
     app = new App(tablet, folder, new App.Options(null, false, List.of()));
   }

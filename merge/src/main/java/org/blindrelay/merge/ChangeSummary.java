@@ -20,7 +20,7 @@ public final class ChangeSummary {
       distinct.add("undo");
     }
     for (Operation operation : operations(plaintext)) {
-      if (UndoMark.is(operation)) {
+      if (operation.isMark()) {
         continue;
       }
       Path path = operation.path();

@@ -1,7 +1,9 @@
 package org.blindrelay.merge;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,11 +16,18 @@ final class Context {
   final boolean held;
   private final @Nullable List<Runnable> undo;
 
+  /** Of an edit in the making: the other changes whose writes it has overwritten. */
+  final List<Integer> overwritten;
+
+  /** What the change's {@link SeenMark} names, if it has one. */
+  @Nullable Set<String> seenTags;
+
   private Context(History history, int node, boolean held, @Nullable List<Runnable> undo) {
     this.history = history;
     this.node = node;
     this.held = held;
     this.undo = undo;
+    this.overwritten = undo == null ? Collections.emptyList() : new ArrayList<>();
   }
 
   static Context ofNewest(History history, boolean held) {
@@ -37,6 +46,13 @@ final class Context {
   /** Whether that node is this change or lies in its past. */
   boolean saw(int other) {
     return history.saw(node, other);
+  }
+
+  /** Whether a write in this change's past was hidden from its author. */
+  boolean missed(int writer) {
+    return seenTags != null
+        && writer != node
+        && !seenTags.contains(UndoMark.tag(history.ids.id(writer)));
   }
 
   boolean sawEverything() {

@@ -34,6 +34,6 @@ final class Deletion {
   private static boolean isEdit(Change change) {
     return !change.held()
         && ChangeSummary.operations(change.plaintext()).stream()
-            .anyMatch(operation -> operation.kind().hasPath() && !UndoMark.is(operation));
+            .anyMatch(operation -> operation.kind().hasPath() && !operation.isMark());
   }
 }

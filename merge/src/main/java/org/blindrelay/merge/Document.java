@@ -154,7 +154,9 @@ public final class Document {
       waiting.add(change, history.missing());
     } else if (outcome == History.Outcome.ADDED) {
       Context context = Context.ofNewest(history, change.held());
-      for (Operation operation : OperationReader.read(change.plaintext(), context.node, resolver)) {
+      List<Operation> operations = OperationReader.read(change.plaintext(), context.node, resolver);
+      context.seenTags = SeenMark.read(operations);
+      for (Operation operation : operations) {
         apply(operation, context);
       }
       waiting.release(change.id(), released);

@@ -62,6 +62,11 @@ final class Editor {
     return operations;
   }
 
+  /** The other changes whose writes this edit has overwritten. */
+  List<Integer> overwritten() {
+    return context.overwritten;
+  }
+
   void close() {
     closed = true;
     context.rollBackTo(0);

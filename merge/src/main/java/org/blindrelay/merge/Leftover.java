@@ -20,7 +20,7 @@ public final class Leftover {
     return transaction -> {
       Editor editor = transaction.editor;
       ownOperations(plaintext, editor.node()).stream()
-          .filter(operation -> !UndoMark.is(operation)) // It names changes by where they were.
+          .filter(operation -> !operation.isMark()) // It names changes by where they were.
           .forEach(editor::repeat);
     };
   }
@@ -51,7 +51,7 @@ public final class Leftover {
           typed.append(operation.value().text());
         } else if (operation.kind() != Kind.ADOPT
             && operation.kind() != Kind.NAME
-            && !UndoMark.is(operation)) {
+            && !operation.isMark()) {
           lines.add(spellOut(operation, path));
         }
       }

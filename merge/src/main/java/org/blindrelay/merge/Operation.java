@@ -61,6 +61,11 @@ record Operation(Kind kind, Path path, Place place, long subject, Value value, l
     }
   }
 
+  /** Whether it only says something about its change. */
+  boolean isMark() {
+    return UndoMark.is(this) || SeenMark.is(this);
+  }
+
   /** Makes an operation, taking the ids that it needs. Writer and reader both come through here. */
   static Operation of(Kind kind, Path path, Place place, long subject, Value value, Ids ids) {
     Json.checkDepth(path.length + (kind.editsList() ? 1 : 0) + (value.nests() ? 1 : 0));

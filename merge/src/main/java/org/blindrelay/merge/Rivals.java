@@ -168,7 +168,7 @@ final class Rivals {
   }
 
   private static boolean isScalar(Write write) {
-    return !write.value().nests() && write.value().type() != ValueType.TEXT;
+    return write.value().isPlain();
   }
 
   private static Set<String> print(Slot slot, List<Write> writes) {

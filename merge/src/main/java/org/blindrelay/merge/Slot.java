@@ -19,8 +19,17 @@ import org.jspecify.annotations.Nullable;
  * order decides which value shows. With no write left, whatever content survived shows.
  */
 final class Slot {
-  /** A value, and the change that wrote it. */
-  record Write(int node, Value value) {}
+  /**
+   * A value, and the change that wrote it.
+   *
+   * @param isMissed whether it was overwritten by a change whose author could not see it. It is
+   *     then only a side of a conflict.
+   */
+  record Write(int node, Value value, boolean isMissed) {
+    Write(int node, Value value) {
+      this(node, value, false);
+    }
+  }
 
   /** The containers by the type that they show as, in order of precedence. */
   static final List<ValueType> CONTAINERS =
@@ -46,7 +55,8 @@ final class Slot {
     int header = in.root.varint(Integer.MAX_VALUE);
     slot.writes = new ArrayList<>(1);
     for (int i = header >> CONTAINER_COUNT; i > 0; i--) {
-      Write write = new Write(in.node(in.root), Value.read(in.root));
+      Write write =
+          new Write(in.node(in.root), Value.read(in.root), i > 1 && in.root.varint(1) == 1);
       check(write.value().text().length() <= Ids.SEED_LENGTH, "a value is too long");
       check(
           slot.writes.isEmpty() || slot.winner().node() < write.node(), "writes are not in order");
@@ -76,6 +86,9 @@ final class Slot {
     out.root.varint(header);
     for (Write write : writes) {
       write.value().write(out.root.varint(out.numbering.of(write.node())));
+      if (write.node() != winner().node()) {
+        out.root.varint(write.isMissed() ? 1 : 0);
+      }
     }
     for (Container container : containers) {
       if (container != null && !container.isEmpty()) {
@@ -100,7 +113,8 @@ final class Slot {
     } else if (!context.held) {
       switch (operation.kind()) {
         case INCREMENT -> counter().add(new BigDecimal(operation.value().text()), context);
-        case SET, ATTACH, DELETE -> set(operation.value(), context);
+        case SET -> overwrite(operation.value(), context);
+        case ATTACH, DELETE -> set(operation.value(), context);
         case KEEP -> add(operation.value(), unseenOrStrings(context), context);
         default -> clear(context);
       }
@@ -109,6 +123,22 @@ final class Slot {
 
   void set(Value value, Context context) {
     add(value, unseenWrites(context), context);
+    clearContainers(context);
+  }
+
+  /** As {@link #set}, but the plain values that its author missed stay. */
+  private void overwrite(Value value, Context context) {
+    List<Write> kept = new ArrayList<>(writes.size() + 1);
+    for (Write write : writes) {
+      if (!context.saw(write.node())) {
+        kept.add(write);
+      } else if (write.value().isPlain() && context.missed(write.node())) {
+        kept.add(new Write(write.node(), write.value(), true));
+      } else if (context.isTrial() && write.node() != context.node) {
+        context.overwritten.add(write.node());
+      }
+    }
+    add(value, kept, context);
     clearContainers(context);
   }
 
@@ -140,7 +170,7 @@ final class Slot {
           changed.set(i, new Write(node, Value.mark(ValueType.TEXT)));
         }
         replace(changed, context);
-        return write.value().text();
+        return write.isMissed() ? null : write.value().text();
       }
     }
     return null;

@@ -72,6 +72,11 @@ record Value(ValueType type, String text) {
     return type == ValueType.MAP || type == ValueType.LIST;
   }
 
+  /** Whether it is all of its value, and no container's mark. */
+  boolean isPlain() {
+    return !nests() && type != ValueType.TEXT;
+  }
+
   byte[] toBytes() {
     return text.getBytes(ISO_8859_1);
   }

@@ -9,6 +9,7 @@ import org.blindrelay.format.Change;
 import org.blindrelay.format.ChangeContext;
 import org.blindrelay.format.Hash;
 import org.blindrelay.merge.Draft;
+import org.blindrelay.merge.SeenMark;
 import org.blindrelay.merge.SnapshotException;
 import org.blindrelay.merge.TooLargeException;
 import org.blindrelay.merge.Transaction;
@@ -77,7 +78,9 @@ final class Committer {
         base == null || SeenVersion.isAt(document.merged(), base.changes())
             ? null
             : SeenVersion.of(document.source, base.changes());
-    Draft draft = (seen == null ? document.replay().merged() : seen.merged).edit(request.edit());
+    Consumer<Transaction> steps =
+        document.replay().hasHeld() ? request.edit().andThen(SeenMark::add) : request.edit();
+    Draft draft = (seen == null ? document.replay().merged() : seen.merged).edit(steps);
     if (seen != null && base != null && base.repeated()) {
       Optional<Hash> made = seen.made(draft, context.author());
       if (made.isPresent()) {

@@ -146,6 +146,11 @@ public final class Replay {
     return tips.ids().contains(change) || merged.contains(change);
   }
 
+  /** Whether a new edit would follow some held change. */
+  boolean hasHeld() {
+    return !held.isEmpty();
+  }
+
   boolean isSpoiled() {
     return spoiled;
   }

@@ -1,0 +1,50 @@
+package org.blindrelay.merge;
+
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import org.blindrelay.merge.Operation.Kind;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Names the writes that a change knowingly overwrites.
+ *
+ * <p>A change may follow a held one, whose values its author cannot see. Once that is admitted, the
+ * mark tells such a value from those that were replaced on purpose, and it stays as a conflict.
+ * Like an {@link UndoMark}, it is the removal of an attachment that cannot exist, and changes no
+ * value.
+ */
+public final class SeenMark {
+  private static final String PREFIX = "\0seen ";
+
+  private SeenMark() {}
+
+  /** Marks an edit that is complete, if it writes any value. */
+  public static void add(Transaction transaction) {
+    Editor editor = transaction.editor;
+    if (editor.operations().stream().anyMatch(operation -> operation.kind() == Kind.SET)) {
+      Set<String> tags = new TreeSet<>();
+      editor.overwritten().forEach(node -> tags.add(UndoMark.tag(editor.history().ids.id(node))));
+      Path name = Path.ROOT.key(PREFIX + String.join(" ", tags));
+      editor
+          .operations()
+          .add(0, new Operation(Kind.DETACH, name, Place.START, Ids.START, Value.NULL, Ids.START));
+    }
+  }
+
+  static boolean is(Operation operation) {
+    return operation.kind() == Kind.DETACH
+        && String.valueOf(operation.path().key).startsWith(PREFIX);
+  }
+
+  /** The {@link UndoMark#tag}s of the changes that it names, or null if there is no mark. */
+  static @Nullable Set<String> read(List<Operation> change) {
+    if (change.isEmpty() || !is(change.get(0))) {
+      return null;
+    }
+    String tags = String.valueOf(change.get(0).path().key).substring(PREFIX.length());
+    return new HashSet<>(Arrays.asList(tags.split(" ", -1)));
+  }
+}
