@@ -18,6 +18,8 @@ enum Row {
   CACHE('H'),
   /** A topic and a position. */
   TOPIC('T'),
+  /** A position, to those of its item's topics that have no rows of their own yet. */
+  UNSORTED('W'),
   /** A part's id, to its children; in BODIES, to the part. */
   PART('P'),
   /**

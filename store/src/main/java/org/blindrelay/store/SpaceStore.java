@@ -31,6 +31,7 @@ public final class SpaceStore {
   private final Engine engine;
   private final Hash id;
   private final LogTails tails;
+  private final TopicIndex topics;
   private final LogTail tail = new LogTail();
 
   /** Has a bit set for each item that is only a cache. Null until it is first needed. */
@@ -48,6 +49,7 @@ public final class SpaceStore {
     this.engine = store.engine();
     this.id = id;
     this.tails = tails;
+    this.topics = new TopicIndex(this, engine, store.isServers);
     byte[] head = engine.get(INDEX, headKey());
     if (head != null) {
       Decoder in = new Decoder(head);
@@ -132,19 +134,9 @@ public final class SpaceStore {
 
   /** The positions, after the given one, of the items with a topic. */
   public List<Long> positions(Topic topic, long after, int limit) {
-    List<Long> positions = new ArrayList<>();
-    if (after < end.position() && limit > 0) {
-      byte[] prefix = key(Row.TOPIC, topic);
-      engine.scan(
-          INDEX,
-          topicKey(topic, after + 1),
-          Keys.after(prefix),
-          (key, value) -> {
-            positions.add(Store.rest(key, prefix).fixed(POSITION_BYTES));
-            return positions.size() < limit;
-          });
-    }
-    return positions;
+    return after < end.position() && limit > 0
+        ? topics.positions(topic, after, limit)
+        : new ArrayList<>();
   }
 
   /** Every topic in the space, in order. Costs one seek for each. */
@@ -154,20 +146,7 @@ public final class SpaceStore {
 
   /** The first topics that start with these bytes. */
   public List<Topic> topics(byte[] start, int limit) {
-    List<Topic> topics = new ArrayList<>();
-    byte[] prefix = key(Row.TOPIC).toBytes();
-    byte[] first = key(Row.TOPIC).raw(start).toBytes();
-    for (byte[] from = first; ; from = Keys.after(key(Row.TOPIC, topics.get(topics.size() - 1)))) {
-      int before = topics.size();
-      engine.scan(
-          INDEX,
-          from,
-          Keys.after(first),
-          (key, value) -> !topics.add(Store.rest(key, prefix).topic()));
-      if (topics.size() == before || topics.size() == limit) {
-        return topics;
-      }
-    }
+    return topics.topics(start, limit);
   }
 
   /** An item's position in the log, or 0 if it is not known. */
@@ -255,9 +234,7 @@ public final class SpaceStore {
       batch.put(INDEX, logKey(position), entry.encode());
       tail.clear();
     }
-    for (Topic topic : item.topics()) {
-      batch.put(INDEX, topicKey(topic, position), EMPTY);
-    }
+    topics.add(batch, item.topics(), position);
     if (item.isCache()) {
       batch.put(INDEX, key(Row.CACHE, item.id()), EMPTY);
       if (cacheFilter != null) {
@@ -444,9 +421,5 @@ public final class SpaceStore {
 
   private byte[] logKey(long position) {
     return key(Row.LOG).fixed(position, POSITION_BYTES).toBytes();
-  }
-
-  private byte[] topicKey(Topic topic, long position) {
-    return key(Row.TOPIC).id(topic).fixed(position, POSITION_BYTES).toBytes();
   }
 }

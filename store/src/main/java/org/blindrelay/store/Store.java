@@ -32,6 +32,8 @@ public final class Store {
   /** An item or part that should be here but cannot be read. */
   public record Damage(Hash space, Hash id, boolean isPart) {}
 
+  final boolean isServers;
+
   private final Engine engine;
   private final int namespace;
   private final LogTails tails;
@@ -47,11 +49,16 @@ public final class Store {
 
   /** Stores with different namespaces, from 0 to 65,535, can share an engine. */
   public Store(Engine engine, int namespace) {
-    this(engine, namespace, new LogTails(0));
+    this(engine, namespace, new LogTails(0), false);
   }
 
-  /** A store that keeps the ends of its busy logs in that memory. */
+  /** A server's store. It keeps the ends of busy logs in that memory, and indexes topics late. */
   public Store(Engine engine, int namespace, LogTails tails) {
+    this(engine, namespace, tails, true);
+  }
+
+  private Store(Engine engine, int namespace, LogTails tails, boolean isServers) {
+    this.isServers = isServers;
     this.engine = engine;
     this.tails = tails;
     this.namespace = namespace;
@@ -81,6 +88,11 @@ public final class Store {
 
   public static byte[] endKey(int namespace) {
     return new Encoder().fixed(namespace, 2).u8(0xff).toBytes();
+  }
+
+  /** Whether a row of the index may have a body under the same key. */
+  public static boolean mayHaveBody(byte[] key) {
+    return key[2] == Row.LOG.tag || key[2] == Row.PART.tag;
   }
 
   /** Forgets everything that is cached in memory. */

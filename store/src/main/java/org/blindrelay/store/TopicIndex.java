@@ -1,0 +1,144 @@
+package org.blindrelay.store;
+
+import static org.blindrelay.store.Engine.Table.INDEX;
+import static org.blindrelay.store.Store.POSITION_BYTES;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.NavigableSet;
+import java.util.TreeSet;
+import org.blindrelay.format.Decoder;
+import org.blindrelay.format.Encoder;
+import org.blindrelay.format.Topic;
+
+/**
+ * Finds one space's items by topic.
+ *
+ * <p>A server is asked for single documents in few of its spaces. So it gives a bundle of several
+ * documents one row that lists them, and sorts those lists into rows by topic only when asked. Each
+ * question sorts a bounded share and searches the rest, so that none waits for a whole history.
+ */
+final class TopicIndex {
+  private static final int MAX_SORTED_AT_ONCE = 1024;
+  private static final byte[] EMPTY = {};
+
+  /** What the topics of access records and snapshots start with. They are never put off. */
+  private static final byte[] RESERVED = new byte[5];
+
+  private final SpaceStore space;
+  private final Engine engine;
+  private final boolean putsOff;
+  private boolean mayHaveUnsorted = true;
+
+  TopicIndex(SpaceStore space, Engine engine, boolean putsOff) {
+    this.space = space;
+    this.engine = engine;
+    this.putsOff = putsOff;
+  }
+
+  void add(Batch batch, List<Topic> topics, long position) {
+    Encoder unsorted = new Encoder();
+    for (Topic topic : topics) {
+      byte[] bytes = topic.toBytes();
+      if (putsOff && topics.size() > 1 && !isReserved(bytes)) {
+        unsorted.raw(bytes);
+      } else {
+        batch.put(INDEX, key(bytes, position), EMPTY);
+      }
+    }
+    byte[] list = unsorted.toBytes();
+    if (list.length > 0) {
+      batch.put(INDEX, space.key(Row.UNSORTED).fixed(position, POSITION_BYTES).toBytes(), list);
+      mayHaveUnsorted = true;
+    }
+  }
+
+  List<Long> positions(Topic topic, long after, int limit) {
+    byte[] sought = topic.toBytes();
+    NavigableSet<Long> unsorted = sortSome(sought, MAX_SORTED_AT_ONCE);
+    List<Long> positions = new ArrayList<>();
+    engine.scan(
+        INDEX,
+        key(sought, after + 1),
+        Keys.after(space.key(Row.TOPIC).raw(sought).toBytes()),
+        (key, value) -> positions.add(positionIn(key)) && positions.size() < limit);
+    if (unsorted.isEmpty()) {
+      return positions;
+    }
+    unsorted.addAll(positions);
+    return new ArrayList<>(unsorted.tailSet(after, false).stream().limit(limit).toList());
+  }
+
+  List<Topic> topics(byte[] start, int limit) {
+    sortSome(start, Integer.MAX_VALUE);
+    List<Topic> topics = new ArrayList<>();
+    byte[] prefix = space.key(Row.TOPIC).toBytes();
+    byte[] first = space.key(Row.TOPIC).raw(start).toBytes();
+    for (byte[] from = first; ; ) {
+      int before = topics.size();
+      engine.scan(
+          INDEX,
+          from,
+          Keys.after(first),
+          (key, value) -> !topics.add(Store.rest(key, prefix).topic()));
+      if (topics.size() == before || topics.size() == limit) {
+        return topics;
+      }
+      from = Keys.after(space.key(Row.TOPIC).id(topics.get(before)).toBytes());
+    }
+  }
+
+  /** Sorts about so many topics. Returns the positions of the lists left that have this one. */
+  private NavigableSet<Long> sortSome(byte[] sought, int most) {
+    NavigableSet<Long> found = new TreeSet<>();
+    if (!mayHaveUnsorted || isReserved(sought)) {
+      return found;
+    }
+    Batch batch = Batch.recomputable();
+    engine.scan(
+        INDEX,
+        space.key(Row.UNSORTED).toBytes(),
+        (key, list) -> {
+          if (batch.writes().size() < most) {
+            sort(batch.delete(INDEX, key), list, positionIn(key));
+          } else if (contains(list, sought)) {
+            found.add(positionIn(key));
+          }
+          return true;
+        });
+    if (!batch.writes().isEmpty()) {
+      engine.write(batch);
+    }
+    mayHaveUnsorted = batch.writes().size() >= most;
+    return found;
+  }
+
+  private void sort(Batch batch, byte[] list, long position) {
+    for (int at = 0; at < list.length; at += Topic.BYTES) {
+      batch.put(INDEX, key(Arrays.copyOfRange(list, at, at + Topic.BYTES), position), EMPTY);
+    }
+  }
+
+  private static boolean contains(byte[] list, byte[] topic) {
+    for (int at = 0; at < list.length; at += Topic.BYTES) {
+      if (list[at] == topic[0]
+          && Arrays.equals(Arrays.copyOfRange(list, at, at + Topic.BYTES), topic)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private static boolean isReserved(byte[] topic) {
+    return Keys.startsWith(topic, RESERVED);
+  }
+
+  private static long positionIn(byte[] key) {
+    return new Decoder(key, key.length - POSITION_BYTES, POSITION_BYTES).fixed(POSITION_BYTES);
+  }
+
+  private byte[] key(byte[] topic, long position) {
+    return space.key(Row.TOPIC).raw(topic).fixed(position, POSITION_BYTES).toBytes();
+  }
+}
