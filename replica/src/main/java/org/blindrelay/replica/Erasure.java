@@ -16,7 +16,6 @@ import org.blindrelay.store.Store;
  */
 final class Erasure {
   private static final int ROWS_PER_STEP = 1024;
-  private static final int BYTES_PER_STEP = 1024 * 1024;
   private static final int PAUSE_MILLIS = 10;
   private static final String MARK = "erasing";
 
@@ -54,27 +53,26 @@ final class Erasure {
   void start() {
     byte[] number = new Encoder().varint(partition).toBytes();
     engine.write(new Batch().put(Table.PRIVATE, mark(partition), number));
-    step(Table.BODIES, Store.firstKey(partition));
+    step(Store.firstKey(partition));
   }
 
-  private void step(Table table, byte[] from) {
+  /** Finds the bodies through the index, so that none is read and a damaged one is no obstacle. */
+  private void step(byte[] from) {
     Batch batch = Batch.recomputable();
-    int[] bytes = {0};
-    engine.scan(
-        table,
+    engine.scanKeys(
+        Table.INDEX,
         from,
         Store.endKey(partition),
-        (key, value) -> {
-          bytes[0] += value.length;
-          return batch.delete(table, key).writes().size() < ROWS_PER_STEP
-              && bytes[0] < BYTES_PER_STEP;
+        key -> {
+          if (Store.mayHaveBody(key)) {
+            batch.delete(Table.BODIES, key);
+          }
+          return batch.delete(Table.INDEX, key).writes().size() < ROWS_PER_STEP;
         });
     List<Batch.Write> deleted = batch.writes();
     if (!deleted.isEmpty()) {
       engine.write(batch);
-      loop.after(PAUSE_MILLIS, () -> step(table, deleted.get(deleted.size() - 1).key()));
-    } else if (table == Table.BODIES) {
-      step(Table.INDEX, Store.firstKey(partition));
+      loop.after(PAUSE_MILLIS, () -> step(deleted.get(deleted.size() - 1).key()));
     } else {
       engine.write(new Batch().delete(Table.PRIVATE, mark(partition)));
       loop.execute(done);
