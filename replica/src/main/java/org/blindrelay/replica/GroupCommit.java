@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 final class GroupCommit extends ForwardingEngine {
   /** With eight shards, at most an eighth of what the JVM allows outside its heap. */
   private static final long BODY_CACHE_BYTES =
-      Math.min(48L << 20, Runtime.getRuntime().maxMemory() / 64);
+      Math.min(16L << 20, Runtime.getRuntime().maxMemory() / 64);
 
   /**
    * How long the shard works ahead of one fsync. Then it waits too, so that a disk that hangs fills

@@ -7,13 +7,16 @@ import org.blindrelay.format.Encoder;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Copies of the bodies that were lately sent to a reader, whose shipmates will ask for them next.
- * They are written round a ring outside the heap, over the oldest, so they make no work for the
- * collector.
+ * Copies of the small bodies that were lately sent to a reader, whose shipmates will ask for them
+ * next. They are written round a ring outside the heap, over the oldest, so they make no work for
+ * the collector.
  *
  * <p>Each key has one slot, which it takes from whatever was there. Not thread-safe.
  */
 final class RecentBodies {
+  /** A hit spares a lookup and a system call. A miss costs a copy, and for more that is dearer. */
+  private static final int MAX_BODY_BYTES = 8 * 1024;
+
   private static final int SLOT_BITS = 16;
   private static final int SLAB_BYTES = 64 * 1024;
   private static final int LENGTH_BYTES = 4;
@@ -49,7 +52,7 @@ final class RecentBodies {
     if (starts.length == 0) {
       starts = new long[1 << SLOT_BITS];
     }
-    if (capacity > 0) {
+    if (capacity > 0 && body.length <= MAX_BODY_BYTES) {
       starts[RecentRows.slot(key, SLOT_BITS)] = written;
       Encoder head = new Encoder().fixed(key.length, LENGTH_BYTES).fixed(body.length, LENGTH_BYTES);
       write(head.raw(key).toBytes());
