@@ -99,7 +99,7 @@ public final class Credential {
   /**
    * Checks the chain and returns its holder.
    *
-   * @param verified administrators' certificates that need no second check; this adds to it
+   * @param verified certificates that need no second check; this adds to it
    */
   PublicKey verify(PublicKey root, Verifier verifier, Map<Hash, Boolean> verified) {
     PublicKey holder = root;
@@ -112,9 +112,7 @@ public final class Credential {
         check(
             verifier.signed(holder, digest, link.signature),
             "a credential was not issued by this organization");
-        if (link.administrator) {
-          verified.put(memo, true);
-        }
+        verified.put(memo, true);
       }
       holder = link.device;
       mayIssue = link.administrator;

@@ -12,7 +12,9 @@ import org.blindrelay.format.Verifier;
 /** The public root of trust, which the host and every device hold. Thread-safe. */
 public final class Organization {
   private static final String KIND = "organization";
-  private static final int MAX_REMEMBERED_CERTIFICATES = 256;
+
+  /** More devices than one gateway meets between a first sync and the next, in a storm. */
+  private static final int MAX_REMEMBERED_CERTIFICATES = 4096;
 
   private final String name;
   private final DeviceKeys recovery;

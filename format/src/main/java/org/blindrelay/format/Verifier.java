@@ -5,7 +5,8 @@ import java.util.Map;
 
 /** Checks signatures for one store, remembering which keys it has validated. Thread-safe. */
 public final class Verifier {
-  private static final int MAX_REMEMBERED_KEYS = 2048;
+  /** About 4 MB. A node meets some hundreds of new keys a second at the peak of a storm. */
+  private static final int MAX_REMEMBERED_KEYS = 16_384;
 
   private final Map<PublicKey, PublicKey> keys = new LruMap<>(MAX_REMEMBERED_KEYS);
   private final ValidKeys valid;
