@@ -10,8 +10,8 @@ import java.security.spec.PKCS8EncodedKeySpec;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Whose code hashes and signs in this process. Both are deterministic, so the choice changes only
- * their speed. Checking a signature is no such choice, and is always {@link PublicKey}'s.
+ * Whose code signs in this process. Signing is deterministic, so the choice changes only its speed.
+ * Checking a signature is no such choice, and is always {@link PublicKey}'s.
  */
 public final class Primitives {
   private static final String ED25519 = "Ed25519";
@@ -19,15 +19,9 @@ public final class Primitives {
   /** What precedes the seed in an Ed25519 key's PKCS #8 encoding, by RFC 8410. */
   private static final String KEY_PREFIX = "302e020100300506032b657004220420";
 
-  private static volatile @Nullable Provider hashing;
   private static volatile @Nullable Provider provider;
 
   private Primitives() {}
-
-  /** Takes SHA-256 from this provider, in threads that have yet to hash. */
-  public static void hashWith(Provider faster) {
-    hashing = faster;
-  }
 
   /** Takes Ed25519 signing from this provider, in threads that have yet to sign. */
   public static void signWith(Provider faster) {
@@ -35,11 +29,8 @@ public final class Primitives {
   }
 
   static MessageDigest sha256() {
-    Provider chosen = hashing;
     try {
-      return chosen == null
-          ? MessageDigest.getInstance("SHA-256")
-          : MessageDigest.getInstance("SHA-256", chosen);
+      return MessageDigest.getInstance("SHA-256");
     } catch (GeneralSecurityException e) {
       throw new IllegalStateException(e);
     }

@@ -5,14 +5,11 @@ import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.Primitives;
 import org.conscrypt.Conscrypt;
 
-/** A node's TLS, hashing and signing. Being native, they are at full speed from the first call. */
+/** A node's TLS and signing. Being native, they are at full speed from the first call. */
 final class BoringSsl {
-  /** The JDK's SHA-256 is quicker for short values, but only under the optimizing compiler. */
-  private static final String JDK_SHA256_PROPERTY = "blindrelay.jdkSha256";
-
   private BoringSsl() {}
 
-  /** Loads the library, and has this process hash and sign with it. */
+  /** Loads the library, and has this process sign with it. */
   static Provider load() {
     try {
       Conscrypt.checkAvailability();
@@ -24,9 +21,6 @@ final class BoringSsl {
     }
     Provider provider = Conscrypt.newProvider();
     Primitives.signWith(provider);
-    if (!Boolean.getBoolean(JDK_SHA256_PROPERTY)) {
-      Primitives.hashWith(provider);
-    }
     return provider;
   }
 }

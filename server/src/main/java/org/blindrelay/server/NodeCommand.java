@@ -23,6 +23,7 @@ final class NodeCommand {
 
   private static final String MAIN = "org.blindrelay.server.ServerMain";
   private static final String JVM_OPTIONS = "jvm.options";
+  private static final String DIRECTIVES = "compiler.json";
 
   private NodeCommand() {}
 
@@ -43,7 +44,10 @@ final class NodeCommand {
       }
       wrappers.addAll(List.of("taskset", "-c", options.cpuSets().get(number)));
     }
-    List<String> command = new ArrayList<>(jvmOptions());
+    List<String> command = new ArrayList<>();
+    resource(JVM_OPTIONS).lines().filter(line -> line.startsWith("-")).forEach(command::add);
+    placeDirectives(node.path().resolve(DIRECTIVES));
+    command.add("-XX:CompilerDirectivesFile=" + DIRECTIVES);
     command.add("-Xmx" + options.memoryMib() / 2 + "m");
     command.addAll(options.jvmOptions());
     command.addAll(properties);
@@ -55,9 +59,17 @@ final class NodeCommand {
         .redirectOutput(ProcessBuilder.Redirect.appendTo(node.log().toFile()));
   }
 
-  private static List<String> jvmOptions() {
-    try (InputStream in = NodeCommand.class.getResourceAsStream(JVM_OPTIONS)) {
-      return new String(in.readAllBytes(), UTF_8).lines().filter(l -> l.startsWith("-")).toList();
+  /** The JVM reads them only from a file. A restart writes nothing, since the disk may be full. */
+  private static void placeDirectives(Path file) {
+    String directives = resource(DIRECTIVES);
+    if (!Files.exists(file) || !Disk.read(file).equals(directives)) {
+      Disk.write(file, directives);
+    }
+  }
+
+  private static String resource(String name) {
+    try (InputStream in = NodeCommand.class.getResourceAsStream(name)) {
+      return new String(in.readAllBytes(), UTF_8);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
