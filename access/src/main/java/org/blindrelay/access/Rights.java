@@ -67,9 +67,11 @@ public final class Rights {
     return best;
   }
 
-  /** The live grants that no later one has lowered, in order of arrival. */
+  /** The live grants that no later one, even a suspended one, has lowered, in order of arrival. */
   public List<AccessRecord> currentGrants(PublicKey device) {
-    return unlowered(liveGrants(device), device);
+    List<AccessRecord> current = unlowered(unendedGrants(device), device);
+    current.removeIf(grant -> undone().suspender(device, grant.id()) != null);
+    return current;
   }
 
   private List<AccessRecord> unlowered(List<AccessRecord> grants, PublicKey device) {
@@ -120,7 +122,9 @@ public final class Rights {
 
   /** Whether the role that a record gave a device is still in effect. */
   public boolean isLive(PublicKey device, Hash grant) {
-    return isUnended(device, grant) && undone().suspender(device, grant) == null;
+    return isUnended(device, grant)
+        && (undone().isEmpty()
+            || (undone().suspender(device, grant) == null && role(device) != null));
   }
 
   /** Why the device is out, if no effective removal says so; or null. */

@@ -107,7 +107,9 @@ class RightsPropertyTest {
       }
       assertThat(history.unendedGrants()).as("seed %d", seed).isEqualTo(unended);
       assertThat(before).doesNotContainKey(thief);
-      assertThat(history.roles().keySet()).as("seed %d", seed).allMatch(before::containsKey);
+      assertThat(history.roles())
+          .as("seed %d", seed)
+          .allSatisfy((name, role) -> assertThat(before.get(name)).isGreaterThanOrEqualTo(role));
     }
   }
 

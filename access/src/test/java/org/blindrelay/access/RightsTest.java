@@ -106,6 +106,19 @@ class RightsTest {
   }
 
   @Test
+  void suspendingWhoeverDemotedADeviceDoesNotGiveItsOldRoleBack() {
+    Statement cy = scene.add("ann", first, "cy", ADMIN, bob);
+    Statement demotion = scene.add("bob", bob, "cy", READER, cy);
+    scene.remove("ann", first, "thief", demotion);
+    Statement backdated = scene.remove("thief", thief, "bob", bob);
+    assertThat(scene.suspended()).containsExactlyInAnyOrder("bob", "cy");
+    assertThat(scene.load(scene.records).rights().liveGrants(scene.id("cy"))).isEmpty();
+
+    scene.add("ann", first, "bob", ADMIN, backdated);
+    assertThat(scene.roles(scene.load(scene.records))).containsEntry("cy", READER);
+  }
+
+  @Test
   void theEvidenceAloneShowsADeviceThatItIsOut() {
     Statement removal = scene.remove("ann", first, "thief", bob);
     scene.add("thief", thief, "puppet", READER);
