@@ -6,6 +6,7 @@ import static org.blindrelay.cli.port.Port.meet;
 
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.nio.file.Path;
 import org.blindrelay.access.Role;
 import org.blindrelay.client.Device;
 import org.blindrelay.client.HeldEdits;
@@ -13,6 +14,7 @@ import org.blindrelay.client.Member;
 import org.blindrelay.client.PeerServer;
 import org.blindrelay.client.Space;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /** A ship's administrator removes a stolen tablet at sea, and loses her role before she returns. */
 class UndoneRemovalsTest extends WithPort {
@@ -47,6 +49,22 @@ class UndoneRemovalsTest extends WithPort {
     assertThat(port.admin.status().notices()).noneMatch(notice -> notice.contains("borealis-2"));
     assertThat(stolen.space("borealis").role()).isNull();
     assertThat(office.documents()).containsExactly("after", "before");
+  }
+
+  @Test
+  void anInformedShipmateTakesNoWorkFromItsFile(@TempDir Path stick) {
+    undoARemoval("corvus");
+    Path file = stick.resolve("work");
+    stolen.files().write(file);
+
+    assertThat(mate.files().read(file).problems()).anyMatch(line -> line.contains("was removed"));
+    meet(mate, port.admin);
+    assertThat(office.documents()).containsExactly("after", "before");
+
+    office.add(stolen.name(), Role.WRITER);
+    meet(port.admin, mate);
+    assertThat(mate.files().read(file).problems()).isEmpty();
+    assertThat(mate.space("corvus").documents()).contains("late");
   }
 
   private void undoARemoval(String space) {

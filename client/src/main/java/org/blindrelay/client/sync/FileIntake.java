@@ -1,5 +1,6 @@
 package org.blindrelay.client.sync;
 
+import static java.util.Objects.requireNonNull;
 import static org.blindrelay.format.FormatException.check;
 
 import com.google.protobuf.ByteString;
@@ -32,6 +33,7 @@ import org.blindrelay.reconcile.Wire;
 import org.blindrelay.store.SpaceStore;
 import org.blindrelay.wire.Frame;
 import org.blindrelay.wire.Put;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Takes a shipmate's work from a file, by the rules of a sync between devices: each item is
@@ -49,6 +51,7 @@ public final class FileIntake {
   private final Map<Hash, Integer> recordsEnd = new HashMap<>();
 
   private final Set<String> problems = new LinkedHashSet<>();
+  private @Nullable PublicKey sender;
   private int number;
   private long changes;
 
@@ -95,7 +98,6 @@ public final class FileIntake {
   private void survey() {
     Verifier verifier = new Verifier();
     try (FrameReader reader = new FrameReader(file)) {
-      PublicKey sender = null;
       for (Frame frame = reader.next(); frame != null; frame = reader.next()) {
         if (sender == null) {
           sender = Waybills.sender(frame.getHello(), host.holdings().organization(), verifier);
@@ -164,6 +166,10 @@ public final class FileIntake {
             ? record.isAccessRecord()
             : item instanceof Bundle && host.following().wantsDocuments(item.space());
     if (wanted && !holdings.store().space(item.space()).holds(item.id())) {
+      // A suspended device's edits would take effect, where a removed device's are held.
+      check(
+          holdings.access(item.space()).rights().suspension(requireNonNull(sender)) == null,
+          "the device that wrote the file was removed, and no administrator has let it back in");
       Verified verified = holdings.verifier().verify(item);
       check(
           holdings.missingNeeds(item).isEmpty(),
