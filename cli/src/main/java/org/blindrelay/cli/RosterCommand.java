@@ -9,6 +9,7 @@ import java.net.URLEncoder;
 import java.nio.file.Files;
 import java.nio.file.InvalidPathException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Iterator;
@@ -98,7 +99,7 @@ final class RosterCommand implements Callable<Integer> {
     try (Device device = home.open()) {
       Map<String, Space> spaces = new HashMap<>();
       device.spaces().forEach(space -> spaces.put(space.name(), space));
-      checkAgainst(device, spaces, rows);
+      checkAgainst(device, spaces, skipRevoked(device, rows));
       enroll(device);
       roles.keySet().forEach(name -> spaces.computeIfAbsent(name, device::createSpace));
       if (!override) {
@@ -153,6 +154,25 @@ final class RosterCommand implements Callable<Integer> {
         throw row.problem(String.valueOf(e.getMessage()));
       }
     }
+  }
+
+  /** Returns the rows that are left. */
+  private List<Row> skipRevoked(Device device, List<Row> rows) {
+    Set<String> revoked = RosterGuard.revoked(device, requests);
+    requests.keySet().removeAll(revoked);
+    roles.values().forEach(members -> members.keySet().removeAll(revoked));
+    roles.values().removeIf(Map::isEmpty);
+    List<Row> left = new ArrayList<>();
+    for (Row row : rows) {
+      if (revoked.contains(row.device())) {
+        Output.warn(
+            ("line " + row.line() + ": " + row.device() + " was revoked, so the row was skipped.")
+                + " Delete it, or give it a replacement's request.");
+      } else {
+        left.add(row);
+      }
+    }
+    return left;
   }
 
   private void skipOvertakenRows(Device device, Map<String, Space> spaces, List<Row> rows) {

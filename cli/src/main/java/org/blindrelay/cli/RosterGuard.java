@@ -2,7 +2,10 @@ package org.blindrelay.cli;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.HashSet;
+import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import org.blindrelay.access.AccessRecord;
 import org.blindrelay.access.Rights;
 import org.blindrelay.access.Role;
@@ -11,11 +14,34 @@ import org.blindrelay.client.Device;
 import org.blindrelay.client.EnrolledDevice;
 import org.blindrelay.client.Space;
 import org.blindrelay.client.internal.Core;
+import org.blindrelay.client.internal.EnrolmentRequest;
+import org.blindrelay.format.PublicKey;
 import org.jspecify.annotations.Nullable;
 
 /** Spots the rows of a roster that someone's later decision has overtaken. */
 final class RosterGuard {
   private RosterGuard() {}
+
+  /** The names that mean a revoked device, and not a replacement that has its name. */
+  static Set<String> revoked(Device administrator, Map<String, String> requests) {
+    Set<String> revoked = new HashSet<>();
+    Set<String> standing = new HashSet<>();
+    Set<PublicKey> revokedIds = new HashSet<>();
+    for (EnrolledDevice device : administrator.organization().devices()) {
+      if (device.revoked()) {
+        revoked.add(device.name());
+        revokedIds.add(device.id());
+      } else {
+        standing.add(device.name());
+      }
+    }
+    revoked.removeIf(
+        name ->
+            requests.containsKey(name)
+                ? !revokedIds.contains(EnrolmentRequest.fromJson(requests.get(name)).keys().id())
+                : standing.contains(name));
+    return revoked;
+  }
 
   /** The decision that giving the row's role would undo, if any. */
   static Optional<String> undoes(Device administrator, Space space, Row row) {

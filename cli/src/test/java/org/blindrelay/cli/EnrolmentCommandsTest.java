@@ -81,6 +81,31 @@ class EnrolmentCommandsTest {
   }
 
   @Test
+  void aRosterSkipsRevokedDevicesAndEnrolsAReplacementOfTheSameName() {
+    shell = new Shell(dir);
+    String said =
+        ok(
+            """
+            as admin org create Tidewater > org.json
+            for t in lost gone hire; do as $t device request $t > $t.json; done
+            as admin device enroll lost.json > /dev/null
+            as admin device enroll gone.json > /dev/null
+            as admin org revoke lost --offline
+            as admin org revoke gone --offline
+            printf '%s\\n' device,space,role,request lost,aurora,writer,lost.json \\
+              gone,aurora,writer, hire,aurora,writer,hire.json > crew.csv
+            as admin roster crew.csv --invites invites --create-spaces --override 2>&1
+            """);
+    assertThat(said).contains("line 2: lost was revoked", "line 3: gone was revoked");
+    assertThat(ok("as admin space members aurora; ls invites"))
+        .contains("hire")
+        .doesNotContain("lost", "gone");
+
+    ok("as spare device request lost > lost.json; as admin roster crew.csv --invites invites");
+    assertThat(ok("as admin space members aurora")).containsPattern("lost +writer");
+  }
+
+  @Test
   void aFounderThatHoldsTheRecoveryKeyExportsItWithNoLock() {
     shell = new Shell(dir);
     Unlock lock = Unlock.passphrase("correct horse battery staple".toCharArray());
