@@ -49,7 +49,7 @@ final class FileCommand {
     FileResult result = home.get(device -> device.files().read(file));
     String verdict =
         result.changes() == 0
-            ? "No new change: the file was read before, or has none that concerns this device."
+            ? "No new edit in that file concerns this device. 'status' shows any other news."
             : result.kind() == FileResult.Kind.WORK
                 ? "Received " + changes(result) + ". That saves nothing on the cluster."
                 : "Saved " + changes(result) + ". Only 'sync' brings others' work.";

@@ -72,6 +72,27 @@ class RevocationTest {
   }
 
   @Test
+  void itNamesTheRemovalsAndRevocationsThatItCanNoLongerSend() {
+    Device chief = deputy("stranded");
+    Device earlier = port.writer("stranded");
+    Device removed = port.writer("stranded");
+    Device revoked = port.writer("stranded");
+    meet(port.admin, chief);
+    chief.space("stranded").remove(earlier.name());
+    sync(chief);
+    chief.space("stranded").remove(removed.name());
+    chief.organization().revoke(revoked.name(), false);
+    revoke(chief);
+
+    assertShutOut(chief);
+
+    assertThat(String.join("\n", chief.status().notices()))
+        .contains("removal of " + removed.name() + " from stranded")
+        .contains("revocation of " + revoked.name())
+        .doesNotContain(earlier.name());
+  }
+
+  @Test
   void anOpenLinkIsClosed() throws InterruptedException {
     Device lost = port.writer("online");
     BlockingQueue<String> reasons = new LinkedBlockingQueue<>();

@@ -1,11 +1,17 @@
 package org.blindrelay.client.internal;
 
+import java.util.BitSet;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import org.blindrelay.access.AccessRecord;
+import org.blindrelay.access.Action;
+import org.blindrelay.access.RevocationEntry;
+import org.blindrelay.access.RevocationEntry.Revoke;
 import org.blindrelay.access.RevocationList;
 import org.blindrelay.client.sync.Removals;
 import org.blindrelay.format.PublicKey;
+import org.blindrelay.store.SpaceStore;
 
 /** Tells the user what revocations mean for this device, and what they leave to be done. */
 final class RevocationNotices {
@@ -20,6 +26,7 @@ final class RevocationNotices {
       notices.add(
           "This device was revoked. It keeps what it has until 'space erase', and can neither"
               + " change nor sync anything.");
+      reportUnsentDecisions(workspace, notices);
       return;
     } else if (workspace.revoker().isShutOut()) {
       notices.add(
@@ -41,6 +48,35 @@ final class RevocationNotices {
       }
     }
     reportDoubtedDevices(workspace, list, notices);
+  }
+
+  /** No server takes these now, so only this device's user can pass them on. */
+  private static void reportUnsentDecisions(Workspace workspace, List<String> notices) {
+    PublicKey self = workspace.identity.id();
+    Set<String> unsent = new TreeSet<>();
+    for (RevocationEntry entry : workspace.revocations.unacked()) {
+      if (entry.issuer().equals(self) && entry.content() instanceof Revoke revoke) {
+        DirectoryEntry named = workspace.directory.get(revoke.device());
+        unsent.add("revocation of " + (named == null ? revoke.device() : named.name()));
+      }
+    }
+    for (SpaceState space : workspace.spaces.list()) {
+      BitSet unsaved = workspace.outbox.unsavedPositions(space.id());
+      SpaceStore store = workspace.holdings.store().space(space.id());
+      for (AccessRecord removal : workspace.holdings.access(space.id()).rights().removals()) {
+        if (removal.author().equals(self)
+            && unsaved.get(Math.toIntExact(store.position(removal.id())))) {
+          PublicKey removed = ((Action.Remove) removal.action()).device();
+          unsent.add(
+              ("removal of " + workspace.keyring.deviceName(space.id(), removed))
+                  + (" from " + space.label()));
+        }
+      }
+    }
+    for (String decision : unsent) {
+      notices.add(
+          "This device's " + decision + " was never saved. Ask an administrator to repeat it.");
+    }
   }
 
   private static void reportDoubtedDevices(

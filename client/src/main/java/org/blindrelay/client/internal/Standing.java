@@ -105,7 +105,11 @@ public final class Standing {
     for (HeldEdits edits : workspace.membership(space.id()).held()) {
       held += space.role() != null || edits.authorId().equals(self) ? edits.changes() : 0;
     }
-    if (held > 0) {
+    if (held > 0 && space.role() == null) {
+      notices.add(
+          ("This device's last changes in " + space.label() + " (" + held + ") are held until an")
+              + " administrator admits them. This device will not hear of that.");
+    } else if (held > 0) {
       notices.add(
           space.label()
               + " has held changes ("
