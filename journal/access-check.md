@@ -46,9 +46,12 @@ For the fix we could have capped the role at the suspended grant's. But a role m
 grant, which records cite as their authority. Suspending the device reuses the notice and the remedy.
 
 The test that bulk comes from other replicas when the gateway's own is 10 s late was deleted with the
-change to streams. Its twin's delay fell from 50 to 40 ms.
+change to streams. Its twin's delay fell from 50 to 40 ms. Put back, it fails: if every gateway's own
+answer is that late, the sync runs out of its 20 s. With only the first gateway late, it completes.
+We did not mend this.
 
-The simulation makes each attachment follow a marked edit, which hides the fault below.
+The simulation makes each attachment follow a marked edit, which keeps out a case like the one below.
+With that taken back, seeds 1 to 2,000 still passed, so the sweep seldom reaches it either way.
 
 ## Still open
 
