@@ -60,7 +60,7 @@ with no conflict. The manual even said so. Letting removed devices upload made t
 | Leave held changes out of the loaded document until one in effect needs them | Chosen. Edits cost what they did. Published snapshots still merge everything, so old and new audits agree. |
 
 It cannot help where a shipmate built on the edit before it was held. The simulation's attachments
-made such a change with no mark of its own, so each now follows a marked edit.
+made such a change with no mark of its own, so each now follows a marked edit. [hidden-edits.md](hidden-edits.md) has what was done about it later.
 
 Seed 2433 then found that a removed device could not hand in its work to a host restored from before
 its grant: only a download offered the access records again, and it no longer downloads.

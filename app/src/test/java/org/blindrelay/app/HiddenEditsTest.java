@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.OutputStream;
 import java.nio.file.Path;
+import java.util.List;
 import org.blindrelay.access.Role;
 import org.blindrelay.client.Conflict;
 import org.blindrelay.client.Device;
@@ -18,7 +19,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Lists, queries and exports say when the space has edits that they do not show. */
+/** Edits that do not show are named by lists, queries and exports, and can be brought back. */
 class HiddenEditsTest {
   private Ship ship;
   private Space space;
@@ -88,6 +89,23 @@ class HiddenEditsTest {
       survey.edit(edit -> edit.set("/weld", "repaired"));
       assertThat(survey.conflicts()).isEmpty();
     }
+  }
+
+  @Test
+  void twoDevicesThatBringBackOneItemWhileApartLeaveOneCopy() {
+    ship.ours("survey").put("{\"l\": [{\"mm\": 1}]}");
+    ship.meet();
+    ship.theirs("survey").edit(edit -> edit.remove("/l/0"));
+    ship.ours("survey").edit(edit -> edit.set("/l/0/mm", 5));
+    ship.meet();
+    List<Document> both = List.of(ship.ours("survey"), ship.theirs("survey"));
+    both.forEach(survey -> survey.resolve(survey.conflicts().get(0).id(), 1));
+    Browser.eventually(
+        () -> {
+          ship.meet();
+          assertThat(both).extracting(Document::json).containsOnly("{\"l\":[{\"mm\":5}]}");
+        });
+    assertThat(both).allMatch(survey -> survey.conflicts().isEmpty());
   }
 
   @Test

@@ -12,6 +12,7 @@ public final class Resolution implements Consumer<Transaction> {
   private final String id;
   private final int choice;
   private final Past past;
+  private boolean bringsBackItem;
 
   /** The choice is an index into the conflict's values. */
   public Resolution(String id, int choice, Past past) {
@@ -39,6 +40,12 @@ public final class Resolution implements Consumer<Transaction> {
           "that conflict has no value " + choice + "; choose from 0 to " + (values.size() - 1));
     }
     editor.atomically(() -> settle(editor, finding.conflict(), finding.path(), values.get(choice)));
+    bringsBackItem = finding.conflict().index() >= 0 && !values.get(choice).removed();
+  }
+
+  /** Whether it has made a copy of a removed list item, which may prove a {@link SecondCopy}. */
+  public boolean bringsBackItem() {
+    return bringsBackItem;
   }
 
   private static void settle(Editor editor, Conflict conflict, Path path, Conflict.Value chosen) {

@@ -98,6 +98,20 @@ class RemovalConflictTest extends TwoDevices {
   }
 
   @Test
+  void anEqualItemThatAShipmateAddedIsNoCopyOfTheOneBroughtBack() {
+    start(FINDINGS);
+    a.edit(edit -> edit.remove("/l/1"));
+    b.put(RAISED);
+    merged();
+    b.patch("{'op':'add','path':'/l/1','value':{'rank':5,'text':'dent'}}");
+    a.edit(later -> {});
+    Change resolution = a.resolve(only(), 1);
+    merged();
+    a.edit(new SecondCopy(resolution.id(), a.log.values()::forEach));
+    assertThat(a.document.length("/l")).isEqualTo(4);
+  }
+
+  @Test
   void anIncrementOfAnOverwrittenNumberOffersTheSum() {
     start("{'hours':5}");
     a.put("{'hours':'see log'}");

@@ -27,12 +27,13 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>An undo writes the value that should show, given what the device has. If the author of that
  * value has meanwhile taken it back too, no merge of the two undos is right, and one more change is
- * needed. Needs the lock.
+ * needed. {@link RestoredItems} are watched in the same way. Needs the lock.
  */
 final class CrossedUndos {
   private final Documents documents;
   private final Engine engine;
   private final PublicKey self;
+  private final RestoredItems restored;
 
   /** The documents in which this device has undone something. Null until it is needed. */
   private @Nullable Set<Address> watched;
@@ -41,6 +42,7 @@ final class CrossedUndos {
     this.documents = documents;
     this.engine = engine;
     this.self = self;
+    this.restored = new RestoredItems(documents, engine);
   }
 
   void reload() {
@@ -76,6 +78,7 @@ final class CrossedUndos {
 
   private void complete(Address document) {
     documents.committer.checkWritable(document.space());
+    restored.removeSecondCopies(document);
     DocumentSource source = new DocumentSource(documents.shared, document);
     if (!mayNeedIt(source, documents.show(document, true, Document::heads))) {
       return;
@@ -99,6 +102,12 @@ final class CrossedUndos {
         });
   }
 
+  /** Watches for a shipmate's copy of the item that this change brought back. */
+  void broughtBack(Address document, Hash resolution) {
+    restored.note(document, resolution);
+    watched().add(document);
+  }
+
   /** Spares a long document the read of its history. */
   private boolean mayNeedIt(DocumentSource source, List<Hash> heads) {
     try {
@@ -120,6 +129,7 @@ final class CrossedUndos {
   private Set<Address> watched() {
     if (watched == null) {
       watched = new HashSet<>(Rows.documents(engine, Rows.REVERSAL.key()));
+      watched.addAll(Rows.documents(engine, Rows.RESTORED.key()));
     }
     return watched;
   }

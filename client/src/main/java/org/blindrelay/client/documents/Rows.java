@@ -40,7 +40,9 @@ enum Rows {
   PREVIEW("sp"),
   /** A document and an undo or redo of this device's, to the changes that it took back. */
   REVERSAL("du"),
-  /** A document with such a row, for which changes have arrived that may have crossed it. */
+  /** A document and a change of this device's that brought back a removed list item. */
+  RESTORED("dr"),
+  /** A document with either row, for which changes have arrived that may have crossed it. */
   CROSSED("dx"),
   /** A space, and then the keys of its catalog: its indexes' contents and its feed. */
   CATALOG("qc");

@@ -249,7 +249,15 @@ final class StoredDocument implements Document {
 
   @Override
   public Hash resolve(String conflict, int choice) {
-    return locked(() -> commit(new Resolution(conflict, choice, past()), List.of(), true));
+    return locked(
+        () -> {
+          Resolution resolution = new Resolution(conflict, choice, past());
+          Hash change = commit(resolution, List.of(), true);
+          if (resolution.bringsBackItem()) {
+            documents.crossedUndos.broughtBack(address(), change);
+          }
+          return change;
+        });
   }
 
   StoredPast past() {
