@@ -77,3 +77,21 @@ Waiting for the tenth call (with no type profiles) compiles less, but was the wo
 - `-Dblindrelay.jdkSha256` is gone, with the hashing through BoringSSL.
 
 **The wrong guess** was that Ed25519 would gain as SHA-256 does. A check's best slice was 69 µs under C1, and 67 with C2 for everything.
+
+## The collector
+
+Nodes had the parallel collector with two threads. Those spin for each other when one has no core: the same small storm cost a node 0.13 s of collecting in one
+run, and 0.8 s in another. Nodes of one cluster then ran side by side with each collector, and the serial one was kept:
+
+| | Parallel | Serial |
+| --- | --: | --: |
+| 320 devices, one core a node: pauses in all, and the longest, in ms | 126, 23 | 66, 25 |
+| The same storm, four cores a node | 94, 23 | 48, 20 |
+| Many small spaces, one core: share of the node's samples, in two pairs | 1.9%, 1.5% | 1.4%, 1.3% |
+
+The first storm had no full collection. One with a large heap would take the serial collector longer, which was not measured.
+
+## Not explained
+
+On real one-core machines, with the earlier flags, a node once spent a quarter of its time in the interpreter and its calls to the compiler's policy. A storm of the same kind
+here, on one core a node, showed 1 to 2% with either set of flags, and no method that the quick compiler had given up on.
