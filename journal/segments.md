@@ -44,6 +44,8 @@ of three runs taken in turn. The time of a sync is wall time, and the least reli
 
 ## The result: segments win on CPU and bytes written, and blob files stay for now
 
+That was later reversed: see [segment-log.md](segment-log.md).
+
 For large bodies, segments take about 40% less CPU to write, 70% less to read, and write half the
 bytes. For the history's kilobyte bundles they save a fifth of the write CPU.
 
