@@ -39,6 +39,9 @@ final class ChannelLink extends FramedLink {
   private static final ByteBuffer NOTHING = ByteBuffer.allocateDirect(0);
   private static final byte[] NONE = {};
 
+  /** One whole TLS record. */
+  private static final int FULL_WRITE_BYTES = 16 << 10;
+
   /** More than TLS adds to the largest write. */
   private static final int TLS_SLACK_BYTES = 64 << 10;
 
@@ -269,7 +272,7 @@ final class ChannelLink extends FramedLink {
     }
     for (int i = 0; opened && !unsent.hasRemaining(); i++) {
       if (i == WRITES_PER_TURN) {
-        startWriting();
+        reactor.write(writer);
         return;
       }
       Records records = next();
@@ -321,7 +324,11 @@ final class ChannelLink extends FramedLink {
 
   @Override
   protected void startWriting() {
-    reactor.write(writer);
+    if (queuedBytes() >= FULL_WRITE_BYTES) {
+      reactor.writeFull(writer);
+    } else {
+      reactor.write(writer);
+    }
   }
 
   @Override

@@ -11,7 +11,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.blindrelay.reconcile.Loop;
 
@@ -22,12 +21,6 @@ import org.blindrelay.reconcile.Loop;
  */
 final class Reactor implements Loop {
   private static final int READ_BYTES = 256 << 10;
-
-  /** Writes let the loops go first, so that all that a link is given leaves in one system call. */
-  private static final long WRITE_SLACK_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
-
-  /** Reads come last, so that what has been read is answered first. */
-  private static final long READ_SLACK_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
 
   /** Bounds how long a crowd of new connections can hold up the links that are open. */
   private static final int GREETINGS_PER_TURN = 8;
@@ -56,11 +49,11 @@ final class Reactor implements Loop {
     }
     workers = new Workers(cores, selector::wakeup, onFailure);
     alarms = new Alarms(workers::interruptSelector);
-    pace = new WritePace(this, cores, writer -> workers.submit(writer, WRITE_SLACK_NANOS));
+    pace = new WritePace(this, cores, writer -> workers.submit(writer, Turn.WRITE));
   }
 
   void start() {
-    workers.submit(turn, 0);
+    workers.submit(turn, Turn.READ);
   }
 
   /** Ends the threads, and closes every socket. */
@@ -107,6 +100,11 @@ final class Reactor implements Loop {
     pace.write(writer);
   }
 
+  /** The same for one that has enough for full packets, and so need not wait for more. */
+  void writeFull(Runnable writer) {
+    workers.submit(writer, Turn.FULL_WRITE);
+  }
+
   /** Queues a step of a handshake or a hello, which takes about a millisecond. */
   void greet(Runnable step) {
     greetings.add(step);
@@ -131,7 +129,7 @@ final class Reactor implements Loop {
     for (int left = tasks.size(); left > 0; left--) {
       tasks.remove().run();
     }
-    workers.submit(turn, READ_SLACK_NANOS);
+    workers.submit(turn, Turn.READ);
   }
 
   private void select() throws IOException {

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Strand implements Loop {
   /** After this long it goes to the back, so that sockets and other loops get their turn. */
-  private static final long SLICE_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
+  private static final long SLICE_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
 
   private final Workers workers;
   private final Alarms alarms;
@@ -38,7 +38,7 @@ final class Strand implements Loop {
       }
       submitted = true;
     }
-    workers.submit(slice, 0);
+    workers.submit(slice, Turn.LOOP);
   }
 
   @Override
@@ -56,7 +56,7 @@ final class Strand implements Loop {
     for (Runnable task; (task = next()) != null; ) {
       task.run();
       if (System.nanoTime() - start > SLICE_NANOS) {
-        workers.submit(slice, 0);
+        workers.submit(slice, Turn.BUSY_LOOP);
         return;
       }
     }

@@ -22,15 +22,15 @@ import org.jspecify.annotations.Nullable;
  * that hangs. A job that is stuck therefore holds up no other for long.
  */
 final class Workers {
-  /** A job that has waited this long past its deadline is worth another thread's wake-up. */
-  private static final long OVERDUE_NANOS = TimeUnit.MICROSECONDS.toNanos(500);
+  /** A job that has waited this long is worth another thread's wake-up. */
+  private static final long OVERDUE_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
 
   /** Together these bound a node's silence, to well under the 100 ms between its pulses. */
   private static final long STUCK_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
   private static final Duration LOOK_EVERY = Duration.ofMillis(25);
 
-  private record Job(long dueNanos, Runnable work) implements Comparable<Job> {
+  private record Job(long queuedNanos, long dueNanos, Runnable work) implements Comparable<Job> {
     @Override
     public int compareTo(Job other) {
       return Long.signum(dueNanos - other.dueNanos);
@@ -62,13 +62,9 @@ final class Workers {
     Daemons.start("stand-ins", this::replaceStuckWorkers);
   }
 
-  /**
-   * Queues a job.
-   *
-   * @param slackNanos for how long later jobs may overtake it. It never waits for an idle node.
-   */
-  void submit(Runnable work, long slackNanos) {
-    Job job = new Job(System.nanoTime() + slackNanos, work);
+  void submit(Runnable work, Turn turn) {
+    long now = System.nanoTime();
+    Job job = new Job(now, now + turn.slackNanos, work);
     Runnable call;
     synchronized (lock) {
       jobs.add(job);
@@ -147,7 +143,7 @@ final class Workers {
 
   private @Nullable Runnable callOneIfBehind(long now) {
     Job first = jobs.peek();
-    boolean behind = first != null && (active == 0 || now - first.dueNanos > OVERDUE_NANOS);
+    boolean behind = first != null && (active == 0 || now - first.queuedNanos > OVERDUE_NANOS);
     return behind && active < cores ? callOne() : null;
   }
 

@@ -57,6 +57,7 @@ class ReactorTest {
     repeatForEver(reactor);
     repeatForEver(reactor.newLoop());
     repeatForEver(reactor::write);
+    repeatForEver(reactor::writeFull);
     passThroughEverything(reactor);
     assertThat(await(done)).isEqualTo(true);
   }

@@ -130,6 +130,13 @@ public abstract class FramedLink implements Link {
     return null;
   }
 
+  /** About how much waits to be written. */
+  protected final long queuedBytes() {
+    synchronized (queue) {
+      return queuedBytes;
+    }
+  }
+
   private Records dequeue() {
     Records records = new Records();
     owesSignOfLife = false;
