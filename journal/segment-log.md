@@ -91,7 +91,8 @@ The engine alone, from a cold disk, with bundles of 1 KB to replay. Times are in
 | Segments | 2.7 | 366 | 116.6 | 50 |
 | And the smaller buffer | 2.5 | 367 | 116.6 | 52 |
 
-So the aim of 1 s was missed, and by the first table the replay is now a small part of what is left.
+At 100 million the last build took 2.2 s, 406 MB and 117.3 bytes. Filling that took 10 minutes, at a low priority and a load
+average of up to 130, with no write stall in RocksDB's log when we looked halfway. So the aim of 1 s was missed, and by the first table the replay is now a small part of what is left.
 
 ## Faults
 
