@@ -20,6 +20,8 @@ Thread CPU time of the upkeep after 2,000 changes to 500 documents, from the run
 The sampled tail is random: it passes 3,000 changes about once in 350 times, by calculation. A member
 who grinds ids, or a crash before the samples are saved, only costs the next reader one replay.
 
+It has since become [eight samples](device-in-a-storm.md#each-step-alone).
+
 ## What we got wrong
 
 - Upkeep first ran inside `sync()`, and then on its own thread but one document to a transaction. On a
