@@ -46,6 +46,9 @@ final class NodeCommand {
     }
     List<String> command = new ArrayList<>();
     resource(JVM_OPTIONS).lines().filter(line -> line.startsWith("-")).forEach(command::add);
+    if (System.getProperty("os.name").equals("Linux")) {
+      command.add("-XX:+UseTransparentHugePages"); // Other JVMs refuse it.
+    }
     placeDirectives(node.path().resolve(DIRECTIVES));
     command.add("-XX:CompilerDirectivesFile=" + DIRECTIVES);
     command.add("-Xmx" + options.memoryMib() / 2 + "m");

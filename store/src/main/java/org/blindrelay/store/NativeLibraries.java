@@ -19,7 +19,8 @@ public final class NativeLibraries {
   private NativeLibraries() {}
 
   /**
-   * Returns the folder that holds the library, or nothing if this user has no writable cache.
+   * Returns the folder that holds the library, or nothing if this user has no cache that it may
+   * write and execute in.
    *
    * @param release names the library and its version
    * @param resource opens the library in its jar, or gives null; called only if it is not cached
@@ -34,7 +35,13 @@ public final class NativeLibraries {
     Path folder = cache.resolve("blindrelay/" + release + "-" + System.getProperty("os.arch"));
     Path library = folder.resolve(fileName);
     boolean ready = folder.isAbsolute() && (Files.exists(library) || unpack(resource, library));
-    return ready ? Optional.of(folder) : Optional.empty();
+    return ready && mayExecute(library) ? Optional.of(folder) : Optional.empty();
+  }
+
+  /** Not on a file system that is mounted noexec, where loading it would fail. */
+  private static boolean mayExecute(Path library) {
+    return Files.isExecutable(library)
+        || (library.toFile().setExecutable(true) && Files.isExecutable(library));
   }
 
   private static boolean unpack(Supplier<InputStream> resource, Path library) {
