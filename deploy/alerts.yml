@@ -7,6 +7,10 @@ groups:
         for: 5m
         annotations:
           summary: Its partitions have no spare replica. Restart no other node until it is back.
+      - alert: NodeKeepsRestarting
+        expr: changes(process_start_time_seconds{job="blindrelay"}[30m]) > 3 or increase(blindrelay_store_reopenings_total[30m]) > 3
+        annotations:
+          summary: It is never down for long enough to count as down. Read its log, and restart no other node.
       - alert: NodeNotVoting
         expr: blindrelay_partitions_voting < blindrelay_partitions
         for: 30m

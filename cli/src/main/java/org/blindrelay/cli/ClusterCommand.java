@@ -21,6 +21,7 @@ import picocli.CommandLine.Option;
     addMethodSubcommands = false)
 @Verbs({
   MembershipCommands.Status.class,
+  MembershipCommands.MayStop.class,
   MembershipCommands.Add.class,
   MembershipCommands.Drain.class,
   MembershipCommands.Remove.class,

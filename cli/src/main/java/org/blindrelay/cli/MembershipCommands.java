@@ -4,6 +4,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Callable;
+import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.membership.Trouble;
 import org.blindrelay.server.Administration;
 import org.blindrelay.server.ClusterLayout;
@@ -122,6 +123,24 @@ final class MembershipCommands {
     void run(Operator operator) {
       ClusterStatus status = operator.status();
       report.print(status, ClusterStatusText.lines(status, dir.path));
+    }
+  }
+
+  @Command(
+      name = "may-stop",
+      description = "Exit with 0 if no sync would wait while this node is stopped or rebooted.")
+  static final class MayStop extends Signed {
+    @Mixin ClusterCommand.Node node;
+
+    @Override
+    void run(Operator operator) {
+      if (!operator.status().node(node.number).mayStop()) {
+        throw new BlindrelayException(
+            ("node " + node.number + " is needed for a quorum, since another does not vote. Syncs")
+                + " would wait until it is back and, if it is rebooted, until the other is too."
+                + " See 'cluster status'.");
+      }
+      Output.note("Node " + node.number + " may be stopped or rebooted now.");
     }
   }
 

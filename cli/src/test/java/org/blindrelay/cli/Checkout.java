@@ -14,6 +14,8 @@ import org.blindrelay.server.Disk;
 record Checkout(Path dir) {
   static final Path ROOT = Path.of(System.getProperty("blindrelay.root"));
 
+  private static final String NODE_OPTIONS = "server/src/main/resources/org/blindrelay/server";
+
   private static Checkout shared;
 
   static Checkout create(Path dir, Path jar) throws IOException {
@@ -49,6 +51,8 @@ record Checkout(Path dir) {
         Disk.deleteTree(dir);
         Runtime.getRuntime().addShutdownHook(new Thread(() -> Disk.deleteTree(dir)));
         shared = create(dir, ROOT.resolve("cli/target/blindrelay.jar"));
+        Files.createDirectories(dir.resolve(NODE_OPTIONS).getParent());
+        Files.createSymbolicLink(dir.resolve(NODE_OPTIONS), ROOT.resolve(NODE_OPTIONS));
         new Shell(shared, dir).ok("blindrelay --version");
       } catch (IOException e) {
         throw new UncheckedIOException(e);

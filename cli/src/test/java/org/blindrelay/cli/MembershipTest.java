@@ -31,7 +31,9 @@ class MembershipTest {
     assertThat(mapVersion(shell)).isOne();
 
     shell.fails(Exit.FAILED, lost + "0", "no answer from node 1", "--accept-data-loss");
-    shell.ok("blindrelay cluster up --dir c; blindrelay cluster stop --dir c --node 0");
+    shell.ok("blindrelay cluster up --dir c; blindrelay cluster may-stop --dir c --node 0");
+    shell.ok("blindrelay cluster stop --dir c --node 0");
+    shell.fails(Exit.FAILED, "blindrelay cluster may-stop --dir c --node 1", "needed for a quorum");
     shell.ok(lost + "0");
     shell.ok("blindrelay cluster stop --dir c --node 1");
     int version = mapVersion(shell);

@@ -84,6 +84,7 @@ final class Follower {
   private boolean stopped;
   private boolean confirmed;
   private boolean caughtUp;
+  private boolean caughtUpWithSound;
   private boolean behind = true;
   private boolean resting;
 
@@ -139,6 +140,11 @@ final class Follower {
   /** Whether all that the peer held at some moment after that is here. */
   boolean isCaughtUp() {
     return caughtUp;
+  }
+
+  /** The same, at a moment when the peer itself lacked nothing that it had vouched for. */
+  boolean isCaughtUpWithSoundPeer() {
+    return caughtUpWithSound;
   }
 
   /** How long ago it was last seen to have nothing that is not here. */
@@ -327,6 +333,7 @@ final class Follower {
     }
     behind = feed.getMore();
     caughtUp |= !behind;
+    caughtUpWithSound |= !behind && Replica.isSound(reply.getReplica());
     levelAt = behind ? levelAt : loop.nowMillis();
     if (!behind && reply.getReplica().getVoting()) {
       copiedVote = new Vote(slot, Incarnations.numbers(reply.getReplica().getIncarnationsList()));

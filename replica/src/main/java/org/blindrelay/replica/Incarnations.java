@@ -33,7 +33,7 @@ final class Incarnations {
 
   private static final Incarnation UNKNOWN = Incarnation.getDefaultInstance();
 
-  private final long process;
+  private long process;
   private final List<Integer> peers;
   private final long floor;
   private final List<Incarnation> known = new ArrayList<>(Collections.nCopies(REPLICAS, UNKNOWN));
@@ -71,6 +71,16 @@ final class Incarnations {
     if (peers.isEmpty()) {
       claim(own() + 1);
     }
+  }
+
+  /**
+   * Goes on as the process that last held this slot on this disk. That one must have been
+   * established, have ended, and have shown nothing that the disk lacks.
+   */
+  void resume() {
+    process = known.get(self).getProcess();
+    claimed = true;
+    awaited.clear();
   }
 
   byte[] encode() {

@@ -75,7 +75,8 @@ public final class Node {
   private final Shards shards;
   private final Gateway gateway;
 
-  public Node(Config config, Engine engine, Environment environment) {
+  public Node(Config config, Engine unmarked, Mark mark, Environment environment) {
+    MarkedEngine engine = new MarkedEngine(unmarked, mark, environment.random().nextLong());
     Maps maps = new Maps(engine, config.map(), environment);
     KnownRevocations revocations = new KnownRevocations(engine, config.organization(), environment);
     this.config = config;

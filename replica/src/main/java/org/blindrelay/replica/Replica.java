@@ -3,11 +3,13 @@ package org.blindrelay.replica;
 import static org.blindrelay.reconcile.Quorums.NEWCOMER;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
+import org.blindrelay.format.Encoder;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.Item;
 import org.blindrelay.reconcile.Holdings;
@@ -32,6 +34,10 @@ import org.blindrelay.wire.ReplicaHeader;
  */
 final class Replica {
   private static final String INCARNATIONS = "incarnations";
+
+  /** The lineage, epoch and incarnation in which a process last voted from this disk. */
+  private static final String VOTED = "voted";
+
   private static final int TIDY_MILLIS = 1000;
 
   final Shard shard;
@@ -46,6 +52,7 @@ final class Replica {
   private final List<Follower> followers = new ArrayList<>();
   private final Startup startup;
   private final Set<Hash> pullingNow = new HashSet<>();
+  private final boolean resumed;
   private Quorums quorums;
   private int slot;
   private boolean running;
@@ -67,6 +74,10 @@ final class Replica {
     List<Integer> peers = quorums.peersOf(slot);
     this.incarnations =
         new Incarnations(quorums.placement(), slot, peers, process, store.meta(INCARNATIONS));
+    this.resumed = Arrays.equals(store.meta(VOTED), votedNote());
+    if (resumed) {
+      incarnations.resume();
+    }
     this.feed = new FeedServer(store, shard.loop, process);
     peers.forEach(peer -> followers.add(new Follower(this, peer)));
     this.startup = new Startup(this, List.copyOf(followers), this::vote);
@@ -76,6 +87,9 @@ final class Replica {
   void start() {
     running = true;
     saveIncarnations();
+    if (!resumed) {
+      noteVoted(new byte[0]);
+    }
     followers.forEach(Follower::poll);
     startup.advance();
   }
@@ -100,6 +114,7 @@ final class Replica {
     slot = nextSlot;
     incarnations.reseat(next.placement(), slot);
     saveIncarnations();
+    noteVoted(votedNote());
     followers.forEach(Follower::stop);
     followers.clear();
     for (int peer : next.peersOf(slot)) {
@@ -127,6 +142,25 @@ final class Replica {
 
   boolean isVoting() {
     return running && voting && !incarnations.isSuperseded();
+  }
+
+  /** Whether it carries on for a predecessor that voted, as if that had only been paused. */
+  boolean isResumed() {
+    return resumed;
+  }
+
+  /** Whether a frame's sender holds all that its slot has vouched for. */
+  static boolean isSound(ReplicaHeader sender) {
+    return sender.getVoting() || sender.getResumed();
+  }
+
+  private byte[] votedNote() {
+    Encoder note = new Encoder().varint(shard.host.lineage());
+    return note.varint(quorums.epoch()).varint(incarnations.own()).toBytes();
+  }
+
+  private void noteVoted(byte[] note) {
+    shard.disk.write(holdings.store().putMeta(new Batch(), VOTED, note));
   }
 
   Health health() {
@@ -180,6 +214,7 @@ final class Replica {
         .setSlot(slot)
         .setProcess(process)
         .setVoting(voting)
+        .setResumed(resumed)
         .addAllIncarnations(incarnations.known());
   }
 
@@ -200,7 +235,7 @@ final class Replica {
       incarnationsChanged();
     }
     if (incarnations.isSuperseded()) {
-      shard.host.events().superseded();
+      giveWay();
       return;
     }
     Consumer<Frame.Builder> reply = message -> unstampedReply.accept(message.setReplica(header()));
@@ -222,6 +257,16 @@ final class Replica {
       heardWhileStarting(header);
     } else {
       shard.calls.deliver(frame);
+    }
+  }
+
+  /** A process that has yet to vote is the later one, and only its predecessor was superseded. */
+  private void giveWay() {
+    if (resumed && !voting) {
+      noteVoted(new byte[0]);
+      shard.seats.startAfresh(partition);
+    } else {
+      shard.host.events().superseded();
     }
   }
 
@@ -258,7 +303,10 @@ final class Replica {
 
   private void vote() {
     voting = running;
-    announcer.start();
+    if (voting) {
+      noteVoted(votedNote());
+      announcer.start();
+    }
     report();
   }
 

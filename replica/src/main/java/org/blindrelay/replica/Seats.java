@@ -1,5 +1,7 @@
 package org.blindrelay.replica;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
@@ -76,6 +78,13 @@ final class Seats {
       Phase phase = member ? Phase.ANNOUNCING : Phase.LEAVING;
       shard.report(new PartitionReport(partition, quorums.epoch(), phase, List.of()));
     }
+  }
+
+  /** Replaces a replica with a new one. */
+  void startAfresh(int partition) {
+    requireNonNull(replicas.remove(partition)).stop();
+    update(partition);
+    shard.pulls.dropAbandoned();
   }
 
   /** Erases a partition that this node has left. */

@@ -33,10 +33,12 @@ final class Shard {
    * What all of a node's shards share.
    *
    * @param process a random name for this run of the node
+   * @param lineage see {@link MarkedEngine}
    */
   record Host(
       Node.Config config,
       long process,
+      long lineage,
       Node.Events events,
       BiConsumer<Integer, Frame.Builder> sendToPeer,
       Standing standing,
@@ -126,15 +128,15 @@ final class Shard {
     }
   }
 
-  /** Whether a frame is part of a pull by a replica that has yet to vote. */
+  /** Whether a frame is part of a pull by a replica that may have everything to copy. */
   private boolean isCopying(Frame frame) {
     if (!frame.hasReplica() || frame.hasFollow() || frame.hasFeed()) {
       return false;
     }
     Replica replica = seats.replica(frame.getReplica().getPartition());
     return Responder.serves(frame)
-        ? !frame.getReplica().getVoting()
-        : replica != null && !replica.isVoting();
+        ? !Replica.isSound(frame.getReplica())
+        : replica != null && !replica.isVoting() && !replica.isResumed();
   }
 
   private void handle(Frame frame, Consumer<Frame.Builder> unsyncedReply) {

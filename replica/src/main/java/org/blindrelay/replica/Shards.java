@@ -27,7 +27,6 @@ import org.blindrelay.reconcile.Responder;
 import org.blindrelay.reconcile.Wire;
 import org.blindrelay.replica.PartitionReport.Phase;
 import org.blindrelay.replica.scrub.ScrubPolicy;
-import org.blindrelay.store.Engine;
 import org.blindrelay.wire.Ask;
 import org.blindrelay.wire.Frame;
 import org.blindrelay.wire.NodeStatus;
@@ -64,11 +63,18 @@ final class Shards {
     this.standing = new Standing(config.self(), environment.events());
   }
 
-  void open(Engine engine, BiConsumer<Integer, Frame.Builder> sendToPeer) {
+  void open(MarkedEngine engine, BiConsumer<Integer, Frame.Builder> sendToPeer) {
     long process = environment.random().nextLong();
     Shard.Host host =
         new Shard.Host(
-            config, process, environment.events(), sendToPeer, standing, verifier, revocations);
+            config,
+            process,
+            engine.lineage(),
+            environment.events(),
+            sendToPeer,
+            standing,
+            verifier,
+            revocations);
     DiskSyncer syncer = new DiskSyncer(engine, environment.disk());
     environment.shards().forEach(loop -> shards.add(new Shard(host, loop, engine, syncer)));
     leftOver = new HashSet<>(Erasure.partitionsOn(engine));

@@ -10,9 +10,13 @@ import org.blindrelay.replica.PartitionReport.Phase;
 /**
  * A replica's way to its vote, within one epoch.
  *
- * <p>A process cannot tell a good disk from an old one. So it votes only after three steps: all its
+ * <p>A disk does not show whether it is old. So a process votes only after three steps: all its
  * peers have recorded its incarnation; it has then read all their feeds to the end; and any lease
  * that an earlier process gave has run out.
+ *
+ * <p>A <em>resumed</em> replica has proof from elsewhere that its disk is not old, and that its
+ * predecessor has ended. So it waits out the leases from its own start, and needs just one sound
+ * peer: whatever was acked without it is on both.
  *
  * <p>A newcomer must have read two old replicas' feeds while they voted in the joint epoch and
  * agreed on each other's incarnations, and it waits out the lease cap from then. They are a quorum
@@ -37,11 +41,11 @@ final class Startup {
 
   /** Takes whatever step the followers' progress allows. */
   void advance() {
-    if (!waitingOutLeases && oldLeasesHaveStopped()) {
+    if (!waitingOutLeases && (replica.isResumed() || oldLeasesHaveStopped())) {
       waitingOutLeases = true;
       // The first incarnation has no earlier process, so no leases to wait out.
       replica.after(
-          replica.incarnations.own() == 1 ? 0 : Vouching.LEASE_CAP_MILLIS,
+          isFirstProcess() ? 0 : Vouching.LEASE_CAP_MILLIS,
           () -> {
             oldLeasesOver = true;
             advance();
@@ -51,7 +55,22 @@ final class Startup {
       repairing = true;
       new LastRepairs(replica.holdings.store(), replica.shard.loop, followers, vote).start();
     }
+    if (!repairing && oldLeasesOver && replica.isResumed()) {
+      resumeWithOnePeer();
+    }
     replica.report();
+  }
+
+  private boolean isFirstProcess() {
+    return replica.incarnations.own() == 1 && !replica.isResumed();
+  }
+
+  /** What is damaged here is left to the followers, as it is after a pause. */
+  private void resumeWithOnePeer() {
+    if (followers.stream().anyMatch(Follower::isCaughtUpWithSoundPeer)) {
+      repairing = true;
+      vote.run();
+    }
   }
 
   private boolean oldLeasesHaveStopped() {

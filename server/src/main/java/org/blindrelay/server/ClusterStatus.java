@@ -4,12 +4,15 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 import org.blindrelay.format.ClusterMap;
 import org.blindrelay.membership.Census;
 import org.blindrelay.membership.Charter;
 import org.blindrelay.membership.Plan;
 import org.blindrelay.membership.Trouble;
 import org.blindrelay.membership.steward.Watch;
+import org.blindrelay.reconcile.Quorums;
 import org.blindrelay.server.LocalCluster.State;
 import org.blindrelay.wire.control.Condition;
 import org.blindrelay.wire.control.Note;
@@ -45,6 +48,7 @@ public record ClusterStatus(
    * @param pid 0 unless it runs in the background on this machine
    * @param partitions of how many it is a replica
    * @param copies how many it has data of, those arriving and leaving included
+   * @param mayStop whether every partition that it is in has a quorum of other nodes that vote
    * @param lagMs the longest time since one of its replicas had all that a peer had
    */
   public record Member(
@@ -58,6 +62,7 @@ public record ClusterStatus(
       int partitions,
       int voting,
       int copies,
+      boolean mayStop,
       long lagMs,
       long diskFreeBytes,
       long diskTotalBytes) {
@@ -106,6 +111,7 @@ public record ClusterStatus(
               held[node],
               voting[node],
               census.holds(node),
+              mayStop(node, map, census),
               condition.getLagMillis(),
               condition.getDiskFreeBytes(),
               condition.getDiskTotalBytes()));
@@ -124,6 +130,19 @@ public record ClusterStatus(
         count(troubles, false),
         count(troubles, true),
         troubles);
+  }
+
+  private static boolean mayStop(int node, ClusterMap map, Census census) {
+    return IntStream.range(0, map.partitions().size())
+        .allMatch(
+            partition -> {
+              Quorums quorums = new Quorums(map, partition);
+              List<Integer> members = quorums.members();
+              IntPredicate otherVotes =
+                  slot ->
+                      members.get(slot) != node && census.votes(members.get(slot), partition, map);
+              return !members.contains(node) || quorums.canForm(otherVotes);
+            });
   }
 
   private static int count(List<Trouble> troubles, boolean waiting) {

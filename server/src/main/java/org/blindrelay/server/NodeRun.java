@@ -8,6 +8,7 @@ import java.util.stream.IntStream;
 import org.blindrelay.reconcile.Dialer;
 import org.blindrelay.reconcile.Link;
 import org.blindrelay.reconcile.Loop;
+import org.blindrelay.replica.Mark;
 import org.blindrelay.replica.Measure;
 import org.blindrelay.replica.Node;
 import org.blindrelay.store.Engine;
@@ -26,6 +27,7 @@ final class NodeRun {
   NodeRun(
       Node.Config config,
       Engine engine,
+      Mark mark,
       Dialer dialer,
       Supplier<Loop> newLoop,
       Node.Events events,
@@ -45,6 +47,7 @@ final class NodeRun {
           new Node(
               config,
               engine,
+              mark,
               new Node.Environment(
                   gateway, shards, loops.add("disk"), tracked, new SecureRandom(), events));
     } catch (RuntimeException e) {

@@ -14,6 +14,7 @@ import org.blindrelay.format.ClusterMap;
 import org.blindrelay.format.Signer;
 import org.blindrelay.membership.Charter;
 import org.blindrelay.reconcile.Dialer;
+import org.blindrelay.replica.Mark;
 import org.blindrelay.replica.Node;
 import org.blindrelay.transport.Addresses;
 import org.blindrelay.transport.Daemons;
@@ -33,7 +34,7 @@ public final class ServerMain {
       run(Path.of(args[0]));
     } catch (BlindrelayException e) {
       Log.error(String.valueOf(e.getMessage()));
-      System.exit(1);
+      System.exit(e instanceof SupersededException ? SupersededException.EXIT_STATUS : 1);
     } catch (RuntimeException | Error e) {
       Log.bug("the node cannot go on", e);
       System.exit(1);
@@ -46,6 +47,7 @@ public final class ServerMain {
    */
   public static void run(Path path) {
     NodeDirectory directory = new NodeDirectory(path);
+    SupersededException.throwIfRecorded(directory);
     for (boolean again = true; again; ) {
       Charter charter = CharterFile.read(path);
       directory.takeUpNextIdentity(charter.map());
@@ -63,9 +65,12 @@ public final class ServerMain {
     Path path = directory.path();
     CompletableFuture<Void> stopped = new CompletableFuture<>();
     try (FileChannel unusedLock = directory.tryLock().orElseThrow(() -> inUse(path));
+        MarkFile mark = MarkFile.open(directory, config.signer().publicKey());
         Network network = new Network()) {
       Dialer dialer = dialer(network);
-      Supervisor supervisor = new Supervisor(config, directory, dialer, network::newLoop);
+      Supervisor supervisor =
+          new Supervisor(
+              config, directory, mark == null ? Mark.NONE : mark, dialer, network::newLoop);
       stopWithThisProcess(supervisor, stopped);
       try (Membership membership = new Membership(directory, charter, config, dialer, supervisor)) {
         serve(directory, config, supervisor, membership, network);

@@ -6,11 +6,11 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
-import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.ClusterMap;
 import org.blindrelay.reconcile.Dialer;
 import org.blindrelay.reconcile.Link;
 import org.blindrelay.reconcile.Loop;
+import org.blindrelay.replica.Mark;
 import org.blindrelay.replica.Measure;
 import org.blindrelay.replica.Node;
 import org.blindrelay.store.StoreException;
@@ -33,6 +33,7 @@ final class Supervisor implements Runnable, Node.Events {
 
   private final Node.Config config;
   private final NodeDirectory directory;
+  private final Mark mark;
   private final NodeSettings settings;
   private final Meters meters = new Meters();
   private final Dialer dialer;
@@ -46,10 +47,16 @@ final class Supervisor implements Runnable, Node.Events {
   private volatile boolean stopping;
   private volatile boolean superseded;
 
-  Supervisor(Node.Config config, NodeDirectory directory, Dialer dialer, Supplier<Loop> newLoop) {
+  Supervisor(
+      Node.Config config,
+      NodeDirectory directory,
+      Mark mark,
+      Dialer dialer,
+      Supplier<Loop> newLoop) {
     this.config = config;
     this.newestMap = config.map();
     this.directory = directory;
+    this.mark = mark;
     this.settings = directory.settings();
     this.dialer = dialer;
     this.newLoop = newLoop;
@@ -95,8 +102,7 @@ final class Supervisor implements Runnable, Node.Events {
       pause = Math.min(MAX_PAUSE_MILLIS, 2 * pause);
     }
     if (superseded) {
-      throw new BlindrelayException(
-          "another process has taken over node " + config.self() + "; run only one of them");
+      throw SupersededException.record(directory);
     }
   }
 
@@ -168,7 +174,7 @@ final class Supervisor implements Runnable, Node.Events {
         Chores unusedChores = new Chores(engine, directory)) {
       reportLoss(engine.lostRows());
       NodeRun run =
-          new NodeRun(config, meters.timing(engine), dialer, newLoop, this, ended::complete);
+          new NodeRun(config, meters.timing(engine), mark, dialer, newLoop, this, ended::complete);
       try {
         run.start();
         Optional.ofNullable(settings.scrub()).ifPresent(run.node()::scrub);
@@ -187,6 +193,7 @@ final class Supervisor implements Runnable, Node.Events {
 
   private void reportLoss(long rows) {
     if (rows > 0) {
+      mark.set(new Mark.Fsync(0, 0)); // Whatever the store says of itself.
       meters.add(Measure.ROWS_LOST, rows);
       Log.error(
           ("the disk went back: the store's log is damaged, and at least " + rows + " fsynced rows")

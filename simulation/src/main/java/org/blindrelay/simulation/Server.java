@@ -12,6 +12,7 @@ import org.blindrelay.format.ClusterMap;
 import org.blindrelay.format.Hash;
 import org.blindrelay.reconcile.Link;
 import org.blindrelay.reconcile.Loop;
+import org.blindrelay.replica.Mark;
 import org.blindrelay.replica.Measure;
 import org.blindrelay.replica.Node;
 import org.blindrelay.replica.PartitionReport;
@@ -38,6 +39,7 @@ final class Server implements Durability.Replica {
 
   private Node.Config config;
   private Run current;
+  private Memory memory = new Memory();
   private boolean recovering;
   private boolean dead;
 
@@ -191,12 +193,31 @@ final class Server implements Durability.Replica {
   void cutPower(long restartAt) {
     current.program.kill();
     disk().losePower();
+    if (world.scheduler.chance(0.5)) {
+      loseMark(); // Otherwise only the disk lost power, or was changed under a running machine.
+    }
     restart(restartAt);
+  }
+
+  void loseMark() {
+    memory.fsync = null;
+  }
+
+  /** Kills the process and starts it again on another disk, with the machine's memory intact. */
+  void swapDisk(Disk disk, long restartAt) {
+    kill(restartAt);
+    use(disk);
   }
 
   void replaceDisk(Disk disk, long restartAt) {
     cutPower(restartAt);
     use(disk);
+  }
+
+  /** Kills the process, and starts the next at once. */
+  void restartNow() {
+    current.exit();
+    current = new Run();
   }
 
   /** Starts a process on another disk, and leaves the old one running until then at most. */
@@ -205,6 +226,7 @@ final class Server implements Durability.Replica {
     ghosts.add(ghost);
     world.scheduler.at(ghostUntil, ghost::exit);
     use(disk);
+    memory = new Memory();
     current = new Run();
   }
 
@@ -231,6 +253,21 @@ final class Server implements Durability.Replica {
     return host(node());
   }
 
+  /** One machine's. */
+  private static final class Memory implements Mark {
+    @Nullable Fsync fsync;
+
+    @Override
+    public @Nullable Fsync get() {
+      return fsync;
+    }
+
+    @Override
+    public void set(Fsync newer) {
+      fsync = newer;
+    }
+  }
+
   /** One process. */
   private final class Run implements Node.Events {
     final Program program = new Program(world.scheduler, host(node()), world.soundClockRate());
@@ -252,7 +289,7 @@ final class Server implements Durability.Replica {
               world.network.dialer(program),
               world.newRandom(),
               this);
-      node = new Node(config, disk.open(program), environment);
+      node = new Node(config, disk.open(program), memory, environment);
       Hash tlsPin = config.map().nodes().get(node()).tlsPin();
       world.network.listen(new Network.Service(program, tlsPin, node::accept));
       node.start();

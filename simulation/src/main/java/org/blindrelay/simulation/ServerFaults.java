@@ -34,12 +34,14 @@ final class ServerFaults {
         .arm(
             List.of(
                 this::kill,
+                this::killWhileAnotherIsDown,
                 this::cutPower,
                 this::cutPowerDuringFsync,
                 this::pause,
                 this::loseDisk,
                 this::loseDisk,
                 this::loseDiskWhileAnotherLags,
+                this::rollBackBesideALaggard,
                 unused -> restartUnderLeases(),
                 this::leaveGhost,
                 this::leaveGhost,
@@ -55,6 +57,12 @@ final class ServerFaults {
   private void kill(Server server) {
     world.note("server killed", server);
     server.kill(outage());
+  }
+
+  private void killWhileAnotherIsDown(Server server) {
+    world.note("server killed while another is down", server);
+    dice.pick(world.servers).kill(world.endOfFault(6 * SECOND, 14 * SECOND));
+    kill(server);
   }
 
   private void cutPower(Server server) {
@@ -114,6 +122,29 @@ final class ServerFaults {
     dice.after(dice.span(100 * MILLI, 3 * SECOND), world.ifStormy(() -> loseDisk(server)));
   }
 
+  /** A disk goes back a few seconds, and the one peer that its next process can read lags. */
+  private void rollBackBesideALaggard(Server server) {
+    Predicate<Frame> data = frame -> frame.hasPut() || NetworkFaults.carriesItems(frame);
+    long until = world.endOfFault(12 * SECOND, 18 * SECOND);
+    world.network.add(new Weather(Weather.Effect.LOSE, toAnother(server), data, 1, until));
+    Disk recent = server.disk().backUp();
+    long delay = dice.span(SECOND, 3 * SECOND);
+    if (dice.chance(0.5)) {
+      server.kill(dice.now());
+      delay += 4 * SECOND;
+    }
+    Runnable rollBack =
+        () -> {
+          if (FaultModel.mayLoseDisk(world, server, false)) {
+            world.note("server disk rolled back by seconds", server);
+            server.replaceDisk(recent, dice.now());
+            world.checkAckedItemsSurvive();
+            slowCatchUp(server);
+          }
+        };
+    dice.after(delay, world.ifStormy(rollBack));
+  }
+
   /** Every replica forgets its leases while their answers are on the way, and writers rush in. */
   private void restartUnderLeases() {
     long until = world.endOfFault(150 * MILLI, 500 * MILLI);
@@ -137,9 +168,13 @@ final class ServerFaults {
 
   /** The old process lasts longest if it sleeps, or hears nothing from other replicas. */
   private void leaveGhost(Server server) {
-    Program ghost = server.program();
-    if (ghost.isAlive() && FaultModel.mayLoseDisk(world, server, true)) {
+    if (server.program().isAlive() && FaultModel.mayLoseDisk(world, server, true)) {
       world.note("old process outlives its replacement", server);
+      if (dice.chance(0.3)) {
+        world.note("old process restarts beside its replacement", server);
+        server.restartNow();
+      }
+      Program ghost = server.program();
       long until = world.endOfFault(2 * SECOND, 20 * SECOND);
       if (dice.chance(0.6)) {
         world.network.add(

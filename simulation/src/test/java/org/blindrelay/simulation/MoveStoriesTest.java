@@ -104,9 +104,10 @@ class MoveStoriesTest {
   }
 
   @Test
-  void aRestartBesideADeadNodeWaitsUntilItIsDeclaredLost() {
+  void aRebootBesideADeadNodeWaitsUntilItIsDeclaredLost() {
     world.servers.get(2).die();
     world.servers.get(0).kill(quay.scheduler.now());
+    world.servers.get(0).loseMark();
     assertThat(quay.sync(quay.anna).upToDate()).isFalse();
     assertThat(world.servers.get(0).report())
         .containsExactly(new PartitionReport(0, 1, Phase.ANNOUNCING, List.of(2)));

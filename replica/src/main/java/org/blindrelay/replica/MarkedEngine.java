@@ -1,0 +1,68 @@
+package org.blindrelay.replica;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import org.blindrelay.format.Decoder;
+import org.blindrelay.format.Encoder;
+import org.blindrelay.store.Batch;
+import org.blindrelay.store.Engine;
+import org.blindrelay.store.ForwardingEngine;
+
+/**
+ * Lets the next process prove that its store has all that this one showed to anybody.
+ *
+ * <p>Each fsync is named in a row that it makes durable, and then in the {@link Mark}, before its
+ * caller can show anything. A store keeps a prefix of its writes. So one whose row has the mark's
+ * run, and at least its count, has lost nothing that was shown.
+ *
+ * <p>Runs that follow each other on such a store share a <em>lineage</em>. Any other starts a new
+ * one, and so disowns what its predecessors noted about themselves.
+ */
+final class MarkedEngine extends ForwardingEngine {
+  private static final byte[] KEY = "fsync".getBytes(UTF_8);
+
+  private final Mark mark;
+  private final long run;
+  private final long lineage;
+  private long begun;
+  private long marked;
+
+  /** {@code run} is a name that no other run has. */
+  MarkedEngine(Engine engine, Mark mark, long run) {
+    super(engine);
+    this.mark = mark;
+    this.run = run;
+    byte[] row = engine.get(Table.PRIVATE, KEY);
+    this.lineage = row == null ? run : inherit(new Decoder(row));
+  }
+
+  private long inherit(Decoder row) {
+    Mark.Fsync stored = new Mark.Fsync(row.varint(), row.varint());
+    Mark.Fsync shown = mark.get();
+    boolean intact =
+        shown != null && stored.run() == shown.run() && stored.count() >= shown.count();
+    return intact ? row.varint() : run;
+  }
+
+  long lineage() {
+    return lineage;
+  }
+
+  @Override
+  public void sync() {
+    long count = begin();
+    super.sync();
+    end(count);
+  }
+
+  private synchronized long begin() {
+    byte[] row = new Encoder().varint(run).varint(++begun).varint(lineage).toBytes();
+    write(new Batch().put(Table.PRIVATE, KEY, row));
+    return begun;
+  }
+
+  private synchronized void end(long count) {
+    marked = Math.max(marked, count);
+    mark.set(new Mark.Fsync(run, marked));
+  }
+}
