@@ -324,18 +324,20 @@ class MoveStoriesTest {
       world.nodeKeys.set(node, key);
     }
     world.decided(edit.build());
-    // Nor does it hear them call as they start. Only an answer to its own search gets through.
+    // Nor does it hear them call as they start. After that, an answer to its search gets through.
+    boolean[] started = {false};
     quay.loses =
         (from, frame) ->
             from.other().program().host().equals(Server.host(3))
                 && replicas.stream().anyMatch(replica -> replica.program().equals(from.program()))
-                && !frame.hasMapUpdate();
+                && !(started[0] && frame.hasMapUpdate());
     for (Server replica : replicas) {
       replica.configure();
       replica.kill(quay.scheduler.now());
     }
     await(() -> replicas.stream().allMatch(Server::isVoting));
     assertThat(world.servers.get(3).map()).isNotEqualTo(world.map);
+    started[0] = true;
 
     quay.sync(quay.anna);
     quay.scheduler.sleep(30 * SECOND);
