@@ -5,7 +5,7 @@ public interface Subscription extends AutoCloseable {
   /** False once it is closed, or has stopped because the device's disk failed. */
   boolean isOpen();
 
-  /** Disconnects. A sync that is under way fails, and the next one resumes it. */
+  /** Disconnects. A sync that is under way goes on over a link of its own. */
   @Override
   void close();
 }
