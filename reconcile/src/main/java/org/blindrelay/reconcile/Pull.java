@@ -180,7 +180,9 @@ public final class Pull {
 
   private void start(@Nullable ReadMark from) {
     reached = from == null ? reached : from;
-    list(target.stream(target.ask(), from, intake, intake.streamBytes()), place(from));
+    list(
+        target.stream(target.ask().setOptional(logOnly), from, intake, intake.streamBytes()),
+        place(from));
   }
 
   /** Takes bodies that the source sent behind the first listing. */

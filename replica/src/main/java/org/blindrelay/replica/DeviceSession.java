@@ -248,6 +248,11 @@ final class DeviceSession implements Link.Listener, Admission.Waiter {
       return () -> relay.send(request.getRequest(), read);
     }
     Map<Integer, Frame> routes = Routes.of(map, request, named);
+    if (named != gateway.self
+        && (request.getList().getOptional() || request.getPut().getQuery())
+        && gateway.spares(named)) {
+      return () -> send(Wire.busy("it is slow", 0).setRequest(request.getRequest()).setNode(named));
+    }
     return () -> relay.send(request, routes);
   }
 

@@ -26,7 +26,7 @@ final class Gateway {
   final int self;
   final Loop loop;
   final Admission admission;
-  final AnswerTimes answerTimes = new AnswerTimes();
+  final ReplyTimes replyTimes;
   final Reception reception;
   final Node.Events events;
   private final Shards shards;
@@ -43,7 +43,10 @@ final class Gateway {
     this.shards = shards;
     this.events = environment.events();
     this.admission = new Admission();
-    this.reception = new Reception(loop, shards.standing::votesEverywhere);
+    this.replyTimes = new ReplyTimes(self);
+    this.reception =
+        new Reception(
+            loop, shards.standing::votesEverywhere, () -> replyTimes.isSelfSlow(loop.nowMillis()));
     this.neighbours =
         new Neighbours(
             config, environment, maps, shards, this::fromReplica, this::lost, this::dismissRevoked);
@@ -123,6 +126,11 @@ final class Gateway {
     }
     shards.dispatch(request, reply -> loop.execute(() -> fromReplica(self, reply)));
     return true;
+  }
+
+  /** Whether to leave a node out of what others can do as well. */
+  boolean spares(int node) {
+    return neighbours.peers.isSuspect(node) || replyTimes.isSlow(node, loop.nowMillis());
   }
 
   /** Finds out if a node has gone silent. */

@@ -11,17 +11,20 @@ import org.blindrelay.wire.Refusal;
  * Decides whether this node becomes a device's gateway. Thread-safe.
  *
  * <p>A node that is stopping takes nobody. One that has just started is slow, and busy catching up,
- * so until it first votes it takes only devices that insist because they found no other gateway.
+ * so until it first votes it takes only devices that insist because they found no other gateway. So
+ * does one that is far slower than the others.
  */
 final class Reception {
   /** A node that waits longer than this for a peer is as good a gateway as any. */
   private static final int MAX_STARTING_MILLIS = 30_000;
 
   private final BooleanSupplier voting;
+  private final BooleanSupplier slow;
   private volatile boolean starting = true;
   private volatile boolean leaving;
 
-  Reception(Loop loop, BooleanSupplier voting) {
+  Reception(Loop loop, BooleanSupplier voting, BooleanSupplier slow) {
+    this.slow = slow;
     this.voting = voting;
     loop.execute(() -> loop.after(MAX_STARTING_MILLIS, () -> starting = false));
   }
@@ -31,7 +34,8 @@ final class Reception {
     if (starting && voting.getAsBoolean()) {
       starting = false;
     }
-    return hello.hasDeviceCredential() && (leaving || (starting && !hello.getInsist()));
+    return hello.hasDeviceCredential()
+        && (leaving || ((starting || slow.getAsBoolean()) && !hello.getInsist()));
   }
 
   void leave() {
@@ -44,7 +48,8 @@ final class Reception {
 
   /** Tells the device to take another gateway, and ends the link. */
   void sendOn(Link link) {
-    sendOn(link, leaving ? "it is stopping" : "it has just started, and is catching up");
+    String why = starting ? "it has just started, and is catching up" : "it is busy";
+    sendOn(link, leaving ? "it is stopping" : why);
   }
 
   static void sendOn(Link link, String why) {

@@ -22,7 +22,9 @@ import org.blindrelay.wire.Release;
 final class Relay {
   private static final int MAX_RELEASED_SPACES = 8;
 
-  private record OpenRead(ReadFanOut fanOut, long sentAt, Loop.Timer hedge) {}
+  private record OpenRead(ReadFanOut fanOut, Loop.Timer hedge) {}
+
+  private record Sent(long request, long atMillis) {}
 
   private final Gateway gateway;
   private final IntConsumer unreachable;
@@ -33,6 +35,9 @@ final class Relay {
 
   /** By node, the spaces on which the device may hold a lease. */
   private final Map<Integer, Set<Hash>> leased = new TreeMap<>();
+
+  /** By node, one request whose reply is being timed. */
+  private final Map<Integer, Sent> timed = new TreeMap<>();
 
   private boolean busy;
 
@@ -49,11 +54,11 @@ final class Relay {
   }
 
   void send(long id, ReadFanOut read) {
-    Map<Integer, Frame> routes = read.start(gateway.self, gateway.neighbours.peers::isSuspect);
+    Map<Integer, Frame> routes = read.start(gateway.self, gateway::spares);
     if (read.isOpen()) {
       forget(id);
-      Loop.Timer hedge = gateway.loop.after(gateway.answerTimes.hedgeMillis(), () -> hedge(read));
-      reads.put(id, new OpenRead(read, gateway.loop.nowMillis(), hedge));
+      Loop.Timer hedge = gateway.loop.after(gateway.replyTimes.hedgeMillis(), () -> hedge(read));
+      reads.put(id, new OpenRead(read, hedge));
     }
     forward(routes, false);
     updateBusy();
@@ -85,6 +90,8 @@ final class Relay {
     }
     asked.addAll(routes.keySet());
     awaited.sent(any.getRequest(), routes.keySet(), hasSpare);
+    Sent sent = new Sent(any.getRequest(), gateway.loop.nowMillis());
+    routes.keySet().forEach(node -> timed.put(node, sent));
     Set<Integer> failed = new TreeSet<>();
     routes.forEach(
         (node, share) -> {
@@ -123,11 +130,16 @@ final class Relay {
   void replied(int node, Frame reply) {
     OpenRead read = reads.get(reply.getRequest());
     if (read != null && !reply.hasObjects() && !reply.hasPush()) {
-      gateway.answerTimes.answered(gateway.loop.nowMillis() - read.sentAt);
       forward(read.fanOut.replied(node, reply), false);
       if (read.fanOut.isAnswered()) {
         forget(reply.getRequest());
       }
+    }
+    Sent sent = timed.get(node);
+    if (sent != null && sent.request == reply.getRequest()) {
+      timed.remove(node);
+      long now = gateway.loop.nowMillis();
+      gateway.replyTimes.replied(node, now - sent.atMillis, now);
     }
     awaited.replied(reply.getRequest(), node);
     updateBusy();

@@ -81,6 +81,16 @@ class BusyGatewayStoriesTest {
 
   @Test
   void bulkComesFromTheGatewayThoughItsOwnAnswerIsLast() {
+    assertThat(sourcesOfBulk(50 * MILLI)).isNotEmpty().containsOnly(true);
+  }
+
+  @Test
+  void bulkComesFromOtherReplicasIfTheGatewaysAnswerIsVeryLate() {
+    assertThat(sourcesOfBulk(10 * SECOND)).isNotEmpty().containsOnly(false);
+  }
+
+  /** For each frame of bodies, whether it came from the gateway's own replica. */
+  private static List<Boolean> sourcesOfBulk(long delay) {
     Quay quay = new Quay(HONEST, 3, 10 * MILLI);
     Hash space = quay.found(quay.anna);
     quay.world.tablets.forEach(quay::upToDate);
@@ -93,16 +103,20 @@ class BusyGatewayStoriesTest {
         (from, frame) -> {
           if (!sends(quay.anna, from.other()) || !(frame.hasObjects() || frame.hasAnswer())) {
             return false;
-          } else if (frame.hasObjects()) {
-            fromGateway.add(isAt(quay, from, frame));
           }
-          if (isAt(quay, from, frame)) {
-            quay.scheduler.after(40 * MILLI, () -> from.transmit(frame));
-          }
-          return isAt(quay, from, frame);
+          boolean own = isAt(quay, from, frame);
+          Runnable pass =
+              () -> {
+                if (frame.hasObjects()) {
+                  fromGateway.add(own);
+                }
+                from.transmit(frame);
+              };
+          quay.scheduler.after(own ? delay : 0, pass);
+          return true;
         };
     quay.upToDate(quay.anna);
-    assertThat(fromGateway).isNotEmpty().containsOnly(true);
+    return fromGateway;
   }
 
   private static boolean isAt(Quay quay, Socket socket, Frame frame) {

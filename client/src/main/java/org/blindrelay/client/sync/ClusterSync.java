@@ -161,6 +161,7 @@ public final class ClusterSync {
     @Override
     public void connected() {
       acks.doubtConfirmed();
+      findings.asksAll |= rounds.pacing.hasStalled();
       if (onlyCaches) {
         sendCaches();
       } else {

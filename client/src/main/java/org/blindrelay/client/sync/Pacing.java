@@ -49,6 +49,10 @@ final class Pacing {
     return doubled(MIN_STALL_MILLIS + bytesInFlight / SLOWEST_LINK_BYTES_PER_MILLI, stalls);
   }
 
+  boolean hasStalled() {
+    return stalls > 0;
+  }
+
   void stalled() {
     stalls++;
   }
