@@ -30,7 +30,7 @@ On a heavily shared machine, with counters added for the runs. Frames received b
 
 | Storm | | Follow and Feed | Replicas' List and Listing | News and its replies | All frames | Server CPU, ms | First sync's p99, ms |
 | --- | --- | --: | --: | --: | --: | --: | --: |
-| A fifth of `port-dense` | Before | 23.0; 23.4 | 0 | | 114 | 53.8; 50.5 | 315; 267 |
+| A fifth of `port-dense` | Before | 23.0; 23.4; 22.9 | 0 | | 114 | 53.8; 50.5; 46.9 | 315; 267; 205 |
 | | After | 3.8; 6.4; 3.6 | 0 | 0.8 | 99 | 62.4; 51.2; 46.7 | 1,860; 494; 3,424 |
 | Busy, 12 nodes, one run each | Before | 116 | 1.0 | | 1,940 | 361 | 1,520 |
 | | After | 13 | 9.4 | 13 | 1,890 | 417 | 1,840 |

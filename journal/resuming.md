@@ -32,7 +32,20 @@ are from sweeps that began at 300, with the same faults, among them a new one th
 | The run is ignored | 2,047 | P1 |
 | Leases are not waited out | 2,375 | P4 |
 
-Unplanted, 1,000 seeds (before that new fault) and 600 with moves passed, and `chaos --faults 16 --seed 4` had no violation.
+Unplanted, those four seeds, 3,000 others (1,000 before that new fault) and 600 with moves passed, and `chaos --faults 16 --seed 4` had no violation.
 
 Not done: real power cuts, a planted fault that sets the mark after the reply, and a larger exhaustive
 model. The lease cap is counted from the start, not from the predecessor's death.
+
+## A kill in a storm
+
+A fifth of `port-dense`, with the busiest node down for 4 s at the peak, one run each. The second build has
+other changes to the sync too, so this shows only that the quicker catch-up did no visible harm. The time to the
+vote was not recorded.
+
+| | First sync's p99, ms | Second sync's p99, ms | Server CPU a device, ms |
+| --- | --: | --: | --: |
+| 066db37 | 234 | 6,013 | 52.9 |
+| Resuming | 126 | 6,012 | 48.7 |
+
+The 6 s look like one fixed timeout, which I did not find.
