@@ -151,10 +151,6 @@ final class ReadFanOut {
     return questions.stream().anyMatch(Question::isOpen);
   }
 
-  boolean isAnswered() {
-    return questions.stream().allMatch(one -> one.answered.cardinality() >= one.needed);
-  }
-
   private Map<Integer, Frame> widen(Predicate<Question> which) {
     Map<Integer, Read.Builder> reads = new TreeMap<>();
     for (Question question : questions) {

@@ -14,6 +14,7 @@ import org.blindrelay.reconcile.Wire;
 import org.blindrelay.wire.Ask;
 import org.blindrelay.wire.Frame;
 import org.blindrelay.wire.Release;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One device's requests on their way to replicas. It knows which nodes owe a reply, hold a lease or
@@ -39,6 +40,7 @@ final class Relay {
   /** By node, one request whose reply is being timed. */
   private final Map<Integer, Sent> timed = new TreeMap<>();
 
+  private @Nullable Frame lastRelease;
   private boolean busy;
 
   /** {@code unreachable} hears of a node to which requests may have been lost. */
@@ -57,14 +59,16 @@ final class Relay {
     Map<Integer, Frame> routes = read.start(gateway.self, gateway::spares);
     if (read.isOpen()) {
       forget(id);
-      Loop.Timer hedge = gateway.loop.after(gateway.replyTimes.hedgeMillis(), () -> hedge(read));
+      Loop.Timer hedge =
+          gateway.loop.after(gateway.replyTimes.hedgeMillis(), () -> hedge(id, read));
       reads.put(id, new OpenRead(read, hedge));
     }
     forward(routes, false);
     updateBusy();
   }
 
-  private void hedge(ReadFanOut read) {
+  private void hedge(long id, ReadFanOut read) {
+    reads.remove(id);
     gateway.events.measured(Measure.READS_HEDGED, 1);
     forward(read.late(), true);
     updateBusy();
@@ -99,6 +103,13 @@ final class Relay {
             failed.add(node);
           }
         });
+    // A device that has bulk to fetch gives up its leases early, and still needs its quorum.
+    Frame release = lastRelease;
+    if (any.getRead().getLeaseMs() > 0
+        && release != null
+        && release.getRelease().getNonce().equals(any.getRead().getNonce())) {
+      release(release);
+    }
     failed.forEach(this::lost);
   }
 
@@ -112,8 +123,7 @@ final class Relay {
   }
 
   void release(Frame request) {
-    // A third replica that was asked after this would keep its lease to the end.
-    new ArrayList<>(reads.keySet()).forEach(this::forget);
+    lastRelease = request;
     leased.forEach(
         (node, spaces) -> {
           Release.Builder release = request.getRelease().toBuilder();
@@ -122,6 +132,7 @@ final class Relay {
         });
     leased.clear();
     if (request.getRelease().getIdle()) {
+      new ArrayList<>(reads.keySet()).forEach(this::forget);
       awaited.clear();
       updateBusy();
     }
@@ -131,7 +142,7 @@ final class Relay {
     OpenRead read = reads.get(reply.getRequest());
     if (read != null && !reply.hasObjects() && !reply.hasPush()) {
       forward(read.fanOut.replied(node, reply), false);
-      if (read.fanOut.isAnswered()) {
+      if (!read.fanOut.isOpen()) {
         forget(reply.getRequest());
       }
     }

@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
 import org.blindrelay.format.Hash;
+import org.blindrelay.simulation.check.Edits;
 import org.blindrelay.wire.Frame;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -68,6 +69,23 @@ class QuorumReadStoriesTest {
         (from, frame) -> forwarded.test(frame) && swallowed.isEmpty() && swallowed.add(frame);
 
     assertThat(timeOfASync()).isLessThan(usual + 70 * MILLI);
+    assertThat(swallowed).hasSize(1);
+  }
+
+  @Test
+  void theThirdIsStillAskedAfterABulkyStreamHasEndedTheLease() {
+    Reader.open(quay.admin.run(), new Edits.Place(space, "report"))
+        .attach(Writer.ATTACHMENT, quay.scheduler.bytes(900_000));
+    quay.upToDate(quay.admin);
+    List<Frame> swallowed = new ArrayList<>();
+    quay.loses =
+        (from, frame) ->
+            frame.hasRead()
+                && frame.getSession() != 0
+                && swallowed.isEmpty()
+                && swallowed.add(frame);
+
+    assertThat(timeOfASync()).isLessThan(2 * SECOND);
     assertThat(swallowed).hasSize(1);
   }
 
