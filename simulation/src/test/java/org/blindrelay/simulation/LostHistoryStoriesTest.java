@@ -33,6 +33,35 @@ class LostHistoryStoriesTest {
     assertThat(quay.upToDate(quay.ben).changesReceived()).isGreaterThanOrEqualTo(101);
   }
 
+  /** Once the items are back on the replicas, nothing shows that they were ever gone. */
+  @Test
+  void aLossIsReportedThoughTheLinkDropsAsTheItemsGoUpAgain() {
+    Hash space = quay.found(quay.anna);
+    List.of(quay.admin, quay.anna).forEach(quay::upToDate);
+    quay.scheduler.sleep(3 * SECOND);
+    Runnable restore = quay.backUp();
+    quay.edit(quay.anna, space, 3);
+    quay.loses = (from, frame) -> frame.hasRead() && Quay.sends(quay.anna, from);
+    assertThat(quay.sync(quay.anna).changesSent()).isEqualTo(3);
+    restore.run();
+    boolean[] dropped = {false};
+    quay.loses =
+        (from, frame) -> {
+          if (dropped[0] || !frame.hasReceipt() || !Quay.sends(quay.anna, from.other())) {
+            return false;
+          }
+          dropped[0] = true;
+          from.abort();
+          return true;
+        };
+
+    SyncResult result = quay.upToDate(quay.anna);
+
+    assertThat(dropped[0]).isTrue();
+    assertThat(result.losses()).hasSize(3);
+    assertThat(result.warnings()).isNotEmpty();
+  }
+
   @Test
   void anAccessOnlySyncPutsBackARemovalThatTheHostLost() {
     Hash space = quay.found(quay.anna, quay.ben);

@@ -100,11 +100,17 @@ final class SpaceUpload {
         .forEach(entry -> unacked.put(entry.id(), entry));
     othersMayHave = offering;
     if (offering) {
-      queried = upload.manner.queries() ? replicas.get(new Marks(round, space, null).source()) : -1;
+      // A loss takes a quorum's word, which must come before the bodies wipe out its traces.
+      boolean queries = upload.manner.queries() && entries.stream().noneMatch(this::wasSaved);
+      queried = queries ? replicas.get(new Marks(round, space, null).source()) : -1;
       prepareOffers();
     } else {
       planBodies(true);
     }
+  }
+
+  private boolean wasSaved(Entry entry) {
+    return entry.saved() || upload.acks.isHearsay(entry);
   }
 
   private void prepareOffers() {
@@ -304,7 +310,7 @@ final class SpaceUpload {
       absences.put(vote, new HashSet<>(absent));
       for (Hash id : absent) {
         Entry entry = unacked.get(id);
-        if (entry != null && (entry.saved() || upload.acks.isHearsay(entry)) && quorumLacks(id)) {
+        if (entry != null && wasSaved(entry) && quorumLacks(id)) {
           unacked.put(id, upload.acks.lost(entry));
         }
       }
