@@ -1,5 +1,6 @@
 package org.blindrelay.store;
 
+import static java.util.stream.Collectors.toList;
 import static org.blindrelay.store.Engine.Table.INDEX;
 import static org.blindrelay.store.Store.POSITION_BYTES;
 
@@ -67,7 +68,7 @@ final class TopicIndex {
       return positions;
     }
     unsorted.addAll(positions);
-    return new ArrayList<>(unsorted.tailSet(after, false).stream().limit(limit).toList());
+    return new ArrayList<>(unsorted.tailSet(after, false).stream().limit(limit).collect(toList()));
   }
 
   List<Topic> topics(byte[] start, int limit) {
