@@ -205,6 +205,19 @@ class UnsentWorkTest extends OpenSurvey {
     assertThat(ship.ours(SURVEY).attachments()).containsExactly("bow.raw");
   }
 
+  @Test
+  void aPhotoThatIsSentAgainLeavesAShipmatesRemovalAlone() throws IOException {
+    loseTheAnswerToTheNextWrite();
+    addPhotos(List.of(Files.writeString(dir.resolve("keel.raw"), "Keel")));
+    sendAgainAfter(
+        () -> !ship.ours(SURVEY).attachments().isEmpty() && drafts().size() == 2,
+        () -> {
+          String name = ship.theirs(SURVEY).attachments().get(0);
+          ship.theirs(SURVEY).edit(edit -> edit.detach(name));
+        });
+    assertThat(ship.ours(SURVEY).attachments()).isEmpty();
+  }
+
   private void loseTheAnswerToTheNextWrite() {
     browser.driver.executeScript(
         """
@@ -219,7 +232,7 @@ class UnsentWorkTest extends OpenSurvey {
   /** Once the device has made the write, closes the page, lets a shipmate act, and opens it. */
   private void sendAgainAfter(BooleanSupplier isMade, Runnable shipmate) {
     eventually(() -> assertThat(isMade.getAsBoolean()).isTrue());
-    eventually(() -> assertThat(drafts()).hasSize(1));
+    eventually(() -> assertThat(drafts()).isNotEmpty());
     browser.driver.get("about:blank");
     ship.meet();
     shipmate.run();

@@ -202,6 +202,9 @@ public interface Document {
   /** For each attachment's name, an id that changes whenever another file takes that name. */
   Map<String, Hash> attachmentIds();
 
+  /** The changes that ever attached a file under this name, even one that was removed since. */
+  List<Hash> attachmentHistory(String name);
+
   /** Whether an attachment is on this device. If not, {@link Device#fetchAttachment} gets it. */
   boolean isDownloaded(String name);
 

@@ -51,6 +51,14 @@ public final class ChangeSummary {
     return operations(plaintext).isEmpty();
   }
 
+  /** Whether a change attaches a file under this name. */
+  public static boolean attaches(byte[] plaintext, String name) {
+    return operations(plaintext).stream()
+        .filter(operation -> operation.kind() == Kind.ATTACH)
+        .map(operation -> Attachments.listed(String.valueOf(operation.path().key)))
+        .anyMatch(Attachments.listed(name)::equals);
+  }
+
   /** The name that the change gives its document. Check it before you trust it. */
   public static Optional<String> name(byte[] plaintext) {
     return operations(plaintext).stream()

@@ -28,6 +28,11 @@ final class AttachmentRoutes {
     routes.addStream("GET", PATH, this::download);
     routes.add("PUT", PATH, this::upload);
     routes.add("DELETE", PATH, this::detach);
+    routes.add("GET", PATH + "/history", this::history);
+  }
+
+  private Object history(Call call) {
+    return Map.of("changes", targets.document(call).attachmentHistory(call.name("attachment")));
   }
 
   private void download(Call call) throws IOException {

@@ -9,9 +9,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -31,6 +33,7 @@ import org.blindrelay.format.FormatException;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.PublicKey;
 import org.blindrelay.merge.Attachments;
+import org.blindrelay.merge.ChangeSummary;
 import org.blindrelay.merge.Resolution;
 import org.blindrelay.merge.Rollback;
 import org.blindrelay.merge.Transaction;
@@ -356,6 +359,22 @@ final class StoredDocument implements Document {
     viewExisting(merged -> merged.attachments())
         .forEach((file, reference) -> ids.put(file, new Encoder().raw(reference).hash()));
     return ids;
+  }
+
+  @Override
+  public List<Hash> attachmentHistory(String attachmentName) {
+    return locked(
+        () -> {
+          Set<Hash> changes = new LinkedHashSet<>();
+          past()
+              .forEach(
+                  change -> {
+                    if (ChangeSummary.attaches(change.plaintext(), attachmentName)) {
+                      changes.add(change.id());
+                    }
+                  });
+          return List.copyOf(changes);
+        });
   }
 
   @Override

@@ -38,8 +38,12 @@ async function sendEdit(editor, { edit, base, step, doubtful }) {
 }
 
 async function sendPhoto(editor, { photo, step, doubtful }) {
-  const report = doubtful && (await call('GET', editor.path()));
-  if (report?.attachments?.includes(photo.name)) return undefined;
+  if (doubtful) {
+    // Its name is its own. The history has it even if a shipmate has removed it since.
+    const { changes } = await call('GET', editor.path('attachments', photo.name, 'history'));
+    step.changes = changes;
+    if (changes.length > 0) return undefined;
+  }
   const content = await contentOf(photo);
   if (!content) {
     return `The browser closed before the photo ${captionOf(photo.name)} was stored. Add it again.`;
