@@ -109,6 +109,32 @@ class HiddenEditsTest {
   }
 
   @Test
+  void anAdmittedListThatWasBuiltOnAndThenWrittenAnewUnseenIsAConflict() {
+    try (Device third = ship.enrol("tablet-2")) {
+      ship.meet();
+      ship.ours("hull").put("{\"findings\": [\"CRACKED\"]}");
+      Document hull = third.space(Ship.SPACE).document("hull");
+      ship.meet(third, ship.tablet);
+      hull.attach("photo", new byte[1]);
+      space.remove("tablet-1");
+      ship.meet(third, ship.shipmate);
+      assertThat(hull.read().keySet()).isEmpty();
+      hull.put("{\"findings\": [\"rust\"]}");
+      assertThat(hull.conflicts()).isEmpty();
+
+      space.admit(space.held().stream().map(HeldEdits::bundle).toList());
+      ship.meet(third, ship.shipmate);
+      assertThat(hull.conflicts()).hasSize(1).isEqualTo(ship.theirs("hull").conflicts());
+      assertThat(hull.conflicts().get(0).values())
+          .extracting(value -> value.value() + " by " + value.author())
+          .containsExactly("[\"rust\"] by tablet-2", "[\"CRACKED\"] by tablet-1");
+      hull.resolve(hull.conflicts().get(0).id(), 1);
+      assertThat(hull.json()).contains("CRACKED");
+      assertThat(hull.conflicts()).isEmpty();
+    }
+  }
+
+  @Test
   void anExportNamesTheDocumentsWhoseLosingValuesItLeavesOut() {
     assertThat(export().warnings()).isEmpty();
     ship.theirs("survey").put("{\"weld\": \"worn\"}");

@@ -12,7 +12,9 @@ import java.util.Map;
 import java.util.Set;
 import org.blindrelay.format.Domain;
 import org.blindrelay.format.Encoder;
+import org.blindrelay.merge.BlindEdits.Cover;
 import org.blindrelay.merge.Conflict.Kind;
+import org.blindrelay.merge.CoveredWork.Site;
 import org.blindrelay.merge.Suspects.AtSlot;
 import org.blindrelay.merge.Suspects.GoneItem;
 import org.blindrelay.merge.Suspects.Suspect;
@@ -52,8 +54,17 @@ final class ConflictFinder {
         places.add(suspect.path());
       }
     }
+    Map<Cover, Site> covers = new LinkedHashMap<>();
+    for (Cover cover : past == null ? List.<Cover>of() : state.blind.covers(history, past)) {
+      Site site = Site.of(cover.place(), state.value);
+      covers.put(cover, site);
+      places.addAll(List.of(cover.place(), site.path()));
+    }
     Recall recall = past == null ? null : state.recall(places, history, past);
     suspects.forEach(suspect -> finder.examine(suspect, recall));
+    if (recall != null) {
+      covers.forEach((cover, site) -> finder.examine(cover, site, state.blind, recall));
+    }
     Attachments.contested(state).forEach(finder::examine);
     return finder.found;
   }
@@ -65,6 +76,32 @@ final class ConflictFinder {
       Conflict.Value deletion = removal(history.latest(state.deleters()));
       report(Kind.REMOVED, Path.ROOT, "", -1, List.of(deletion, whole));
     }
+  }
+
+  /** Joins any other conflict over the same value, since settling one would settle both. */
+  private void examine(Cover cover, Site site, BlindEdits blind, Recall recall) {
+    CoveredWork work = CoveredWork.find(cover, site, blind, recall, history);
+    if (work == null) {
+      return;
+    }
+    Slot slot = site.slot();
+    Kind kind = slot == null ? Kind.REMOVED : Kind.VALUE;
+    List<Conflict.Value> values = new ArrayList<>();
+    for (Finding other : List.copyOf(found)) {
+      if (other.path().equals(site.path()) && other.conflict().kind() != Kind.TEXT) {
+        found.remove(other);
+        kind = other.conflict().kind();
+        values.addAll(other.conflict().values());
+      }
+    }
+    if (values.isEmpty()) {
+      values.add(slot == null ? removal(cover.node()) : candidate(slot.toJson(), cover.node()));
+    }
+    if (work.meant() != null) {
+      values.add(candidate(work.meant(), cover.node()));
+    }
+    values.add(candidate(work.value(), work.editor()));
+    report(kind, site.path(), site.pointer(), site.index(), values);
   }
 
   private void examine(List<Attachments.File> files) {

@@ -7,13 +7,16 @@ import java.util.List;
 final class Deletion {
   private Deletion() {}
 
-  /** The latest such edit, or -1. The past is read only if some change is no deletion's past. */
+  /** The latest such edit, or -1. The past is read only if a deletion may have missed one. */
   static int unseenEdit(State state, History history, Past past) {
     List<Integer> deleters = state.deleters();
     if (deleters.isEmpty()
-        || history.heads().values().stream().allMatch(head -> deleters.contains(head.node()))) {
+        || (state.blind.isEmpty()
+            && history.heads().values().stream()
+                .allMatch(head -> deleters.contains(head.node())))) {
       return -1;
     }
+    state.blind.covers(history, past);
     List<Integer> latest = new ArrayList<>();
     past.forEach(
         change -> {
@@ -23,7 +26,11 @@ final class Deletion {
                   : ChangeIds.ABSENT;
           if (node != ChangeIds.ABSENT
               && (latest.isEmpty() || history.compare(node, latest.get(0)) > 0)
-              && deleters.stream().noneMatch(deleter -> history.saw(deleter, node))) {
+              && deleters.stream()
+                  .noneMatch(
+                      deleter ->
+                          history.saw(deleter, node)
+                              && !state.blind.missed(deleter, node, history))) {
             latest.clear();
             latest.add(node);
           }

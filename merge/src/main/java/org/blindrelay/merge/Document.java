@@ -156,6 +156,9 @@ public final class Document {
       Context context = Context.ofNewest(history, change.held());
       List<Operation> operations = OperationReader.read(change.plaintext(), context.node, resolver);
       context.seenTags = SeenMark.read(operations);
+      if (context.seenTags != null && !change.held()) {
+        state.blind.add(context.seenTags);
+      }
       for (Operation operation : operations) {
         apply(operation, context);
       }

@@ -129,7 +129,7 @@ final class Recall {
     return lists;
   }
 
-  private static boolean isClearing(Operation operation) {
+  static boolean isClearing(Operation operation) {
     return operation.kind() == Kind.SET || operation.kind() == Kind.REMOVE;
   }
 

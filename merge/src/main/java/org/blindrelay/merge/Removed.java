@@ -96,7 +96,8 @@ record Removed(JsonElement value, boolean isChanged, int editor, int remover, lo
     return new Removed(value, isChanged, history.latest(editors), remover, position);
   }
 
-  private static @Nullable JsonElement replay(Path place, List<Step> steps, History history) {
+  /** The value that these steps alone leave at the place. */
+  static @Nullable JsonElement replay(Path place, List<Step> steps, History history) {
     Slot slot = new Slot();
     for (Step step : steps) {
       Operation operation = step.operation();

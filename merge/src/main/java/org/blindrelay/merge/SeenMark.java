@@ -1,15 +1,18 @@
 package org.blindrelay.merge;
 
 import java.util.Arrays;
+import java.util.Collection;
+import java.util.EnumSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import org.blindrelay.format.Hash;
 import org.blindrelay.merge.Operation.Kind;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Names the writes that a change knowingly overwrites.
+ * Names the writes that a change knowingly overwrites, and the {@link HeldRun}s in its past.
  *
  * <p>A change may follow a held one, whose values its author cannot see. Once that is admitted, the
  * mark tells such a value from those that were replaced on purpose, and it stays as a conflict.
@@ -18,15 +21,20 @@ import org.jspecify.annotations.Nullable;
  */
 public final class SeenMark {
   private static final String PREFIX = "\0seen ";
+  private static final Set<Kind> COVERING =
+      EnumSet.of(Kind.SET, Kind.REMOVE, Kind.DELETE, Kind.ATTACH);
 
   private SeenMark() {}
 
-  /** Marks an edit that is complete, if it writes any value. */
-  public static void add(Transaction transaction) {
+  /** Marks an edit that is complete, if it could cover any of the held changes. */
+  public static void add(Transaction transaction, Collection<Hash> held) {
     Editor editor = transaction.editor;
-    if (editor.operations().stream().anyMatch(operation -> operation.kind() == Kind.SET)) {
+    if (editor.operations().stream()
+        .anyMatch(
+            operation -> operation.kind().editsText() || COVERING.contains(operation.kind()))) {
       Set<String> tags = new TreeSet<>();
       editor.overwritten().forEach(node -> tags.add(UndoMark.tag(editor.history().ids.id(node))));
+      HeldRun.of(held, editor.history()).forEach(run -> tags.add(run.word()));
       Path name = Path.ROOT.key(PREFIX + String.join(" ", tags));
       editor
           .operations()
@@ -39,7 +47,7 @@ public final class SeenMark {
         && String.valueOf(operation.path().key).startsWith(PREFIX);
   }
 
-  /** The {@link UndoMark#tag}s of the changes that it names, or null if there is no mark. */
+  /** The {@link UndoMark#tag}s and runs that it names, or null if there is no mark. */
   static @Nullable Set<String> read(List<Operation> change) {
     if (change.isEmpty() || !is(change.get(0))) {
       return null;

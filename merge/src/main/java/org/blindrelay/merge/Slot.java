@@ -113,8 +113,8 @@ final class Slot {
     } else if (!context.held) {
       switch (operation.kind()) {
         case INCREMENT -> counter().add(new BigDecimal(operation.value().text()), context);
-        case SET -> overwrite(operation.value(), context);
-        case ATTACH, DELETE -> set(operation.value(), context);
+        case SET, ATTACH -> overwrite(operation.value(), context);
+        case DELETE -> set(operation.value(), context);
         case KEEP -> add(operation.value(), unseenOrStrings(context), context);
         default -> clear(context);
       }

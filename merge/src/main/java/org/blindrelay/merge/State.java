@@ -11,8 +11,12 @@ import org.jspecify.annotations.Nullable;
  * Everything that operations act on: the value, the attachments, the name and the deletion mark.
  */
 final class State {
+  private static final int EXISTS = 1;
+  private static final int HAS_BLIND_EDITS = 2;
+
   final SharedMap value;
   final SharedMap attachments;
+  final BlindEdits blind = new BlindEdits();
   private final Slot deletions;
   private final Predicate<String> isName;
   private @Nullable String name;
@@ -31,7 +35,11 @@ final class State {
 
   State(Predicate<String> isName, StateReader in) {
     this.isName = isName;
-    this.exists = in.root.varint(1) == 1;
+    int flags = in.root.varint(EXISTS | HAS_BLIND_EDITS);
+    this.exists = (flags & EXISTS) != 0;
+    if ((flags & HAS_BLIND_EDITS) != 0) {
+      blind.decode(in.root.string());
+    }
     String claimed = in.root.string();
     this.name = !claimed.isEmpty() && isName.test(claimed) ? claimed : null;
     this.deletions = Slot.read(in, 1);
@@ -40,7 +48,11 @@ final class State {
   }
 
   void write(StateWriter out) {
-    out.root.varint(exists ? 1 : 0).string(name == null ? "" : name);
+    out.root.varint((exists ? EXISTS : 0) | (blind.isEmpty() ? 0 : HAS_BLIND_EDITS));
+    if (!blind.isEmpty()) {
+      out.root.string(blind.encode());
+    }
+    out.root.string(name == null ? "" : name);
     deletions.write(out);
     attachments.write(out, List.of());
     value.write(out, List.of());
@@ -75,7 +87,7 @@ final class State {
   }
 
   long recallFootprint() {
-    return recall == null ? 0 : recall.footprint();
+    return blind.recallFootprint() + (recall == null ? 0 : recall.footprint());
   }
 
   /** The value, unless this is an outline. */
@@ -88,7 +100,7 @@ final class State {
 
   /** The deletion mark is left out, so that deleting never makes a document grow. */
   long footprint() {
-    return value.footprint() + attachments.footprint();
+    return value.footprint() + attachments.footprint() + blind.footprint();
   }
 
   @Nullable String name() {

@@ -52,7 +52,11 @@ public final class UndoMark {
   }
 
   static String tag(Hash change) {
-    return Base64.getEncoder().encodeToString(Arrays.copyOf(change.toBytes(), TAG_BYTES));
+    return tag(change.toBytes());
+  }
+
+  static String tag(byte[] id) {
+    return Base64.getEncoder().encodeToString(Arrays.copyOf(id, TAG_BYTES));
   }
 
   /**

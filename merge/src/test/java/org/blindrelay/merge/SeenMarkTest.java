@@ -6,8 +6,12 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import org.blindrelay.format.Hash;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** Devices edit while they hold each other's changes, and then all is admitted. */
@@ -37,7 +41,7 @@ class SeenMarkTest {
           device.edit(
               edit -> {
                 RandomEdits.perform(next, edit);
-                SeenMark.add(edit);
+                SeenMark.add(edit, heldBy(device));
               });
       marked.add(change);
       unmarked.add(Change.of(change.id(), change.author(), change.dependencies(), plain));
@@ -50,5 +54,142 @@ class SeenMarkTest {
     Document reloaded = Device.reload(early);
     marked.forEach(reloaded::apply);
     assertThat(reloaded.snapshot().root()).isEqualTo(admitted.snapshot().root());
+    assertThat(reloaded.conflicts(marked::forEach)).isEqualTo(admitted.conflicts(marked::forEach));
+
+    Device office = new Device("office");
+    marked.forEach(office::receive);
+    for (int left = 200; left > 0 && !office.conflicts().isEmpty(); left--) {
+      Conflict conflict = office.conflicts().get(0);
+      office.resolve(conflict, random.nextInt(conflict.values().size()));
+    }
+    assertThat(office.conflicts()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+          {}                  | {'f':['CRACKED']}     | {'f':['rust']}  | /f
+          {}                  | {'f':{'a':'CRACKED'}} | {'f':{'b':1}}   | /f
+          {}                  | {'f':['CRACKED']}     | {'f':'none'}    | /f
+          {'f':'sound'}       | {'f':'CRACKED'}       | {}              | /f
+          {'f':['a']}         | {'f':['a','CRACKED']} | {}              | /f
+          {'f':{'g':{'a':1}}} | {'f':{'g':{'a':2}}}   | {'f':{'g':7}}   | /f/g
+          {'f':[{'id':1}]}    | {'f':[{'a':2,'id':1}]}| {'f':[]}        | /f/-
+          """)
+  void admittedWorkThatWasCoveredUnseenIsOffered(
+      String start, String held, String blind, String pointer) {
+    Scene scene = new Scene(start, put(held));
+    scene.editBlindly(put(blind));
+    assertThat(scene.shipmate.conflicts()).isEmpty();
+    for (int choice = 0; choice < 2; choice++) {
+      Device office = scene.admit();
+      assertThat(office.json()).isEqualTo(blind);
+      assertThat(office.conflicts()).extracting(Conflict::pointer).containsExactly(pointer);
+      assertThat(office.conflicts().get(0).values().get(1).author()).isEqualTo(scene.inspector.key);
+      office.resolve(office.conflicts().get(0), choice);
+      assertThat(office.json()).isEqualTo(choice == 0 ? blind : held);
+      assertThat(office.conflicts()).isEmpty();
+    }
+  }
+
+  @Test
+  void furtherBlindEditsDoNotSettleIt() {
+    Scene scene = new Scene("{'f':{}}", put("{'f':{'g':['CRACKED']}}"));
+    scene.editBlindly(put("{'f':{'g':['rust']}}"));
+    scene.editBlindly(put("{'f':{'g':'none'}}"));
+    scene.editBlindly(put("{}"));
+    assertThat(scene.admit().conflicts()).singleElement().asString().contains("CRACKED");
+  }
+
+  @Test
+  void removingWhatTheHeldWorkLeftAloneIsNoConflict() {
+    Scene scene = new Scene("{'f':{'a':[1],'b':[2]}}", put("{'f':{'a':[1,3],'b':[2]}}"));
+    scene.editBlindly(put("{'f':{'a':[1]}}"));
+    assertThat(scene.admit().json()).isEqualTo("{'f':{'a':[1,3]}}");
+    assertThat(scene.admit().conflicts()).isEmpty();
+  }
+
+  @Test
+  void erasingAroundHeldTypingIsAConflictButErasingElsewhereIsNot() {
+    Scene scene = new Scene("{'n':'Bow dry. Keel ok.'}", edit -> edit.splice("/n", 14, 0, "NOT "));
+    scene.editBlindly(edit -> edit.splice("/n", 0, 9, ""));
+    assertThat(scene.admit().conflicts()).isEmpty();
+    scene.editBlindly(edit -> edit.splice("/n", 0, 7, ""));
+    assertThat(scene.admit().conflicts()).singleElement().asString().contains("Keel NOT ok.");
+  }
+
+  @Test
+  void twoReadingsDoNotMergeIntoOneInSilence() {
+    Scene scene = new Scene("{'n':'Plate 7 mm.'}", edit -> edit.splice("/n", 6, 1, "9"));
+    scene.editBlindly(edit -> edit.splice("/n", 6, 1, ""));
+    scene.editBlindly(edit -> edit.splice("/n", 6, 0, "8"));
+    assertThat(scene.admit().conflicts().get(0).values())
+        .extracting(value -> value.value().getAsString())
+        .contains("Plate 8 mm.", "Plate 9 mm.");
+  }
+
+  @Test
+  void anEditInsideWhatTheHeldWorkRemovedIsNotLost() {
+    Scene scene = new Scene("{'f':[{'id':1}]}", put("{'f':[]}"));
+    scene.editBlindly(put("{'f':[{'id':1,'a':'rust'}]}"));
+    assertThat(scene.admit().conflicts()).singleElement().asString().contains("rust");
+  }
+
+  @Test
+  void deletingTheDocumentIsAConflict() {
+    Scene scene = new Scene("{}", put("{'f':['CRACKED']}"));
+    scene.editBlindly(Transaction::delete);
+    assertThat(scene.shipmate.conflicts()).isEmpty();
+    Device office = scene.admit();
+    assertThat(office.conflicts()).singleElement().asString().contains("CRACKED");
+    office.resolve(office.conflicts().get(0), 0);
+    assertThat(office.conflicts()).isEmpty();
+  }
+
+  @Test
+  void attachingUnderAHeldFilesNameKeepsBoth() {
+    Scene scene = new Scene("{}", edit -> edit.attach("keel", new byte[] {1}));
+    scene.editBlindly(edit -> edit.attach("keel", new byte[] {2}));
+    assertThat(scene.admit().document.attachments().get("keel")).containsExactly(2);
+    assertThat(scene.admit().conflicts())
+        .extracting(Conflict::kind)
+        .containsExactly(Conflict.Kind.ATTACHMENT);
+  }
+
+  private static Consumer<Transaction> put(String json) {
+    return edit -> edit.put(Json.parseObject(Device.quoted(json)));
+  }
+
+  private static List<Hash> heldBy(Device device) {
+    return device.log.values().stream().filter(Change::held).map(Change::id).toList();
+  }
+
+  /** A shipmate has attached a photo after an inspector's edit, which is now held. */
+  private static final class Scene {
+    final Device inspector;
+    final Device shipmate;
+
+    Scene(String start, Consumer<Transaction> work) {
+      List<Device> devices = Device.sharing(2, start);
+      inspector = devices.get(0);
+      shipmate = devices.get(1);
+      shipmate.receive(Device.held(inspector.edit(work)));
+      shipmate.edit(edit -> edit.attach("photo", new byte[1]));
+    }
+
+    void editBlindly(Consumer<Transaction> steps) {
+      shipmate.edit(steps.andThen(edit -> SeenMark.add(edit, heldBy(shipmate))));
+    }
+
+    Device admit() {
+      Device office = new Device("office");
+      office.pull(inspector);
+      office.pull(shipmate);
+      office.document = Device.reload(office.document);
+      return office;
+    }
   }
 }

@@ -3,6 +3,7 @@ package org.blindrelay.client.documents;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.Change;
@@ -78,8 +79,9 @@ final class Committer {
         base == null || SeenVersion.isAt(document.merged(), base.changes())
             ? null
             : SeenVersion.of(document.source, base.changes());
+    Set<Hash> held = document.replay().held();
     Consumer<Transaction> steps =
-        document.replay().hasHeld() ? request.edit().andThen(SeenMark::add) : request.edit();
+        held.isEmpty() ? request.edit() : request.edit().andThen(edit -> SeenMark.add(edit, held));
     Draft draft = (seen == null ? document.replay().merged() : seen.merged).edit(steps);
     if (seen != null && base != null && base.repeated()) {
       Optional<Hash> made = seen.made(draft, context.author());

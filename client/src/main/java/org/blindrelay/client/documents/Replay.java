@@ -1,6 +1,7 @@
 package org.blindrelay.client.documents;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -146,9 +147,9 @@ public final class Replay {
     return tips.ids().contains(change) || merged.contains(change);
   }
 
-  /** Whether a new edit would follow some held change. */
-  boolean hasHeld() {
-    return !held.isEmpty();
+  /** The held changes that a new edit would follow. */
+  Set<Hash> held() {
+    return Collections.unmodifiableSet(held);
   }
 
   boolean isSpoiled() {
