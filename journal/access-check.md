@@ -67,6 +67,7 @@ rules it saw that edit. It stays in the history.
 Two ideas, neither built. An edit could leave out heads that follow held changes, but that works only
 while those heads changed no value. Or the admission could write the covered values again at their old
 version, which makes an ordinary conflict. It would know a blind edit by its epoch, which follows the removal.
+[covered-work.md](covered-work.md) has what was done about it later.
 
 Also open: an old tablet that is revoked never reads its order to erase. And in a space with a
 suspension, an old tablet says "is this build old?" and then "sync again later".

@@ -74,3 +74,6 @@ Edits were already repeatable, because they name the version that they edit. Del
 the page's version: it lacks the page's own photos, which would then be edits that the deletion had not
 seen. So such a command takes the device's heads when its turn comes, and stores them in the draft
 before it is sent.
+
+A photo was sent again unless the report had it, which brought back one that a shipmate had removed in
+between. The page gives each photo a name of its own, so it now asks whether any change ever attached that.
