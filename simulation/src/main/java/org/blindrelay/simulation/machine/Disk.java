@@ -45,6 +45,7 @@ public final class Disk {
   private long written;
   private long fullUntil;
   private long failingUntil;
+  private long stalledUntil;
 
   public Disk(Scheduler scheduler, long fsyncMicros) {
     this(scheduler, fsyncMicros, new MemoryEngine(), Set.of());
@@ -78,6 +79,11 @@ public final class Disk {
 
   public void fullUntil(long time) {
     fullUntil = time;
+  }
+
+  /** An fsync that begins before then lasts until then. */
+  public void stalledUntil(long time) {
+    stalledUntil = time;
   }
 
   /** Until then some writes and fsyncs throw, and take unsynced batches with them. */
@@ -208,7 +214,8 @@ public final class Disk {
         scheduler.after(0, duringNextFsync);
         duringNextFsync = null;
       }
-      program.block(fsyncMicros / 2 + scheduler.random.nextInt((int) fsyncMicros));
+      long stall = Math.max(0, stalledUntil - scheduler.now());
+      program.block(stall + fsyncMicros / 2 + scheduler.random.nextInt((int) fsyncMicros));
       maybeFail();
       persist(written - covered);
       tasks.forEach(Runnable::run);
