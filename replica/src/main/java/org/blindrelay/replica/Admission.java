@@ -1,7 +1,7 @@
 package org.blindrelay.replica;
 
-import java.util.LinkedHashSet;
-import java.util.Set;
+import java.util.ArrayDeque;
+import java.util.Deque;
 
 /**
  * Lets syncs in, in order of arrival, while few of the admitted ones are waiting for replicas. So
@@ -17,16 +17,20 @@ final class Admission {
     void admit();
   }
 
-  private final Set<Waiter> line = new LinkedHashSet<>();
+  private final Deque<Waiter> line = new ArrayDeque<>();
   private int busy;
   private boolean admitting;
 
-  /** Returns false if the line is too long to join. */
-  boolean join(Waiter waiter) {
+  /** Returns false if the line is too long to join. One that resumes a sync goes to its head. */
+  boolean join(Waiter waiter, boolean resumes) {
     if (line.size() == MAX_WAITING) {
       return false;
     }
-    line.add(waiter);
+    if (resumes) {
+      line.addFirst(waiter);
+    } else {
+      line.addLast(waiter);
+    }
     admitNext();
     return true;
   }
@@ -45,9 +49,7 @@ final class Admission {
     if (!admitting) {
       admitting = true;
       while (busy < PLACES && !line.isEmpty()) {
-        Waiter next = line.iterator().next();
-        line.remove(next);
-        next.admit();
+        line.remove().admit();
       }
       admitting = false;
     }

@@ -37,6 +37,8 @@ final class DeviceSession implements Link.Listener, Admission.Waiter {
   /** A live edit is no larger. */
   private static final int MAX_LIGHT_BYTES = 16 * 1024;
 
+  private static final int MAX_LIGHT_ITEMS = 8;
+
   final PublicKey device;
 
   /** Whose limits it counts against. */
@@ -59,6 +61,7 @@ final class DeviceSession implements Link.Listener, Admission.Waiter {
   private long heldBytes;
   private long syncingSince;
   private int awaitedAcks;
+  private boolean resumes;
   private boolean inLine;
   private boolean admitted;
   private boolean throttled;
@@ -93,6 +96,12 @@ final class DeviceSession implements Link.Listener, Admission.Waiter {
                     Frame.newBuilder()
                         .setPulse(pulse.setHolding(!held.isEmpty() || awaitedAcks > 0))),
             relay::watch);
+  }
+
+  /** Call it before the session opens, if the device has had its wait on another link. */
+  DeviceSession resuming(boolean hasWaited) {
+    resumes = hasWaited;
+    return this;
   }
 
   @Override
@@ -130,7 +139,9 @@ final class DeviceSession implements Link.Listener, Admission.Waiter {
     pulses.stop();
     held.clear();
     gateway.unregister(number, this);
-    gateway.admission.leave(this);
+    if (!admitted) {
+      gateway.admission.leave(this);
+    }
     relay.close(onBehalf(Frame.newBuilder().setRelease(Release.newBuilder().setUnwatch(true))));
   }
 
@@ -145,7 +156,7 @@ final class DeviceSession implements Link.Listener, Admission.Waiter {
     }
     setIdle(frame.getRelease().getIdle());
     if (!admitted && !inLine) {
-      inLine = gateway.admission.join(this);
+      inLine = gateway.admission.join(this, resumes);
       if (!inLine) {
         gateway.events.measured(Measure.DEVICES_DEFERRED, 1);
         send(Wire.busy("too many devices are waiting", LINE_FULL_RETRY_MILLIS));
@@ -164,14 +175,15 @@ final class DeviceSession implements Link.Listener, Admission.Waiter {
   }
 
   private static boolean isBulk(Frame first) {
-    return first.hasList()
-        || first.getPut().getQuery()
-        || (first.hasPut() && first.getSerializedSize() > MAX_LIGHT_BYTES);
+    return first.hasPut()
+        && (first.getSerializedSize() > MAX_LIGHT_BYTES
+            || first.getPut().getOfferedItems().size() > MAX_LIGHT_ITEMS * Hash.BYTES);
   }
 
   @Override
   public void admit() {
     admitted = true;
+    resumes = false;
     pulses.enter(idle ? Pulses.State.IDLE : Pulses.State.SYNCING);
     gateway.events.took(Measure.ADMISSION_WAIT, loop.nowMillis() - syncingSince);
     drain();

@@ -53,7 +53,7 @@ final class Gateway {
   }
 
   /** Returns the listener for an authenticated device, to be called on the gateway's loop. */
-  Link.Listener session(PublicKey device, Credential credential, long mapVersion, Link link) {
+  DeviceSession session(PublicKey device, Credential credential, long mapVersion, Link link) {
     return new DeviceSession(this, device, credential, device, mapVersion, link);
   }
 

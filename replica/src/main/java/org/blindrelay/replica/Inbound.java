@@ -160,7 +160,11 @@ final class Inbound implements Link.Listener {
         long version = Math.max(1, frame.getMapVersion());
         Credential credential = RevocationWire.credential(frame.getHello());
         deviceSession =
-            new LoopListener(gatewayLoop, gateway.session(device, credential, version, link));
+            new LoopListener(
+                gatewayLoop,
+                gateway
+                    .session(device, credential, version, link)
+                    .resuming(frame.getHello().getResumes()));
         deviceSession.opened(link, tlsPin);
       }
     } catch (FormatException e) {

@@ -20,10 +20,11 @@ class AdmissionTest {
 
   @Test
   void eachFreedPlaceGoesToTheFirstWhoStillWaits() {
-    IntStream.range(0, Admission.PLACES).forEach(number -> admission.join(waiter(number)));
+    IntStream.range(0, Admission.PLACES).forEach(number -> admission.join(waiter(number), false));
     admitted.clear();
     Admission.Waiter impatient = waiter(101);
-    List.of(waiter(100), impatient, waiter(102), waiter(103)).forEach(admission::join);
+    List.of(waiter(100), impatient, waiter(102), waiter(103))
+        .forEach(one -> admission.join(one, false));
     assertThat(admitted).isEmpty();
 
     admission.leave(impatient);
@@ -34,9 +35,21 @@ class AdmissionTest {
   }
 
   @Test
+  void aSyncThatLostItsLinkGoesAheadOfThoseThatHaveNotBegun() {
+    IntStream.rangeClosed(0, Admission.PLACES)
+        .forEach(number -> admission.join(waiter(number), false));
+    admitted.clear();
+    admission.join(waiter(100), true);
+
+    admission.setBusy(false);
+
+    assertThat(admitted).containsExactly(100);
+  }
+
+  @Test
   void aFullLineTakesNobody() {
     int room = Admission.PLACES + Admission.MAX_WAITING;
-    assertThat(IntStream.range(0, room)).allMatch(number -> admission.join(waiter(number)));
-    assertThat(admission.join(waiter(room))).isFalse();
+    assertThat(IntStream.range(0, room)).allMatch(number -> admission.join(waiter(number), false));
+    assertThat(admission.join(waiter(room), false)).isFalse();
   }
 }

@@ -33,6 +33,7 @@ final class Connector implements Link.Listener {
   private static final int MIN_RETRY_MILLIS = 25;
   private static final int MAX_RETRY_MILLIS = 500;
   private static final int OUTAGE_FRACTION = 32;
+  private static final int MAX_RESUMED_OUTAGE_MILLIS = 10_000;
   private static final int MIN_CHECK_MILLIS = 100;
   private static final int IDLE_CHECK_MILLIS = 1000;
   private static final int MAX_PATIENCE = 5;
@@ -84,6 +85,7 @@ final class Connector implements Link.Listener {
   private long earlierBytesSent;
   private long earlierBytesReceived;
   private boolean idle;
+  private boolean wasServed;
   private boolean stopped;
 
   Connector(SyncHost host, Loop loop, Dialer dialer) {
@@ -244,9 +246,10 @@ final class Connector implements Link.Listener {
     ClusterMap.Node target = map.nodes().get(node);
     Link attempt = dialer.dial(target.address(), target.tlsPin(), forecheck);
     attempts.put(attempt, new Attempt(node, loop.nowMillis()));
+    boolean resumes = wasServed && loop.nowMillis() - offlineSince < MAX_RESUMED_OUTAGE_MILLIS;
     Frame.Builder hello =
         Hellos.ofDevice(host.credential(), host.signer(), target.tlsPin()).toBuilder();
-    hello.setHello(hello.getHello().toBuilder().setInsist(insists));
+    hello.setHello(hello.getHello().toBuilder().setInsist(insists).setResumes(resumes));
     attempt.send(hello.setMapVersion(map.version()).build());
     after(
         (long) HEDGE_MILLIS << Math.min(hedges, MAX_PATIENCE),
@@ -350,6 +353,7 @@ final class Connector implements Link.Listener {
         news.refused(frame.getMapVersion());
       }
     } else {
+      wasServed |= frame.getRequest() != 0;
       requireNonNull(events).received(frame);
     }
   }
