@@ -150,6 +150,12 @@ final class Server implements Durability.Replica {
     replaceDisk(world.newDisk(), 0);
   }
 
+  /** Whether any process that can answer for this node has the body on its disk. */
+  boolean canServe(ByteString body) {
+    return disk().bodies().contains(body)
+        || ghosts.stream().anyMatch(ghost -> ghost.disk.bodies().contains(body));
+  }
+
   boolean hasGhost() {
     return !ghosts.isEmpty();
   }

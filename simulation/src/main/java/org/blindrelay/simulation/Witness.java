@@ -78,17 +78,32 @@ final class Witness implements SyncListener {
     held.removeIf(entry -> !disk.bodies().contains(entry.body()));
     for (Ledger.Entry entry : Freshness.due(world.ledger, held, tablet.id, disk.everFsynced())) {
       if (!(accessOnly && entry.item() instanceof Bundle)
-          && world.servers.stream().noneMatch(one -> one.disk().bodies().contains(entry.body()))) {
+          && world.servers.stream().noneMatch(one -> one.canServe(entry.body()))) {
         throw new Violation(
             "loss unnoticed: " + tablet + " is up to date, but no server has " + entry.name());
       }
     }
   }
 
+  /**
+   * A removed device cannot repair a damaged item, so its listener never gets that item. Two
+   * replicas must have fsynced it all the same.
+   */
+  private List<Ledger.Entry> ackedUnheard() {
+    Disk disk = run.image.disk();
+    return world.ledger.entries().stream()
+        .filter(entry -> world.edits.wasRemoved(entry.item().space(), tablet.id))
+        .filter(entry -> !disk.holdsIntact(entry.body()) && world.durability.hasTwoFsyncs(entry))
+        .toList();
+  }
+
   /** Returns the edits that the device must now show. */
   private Set<Edits.Edit> checkDisk() {
     List<Ledger.Entry> acked = new ArrayList<>(world.ledger.acked());
     mustBeAcked.removeAll(world.edits.within(acked));
+    if (!mustBeAcked.isEmpty()) {
+      mustBeAcked.removeAll(world.edits.within(ackedUnheard()));
+    }
     if (!mustBeAcked.isEmpty()) {
       throw new Violation("P1: " + tablet + " is up to date with edits that were never acked");
     }

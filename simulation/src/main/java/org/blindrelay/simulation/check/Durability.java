@@ -62,6 +62,11 @@ public final class Durability {
     }
   }
 
+  public boolean hasTwoFsyncs(Ledger.Entry entry) {
+    return entry.bodies().stream()
+        .allMatch(body -> count(entry, replica -> replica.everFsynced(body)) >= 2);
+  }
+
   public boolean hasThreeCopies(Ledger.Entry entry) {
     return count(entry, replica -> replica.disk().bodies().containsAll(entry.bodies())) == 3;
   }
