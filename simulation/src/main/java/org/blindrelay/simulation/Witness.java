@@ -114,9 +114,9 @@ final class Witness implements SyncListener {
     Set<ByteString> onDisk = run.image.disk().bodies();
     List<Ledger.Entry> due =
         Freshness.due(world.ledger, acked, tablet.id, run.image.disk().everFsynced());
-    due.removeIf(
-        entry ->
-            accessOnly && entry.item() instanceof Bundle && !onDisk.containsAll(entry.bodies()));
+    if (accessOnly) {
+      due = Freshness.withoutUnfetched(due, onDisk);
+    }
     List<Ledger.Entry> missing = Freshness.missing(due, onDisk);
     if (!missing.isEmpty()) {
       world.staleSync.accept("P4: " + tablet + " is up to date without " + missing.get(0).name());

@@ -52,6 +52,26 @@ public final class Freshness {
     return missing;
   }
 
+  /**
+   * Leaves out the bundles that are not on the disk, and those that wait for one of them, as after
+   * a sync that broke off at a damaged item. {@code due} must list needs first.
+   */
+  public static List<Ledger.Entry> withoutUnfetched(
+      List<Ledger.Entry> due, Set<ByteString> onDisk) {
+    Set<Hash> leftOut = new HashSet<>();
+    List<Ledger.Entry> kept = new ArrayList<>();
+    for (Ledger.Entry entry : due) {
+      if (entry.item() instanceof Bundle bundle
+          && (!onDisk.containsAll(entry.bodies())
+              || bundle.needs().stream().anyMatch(leftOut::contains))) {
+        leftOut.add(bundle.id());
+      } else {
+        kept.add(entry);
+      }
+    }
+    return kept;
+  }
+
   private static boolean removes(Ledger.Entry entry, PublicKey device) {
     return entry.item() instanceof Statement record
         && record.isAccessRecord()
