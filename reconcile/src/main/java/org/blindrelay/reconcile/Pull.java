@@ -258,7 +258,7 @@ public final class Pull {
         } else {
           BiConsumer<List<Want>, PositionSet> fetch =
               (wants, held) -> fetchUpTo(asked, end, new Page(wants, held, true), false);
-          new TreeWalk(stored(), this::ask, end, fetch).step();
+          new TreeWalk(this::stored, this::ask, end, fetch).step();
         }
       }
       case NO_GRANT, REMOVED ->

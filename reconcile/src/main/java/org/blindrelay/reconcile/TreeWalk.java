@@ -11,6 +11,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
+import java.util.function.Supplier;
 import org.blindrelay.format.Hash;
 import org.blindrelay.reconcile.Fetcher.Want;
 import org.blindrelay.store.Cursor;
@@ -35,7 +36,9 @@ final class TreeWalk {
   /** A reply is at most about 300 KB. */
   private static final int MAX_OPEN_REQUESTS = 8;
 
-  private final SpaceStore stored;
+  /** Asked anew at each reply, since the store may have been reloaded in between. */
+  private final Supplier<SpaceStore> stored;
+
   private final long lengthAtStart;
   private final Source source;
   private final Cursor upTo;
@@ -51,9 +54,12 @@ final class TreeWalk {
    * positions here of those that both have.
    */
   TreeWalk(
-      SpaceStore stored, Source source, Cursor upTo, BiConsumer<List<Want>, PositionSet> done) {
+      Supplier<SpaceStore> stored,
+      Source source,
+      Cursor upTo,
+      BiConsumer<List<Want>, PositionSet> done) {
     this.stored = stored;
-    this.lengthAtStart = stored.end().position();
+    this.lengthAtStart = stored.get().end().position();
     this.source = source;
     this.upTo = upTo;
     this.done = done;
@@ -73,7 +79,7 @@ final class TreeWalk {
 
   private void descend() {
     List<TreePath> paths = new ArrayList<>();
-    Descend.Builder request = Descend.newBuilder().setSpace(Wire.bytes(stored.id()));
+    Descend.Builder request = Descend.newBuilder().setSpace(Wire.bytes(stored.get().id()));
     while (!differing.isEmpty() && paths.size() < Responder.MAX_DESCENDED_PATHS) {
       TreePath path = differing.remove();
       paths.add(path);
@@ -87,7 +93,7 @@ final class TreeWalk {
 
   private void compare(List<TreePath> paths, List<TreeNodes.Node> nodes) {
     check(nodes.size() == paths.size(), "the reply is not the tree nodes asked for");
-    SetTree tree = stored.tree();
+    SetTree tree = stored.get().tree();
     for (int i = 0; i < paths.size(); i++) {
       if (nodes.get(i).getChildren().isEmpty()) {
         compareLeaf(tree.members(paths.get(i)), nodes.get(i));
@@ -115,7 +121,7 @@ final class TreeWalk {
         leaf.getPositionsCount() == theirs.size() && leaf.getWeightsCount() == theirs.size(),
         "a tree leaf is malformed");
     for (int i = 0; i < theirs.size(); i++) {
-      long here = stored.heldPosition(theirs.get(i));
+      long here = stored.get().heldPosition(theirs.get(i));
       if (here != 0) {
         shared.add(here);
       } else if (leaf.getPositions(i) <= upTo.position()) {

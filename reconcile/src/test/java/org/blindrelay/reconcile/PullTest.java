@@ -18,6 +18,8 @@ import org.blindrelay.format.PublicKey;
 import org.blindrelay.format.Verified;
 import org.blindrelay.store.Batch;
 import org.blindrelay.store.Cursor;
+import org.blindrelay.store.Engine;
+import org.blindrelay.store.ForwardingEngine;
 import org.blindrelay.store.MemoryEngine;
 import org.blindrelay.store.PositionSet;
 import org.blindrelay.store.SpaceStore;
@@ -31,7 +33,7 @@ class PullTest {
   private static final PublicKey OWNER = PublicKey.fromBytes(new byte[32]);
   private static final Hash SPACE = Notice.inboxOf(OWNER);
 
-  private final Holdings reader = holdings();
+  private final Holdings reader = holdings(new LosingEngine());
   private final List<Hash> givenUp = new ArrayList<>();
   private Holdings source = holdings();
   private UnaryOperator<Frame> tamper = frame -> frame;
@@ -39,10 +41,28 @@ class PullTest {
   private int streamBytes;
   private long bytes;
   private int requests;
+  private boolean losesWrites;
+
+  private final class LosingEngine extends ForwardingEngine {
+    LosingEngine() {
+      super(new MemoryEngine());
+    }
+
+    @Override
+    public void write(Batch batch) {
+      if (!losesWrites) {
+        super.write(batch);
+      }
+    }
+  }
 
   private static Holdings holdings() {
+    return holdings(new MemoryEngine());
+  }
+
+  private static Holdings holdings(Engine engine) {
     DeviceKeys root = DeviceKeys.decode(new Decoder(new byte[64]));
-    return new Holdings(new Store(new MemoryEngine(), 0), new Organization("", root, Hash.ZERO));
+    return new Holdings(new Store(engine, 0), new Organization("", root, Hash.ZERO));
   }
 
   private static Item item(int number) {
@@ -166,6 +186,31 @@ class PullTest {
     assertThat(bytes).isLessThan(6000);
     pull();
     assertThat(requests).as("the cursor is good again").isEqualTo(1);
+  }
+
+  @Test
+  void aComparisonOfTreesOutlivesAnotherTasksFailedWrite() {
+    add(reader, 0, 100);
+    add(source, 1, 110);
+    tamper =
+        frame -> {
+          if (frame.hasTreeNodes()) {
+            addAndLose(item(1000));
+          }
+          return frame;
+        };
+
+    assertThat(pull()).isEqualTo(Pull.Outcome.COMPLETE);
+
+    assertThat(size()).isEqualTo(110);
+    assertThat(unlisted()).containsExactly(item(0).id());
+  }
+
+  private void addAndLose(Item item) {
+    losesWrites = true;
+    reader.add(reader.verifier().verify(item), new Batch());
+    losesWrites = false;
+    reader.store().reload();
   }
 
   @Test
