@@ -53,7 +53,12 @@ final class Connector implements Link.Listener {
     void lost(String reason, boolean notEnrolled);
   }
 
-  private record Attempt(int node, long startedAt) {}
+  /**
+   * One dial.
+   *
+   * @param interrupted the place among the candidates that it left to go back and insist, or -1
+   */
+  private record Attempt(int node, long startedAt, int interrupted) {}
 
   final Calls calls = new Calls();
   final Forecheck forecheck;
@@ -245,7 +250,7 @@ final class Connector implements Link.Listener {
     int node = insists ? insistOn : nextCandidate();
     ClusterMap.Node target = map.nodes().get(node);
     Link attempt = dialer.dial(target.address(), target.tlsPin(), forecheck);
-    attempts.put(attempt, new Attempt(node, loop.nowMillis()));
+    attempts.put(attempt, new Attempt(node, loop.nowMillis(), insists ? dialled : -1));
     boolean resumes = wasServed && loop.nowMillis() - offlineSince < MAX_RESUMED_OUTAGE_MILLIS;
     Frame.Builder hello =
         Hellos.ofDevice(host.credential(), host.signer(), target.tlsPin()).toBuilder();
@@ -318,7 +323,8 @@ final class Connector implements Link.Listener {
       link = opened;
       sentOnceDrained = 0;
       gateway = attempt.node;
-      dialled = candidates.indexOf(gateway) + 1;
+      // Going on from a node that it went back to would try the same two others for ever.
+      dialled = attempt.interrupted >= 0 ? attempt.interrupted : candidates.indexOf(gateway) + 1;
       hedges = 0;
       unopened = 0;
       scout.stop();

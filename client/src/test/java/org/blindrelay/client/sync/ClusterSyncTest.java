@@ -93,6 +93,32 @@ class ClusterSyncTest {
     assertThat(dialled.subList(1, 5)).isSubsetOf("host:1", "host:2", "host:3");
   }
 
+  @Test
+  void goingBackToANodeThatSentItOnDoesNotKeepItFromTheOthers() {
+    core.connect(ClusterMapJson.print(mapOf(6)));
+    DeviceLoop loop = new DeviceLoop(core);
+    List<String> dialled = new ArrayList<>();
+    Dialer dialer =
+        (address, pin, listener) -> {
+          dialled.add(address);
+          Link link = new SilentLink();
+          loop.execute(
+              () -> {
+                listener.opened(link, pin);
+                listener.received(link, Wire.refusal(Refusal.Reason.GO_ELSEWHERE, "gone").build());
+              });
+          return link;
+        };
+
+    core.transact(
+        () ->
+            ClusterSync.start(
+                core, loop.environment(dialer), SyncOptions.defaults(), result -> {}));
+    loop.runUntil(() -> dialled.size() >= 8);
+    assertThat(dialled.get(3)).as("it goes back").isEqualTo(dialled.get(0));
+    assertThat(dialled).contains("host:1", "host:2", "host:3", "host:4", "host:5", "host:6");
+  }
+
   /** Its one partition is on the last three nodes. */
   private ClusterMap mapOf(int count) {
     List<ClusterMap.Node> nodes =
