@@ -118,6 +118,17 @@ a returning device's only source of the new map. The second did so unless the de
 then had a device with a forged map that named only such nodes. Their refusals had been what made it go back to the true one. So a device
 is now sent on only when its request fits the node's map, which shows that it knows the replicas.
 
+## Eight seeds in 100,000, at dc0d518
+
+| Seeds | Whose fault | What happened | Fix |
+| --- | --- | --- | --- |
+| 41017098, 41049235, 141013543 | The device's | A comparison of trees kept its `SpaceStore` between replies. Another task's write failed and the store was reloaded, so the kept copy ended at an item that was gone, and reported a gap. | It looks the space up at each reply (d617c5c). |
+| 141003942 | The device's | After insisting at a node that had sent it on, a device resumed its round of gateways from there. Nodes that had left sent it on again, so it circled among three. | It resumes where it broke off (8b8c7e0). |
+| 41070967, 41073067 | The checker's | A removed device's bundle rotted after a shipmate had relayed it. Two receipts acked it, but the listener needs a sound copy, and the checker hears of acks only there. | For such an item it looks for two fsyncs. |
+| 41032527, 41074121 | The checker's | After a rollback, a replaced process still had the item, and answered for its node. The checker looked only at the newest disks. | It looks at those processes' disks too. The calm still demands three copies. |
+
+Each seed passes at dc0d518 with only these fixes added.
+
 ## Planted faults that few seeds catch
 
 At fedd77d and 24f8b5d, two faults of moves took 2,512 and 4,258 seeds to catch, where 232 had been enough. The counts of faults and moves in 400
@@ -138,6 +149,8 @@ Whether the rate has also fallen was not settled. That fault now has a story in 
 | 24f8b5d | 9,000,000 to 9,015,999, and 4,000 with moves | 1 | A lost history, above |
 | 1678a8b | 60,000, and 12,000 with moves | 1 | A subscriber on a node that had left, above |
 | 1ef4ac9 | 45,000, and 10,000 with moves | 4 | The second try at mending that |
+| 94812a1 | 10,000, and 12,000 with moves | 0 | |
+| dc0d518 | 80,000, and 20,000 with moves | 8 | Above |
 
 A change to the product reshuffles most seeds, so a clean sweep bounds how common the remaining bugs are, and
 does not show that an old seed's bug is gone. The scripted stories do that.

@@ -21,6 +21,9 @@ for each listing. We did not measure that.
 There is a conflict if the place differed with and without the admitted changes, until someone who
 could see them writes there.
 
+Removing an attachment covers a held file that had replaced it. Keeping that file listed would make the two
+versions disagree, so a `removed` conflict offers it by name, and choosing it attaches it again.
+
 ## What we had wrong
 
 For text we first looked only for a range that erased more than its author saw. The test for it failed,
@@ -43,6 +46,4 @@ until the check reads conflicts.
 
 ## Left open
 
-- Version 0.1 writes no marks.
-- Removing an attachment covers a held file that had replaced it. Keeping that file would change the
-  list of attachments, and no kind of conflict offers a file that is not listed.
+Version 0.1 writes no marks.

@@ -3,6 +3,7 @@ package org.blindrelay.app;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.io.ByteArrayOutputStream;
 import java.io.OutputStream;
 import java.nio.file.Path;
 import java.util.List;
@@ -131,6 +132,34 @@ class HiddenEditsTest {
       hull.resolve(hull.conflicts().get(0).id(), 1);
       assertThat(hull.json()).contains("CRACKED");
       assertThat(hull.conflicts()).isEmpty();
+    }
+  }
+
+  @Test
+  void anAdmittedPhotoWhoseNameWasRemovedUnseenCanBeBroughtBack() {
+    try (Device third = ship.enrol("tablet-2")) {
+      ship.meet();
+      ship.ours("hull").attach("keel", new byte[] {1});
+      ship.meet();
+      ship.ours("hull").attach("keel", new byte[] {2});
+      Document hull = third.space(Ship.SPACE).document("hull");
+      ship.meet(third, ship.tablet);
+      hull.attach("bow", new byte[1]);
+      space.remove("tablet-1");
+      ship.meet(third, ship.shipmate);
+      hull.edit(edit -> edit.detach("keel"));
+      assertThat(hull.conflicts()).isEmpty();
+
+      space.admit(space.held().stream().map(HeldEdits::bundle).toList());
+      ship.meet(third, ship.shipmate);
+      Document office = ship.theirs("hull");
+      assertThat(office.conflicts()).hasSize(1).isEqualTo(hull.conflicts());
+      office.resolve(office.conflicts().get(0).id(), 1);
+      ship.meet(third, ship.shipmate);
+      assertThat(hull.conflicts()).isEmpty();
+      ByteArrayOutputStream photo = new ByteArrayOutputStream();
+      hull.attachment("keel", photo);
+      assertThat(photo.toByteArray()).containsExactly(2);
     }
   }
 

@@ -138,6 +138,20 @@ public final class Attachments {
     editor.emit(Kind.ATTACH, Path.ROOT.key(key), chosen);
   }
 
+  /** Brings back a {@link CoveredFile}, or confirms its removal. What has its name now stays. */
+  static void settleCovered(Editor editor, File covered, boolean keep) {
+    File present = list(editor.state()).get(covered.name);
+    if (present != null) {
+      attach(editor, covered.name, present.reference());
+    }
+    if (present == null || !present.key.equals(covered.key)) {
+      editor.emit(Kind.DETACH, Path.ROOT.key(covered.key), Value.NULL);
+    }
+    if (keep) {
+      attach(editor, present == null ? covered.name : rivalName(covered), covered.reference());
+    }
+  }
+
   private static File require(Editor editor, String name) {
     File file = list(editor.state()).get(listed(name));
     if (file == null) {

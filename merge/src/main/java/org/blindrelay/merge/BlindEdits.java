@@ -34,6 +34,7 @@ final class BlindEdits {
   /** Empty for as long as nothing is admitted. */
   private final Map<Integer, List<HeldRun>> runsByEdit = new HashMap<>();
 
+  private final List<CoveredFile> files = new ArrayList<>();
   private @Nullable List<Cover> covers;
 
   boolean isEmpty() {
@@ -60,7 +61,8 @@ final class BlindEdits {
   }
 
   long recallFootprint() {
-    return (long) ENTRY_BYTES * (runsByEdit.size() + (covers == null ? 0 : covers.size()));
+    return (long) ENTRY_BYTES
+        * (runsByEdit.size() + files.size() + (covers == null ? 0 : covers.size()));
   }
 
   /** Whether a change was held for an edit's author. Ask for the {@link #covers} first. */
@@ -69,10 +71,27 @@ final class BlindEdits {
     return held != null && HeldRun.anyHas(held, change, history);
   }
 
+  boolean wasHeld(int change, History history) {
+    return HeldRun.anyHas(runs, change, history);
+  }
+
+  /** Ask for the {@link #covers} first. Some may still be listed, beside a later file. */
+  List<CoveredFile> files() {
+    return files;
+  }
+
+  /** Any write to an attachment may settle a covered file. */
+  void attachmentWritten() {
+    if (!files.isEmpty()) {
+      covers = null;
+    }
+  }
+
   /** In the same order on every device. */
   List<Cover> covers(History history, Past past) {
     if (covers == null) {
       runsByEdit.clear();
+      files.clear();
       Set<Path> admitted = runs.isEmpty() ? Set.of() : admittedPlaces(history, past);
       covers = admitted.isEmpty() ? List.of() : read(admitted, history, past);
     }
@@ -85,7 +104,7 @@ final class BlindEdits {
     past.forEach(
         change -> {
           int node = nodeInEffect(change, history);
-          if (node != ChangeIds.ABSENT && HeldRun.anyHas(runs, node, history)) {
+          if (node != ChangeIds.ABSENT && wasHeld(node, history)) {
             places.add(Path.ROOT);
             for (Operation operation : operations(change, node, history)) {
               Path target = new Recall.Step(operation, node, false).target();
@@ -100,17 +119,27 @@ final class BlindEdits {
 
   private List<Cover> read(Set<Path> admitted, History history, Past past) {
     Map<Integer, List<Cover>> byEdit = new TreeMap<>(history::compare);
+    Map<String, Map<Integer, Operation>> fileWrites = new TreeMap<>();
     past.forEach(
         change -> {
           int node = nodeInEffect(change, history);
           List<Operation> operations =
               node == ChangeIds.ABSENT ? List.of() : operations(change, node, history);
+          for (Operation operation : operations) {
+            if (isFileWrite(operation) && admitted.contains(operation.path())) {
+              fileWrites
+                  .computeIfAbsent(
+                      String.valueOf(operation.path().key), key -> new TreeMap<>(history::compare))
+                  .put(node, operation);
+            }
+          }
           Set<String> mark = SeenMark.read(operations);
           if (mark != null) {
             runsByEdit.put(node, HeldRun.parse(mark));
             byEdit.put(node, coversOf(node, operations, admitted));
           }
         });
+    fileWrites.values().forEach(writes -> files.addAll(CoveredFile.among(writes, this, history)));
     Map<Series, Cover> chosen = new LinkedHashMap<>();
     for (List<Cover> ofEdit : byEdit.values()) {
       for (Cover cover : ofEdit) {
@@ -120,6 +149,10 @@ final class BlindEdits {
       }
     }
     return new ArrayList<>(chosen.values());
+  }
+
+  private static boolean isFileWrite(Operation operation) {
+    return operation.kind() == Operation.Kind.ATTACH || operation.kind() == Operation.Kind.DETACH;
   }
 
   private static List<Cover> coversOf(int node, List<Operation> operations, Set<Path> admitted) {

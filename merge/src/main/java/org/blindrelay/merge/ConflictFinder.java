@@ -27,8 +27,8 @@ import org.jspecify.annotations.Nullable;
 final class ConflictFinder {
   private static final int ID_DIGITS = 16;
 
-  /** A conflict, and its place. */
-  record Finding(Conflict conflict, Path path) {}
+  /** A conflict, its place, and the file that it offers if that is not listed. */
+  record Finding(Conflict conflict, Path path, Attachments.@Nullable File file) {}
 
   private final History history;
   private final List<Finding> found = new ArrayList<>();
@@ -66,6 +66,9 @@ final class ConflictFinder {
       covers.forEach((cover, site) -> finder.examine(cover, site, state.blind, recall));
     }
     Attachments.contested(state).forEach(finder::examine);
+    if (past != null) {
+      state.blind.files().forEach(covered -> finder.examine(covered, state));
+    }
     return finder.found;
   }
 
@@ -102,6 +105,19 @@ final class ConflictFinder {
     }
     values.add(candidate(work.value(), work.editor()));
     report(kind, site.path(), site.pointer(), site.index(), values);
+  }
+
+  private void examine(CoveredFile covered, State state) {
+    Attachments.File file = covered.file();
+    if (Attachments.list(state).values().stream().noneMatch(f -> f.value().equals(file.value()))) {
+      Path path = Path.ROOT.key(file.key());
+      List<Conflict.Value> values =
+          List.of(
+              removal(covered.remover()), candidate(new JsonPrimitive(file.name()), file.node()));
+      String id = id(Kind.REMOVED, path, values);
+      Conflict conflict = new Conflict(id, Kind.REMOVED, "attachment:" + file.name(), -1, values);
+      found.add(new Finding(conflict, path, file));
+    }
   }
 
   private void examine(List<Attachments.File> files) {
@@ -212,7 +228,8 @@ final class ConflictFinder {
       return false;
     }
     found.add(
-        new Finding(new Conflict(id(kind, path, distinct), kind, pointer, index, distinct), path));
+        new Finding(
+            new Conflict(id(kind, path, distinct), kind, pointer, index, distinct), path, null));
     if (kind == Kind.REMOVED) {
       removals.add(path);
     }

@@ -39,6 +39,12 @@ public final class Resolution implements Consumer<Transaction> {
       throw new BlindrelayException(
           "that conflict has no value " + choice + "; choose from 0 to " + (values.size() - 1));
     }
+    Attachments.File covered = finding.file();
+    if (covered != null) {
+      editor.atomically(
+          () -> Attachments.settleCovered(editor, covered, !values.get(choice).removed()));
+      return;
+    }
     editor.atomically(() -> settle(editor, finding.conflict(), finding.path(), values.get(choice)));
     bringsBackItem = finding.conflict().index() >= 0 && !values.get(choice).removed();
   }

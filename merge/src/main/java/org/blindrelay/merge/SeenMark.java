@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 public final class SeenMark {
   private static final String PREFIX = "\0seen ";
   private static final Set<Kind> COVERING =
-      EnumSet.of(Kind.SET, Kind.REMOVE, Kind.DELETE, Kind.ATTACH);
+      EnumSet.of(Kind.SET, Kind.REMOVE, Kind.DELETE, Kind.ATTACH, Kind.DETACH);
 
   private SeenMark() {}
 

@@ -63,7 +63,10 @@ final class State {
     switch (operation.kind()) {
       case NAME -> offerName(operation.value().text(), context);
       case DELETE, UNDELETE -> deletions.apply(operation, 0, context);
-      case ATTACH, DETACH -> descend(attachments, operation, context);
+      case ATTACH, DETACH -> {
+        descend(attachments, operation, context);
+        blind.attachmentWritten();
+      }
       default -> {
         if (!isOutline) {
           descend(value, operation, context);

@@ -159,6 +159,35 @@ class SeenMarkTest {
         .containsExactly(Conflict.Kind.ATTACHMENT);
   }
 
+  @ParameterizedTest
+  @CsvSource({"false,0,0", "false,1,1", "true,0,1", "true,1,2"})
+  void removingAFileThatAHeldOneHadReplacedIsAConflict(boolean isRetaken, int choice, int left) {
+    List<Device> devices = Device.sharing(2, "{}");
+    Device inspector = devices.get(0);
+    Device shipmate = devices.get(1);
+    shipmate.receive(inspector.edit(edit -> edit.attach("keel", new byte[] {1})));
+    shipmate.receive(Device.held(inspector.edit(edit -> edit.attach("keel", new byte[] {2}))));
+    shipmate.edit(edit -> edit.attach("photo", new byte[1]));
+    Consumer<Transaction> mark = edit -> SeenMark.add(edit, heldBy(shipmate));
+    shipmate.edit(((Consumer<Transaction>) edit -> edit.detach("keel")).andThen(mark));
+    if (isRetaken) {
+      shipmate.edit(
+          ((Consumer<Transaction>) edit -> edit.attach("keel", new byte[] {3})).andThen(mark));
+    }
+    assertThat(shipmate.conflicts()).isEmpty();
+
+    Device office = new Device("office");
+    office.pull(inspector);
+    office.pull(shipmate);
+    office.document = Device.reload(office.document);
+    assertThat(office.conflicts()).extracting(Conflict::pointer).containsExactly("attachment:keel");
+    office.resolve(office.conflicts().get(0), choice);
+    assertThat(office.conflicts()).isEmpty();
+    assertThat(office.document.attachments()).hasSize(1 + left);
+    assertThat(office.document.attachments().values().stream().anyMatch(file -> file[0] == 2))
+        .isEqualTo(choice == 1);
+  }
+
   private static Consumer<Transaction> put(String json) {
     return edit -> edit.put(Json.parseObject(Device.quoted(json)));
   }

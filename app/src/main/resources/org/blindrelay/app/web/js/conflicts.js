@@ -37,7 +37,9 @@ const KINDS = {
   removed({ pointer, index, values }, editor) {
     const isFinding = pointer === '/findings/-';
     const whole = values.findLast((entry) => !entry.removed)?.value;
-    const label = isFinding ? findingLabel(index, whole) : labelOf(pointer, editor.value);
+    const isPhoto = pointer.startsWith('attachment:');
+    const place = () => (isPhoto ? captionOf(whole) : labelOf(pointer, editor.value));
+    const label = isFinding ? findingLabel(index, whole) : place();
     const outcome = ({ value, removed, author }, i) => {
       if (removed) return option(i === 0 ? 'Leave it out' : 'Remove it', `removed by ${author}`);
       const content = isFinding ? findingInWords(value) : wordsOf(value);

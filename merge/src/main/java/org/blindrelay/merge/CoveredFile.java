@@ -1,0 +1,34 @@
+package org.blindrelay.merge;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.blindrelay.merge.Operation.Kind;
+
+/** An admitted file that is gone because its name was detached while it was held. */
+record CoveredFile(Attachments.File file, int remover) {
+  /**
+   * Finds those that no one who could see them has replaced or removed.
+   *
+   * @param writes each change's last operation on one attachment's name
+   */
+  static List<CoveredFile> among(
+      Map<Integer, Operation> writes, BlindEdits blind, History history) {
+    List<CoveredFile> covered = new ArrayList<>();
+    writes.forEach(
+        (node, write) -> {
+          if (write.kind() != Kind.ATTACH || !blind.wasHeld(node, history)) {
+            return;
+          }
+          List<Integer> later = new ArrayList<>(writes.keySet());
+          later.removeIf(other -> other.equals(node) || !history.saw(other, node));
+          if (!later.isEmpty() && later.stream().allMatch(e -> blind.missed(e, node, history))) {
+            String key = String.valueOf(write.path().key);
+            String name = Attachments.listed(key);
+            Attachments.File file = new Attachments.File(name, name, key, write.value(), node);
+            covered.add(new CoveredFile(file, history.latest(later)));
+          }
+        });
+    return covered;
+  }
+}
