@@ -151,6 +151,7 @@ Whether the rate has also fallen was not settled. That fault now has a story in 
 | 1ef4ac9 | 45,000, and 10,000 with moves | 4 | The second try at mending that |
 | 94812a1 | 10,000, and 12,000 with moves | 0 | |
 | dc0d518 | 80,000, and 20,000 with moves | 8 | Above |
+| afac46f | 80,000 new ones, and 20,000 with moves | 0 | |
 
 A change to the product reshuffles most seeds, so a clean sweep bounds how common the remaining bugs are, and
 does not show that an old seed's bug is gone. The scripted stories do that.

@@ -16,7 +16,7 @@ Devices that only looked for news waited in a second line. That flattered the fi
 | List ids, and stream the bodies behind them | One `Pull` still serves devices, replicas and shipmates. Old devices keep working. | 32 bytes an item | **Chosen** |
 | The device picks two replicas and hedges | No new duty for the gateway | It learns of a slow replica a mobile round trip late | Not built |
 | The gateway picks and hedges | It knows each node's delay. The device still counts signatures, so a bad pick costs only time. | | **Chosen** |
-| Two lines | A good first figure | Moves the wait to the second sync | Removed |
+| Two lines | A good first figure | Moves the wait to the second sync | Removed, with the [balancing of lines](even-lines.md) |
 
 Those not built were weighed on paper, so they have no numbers. [protocol.md](../docs/protocol.md#a-sync) has the result.
 
