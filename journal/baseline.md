@@ -44,7 +44,7 @@ baseline's median.
 
 ## Against 9b31876
 
-The same method, on another such VM. [docs/port-sync.md](../docs/port-sync.md) has the later commit's figures and all the ratios.
+The same method, on another such VM. [side-by-side.md](side-by-side.md#figures) has the later commit's figures and all the ratios.
 
 | | 4a82698 | 9b31876 |
 | --- | --- | --- |

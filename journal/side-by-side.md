@@ -1,0 +1,95 @@
+# The new sync path beside 96df573
+
+Most steps of the new path were measured on a busy machine, with a fifth of `port-dense.json`. These
+runs are the whole file with its kill, at seed 6113, on a VM that ran nothing else (AMD EPYC, 32 cores).
+The two commits took turns, 96df573 first. Each series had a fresh VM. Times are p50 / p99 / maximum, in ms.
+
+## At ec42486: a stall of 6 s
+
+The script that printed the figures failed part-way, and the reports went with the VM. That lost all of
+96df573's figures and both commits' CPU a device. All six runs exited with 0, and these three had no violation.
+
+| Run | First sync | Second sync | Caught by the kill | Live ack |
+| --- | --: | --: | --: | --: |
+| 1 | 96 / 811 / 1,472 | 34 / 6,011 / 6,133 | 254 / 1,010 / 1,472 | 15 / 121 / 156 |
+| 2 | 326 / 2,621 / 6,136 | 61 / 6,009 / 6,047 | 1,190 / 3,320 / 4,903 | 20 / 204 / 334 |
+| 3 | 152 / 2,273 / 4,274 | 47 / 6,010 / 6,308 | 945 / 2,844 / 4,274 | 20 / 161 / 333 |
+
+The second sync's p99 is the same to 2 ms in each, which points to a timer. 6249be0 fixes a stall of that
+length: a gateway forgot its replica in reserve once a read had released its leases. The next series has no such plateau.
+
+## At 6c3cf3b
+
+In the order run, none with a violation. CPU is in ms, and it, frames and answers are for each device.
+
+| Commit | First sync | Second sync | Caught by the kill | Live ack | Server CPU | Device CPU | Frames | Answers | Peak MB |
+| --- | --: | --: | --: | --: | --: | --: | --: | --: | --: |
+| 96df573 | 3,318 / 12,121 / 14,197 | 6,138 / 13,664 / 16,058 | 4,801 / 12,575 / 14,197 | 39 / 4,893 / 5,888 | 60.39 | 257 | 136 | 15.8 | 577 |
+| 6c3cf3b | 936 / 4,872 / 6,517 | 210 / 3,508 / 4,035 | 2,514 / 5,219 / 6,517 | 28 / 251 / 948 | 45.65 | 148 | 79 | 9.6 | 384 |
+| 96df573 | 1,066 / 3,640 / 5,272 | 5,417 / 12,588 / 13,674 | 2,087 / 4,081 / 5,272 | 33 / 683 / 703 | 48.97 | 211 | 125 | 14.8 | 531 |
+| 6c3cf3b | 217 / 2,746 / 4,940 | 61 / 1,781 / 2,516 | 1,270 / 3,987 / 4,940 | 24 / 256 / 473 | 40.94 | 148 | 71 | 8.7 | 391 |
+| 96df573 | 746 / 3,433 / 4,118 | 2,886 / 8,445 / 9,092 | 1,975 / 3,830 / 4,118 | 28 / 521 / 572 | 46.35 | 188 | 127 | 15.1 | 528 |
+| 6c3cf3b | 105 / 1,132 / 1,601 | 36 / 412 / 739 | 194 / 964 / 1,158 | 17 / 322 / 411 | 36.88 | 125 | 64 | 7.9 | 371 |
+
+- Frames and answers fell by over 40%, but server CPU by only 16%. These runs were not profiled.
+- Both commits got faster from run to run, for a reason that is not known. Pair by pair, server CPU is
+  0.76, 0.84 and 0.80 of 96df573's.
+- The first sync's median p99 is higher than at ec42486 (2,746 against 2,273), and so is the live acks'
+  (256 against 161). The VMs differed, so this does not show that the commits between are the cause.
+
+Repeating the series took the time meant for `busy-small.json`, `port-small.json` and `bench relay`, which were not run.
+
+## Before the new path: `port-small.json`
+
+In `port-small.json`, 240 tablets return within about 24 s, each with 2,000 changes of its own and
+more from its shipmates. Four servers have two cores each, and the busiest is killed for 6 s in the
+middle.
+
+### Figures
+
+The median and range of three runs at commit 9b31876, on an otherwise idle VM (AMD EPYC, 32 cores,
+126 GiB, Linux, Java 17.0.15). They alternated with three of [the baseline](baseline.md), 4a82698, and the last column
+divides the medians. None of the six had a violation.
+
+| Time, ms | p50 | p99 | Maximum | Over the baseline |
+| --- | --: | --: | --: | --: |
+| Returning device, to up to date | 64 (60–64) | 174 (147–174) | 180 (172–215) | 0.54 / 0.46 / 0.25 |
+| Those that the kill caught | 65 (64–70) | 180 (155–215) | 180 (155–215) | 0.55 / 0.54 / 0.54 |
+| Returning device, to its last ack | 50 (48–50) | 143 (123–146) | 168 (139–173) | 0.51 / 0.47 / 0.28 |
+| Returning device, to the end of its reads | 79 (73–80) | 197 (190–199) | 204 (192–229) | 0.51 / 0.49 / 0.26 |
+| Its second sync | 24 (23–24) | 119 (68–127) | 134 (129–163) | 0.52 / 0.23 / 0.22 |
+| New device (only two) | 124 (120–138) | 1,088 (1,066–1,132) | 1,088 (1,066–1,132) | 0.36 / 0.49 / 0.49 |
+| Live edit, to its ack | 9 (8–9) | 65 (29–80) | 97 (90–108) | 0.64 / 0.50 / 0.59 |
+| Live edit, to a follower's store | 9 (9–9) | 31 (30–58) | 92 (75–100) | 0.69 / 0.29 / 0.52 |
+| Server start, to answering | 719 (716–746) | 892 (866–903) | 892 (866–903) | 0.73 / 0.65 / 0.65 |
+| Server start, to voting | 4,957 (4,838–5,019) | 5,068 (5,053–5,134) | 5,068 (5,053–5,134) | 0.90 / 0.90 / 0.90 |
+
+| Cost | | Over the baseline |
+| --- | --: | --: |
+| Server CPU a device, ms | 86 (83–89) | 0.24 |
+| Largest server's peak memory, MB | 387 (384–390) | **1.08** |
+| Mean KB sent by a returning device | 385 (384–388) | 0.96 |
+| Mean KB received | 2,268 (2,268–2,269) | 1.00 |
+| Mean changes sent | 4,445 | 1.00 |
+| Mean changes received | 12,380 | 1.00 |
+
+### Goals
+
+A file named here is one run, whose figures are in [fleet.md](../docs/fleet.md#one-knob-at-a-time).
+
+| Test | Goal | Result |
+| --- | --- | --- |
+| [`bench relay`](../docs/relay-benchmark.md) | Half the best peer's time and server CPU, up and down | Met by uploads. **Missed** by a download's server CPU, and by its time from freshly started servers. |
+| | A fifth of its CPU | **Missed** |
+| | At most 60 bytes a change | Met |
+| No fault | p99 within 300 ms | Met on an idle VM, and above even with the kill. **Missed** in one of two runs with the devices on 8 cores of a busy one. |
+| | Server CPU of at most 40 ms a device | **Missed**, at 2.1 times that. [Where it goes](server-cpu.md#what-is-left). |
+| A server killed | p99 within 1 s and maximum within 2 s, also for the devices that it catches | Met in all three runs above |
+| A server frozen or isolated | The same | Met in `pause` and `isolate` |
+| Ten times the history | p99 and server CPU rise by at most 20% | Met in `tenfold-history`: 13% and 16%. The p99's margin is less than its spread, and the commit is an older one. |
+| A sync with nothing to do | One round trip once connected, and under 2 KB for three spaces | Met, [as counted by a test](../docs/protocol.md#a-sync), before TLS adds its bytes |
+| A full sync | At most 6 round trips from the TCP handshake | Met, [as counted by a test](../docs/protocol.md#a-sync). **Missed** with more than 24 spaces with news, an attachment above 1 MB, a comparison of trees, or shipmates who keep uploading. |
+| Live editing | p99 within 100 ms, from commit to a follower's store | Met in all three runs above, in `isolate` and `wipe`, and in `pause` but for [one run](standby-link.md) on a starved VM. **Missed** without a fault when the devices had 8 cores of a busy VM, and under most heavier knobs. |
+| [Overload](../docs/port-sync.md#overload) | Every device finishes, and memory is bounded | Met |
+| | Throughput within 20% of its peak | Met: 89 to 94%. Not shown again since the lines were balanced. |
+| | The highest rate for a server core with p99 under 2 s | Under 20 devices a second, where the p99 was 2.4 s. The highest that passed is [6.7](overload.md). |
