@@ -50,6 +50,7 @@ much the same code as the first row took 63 ms.
 
 - **One slow node set the tail.** The same work takes twice as long on some machines. Every space with a replica there waited for it, so
   gateways now spare such a node all but its writes. That has one run behind it, together with two other changes, not three alternating ones.
+  A simulated story showed a blind spot: if the third replica answers first and the device leaves, the slow reply is never timed. Hedging covers that case, 50 ms late.
 - **The larger heap lost, and was removed in 3e74e91.** Full collections were 18% of the peak, so it looked safe. But the first touch of each page
   is dear in these VMs, and a node's peak memory went from 0.6 to 1.5 GB.
 - **One plain line made live edits wait.** When a gateway died, its subscribers queued behind thousands of returning devices at the next. 6c3cf3b lets a device whose

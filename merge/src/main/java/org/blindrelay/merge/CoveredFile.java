@@ -16,16 +16,17 @@ record CoveredFile(Attachments.File file, int remover) {
       Map<Integer, Operation> writes, BlindEdits blind, History history) {
     List<CoveredFile> covered = new ArrayList<>();
     writes.forEach(
-        (node, write) -> {
-          if (write.kind() != Kind.ATTACH || !blind.wasHeld(node, history)) {
+        (attached, write) -> {
+          if (write.kind() != Kind.ATTACH || !blind.wasHeld(attached, history)) {
             return;
           }
           List<Integer> later = new ArrayList<>(writes.keySet());
-          later.removeIf(other -> other.equals(node) || !history.saw(other, node));
-          if (!later.isEmpty() && later.stream().allMatch(e -> blind.missed(e, node, history))) {
+          later.removeIf(edit -> edit.equals(attached) || !history.saw(edit, attached));
+          if (!later.isEmpty()
+              && later.stream().allMatch(e -> blind.missed(e, attached, history))) {
             String key = String.valueOf(write.path().key);
             String name = Attachments.listed(key);
-            Attachments.File file = new Attachments.File(name, name, key, write.value(), node);
+            Attachments.File file = new Attachments.File(name, name, key, write.value(), attached);
             covered.add(new CoveredFile(file, history.latest(later)));
           }
         });
