@@ -56,6 +56,20 @@ much the same code as the first row took 63 ms.
 - **One plain line made live edits wait.** When a gateway died, its subscribers queued behind thousands of returning devices at the next. 6c3cf3b lets a device whose
   link just broke go first, as 96df573 did. [scale.md](../docs/scale.md) has the run with it.
 
+## At full size
+
+`port-surge.json` with seed 70211 ran once on those machines, with the sync of 6c3cf3b and no violation. Beside it is the last such run, on other and faster machines.
+
+| p50 / p99, s | b3c81b4, with 987 device machines | 6c3cf3b |
+| --- | --: | --: |
+| First sync | 1.1 / 18.8 | **4.1 / 21.4** |
+| Second sync | 13.0 / 37.5 | 7.6 / 22.5 |
+| Live ack | 0.04 / 0.31 | 0.09 / 0.93 |
+| Server CPU a device, ms | 59 | **67** |
+
+So this run shows no gain for the first sync. Live edits no longer wait 11 s. I had expected the rehearsal's 12.6 s. Two things differed, and one run cannot tell them
+apart: the whole history, and a server that was losing 42% of its time to the hypervisor, and had built its history at half the others' pace.
+
 ## How far the floor is
 
 The shared roofline's pump, which moves the same bytes and does nothing else, ran on the same machines: 67 / 211 / 395 ms, for 13.6 ms of its
