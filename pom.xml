@@ -21,7 +21,10 @@
     <module>store-rocksdb</module>
     <module>reconcile</module>
     <module>transport</module>
+    <module>host</module>
+    <module>gateway</module>
     <module>replica</module>
+    <module>node</module>
     <module>membership</module>
     <module>server</module>
     <module>merge</module>

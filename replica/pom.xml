@@ -7,12 +7,19 @@
     <version>0.2.0</version>
   </parent>
   <artifactId>blindrelay-replica</artifactId>
-  <description>Quorums, leases, catch-up and the gateway. No sockets, threads or clocks.</description>
+  <description>Receipts, leases, incarnations and catch-up. No sockets, threads or clocks.</description>
   <dependencies>
+    <dependency>
+      <groupId>org.blindrelay</groupId>
+      <artifactId>blindrelay-host</artifactId>
+      <version>${project.version}</version>
+    </dependency>
     <dependency>
       <groupId>org.blindrelay</groupId>
       <artifactId>blindrelay-reconcile</artifactId>
       <version>${project.version}</version>
+      <type>test-jar</type>
+      <scope>test</scope>
     </dependency>
   </dependencies>
 </project>

@@ -16,7 +16,7 @@
     </dependency>
     <dependency>
       <groupId>org.blindrelay</groupId>
-      <artifactId>blindrelay-replica</artifactId>
+      <artifactId>blindrelay-node</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

@@ -19,6 +19,9 @@ import org.blindrelay.wire.Refusal;
 
 /** Converts between our types and the wire's. Bad input throws {@link FormatException}. */
 public final class Wire {
+  /** How many spaces one Read may name. */
+  public static final int MAX_ASKS = 256;
+
   private Wire() {}
 
   /** Wraps an array that nobody will change. */

@@ -12,6 +12,7 @@ import org.blindrelay.format.Hash;
 import org.blindrelay.format.Item;
 import org.blindrelay.format.PublicKey;
 import org.blindrelay.format.Statement;
+import org.blindrelay.host.KnownRevocations;
 import org.blindrelay.reconcile.Holdings;
 import org.blindrelay.reconcile.Refused;
 import org.blindrelay.reconcile.Wire;

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import org.blindrelay.format.Encoder;
 import org.blindrelay.format.PublicKey;
+import org.blindrelay.host.NodeConfig;
 import org.blindrelay.reconcile.Quorums;
 import org.blindrelay.reconcile.Vouching;
 import org.blindrelay.reconcile.Wire;
@@ -24,14 +25,14 @@ final class JointAnswer {
   /** What one replica vouches for, and the bodies that follow it. */
   record Entry(Ask ask, Quorums quorums, int slot, Listing listing, List<Objects> stream) {}
 
-  private final Node.Config config;
+  private final NodeConfig config;
   private final Read read;
   private final Frame request;
   private final Consumer<Frame.Builder> reply;
   private final List<Entry> entries = new ArrayList<>();
   private int shardsLeft;
 
-  JointAnswer(Node.Config config, Frame request, int shards, Consumer<Frame.Builder> reply) {
+  JointAnswer(NodeConfig config, Frame request, int shards, Consumer<Frame.Builder> reply) {
     this.config = config;
     this.request = request;
     this.read = request.getRead();

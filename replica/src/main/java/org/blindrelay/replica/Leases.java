@@ -10,6 +10,9 @@ import java.util.Set;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.LruMap;
 import org.blindrelay.format.PublicKey;
+import org.blindrelay.host.Allowance;
+import org.blindrelay.host.Measure;
+import org.blindrelay.host.NodeEvents;
 import org.blindrelay.reconcile.Loop;
 import org.blindrelay.reconcile.Vouching;
 import org.jspecify.annotations.Nullable;
@@ -27,7 +30,7 @@ final class Leases {
   private static final int MAX_REMEMBERED_DEVICES = 1 << 14;
 
   private final Loop loop;
-  private final Node.Events events;
+  private final NodeEvents events;
   private final Map<Hash, Set<Lease>> bySpace = new HashMap<>();
   private final Map<ByteString, Set<Lease>> byNonce = new HashMap<>();
   private final Map<PublicKey, Allowance> allowances = new LruMap<>(MAX_REMEMBERED_DEVICES);
@@ -50,7 +53,7 @@ final class Leases {
     }
   }
 
-  Leases(Loop loop, Node.Events events) {
+  Leases(Loop loop, NodeEvents events) {
     this.loop = loop;
     this.events = events;
   }

@@ -18,7 +18,7 @@ import org.blindrelay.store.ForwardingEngine;
  * <p>Runs that follow each other on such a store share a <em>lineage</em>. Any other starts a new
  * one, and so disowns what its predecessors noted about themselves.
  */
-final class MarkedEngine extends ForwardingEngine {
+public final class MarkedEngine extends ForwardingEngine {
   private static final byte[] KEY = "fsync".getBytes(UTF_8);
 
   private final Mark mark;
@@ -28,7 +28,7 @@ final class MarkedEngine extends ForwardingEngine {
   private long marked;
 
   /** {@code run} is a name that no other run has. */
-  MarkedEngine(Engine engine, Mark mark, long run) {
+  public MarkedEngine(Engine engine, Mark mark, long run) {
     super(engine);
     this.mark = mark;
     this.run = run;

@@ -2,18 +2,20 @@ package org.blindrelay.replica;
 
 import java.util.function.Consumer;
 import org.blindrelay.format.Hash;
+import org.blindrelay.host.Measure;
+import org.blindrelay.host.NodeEvents;
 import org.blindrelay.reconcile.Loop;
 import org.blindrelay.wire.Frame;
 
 /** Counts and times the replies to one request of a device, and passes them on. */
 final class MeasuredReplies implements Consumer<Frame.Builder> {
-  private final Node.Events events;
+  private final NodeEvents events;
   private final Loop loop;
   private final Consumer<Frame.Builder> reply;
   private final long arrivedAt;
   private final boolean leased;
 
-  MeasuredReplies(Node.Events events, Loop loop, Frame request, Consumer<Frame.Builder> reply) {
+  MeasuredReplies(NodeEvents events, Loop loop, Frame request, Consumer<Frame.Builder> reply) {
     this.events = events;
     this.loop = loop;
     this.reply = reply;

@@ -19,7 +19,6 @@ import org.blindrelay.wire.Read;
 
 /** One shard's part of the answer to a device's Read. */
 final class Reads {
-  static final int MAX_ASKS = 256;
   private static final int MAX_NONCE_BYTES = 32;
   private static final int MAX_IDS = 8192;
   private static final int MAX_STREAM_BYTES = 8 * 1024 * 1024;

@@ -12,6 +12,7 @@ import java.util.function.Consumer;
 import org.blindrelay.format.Encoder;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.Item;
+import org.blindrelay.host.NodeConfig;
 import org.blindrelay.reconcile.Holdings;
 import org.blindrelay.reconcile.Quorums;
 import org.blindrelay.reconcile.Refused;
@@ -61,7 +62,7 @@ final class Replica {
 
   /** {@code process} is a name that no other incarnation has. */
   Replica(Shard shard, int partition, Quorums quorums, long process) {
-    Node.Config config = shard.host.config();
+    NodeConfig config = shard.host.config();
     this.shard = shard;
     this.partition = partition;
     this.process = process;

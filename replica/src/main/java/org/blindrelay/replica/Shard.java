@@ -9,6 +9,9 @@ import org.blindrelay.format.FormatException;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.PublicKey;
 import org.blindrelay.format.Verifier;
+import org.blindrelay.host.KnownRevocations;
+import org.blindrelay.host.NodeConfig;
+import org.blindrelay.host.NodeEvents;
 import org.blindrelay.reconcile.Calls;
 import org.blindrelay.reconcile.Loop;
 import org.blindrelay.reconcile.Refused;
@@ -36,10 +39,10 @@ final class Shard {
    * @param lineage see {@link MarkedEngine}
    */
   record Host(
-      Node.Config config,
+      NodeConfig config,
       long process,
       long lineage,
-      Node.Events events,
+      NodeEvents events,
       BiConsumer<Integer, Frame.Builder> sendToPeer,
       Standing standing,
       Verifier verifier,

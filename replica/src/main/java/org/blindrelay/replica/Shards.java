@@ -23,6 +23,10 @@ import org.blindrelay.format.ClusterMap;
 import org.blindrelay.format.FormatException;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.Verifier;
+import org.blindrelay.host.KnownRevocations;
+import org.blindrelay.host.Maps;
+import org.blindrelay.host.NodeConfig;
+import org.blindrelay.host.NodeEnvironment;
 import org.blindrelay.reconcile.Responder;
 import org.blindrelay.reconcile.Wire;
 import org.blindrelay.replica.PartitionReport.Phase;
@@ -39,23 +43,23 @@ import org.blindrelay.wire.Release;
  * Hands each frame to the shard that owns its partition. A partition keeps its shard for as long as
  * the process runs, since that is where its leases are. Thread-safe once opened.
  */
-final class Shards {
-  final Standing standing;
-  final KnownRevocations revocations;
+public final class Shards {
+  public final Standing standing;
+  public final KnownRevocations revocations;
 
   /** One for the node, so that a device's key is validated once and not in every partition. */
-  final Verifier verifier = new Verifier();
+  public final Verifier verifier = new Verifier();
 
-  private final Node.Config config;
-  private final Node.Environment environment;
+  private final NodeConfig config;
+  private final NodeEnvironment environment;
   private final Maps maps;
   private final List<Shard> shards = new ArrayList<>();
   private final Map<Integer, Shard> owners = new ConcurrentHashMap<>();
   private final AtomicInteger adopting = new AtomicInteger();
   private Set<Integer> leftOver = Set.of();
 
-  Shards(
-      Node.Config config, Node.Environment environment, Maps maps, KnownRevocations revocations) {
+  public Shards(
+      NodeConfig config, NodeEnvironment environment, Maps maps, KnownRevocations revocations) {
     this.revocations = revocations;
     this.config = config;
     this.environment = environment;
@@ -63,7 +67,7 @@ final class Shards {
     this.standing = new Standing(config.self(), environment.events());
   }
 
-  void open(MarkedEngine engine, BiConsumer<Integer, Frame.Builder> sendToPeer) {
+  public void open(MarkedEngine engine, BiConsumer<Integer, Frame.Builder> sendToPeer) {
     long process = environment.random().nextLong();
     Shard.Host host =
         new Shard.Host(
@@ -82,7 +86,7 @@ final class Shards {
   }
 
   /** Starts, moves and stops replicas. One thread only may call, with each map in turn. */
-  void adopt(ClusterMap map) {
+  public void adopt(ClusterMap map) {
     Map<Shard, List<Integer>> dealt = new HashMap<>();
     shards.forEach(shard -> dealt.put(shard, new ArrayList<>()));
     Set<Integer> fresh = new TreeSet<>();
@@ -112,23 +116,23 @@ final class Shards {
   }
 
   /** Whether every shard has acted on the newest map, and votes in all that it holds. */
-  boolean isSettled() {
+  public boolean isSettled() {
     return adopting.get() == 0
         && standing.reports().stream().allMatch(report -> report.phase() == Phase.VOTING);
   }
 
   /** Erases a partition, unless this node is a member of it. */
-  void drop(int partition) {
+  public void drop(int partition) {
     Shard owner = owner(partition);
     owner.loop.execute(() -> owner.seats.drop(partition));
   }
 
-  void scrub(ScrubPolicy policy) {
+  public void scrub(ScrubPolicy policy) {
     shards.forEach(shard -> shard.loop.execute(() -> shard.scrub(policy.sharedBy(shards.size()))));
   }
 
   /** Asks each loop about its replicas. It never completes if a loop is stuck or has stopped. */
-  CompletableFuture<List<Health>> survey() {
+  public CompletableFuture<List<Health>> survey() {
     CompletableFuture<Stream<Health>> all = CompletableFuture.completedFuture(Stream.empty());
     for (Shard shard : shards) {
       CompletableFuture<List<Health>> own = new CompletableFuture<>();
@@ -140,7 +144,7 @@ final class Shards {
   }
 
   /** Takes a frame from an authenticated node, which may be this one. */
-  void dispatch(Frame frame, Consumer<Frame> back) {
+  public void dispatch(Frame frame, Consumer<Frame> back) {
     Consumer<Frame.Builder> stamped =
         builder -> {
           builder.setRequest(frame.getRequest()).setSession(frame.getSession());

@@ -5,13 +5,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.blindrelay.format.ClusterMap;
+import org.blindrelay.host.NodeEvents;
 import org.blindrelay.replica.PartitionReport.Phase;
 import org.blindrelay.wire.NodeStatus;
 
 /** The latest durable report on each of a node's partitions. Thread-safe. */
-final class Standing {
+public final class Standing {
   private final int self;
-  private final Node.Events events;
+  private final NodeEvents events;
   private final Map<Integer, PartitionReport> reports = new TreeMap<>();
 
   /** Where the map makes this node a replica. A newcomer is not one yet. */
@@ -19,7 +20,7 @@ final class Standing {
 
   private boolean announced;
 
-  Standing(int self, Node.Events events) {
+  Standing(int self, NodeEvents events) {
     this.self = self;
     this.events = events;
   }
@@ -45,11 +46,11 @@ final class Standing {
     reports.remove(partition);
   }
 
-  synchronized List<PartitionReport> reports() {
+  public synchronized List<PartitionReport> reports() {
     return List.copyOf(reports.values());
   }
 
-  synchronized boolean votesEverywhere() {
+  public synchronized boolean votesEverywhere() {
     return seats.stream().allMatch(this::votesIn);
   }
 

@@ -15,6 +15,7 @@ import org.blindrelay.format.PublicKey;
 import org.blindrelay.format.Statement;
 import org.blindrelay.format.Topic;
 import org.blindrelay.format.Verified;
+import org.blindrelay.host.NodeConfig;
 import org.blindrelay.reconcile.Holdings;
 import org.blindrelay.reconcile.Refused;
 import org.blindrelay.reconcile.Vouching;
@@ -243,7 +244,7 @@ final class Writes {
 
   private void sendReceipt(boolean withStored) {
     replica.requireVoting(put.getEpoch());
-    Node.Config config = replica.shard.host.config();
+    NodeConfig config = replica.shard.host.config();
     Receipt.Builder receipt =
         Receipt.newBuilder().setSpace(put.getSpace()).setEpoch(put.getEpoch());
     receipt.addAllIncarnations(replica.incarnations()).setIds(Wire.bytes(held));

@@ -1,4 +1,7 @@
-/** A node's decisions: quorums, leases, catch-up and forwarding. No sockets, threads or clocks. */
+/**
+ * A node's copies of its partitions: receipts, leases and catch-up. Frames come in through {@link
+ * org.blindrelay.replica.Shards}. No sockets, threads or clocks.
+ */
 @NullMarked
 package org.blindrelay.replica;
 

@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import org.blindrelay.reconcile.Loop;
+import org.blindrelay.reconcile.ManualLoop;
 import org.blindrelay.store.Batch;
 import org.blindrelay.store.Engine;
 import org.blindrelay.store.MemoryEngine;

@@ -10,7 +10,7 @@ import java.util.List;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.blindrelay.format.BlindrelayException;
-import org.blindrelay.replica.Node;
+import org.blindrelay.host.NodeConfig;
 import org.blindrelay.store.rocksdb.RocksBackups;
 import org.jspecify.annotations.Nullable;
 
@@ -141,7 +141,7 @@ public final class Backups {
 
   /** Unlike its keys, a node's number never changes. */
   private static String nameOf(NodeDirectory node) {
-    Node.Config config = ServerMain.config(node);
+    NodeConfig config = ServerMain.config(node);
     return "node " + config.self() + " of cluster " + config.map().cluster().brief();
   }
 

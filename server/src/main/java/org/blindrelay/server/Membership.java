@@ -7,6 +7,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.ClusterMap;
+import org.blindrelay.host.NodeConfig;
 import org.blindrelay.membership.Charter;
 import org.blindrelay.membership.consensus.Voter;
 import org.blindrelay.membership.link.Caller;
@@ -14,11 +15,11 @@ import org.blindrelay.membership.link.Knowledge;
 import org.blindrelay.membership.ratis.DiskChamber;
 import org.blindrelay.membership.steward.Steward;
 import org.blindrelay.membership.steward.Watch;
+import org.blindrelay.node.Node;
 import org.blindrelay.reconcile.Dialer;
 import org.blindrelay.reconcile.Link;
 import org.blindrelay.reconcile.Loop;
 import org.blindrelay.replica.Health;
-import org.blindrelay.replica.Node;
 import org.blindrelay.replica.PartitionReport;
 import org.blindrelay.wire.control.Condition;
 import org.blindrelay.wire.control.Keys;
@@ -33,7 +34,7 @@ final class Membership implements Steward.Host, AutoCloseable {
   private static final long LAG_LIMIT_MILLIS = 500;
 
   private final NodeDirectory directory;
-  private final Node.Config config;
+  private final NodeConfig config;
   private final Dialer dialer;
   private final Supervisor supervisor;
   private final Knowledge knowledge;
@@ -45,7 +46,7 @@ final class Membership implements Steward.Host, AutoCloseable {
   Membership(
       NodeDirectory directory,
       Charter charter,
-      Node.Config config,
+      NodeConfig config,
       Dialer dialer,
       Supervisor supervisor) {
     this.directory = directory;

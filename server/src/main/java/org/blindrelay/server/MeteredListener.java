@@ -1,19 +1,19 @@
 package org.blindrelay.server;
 
 import org.blindrelay.format.Hash;
+import org.blindrelay.host.Measure;
+import org.blindrelay.host.NodeEvents;
 import org.blindrelay.reconcile.Link;
-import org.blindrelay.replica.Measure;
-import org.blindrelay.replica.Node;
 import org.blindrelay.wire.Frame;
 
 /** Counts one link, and what arrives over it. */
 final class MeteredListener implements Link.Listener {
-  private final Node.Events events;
+  private final NodeEvents events;
   private final Measure links;
   private final Link.Listener listener;
   private long countedBytes;
 
-  MeteredListener(Node.Events events, Measure links, Link.Listener listener) {
+  MeteredListener(NodeEvents events, Measure links, Link.Listener listener) {
     this.events = events;
     this.links = links;
     this.listener = listener;

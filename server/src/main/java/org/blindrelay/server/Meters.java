@@ -5,7 +5,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.stream.IntStream;
-import org.blindrelay.replica.Measure;
+import org.blindrelay.host.Measure;
 import org.blindrelay.store.Engine;
 import org.blindrelay.store.ForwardingEngine;
 

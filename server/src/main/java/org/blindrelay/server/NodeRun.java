@@ -5,12 +5,15 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import org.blindrelay.host.Measure;
+import org.blindrelay.host.NodeConfig;
+import org.blindrelay.host.NodeEnvironment;
+import org.blindrelay.host.NodeEvents;
+import org.blindrelay.node.Node;
 import org.blindrelay.reconcile.Dialer;
 import org.blindrelay.reconcile.Link;
 import org.blindrelay.reconcile.Loop;
 import org.blindrelay.replica.Mark;
-import org.blindrelay.replica.Measure;
-import org.blindrelay.replica.Node;
 import org.blindrelay.store.Engine;
 
 /** One {@link Node}, with its threads and links, from its start until it is stopped or fails. */
@@ -19,18 +22,18 @@ final class NodeRun {
   private static final int MAX_SHARDS = 8;
 
   private final OpenLinks links = new OpenLinks();
-  private final Node.Events events;
+  private final NodeEvents events;
   private final Loops loops;
   private final Loop gateway;
   private final Node node;
 
   NodeRun(
-      Node.Config config,
+      NodeConfig config,
       Engine engine,
       Mark mark,
       Dialer dialer,
       Supplier<Loop> newLoop,
-      Node.Events events,
+      NodeEvents events,
       Consumer<Throwable> onFailure) {
     this.events = events;
     loops = new Loops(onFailure);
@@ -48,7 +51,7 @@ final class NodeRun {
               config,
               engine,
               mark,
-              new Node.Environment(
+              new NodeEnvironment(
                   gateway, shards, loops.add("disk"), tracked, new SecureRandom(), events));
     } catch (RuntimeException e) {
       stop(); // It may have queued tasks, which must not outlive the engine.

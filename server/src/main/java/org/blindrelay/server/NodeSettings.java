@@ -9,7 +9,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.blindrelay.format.BlindrelayException;
-import org.blindrelay.replica.Node;
+import org.blindrelay.host.NodeConfig;
 import org.blindrelay.replica.scrub.ScrubPolicy;
 import org.blindrelay.transport.Addresses;
 import org.blindrelay.transport.JsonFiles;
@@ -40,7 +40,7 @@ record NodeSettings(
   static String initial(String listen) {
     JsonObject json = new JsonObject();
     json.addProperty("listen", listen);
-    json.addProperty("device_quota_bytes", Node.DEFAULT_DEVICE_QUOTA_BYTES);
+    json.addProperty("device_quota_bytes", NodeConfig.DEFAULT_DEVICE_QUOTA_BYTES);
     return JsonFiles.gson().setPrettyPrinting().create().toJson(json) + "\n";
   }
 
@@ -70,7 +70,8 @@ record NodeSettings(
     if (listen == null) {
       throw new BlindrelayException("'listen' is missing; add one, such as \"0.0.0.0:7400\"");
     }
-    double quota = number(json, "device_quota_bytes", Node.DEFAULT_DEVICE_QUOTA_BYTES, 0, 1e18);
+    double quota =
+        number(json, "device_quota_bytes", NodeConfig.DEFAULT_DEVICE_QUOTA_BYTES, 0, 1e18);
     double pace = number(json, "scrub_mib_per_second", 8, 0, 10_000);
     double hours = number(json, "scrub_every_hours", 7 * 24, 0.0001, 100_000);
     double days = number(json, "reclaim_after_days", 30, 0, 100_000);

@@ -12,10 +12,10 @@ import org.blindrelay.access.Organization;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.ClusterMap;
 import org.blindrelay.format.Signer;
+import org.blindrelay.host.NodeConfig;
 import org.blindrelay.membership.Charter;
 import org.blindrelay.reconcile.Dialer;
 import org.blindrelay.replica.Mark;
-import org.blindrelay.replica.Node;
 import org.blindrelay.transport.Addresses;
 import org.blindrelay.transport.Daemons;
 import org.blindrelay.transport.TlsIdentity;
@@ -51,7 +51,7 @@ public final class ServerMain {
     for (boolean again = true; again; ) {
       Charter charter = CharterFile.read(path);
       directory.takeUpNextIdentity(charter.map());
-      Node.Config config = config(directory, charter.map());
+      NodeConfig config = config(directory, charter.map());
       if (charter.map().isGone(config.self())) {
         Log.line("node " + config.self() + " has left the cluster; its directory can be deleted");
         return;
@@ -61,7 +61,7 @@ public final class ServerMain {
   }
 
   /** Returns whether the node stopped because its entry in the map has changed. */
-  private static boolean run(NodeDirectory directory, Charter charter, Node.Config config) {
+  private static boolean run(NodeDirectory directory, Charter charter, NodeConfig config) {
     Path path = directory.path();
     CompletableFuture<Void> stopped = new CompletableFuture<>();
     try (FileChannel unusedLock = directory.tryLock().orElseThrow(() -> inUse(path));
@@ -87,7 +87,7 @@ public final class ServerMain {
   /** Listens once the store has been opened, or has failed to. */
   private static void serve(
       NodeDirectory directory,
-      Node.Config config,
+      NodeConfig config,
       Supervisor supervisor,
       Membership membership,
       Network network)
@@ -116,11 +116,11 @@ public final class ServerMain {
     }
   }
 
-  static Node.Config config(NodeDirectory directory) {
+  static NodeConfig config(NodeDirectory directory) {
     return config(directory, CharterFile.read(directory.path()).map());
   }
 
-  private static Node.Config config(NodeDirectory directory, ClusterMap map) {
+  private static NodeConfig config(NodeDirectory directory, ClusterMap map) {
     Signer signer = directory.signer();
     Path path = directory.path();
     int self = map.nodes().stream().map(ClusterMap.Node::key).toList().indexOf(signer.publicKey());
@@ -128,7 +128,7 @@ public final class ServerMain {
       throw notInMap(directory);
     }
     String organization = Disk.read(path.resolve(NodeDirectory.ORGANIZATION_FILE));
-    return new Node.Config(
+    return new NodeConfig(
         map,
         self,
         signer,

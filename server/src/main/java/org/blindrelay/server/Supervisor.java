@@ -7,12 +7,14 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.blindrelay.format.ClusterMap;
+import org.blindrelay.host.Measure;
+import org.blindrelay.host.NodeConfig;
+import org.blindrelay.host.NodeEvents;
+import org.blindrelay.node.Node;
 import org.blindrelay.reconcile.Dialer;
 import org.blindrelay.reconcile.Link;
 import org.blindrelay.reconcile.Loop;
 import org.blindrelay.replica.Mark;
-import org.blindrelay.replica.Measure;
-import org.blindrelay.replica.Node;
 import org.blindrelay.store.StoreException;
 import org.blindrelay.store.rocksdb.RocksEngine;
 import org.jspecify.annotations.Nullable;
@@ -21,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * Keeps a node running. When its disk fails or a task throws, everything in memory is dropped, the
  * store is reopened and a fresh node starts, which catches up as after any restart.
  */
-final class Supervisor implements Runnable, Node.Events {
+final class Supervisor implements Runnable, NodeEvents {
   private static final long FIRST_PAUSE_MILLIS = 100;
   private static final long MAX_PAUSE_MILLIS = 5000;
 
@@ -31,7 +33,7 @@ final class Supervisor implements Runnable, Node.Events {
   /** Longer than nearly any sync. One that takes longer goes on through another gateway. */
   private static final Duration SYNCS_END_WITHIN = Duration.ofSeconds(5);
 
-  private final Node.Config config;
+  private final NodeConfig config;
   private final NodeDirectory directory;
   private final Mark mark;
   private final NodeSettings settings;
@@ -48,7 +50,7 @@ final class Supervisor implements Runnable, Node.Events {
   private volatile boolean superseded;
 
   Supervisor(
-      Node.Config config,
+      NodeConfig config,
       NodeDirectory directory,
       Mark mark,
       Dialer dialer,

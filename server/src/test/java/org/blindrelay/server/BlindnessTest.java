@@ -25,7 +25,10 @@ class BlindnessTest {
             "store",
             "store-rocksdb",
             "reconcile",
+            "host",
+            "gateway",
             "replica",
+            "node",
             "membership",
             "transport",
             "server");

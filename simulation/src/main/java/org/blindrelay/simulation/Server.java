@@ -10,11 +10,14 @@ import java.util.Set;
 import org.blindrelay.access.Organization;
 import org.blindrelay.format.ClusterMap;
 import org.blindrelay.format.Hash;
+import org.blindrelay.host.Measure;
+import org.blindrelay.host.NodeConfig;
+import org.blindrelay.host.NodeEnvironment;
+import org.blindrelay.host.NodeEvents;
+import org.blindrelay.node.Node;
 import org.blindrelay.reconcile.Link;
 import org.blindrelay.reconcile.Loop;
 import org.blindrelay.replica.Mark;
-import org.blindrelay.replica.Measure;
-import org.blindrelay.replica.Node;
 import org.blindrelay.replica.PartitionReport;
 import org.blindrelay.replica.PartitionReport.Phase;
 import org.blindrelay.replica.scrub.ScrubPolicy;
@@ -37,7 +40,7 @@ final class Server implements Durability.Replica {
   /** Processes that have been replaced, and live on with their old disks. */
   private final List<Run> ghosts = new ArrayList<>();
 
-  private Node.Config config;
+  private NodeConfig config;
   private Run current;
   private Memory memory = new Memory();
   private boolean recovering;
@@ -48,7 +51,7 @@ final class Server implements Durability.Replica {
 
   Server(World world, int node, Organization organization) {
     this.world = world;
-    this.config = new Node.Config(world.map, node, world.nodeKeys.get(node), organization);
+    this.config = new NodeConfig(world.map, node, world.nodeKeys.get(node), organization);
     this.holdsPartitions =
         world.map.partitions().stream().anyMatch(partition -> partition.replicas().contains(node));
     disks.add(world.newDisk());
@@ -58,7 +61,7 @@ final class Server implements Durability.Replica {
 
   /** Gives its next process the present map, and the node's keys in it. */
   void configure() {
-    config = new Node.Config(world.map, node(), world.nodeKeys.get(node()), organization());
+    config = new NodeConfig(world.map, node(), world.nodeKeys.get(node()), organization());
   }
 
   Organization organization() {
@@ -275,7 +278,7 @@ final class Server implements Durability.Replica {
   }
 
   /** One process. */
-  private final class Run implements Node.Events {
+  private final class Run implements NodeEvents {
     final Program program = new Program(world.scheduler, host(node()), world.soundClockRate());
     final Disk disk = disk();
     final List<Run> contenders = ghosts.stream().filter(ghost -> !ghost.voted).toList();
@@ -287,8 +290,8 @@ final class Server implements Durability.Replica {
       while (shards.size() < world.scenario.shards()) {
         shards.add(new TaskLoop(program, this::guard));
       }
-      Node.Environment environment =
-          new Node.Environment(
+      NodeEnvironment environment =
+          new NodeEnvironment(
               new TaskLoop(program, this::guard),
               shards,
               new TaskLoop(program, this::guard),

@@ -3,8 +3,8 @@ package org.blindrelay.replica.scrub;
 import org.blindrelay.format.Decoder;
 import org.blindrelay.format.Encoder;
 import org.blindrelay.format.Hash;
+import org.blindrelay.host.NodeEvents;
 import org.blindrelay.reconcile.Holdings;
-import org.blindrelay.replica.Node;
 import org.blindrelay.store.Batch;
 import org.blindrelay.store.Store;
 import org.jspecify.annotations.Nullable;
@@ -23,14 +23,14 @@ public final class Scrub {
 
   private final Holdings holdings;
   private final Store store;
-  private final Node.Events events;
+  private final NodeEvents events;
   private long clock;
   private long passes;
   private long passStart;
   private long lastPassEnd;
   private @Nullable Place place;
 
-  public Scrub(Holdings holdings, Node.Events events) {
+  public Scrub(Holdings holdings, NodeEvents events) {
     this.holdings = holdings;
     this.store = holdings.store();
     this.events = events;

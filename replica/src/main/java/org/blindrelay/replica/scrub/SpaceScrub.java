@@ -4,10 +4,10 @@ import java.util.List;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.Item;
 import org.blindrelay.format.Part;
+import org.blindrelay.host.Measure;
+import org.blindrelay.host.NodeEvents;
 import org.blindrelay.reconcile.Holdings;
 import org.blindrelay.reconcile.SnapshotIndex;
-import org.blindrelay.replica.Measure;
-import org.blindrelay.replica.Node;
 import org.blindrelay.store.PartUses;
 import org.blindrelay.store.PartUses.Use;
 import org.blindrelay.store.SpaceStore;
@@ -38,10 +38,10 @@ final class SpaceScrub {
   private final Place place;
   private final Times times;
   private final Use needed;
-  private final Node.Events events;
+  private final NodeEvents events;
   private long cost = MARK_COST;
 
-  SpaceScrub(Holdings holdings, Place place, Times times, Node.Events events) {
+  SpaceScrub(Holdings holdings, Place place, Times times, NodeEvents events) {
     this.holdings = holdings;
     this.space = holdings.store().space(place.space);
     this.uses = new PartUses(holdings.store(), place.space);

@@ -19,11 +19,11 @@ import org.blindrelay.format.Part;
 import org.blindrelay.format.Signer;
 import org.blindrelay.format.Statement;
 import org.blindrelay.format.Topic;
+import org.blindrelay.host.Measure;
+import org.blindrelay.host.NodeEvents;
 import org.blindrelay.reconcile.Holdings;
+import org.blindrelay.reconcile.ManualLoop;
 import org.blindrelay.reconcile.SnapshotIndex;
-import org.blindrelay.replica.ManualLoop;
-import org.blindrelay.replica.Measure;
-import org.blindrelay.replica.Node;
 import org.blindrelay.store.Batch;
 import org.blindrelay.store.Engine;
 import org.blindrelay.store.MemoryEngine;
@@ -50,7 +50,7 @@ class ScrubTest {
     DeviceKeys root = new DeviceKeys(author.publicKey(), Hash.ZERO);
     return new Scrub(
         new Holdings(store, new Organization("", root, Hash.ZERO)),
-        new Node.Events() {
+        new NodeEvents() {
           @Override
           public void log(String line) {}
 

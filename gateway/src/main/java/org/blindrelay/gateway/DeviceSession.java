@@ -1,0 +1,327 @@
+package org.blindrelay.gateway;
+
+import com.google.protobuf.ByteString;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.Map;
+import org.blindrelay.access.Credential;
+import org.blindrelay.access.RevocationEntry;
+import org.blindrelay.format.ClusterMap;
+import org.blindrelay.format.FormatException;
+import org.blindrelay.format.Hash;
+import org.blindrelay.format.LruMap;
+import org.blindrelay.format.PublicKey;
+import org.blindrelay.host.Allowance;
+import org.blindrelay.host.Measure;
+import org.blindrelay.reconcile.Link;
+import org.blindrelay.reconcile.Loop;
+import org.blindrelay.reconcile.Refused;
+import org.blindrelay.reconcile.RevocationWire;
+import org.blindrelay.reconcile.Wire;
+import org.blindrelay.wire.Frame;
+import org.blindrelay.wire.Pulse;
+import org.blindrelay.wire.Push;
+import org.blindrelay.wire.Refusal;
+import org.blindrelay.wire.Release;
+
+/**
+ * One device's connection to its gateway. Its requests go on in order, once it is admitted and
+ * while it is within its allowance.
+ */
+final class DeviceSession implements Link.Listener, Admission.Waiter {
+  /** Far above the windows that a client keeps to. */
+  private static final int MAX_HELD_BYTES = 8 * 1024 * 1024;
+
+  private static final int REMEMBERED_PUSHES = 64;
+  private static final int MAX_HELD_FRAMES = 8192;
+  private static final int LINE_FULL_RETRY_MILLIS = 5000;
+
+  /** A live edit is no larger. */
+  private static final int MAX_LIGHT_BYTES = 16 * 1024;
+
+  private static final int MAX_LIGHT_ITEMS = 8;
+
+  final PublicKey device;
+
+  /** Whose limits it counts against. */
+  final PublicKey account;
+
+  final Link link;
+  private final Credential credential;
+  private final RevocationService revocations;
+  private final Gateway gateway;
+  private final Loop loop;
+  private final Deque<Frame> held = new ArrayDeque<>();
+  private final Relay relay;
+  private final Map<ByteString, Integer> pushed = new LruMap<>(REMEMBERED_PUSHES);
+  private final Pulses pulses;
+  private long number;
+
+  /** The newest version of the map that the device has, or has been sent. */
+  private long mapVersion;
+
+  private long heldBytes;
+  private long syncingSince;
+  private int awaitedAcks;
+  private boolean resumes;
+  private boolean inLine;
+  private boolean admitted;
+  private boolean throttled;
+  private boolean idle = true;
+  private boolean sentOn;
+  private boolean shutOut;
+
+  DeviceSession(
+      Gateway gateway,
+      PublicKey device,
+      Credential credential,
+      PublicKey account,
+      long mapVersion,
+      Link link) {
+    this.credential = credential;
+    this.revocations = gateway.revocations;
+    this.gateway = gateway;
+    this.mapVersion = mapVersion;
+    this.loop = gateway.loop;
+    this.device = device;
+    this.account = account;
+    this.link = link;
+    this.relay =
+        new Relay(
+            gateway,
+            node -> send(Frame.newBuilder().setPulse(Pulse.newBuilder().addUnreachable(node))));
+    this.pulses =
+        new Pulses(
+            loop,
+            pulse ->
+                send(
+                    Frame.newBuilder()
+                        .setPulse(pulse.setHolding(!held.isEmpty() || awaitedAcks > 0))),
+            relay::watch);
+  }
+
+  /** Call it before the session opens, if the device has had its wait on another link. */
+  DeviceSession resuming(boolean hasWaited) {
+    resumes = hasWaited;
+    return this;
+  }
+
+  @Override
+  public void opened(Link opened, Hash tlsPin) {
+    number = gateway.register(this);
+    leaveIfShutOut();
+    leaveUnlessSyncing();
+  }
+
+  /** If the device is shut out, tells it so, and serves nothing more. */
+  void leaveIfShutOut() {
+    RevocationEntry by = revocations.list().shutOutBy(credential);
+    if (by != null && !shutOut) {
+      shutOut = true;
+      sentOn = true;
+      held.clear();
+      gateway.admission.leave(this);
+      link.send(RevocationWire.refusal(credential, by, revocations.list()).build());
+      link.finish();
+    }
+  }
+
+  /** If the node is stopping, sends the device on, unless that would break off its sync. */
+  void leaveUnlessSyncing() {
+    if (gateway.reception.isLeaving() && !sentOn && (idle || !admitted)) {
+      gateway.admission.leave(this);
+      sentOn = true;
+      gateway.sendOn(link);
+    }
+  }
+
+  @Override
+  public void closed(Link ended, String reason) {
+    setIdle(true);
+    pulses.stop();
+    held.clear();
+    gateway.unregister(number, this);
+    if (!admitted) {
+      gateway.admission.leave(this);
+    }
+    relay.close(onBehalf(Frame.newBuilder().setRelease(Release.newBuilder().setUnwatch(true))));
+  }
+
+  @Override
+  public void received(Link from, Frame frame) {
+    if (sentOn || revocations.isAnswered(frame.getRevocations())) {
+      return;
+    }
+    if (admitted && idle && isBulk(frame)) {
+      admitted = false; // A device that stays online waits its turn too, but not for a live edit.
+      inLine = false;
+    }
+    setIdle(frame.getRelease().getIdle());
+    if (!admitted && !inLine) {
+      inLine = gateway.admission.join(this, resumes);
+      if (!inLine) {
+        gateway.events.measured(Measure.DEVICES_DEFERRED, 1);
+        send(Wire.busy("too many devices are waiting", LINE_FULL_RETRY_MILLIS));
+        link.finish();
+        return;
+      }
+    }
+    heldBytes += frame.getSerializedSize();
+    if (heldBytes > MAX_HELD_BYTES || held.size() == MAX_HELD_FRAMES) {
+      link.abort();
+    } else {
+      held.add(frame);
+      drain();
+      leaveUnlessSyncing();
+    }
+  }
+
+  private static boolean isBulk(Frame first) {
+    return first.hasPut()
+        && (first.getSerializedSize() > MAX_LIGHT_BYTES
+            || first.getPut().getOfferedItems().size() > MAX_LIGHT_ITEMS * Hash.BYTES);
+  }
+
+  @Override
+  public void admit() {
+    admitted = true;
+    resumes = false;
+    pulses.enter(idle ? Pulses.State.IDLE : Pulses.State.SYNCING);
+    gateway.events.took(Measure.ADMISSION_WAIT, loop.nowMillis() - syncingSince);
+    drain();
+  }
+
+  private void drain() {
+    while (admitted && !throttled && !held.isEmpty()) {
+      Allowance allowance = gateway.allowance(account);
+      long wait = allowance.waitMillis(loop.nowMillis());
+      if (wait > 0) {
+        throttled = true;
+        loop.after(wait, this::unthrottle);
+      } else {
+        Frame frame = held.remove();
+        heldBytes -= frame.getSerializedSize();
+        allowance.spend(RequestCost.ofRequest(frame), loop.nowMillis());
+        route(frame);
+      }
+    }
+  }
+
+  private void unthrottle() {
+    throttled = false;
+    drain();
+  }
+
+  private Frame onBehalf(Frame.Builder request) {
+    request.clearReplica().setNode(gateway.self).setSession(number);
+    gateway.nodes.stamp(request);
+    return request.setDevice(Wire.bytes(device)).build();
+  }
+
+  private void route(Frame frame) {
+    Frame request = onBehalf(frame.toBuilder());
+    if (request.hasRelease()) {
+      relay.release(request);
+      return;
+    } else if (request.hasRevocations()) {
+      compareRevocations(request);
+      return;
+    }
+    ClusterMap map = gateway.maps.current();
+    if (frame.hasMapRequest()) {
+      sendMap(frame.getMapRequest().getSince());
+      return;
+    } else if (mapVersion < map.version()) {
+      sendMap(mapVersion);
+    } else if (mapVersion > map.version()) {
+      gateway.nodes.askForMap();
+    }
+    Runnable send;
+    try {
+      send = plan(map, request, frame.getNode());
+    } catch (Refused e) {
+      refuse(frame, e.frame().setMapVersion(map.version()));
+      return;
+    } catch (FormatException e) {
+      refuse(frame, Wire.refusal(Refusal.Reason.MALFORMED, String.valueOf(e.getMessage())));
+      return;
+    }
+    if (map.isGone(gateway.self)) {
+      // Its peers would refuse it. A device whose request fits the map knows nodes that would not.
+      sentOn = true;
+      held.clear();
+      Reception.sendOn(link, "it has left the cluster");
+      return;
+    }
+    send.run();
+  }
+
+  private Runnable plan(ClusterMap map, Frame request, int named) {
+    if (request.hasRead()) {
+      ReadFanOut read = new ReadFanOut(map, request);
+      return () -> relay.send(request.getRequest(), read);
+    }
+    Map<Integer, Frame> routes = Routes.of(map, request, named);
+    if (named != gateway.self
+        && (request.getList().getOptional() || request.getPut().getQuery())
+        && gateway.spares(named)) {
+      return () -> send(Wire.busy("it is slow", 0).setRequest(request.getRequest()).setNode(named));
+    }
+    return () -> relay.send(request, routes);
+  }
+
+  private void compareRevocations(Frame request) {
+    awaitedAcks++;
+    revocations.serveDevice(
+        account,
+        request.getRevocations(),
+        reply -> {
+          awaitedAcks--;
+          gateway.allowance(account).spend(RequestCost.ofBytes(reply.build()), loop.nowMillis());
+          send(reply.setRequest(request.getRequest()).setNode(gateway.self));
+        });
+  }
+
+  private void sendMap(long since) {
+    Frame.Builder update = gateway.maps.update(since);
+    mapVersion = update.getMapVersion();
+    gateway.allowance(account).spend(RequestCost.ofBytes(update.build()), loop.nowMillis());
+    send(update);
+  }
+
+  private void refuse(Frame request, Frame.Builder refusal) {
+    send(refusal.setRequest(request.getRequest()).setNode(gateway.self));
+  }
+
+  void replied(int node, Frame frame) {
+    Push push = frame.getPush();
+    if (frame.hasPush() && pushed.put(push.getId(), node) != null && push.getMoreCount() == 0) {
+      return; // After a hedged read, or one of all replicas, more than one of them pushes.
+    }
+    gateway.allowance(account).spend(RequestCost.ofBytes(frame), loop.nowMillis());
+    send(frame.toBuilder().clearSession().clearMapVersion().setNode(node));
+    relay.replied(node, frame);
+  }
+
+  /** Requests to the node may have been lost. */
+  void lost(int node) {
+    relay.lost(node);
+  }
+
+  private void setIdle(boolean now) {
+    if (idle && !now) {
+      syncingSince = loop.nowMillis();
+    } else if (!idle && now && admitted) {
+      gateway.events.took(Measure.SYNC, loop.nowMillis() - syncingSince);
+    }
+    idle = now;
+    pulses.enter(idle ? Pulses.State.IDLE : admitted ? Pulses.State.SYNCING : Pulses.State.IN_LINE);
+  }
+
+  private void send(Frame.Builder frame) {
+    if (!shutOut) {
+      pulses.spoke();
+      link.send(frame.build());
+    }
+  }
+}

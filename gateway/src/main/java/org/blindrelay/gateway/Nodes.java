@@ -1,0 +1,27 @@
+package org.blindrelay.gateway;
+
+import org.blindrelay.wire.Frame;
+
+/**
+ * The cluster's nodes, the gateway's own included, as the gateway sees them. What they reply comes
+ * to {@link Gateway#received}. The gateway calls from its loop, unless a method says otherwise.
+ */
+public interface Nodes {
+  /** Sends a request if it can, and returns whether the node seems to be there. */
+  boolean send(int node, Frame request);
+
+  /** Lets the node that gets a frame notice if either of the two is behind. */
+  Frame.Builder stamp(Frame.Builder frame);
+
+  /** Whether a node has stopped answering. */
+  boolean isSuspect(int node);
+
+  /** Someone still waits for this node, so find out if it has gone silent. */
+  void watch(int node);
+
+  /** A device has shown that there is a newer map. */
+  void askForMap();
+
+  /** Whether the gateway's own node has caught up. Any thread may call. */
+  boolean votesEverywhere();
+}

@@ -1,0 +1,87 @@
+package org.blindrelay.gateway;
+
+import java.util.function.Consumer;
+import org.blindrelay.reconcile.Loop;
+import org.blindrelay.wire.Pulse;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * When a gateway shows one device that it is still there, so that the device can tell a frozen or
+ * cut-off gateway from a busy one. Any other frame does as well as a pulse.
+ */
+final class Pulses {
+  private static final int SYNCING_MILLIS = 100;
+  private static final int SLOWEST_MILLIS = 1000;
+
+  /** An online device that starts a sync turns to its other link after 40 ms of silence. */
+  private static final int WAKING_MILLIS = 20;
+
+  /** A long line would otherwise take the node's time and network from those it serves. */
+  private static final int LINE_FRACTION = 2;
+
+  enum State {
+    IDLE,
+    IN_LINE,
+    SYNCING
+  }
+
+  private final Loop loop;
+  private final Consumer<Pulse.Builder> send;
+  private final Runnable onBeat;
+  private State state = State.IDLE;
+  private long since;
+  private boolean spoken;
+  private Loop.@Nullable Timer timer;
+
+  /** {@code onBeat} runs whenever a pulse is due, sent or not. */
+  Pulses(Loop loop, Consumer<Pulse.Builder> send, Runnable onBeat) {
+    this.loop = loop;
+    this.send = send;
+    this.onBeat = onBeat;
+  }
+
+  void enter(State next) {
+    if (next != state) {
+      boolean wakes = state == State.IDLE && timer != null;
+      state = next;
+      since = loop.nowMillis();
+      if (next != State.IDLE) {
+        beatIn(wakes ? WAKING_MILLIS : SYNCING_MILLIS);
+      }
+    } else if (timer == null) {
+      beatIn(SLOWEST_MILLIS); // A standby link may be idle from its first frame.
+    }
+  }
+
+  /** The device has been sent something. */
+  void spoke() {
+    spoken = true;
+  }
+
+  void stop() {
+    if (timer != null) {
+      timer.cancel();
+    }
+  }
+
+  private void beatIn(int millis) {
+    stop();
+    spoken = false;
+    timer = loop.after(millis, this::beat);
+  }
+
+  private void beat() {
+    Pulse.Builder pulse = Pulse.newBuilder();
+    int next = state == State.IDLE ? SLOWEST_MILLIS : SYNCING_MILLIS;
+    if (state == State.IN_LINE) {
+      long waited = loop.nowMillis() - since;
+      next = (int) Math.max(next, Math.min(waited / LINE_FRACTION, SLOWEST_MILLIS));
+      pulse.setNextMs(next);
+    }
+    if (!spoken) {
+      send.accept(pulse);
+    }
+    beatIn(next);
+    onBeat.run();
+  }
+}

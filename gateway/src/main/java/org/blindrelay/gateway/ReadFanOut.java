@@ -1,0 +1,180 @@
+package org.blindrelay.gateway;
+
+import static org.blindrelay.format.FormatException.check;
+
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.IntPredicate;
+import java.util.function.Predicate;
+import org.blindrelay.format.ClusterMap;
+import org.blindrelay.reconcile.Wire;
+import org.blindrelay.wire.Ask;
+import org.blindrelay.wire.Frame;
+import org.blindrelay.wire.Listing;
+import org.blindrelay.wire.Read;
+
+/**
+ * Which nodes get which of a Read's asks. A read that wants just a quorum goes to two replicas of
+ * each space, on few nodes, and the third is kept in reserve. This only saves work: the device
+ * counts the quorum itself.
+ */
+final class ReadFanOut {
+  private static final int QUORUM = 2;
+
+  /** A replica whose cursor is this much older than two others' would have a long answer. */
+  private static final int STALE_ENTRIES = 64;
+
+  private static final class Question {
+    final Ask ask;
+    final List<Integer> members;
+    final int needed;
+    final BitSet asked = new BitSet();
+    final BitSet answered = new BitSet();
+
+    Question(Ask ask, List<Integer> members, int needed) {
+      this.needed = needed;
+      this.ask = ask;
+      this.members = members;
+    }
+
+    boolean isOpen() {
+      return answered.cardinality() < needed && asked.cardinality() < members.size();
+    }
+
+    boolean awaits(int node) {
+      int slot = members.indexOf(node);
+      return slot >= 0 && asked.get(slot) && !answered.get(slot);
+    }
+
+    long position(int slot) {
+      return slot < ask.getPlacesCount() ? ask.getPlaces(slot).getPosition() : 0;
+    }
+
+    boolean isStale(int slot) {
+      int fresher = 0;
+      for (int other = 0; other < members.size(); other++) {
+        fresher += position(other) - STALE_ENTRIES > position(slot) ? 1 : 0;
+      }
+      return fresher >= QUORUM;
+    }
+  }
+
+  private final Frame request;
+  private final List<Question> questions = new ArrayList<>();
+
+  /** Throws {@code Refused} if the read was made by a map that places a space differently. */
+  ReadFanOut(ClusterMap map, Frame request) {
+    this.request = request;
+    List<Ask> asks = request.getRead().getAsksList();
+    check(asks.size() <= Wire.MAX_ASKS, "a read names more than 256 spaces");
+    int needed = request.getRead().getNonce().isEmpty() ? 1 : QUORUM;
+    for (Ask ask : asks) {
+      Ask numbered = ask.toBuilder().setIndex(questions.size()).build();
+      questions.add(
+          new Question(numbered, Routes.members(map, ask.getSpace(), ask.getEpoch()), needed));
+    }
+  }
+
+  Read read() {
+    return request.getRead();
+  }
+
+  /** The first frame for each node. During a move, all four members are asked. */
+  Map<Integer, Frame> start(int self, IntPredicate suspect) {
+    Set<Integer> used = new HashSet<>(List.of(self));
+    Map<Integer, Read.Builder> reads = new TreeMap<>();
+    for (Question question : questions) {
+      if (question.ask.getSource() < question.members.size()) {
+        used.add(question.members.get(Math.max(0, question.ask.getSource())));
+      }
+    }
+    for (Question question : questions) {
+      List<Integer> slots = new ArrayList<>();
+      question.members.forEach(unused -> slots.add(slots.size()));
+      boolean few = read().getQuorumOnly() && slots.size() == ClusterMap.REPLICAS;
+      if (few) {
+        slots.sort(preference(question, used, suspect));
+        slots.subList(question.needed, slots.size()).clear();
+      }
+      for (int slot : slots) {
+        used.add(question.members.get(slot));
+        add(reads, question, slot, !few || slot == slots.get(0));
+      }
+    }
+    return frames(reads);
+  }
+
+  /** Ties go by the device, so that it keeps to the same replicas and the fleet to none. */
+  private Comparator<Integer> preference(
+      Question question, Set<Integer> used, IntPredicate suspect) {
+    int turn = request.getDevice().byteAt(0) & 0xff;
+    return Comparator.comparing((Integer slot) -> suspect.test(question.members.get(slot)))
+        .thenComparing(slot -> slot != question.ask.getSource())
+        .thenComparing(question::isStale)
+        .thenComparing(slot -> !used.contains(question.members.get(slot)))
+        .thenComparing(slot -> (slot + turn) % ClusterMap.REPLICAS);
+  }
+
+  /** Takes a node's reply, and returns what to send because of it. */
+  Map<Integer, Frame> replied(int node, Frame reply) {
+    if (reply.hasRefusal()) {
+      List<Integer> refused = reply.getRefusal().getAsksList();
+      return widen(
+          one -> one.awaits(node) && (refused.isEmpty() || refused.contains(one.ask.getIndex())));
+    }
+    for (Listing listing : reply.getAnswer().getListingsList()) {
+      int index = listing.getIndex();
+      if (index >= 0 && index < questions.size() && questions.get(index).awaits(node)) {
+        questions.get(index).answered.set(questions.get(index).members.indexOf(node));
+      }
+    }
+    return Map.of();
+  }
+
+  /** What to send because a node is unreachable. */
+  Map<Integer, Frame> lost(int node) {
+    return widen(one -> one.awaits(node));
+  }
+
+  /** What to send because answers are late. */
+  Map<Integer, Frame> late() {
+    return widen(one -> true);
+  }
+
+  /** Whether some replica in reserve may yet be needed. */
+  boolean isOpen() {
+    return questions.stream().anyMatch(Question::isOpen);
+  }
+
+  private Map<Integer, Frame> widen(Predicate<Question> which) {
+    Map<Integer, Read.Builder> reads = new TreeMap<>();
+    for (Question question : questions) {
+      if (question.isOpen() && which.test(question)) {
+        add(reads, question, question.asked.nextClearBit(0), true);
+      }
+    }
+    return frames(reads);
+  }
+
+  private void add(Map<Integer, Read.Builder> reads, Question question, int slot, boolean pushes) {
+    question.asked.set(slot);
+    reads
+        .computeIfAbsent(question.members.get(slot), unused -> read().toBuilder().clearAsks())
+        .addAsks(
+            pushes || !read().getWatch()
+                ? question.ask
+                : question.ask.toBuilder().setUnwatched(true).build());
+  }
+
+  private Map<Integer, Frame> frames(Map<Integer, Read.Builder> reads) {
+    Map<Integer, Frame> frames = new TreeMap<>();
+    reads.forEach((node, read) -> frames.put(node, request.toBuilder().setRead(read).build()));
+    return frames;
+  }
+}

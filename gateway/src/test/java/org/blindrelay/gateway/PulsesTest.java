@@ -1,0 +1,31 @@
+package org.blindrelay.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.blindrelay.reconcile.ManualLoop;
+import org.junit.jupiter.api.Test;
+
+class PulsesTest {
+  private final ManualLoop loop = new ManualLoop();
+  private final List<Long> sentAt = new ArrayList<>();
+  private final Pulses pulses = new Pulses(loop, pulse -> sentAt.add(loop.nowMillis()), () -> {});
+
+  @Test
+  void aLinkThatIsIdleFromItsFirstFrameGetsPulsesToo() {
+    pulses.enter(Pulses.State.IDLE);
+    loop.advance(3000);
+    assertThat(sentAt).containsExactly(1000L, 2000L, 3000L);
+  }
+
+  @Test
+  void onlyALinkThatWasIdleGetsAnEarlyPulseWhenItsSyncIsSlow() {
+    pulses.enter(Pulses.State.SYNCING);
+    loop.advance(150);
+    pulses.enter(Pulses.State.IDLE);
+    pulses.enter(Pulses.State.SYNCING);
+    loop.advance(150);
+    assertThat(sentAt).containsExactly(100L, 170L, 270L);
+  }
+}

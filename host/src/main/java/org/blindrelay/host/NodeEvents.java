@@ -1,0 +1,35 @@
+package org.blindrelay.host;
+
+import java.util.Map;
+import org.blindrelay.format.ClusterMap;
+
+/** What a node tells its owner, from any loop. */
+public interface NodeEvents {
+  void log(String line);
+
+  /** Another process has taken over this node's identity, so this one must exit. */
+  void superseded();
+
+  /** The node has durably adopted a newer map, from its owner or from a peer. */
+  default void adopted(ClusterMap map) {}
+
+  /**
+   * The oldest version of the map under which the node may start to vote. A node that was restored
+   * from a backup has none until its map is vouched for.
+   */
+  default long votesFromVersion() {
+    return 0;
+  }
+
+  /** Called on the hot path. */
+  default void measured(Measure what, long amount) {}
+
+  /** Each measure's sum so far, or for one that is timed its count. */
+  default Map<String, Long> totals() {
+    return Map.of();
+  }
+
+  default void took(Measure what, long millis) {
+    measured(what, 1000 * millis);
+  }
+}

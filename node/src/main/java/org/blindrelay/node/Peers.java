@@ -1,0 +1,217 @@
+package org.blindrelay.node;
+
+import java.util.ArrayList;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.BiConsumer;
+import java.util.function.IntConsumer;
+import org.blindrelay.format.ClusterMap;
+import org.blindrelay.format.Hash;
+import org.blindrelay.host.Maps;
+import org.blindrelay.host.NodeConfig;
+import org.blindrelay.host.NodeEnvironment;
+import org.blindrelay.reconcile.Hellos;
+import org.blindrelay.reconcile.Link;
+import org.blindrelay.reconcile.Loop;
+import org.blindrelay.reconcile.LoopListener;
+import org.blindrelay.wire.Frame;
+import org.blindrelay.wire.Ping;
+import org.blindrelay.wire.Refusal;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * This node's outgoing links, dialled when first needed, and whether each peer still answers.
+ * Frames may be lost: whoever sent one is told of trouble, or has a timeout, and asks again.
+ */
+final class Peers {
+  private static final int CHECK_MILLIS = 100;
+
+  /** Counted in checks rather than time, so that a pause of this node blames no peer. */
+  private static final int SUSPECT_AFTER_CHECKS = 4;
+
+  /**
+   * For a peer not heard from lately, since a handshake or a cold route can take seconds. Taking
+   * that for death would send devices from gateway to gateway, each with its own first links to
+   * make.
+   */
+  private static final int SUSPECT_STRANGER_AFTER_CHECKS = 25;
+
+  /** A peer that has spoken this lately is not pinged for those who merely go on waiting. */
+  private static final int FRESH_MILLIS = 500;
+
+  private static final int STRANGER_AFTER_MILLIS = 15_000;
+  private static final int REDIAL_AFTER_CHECKS = 30;
+  private static final int MIN_DIAL_GAP_MILLIS = 100;
+  private static final Frame PING = Frame.newBuilder().setPing(Ping.getDefaultInstance()).build();
+
+  private final NodeConfig config;
+  private final NodeEnvironment environment;
+  private final Maps maps;
+  private final Loop loop;
+  private final BiConsumer<Integer, Frame> received;
+  private final IntConsumer lost;
+  private final Map<Integer, Peer> peers = new TreeMap<>();
+
+  Peers(
+      NodeConfig config,
+      NodeEnvironment environment,
+      Maps maps,
+      BiConsumer<Integer, Frame> received,
+      IntConsumer lost) {
+    this.config = config;
+    this.environment = environment;
+    this.maps = maps;
+    this.loop = environment.gateway();
+    this.received = received;
+    this.lost = lost;
+  }
+
+  /** Sends a frame if it can, and returns whether the peer seems to be there. */
+  boolean send(int node, Frame frame) {
+    return !maps.current().isGone(node) && peers.computeIfAbsent(node, Peer::new).send(frame);
+  }
+
+  /** Whether a peer has stopped answering. */
+  boolean isSuspect(int node) {
+    Peer peer = peers.get(node);
+    return (peer != null && peer.suspect) || maps.current().isGone(node);
+  }
+
+  /** Someone still waits for this peer, so find out if it has gone silent. */
+  void watch(int node) {
+    Peer peer = peers.get(node);
+    if (peer != null && loop.nowMillis() >= peer.heardAt + FRESH_MILLIS) {
+      peer.watch();
+    }
+  }
+
+  /** Whether this node has tried some peers, and can reach none of them. */
+  boolean areAllLost() {
+    return !peers.isEmpty() && peers.values().stream().allMatch(peer -> peer.suspect);
+  }
+
+  /** Hangs up on peers that have gone, or have a new address or new keys. */
+  void adopt(ClusterMap map) {
+    for (Peer peer : new ArrayList<>(peers.values())) {
+      if (map.isGone(peer.node) || !map.nodes().get(peer.node).isSameHostAs(peer.entry)) {
+        peers.remove(peer.node);
+        peer.hangUp();
+        lost.accept(peer.node);
+      }
+    }
+  }
+
+  private final class Peer implements Link.Listener {
+    private final int node;
+    private final ClusterMap.Node entry;
+    private @Nullable Link link;
+    private long mayDialAt = Long.MIN_VALUE;
+    private boolean suspect;
+    private boolean watching;
+    private int silentChecks;
+    private int patienceChecks;
+    private long heardAt = Long.MIN_VALUE;
+    private long bytesAtWatch;
+
+    /** The version of a map in which the peer did not find this node's key, or zero. */
+    private long turnedAwayBy;
+
+    Peer(int node) {
+      this.node = node;
+      this.entry = maps.current().nodes().get(node);
+    }
+
+    void hangUp() {
+      if (link != null) {
+        link.abort();
+        link = null;
+      }
+    }
+
+    boolean send(Frame frame) {
+      if (link == null && loop.nowMillis() >= mayDialAt) {
+        mayDialAt = loop.nowMillis() + MIN_DIAL_GAP_MILLIS;
+        link =
+            environment
+                .dialer()
+                .dial(entry.address(), entry.tlsPin(), new LoopListener(loop, this));
+        if (turnedAwayBy != 0 && turnedAwayBy < maps.current().version()) {
+          link.send(maps.update(turnedAwayBy).build());
+          turnedAwayBy = 0;
+        }
+        link.send(Hellos.ofNode(config.self(), config.signer(), entry.tlsPin()));
+        link.send(PING);
+        silentChecks = 0;
+        bytesAtWatch = 0;
+      }
+      if (link == null) {
+        return false;
+      }
+      link.send(frame);
+      if (!frame.hasRelease()) { // Nothing answers that.
+        watch();
+      }
+      return !suspect;
+    }
+
+    void watch() {
+      if (!watching && link != null) {
+        watching = true;
+        patienceChecks =
+            loop.nowMillis() < heardAt + STRANGER_AFTER_MILLIS
+                ? SUSPECT_AFTER_CHECKS
+                : SUSPECT_STRANGER_AFTER_CHECKS;
+        silentChecks = 0;
+        bytesAtWatch = link.bytesReceived();
+        loop.after(CHECK_MILLIS, this::check);
+      }
+    }
+
+    private void check() {
+      if (link == null || link.bytesReceived() != bytesAtWatch) {
+        watching = false;
+        return;
+      }
+      link.send(PING);
+      if (++silentChecks == patienceChecks) {
+        lose("it does not answer");
+      } else if (silentChecks == REDIAL_AFTER_CHECKS) {
+        hangUp();
+      }
+      loop.after(CHECK_MILLIS, this::check);
+    }
+
+    private void lose(String reason) {
+      if (!suspect) {
+        environment.events().log("node " + node + " is unreachable: " + reason);
+      }
+      suspect = true;
+      lost.accept(node);
+    }
+
+    @Override
+    public void opened(Link opened, Hash tlsPin) {}
+
+    @Override
+    public void received(Link from, Frame frame) {
+      heardAt = loop.nowMillis();
+      if (frame.getRefusal().getReason() == Refusal.Reason.UNAUTHENTICATED) {
+        turnedAwayBy = frame.getMapVersion();
+      } else if (suspect && from.equals(link)) {
+        suspect = false;
+        environment.events().log("node " + node + " is reachable");
+      }
+      if (!frame.hasPulse()) {
+        received.accept(node, frame);
+      }
+    }
+
+    @Override
+    public void closed(Link closed, String reason) {
+      if (closed.equals(link)) {
+        link = null;
+        lose(reason);
+      }
+    }
+  }
+}
