@@ -29,6 +29,7 @@
     <module>server</module>
     <module>merge</module>
     <module>secrets</module>
+    <module>sync</module>
     <module>client</module>
     <module>discovery</module>
     <module>app</module>

@@ -14,6 +14,11 @@
   <dependencies>
     <dependency>
       <groupId>org.blindrelay</groupId>
+      <artifactId>blindrelay-sync</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>org.blindrelay</groupId>
       <artifactId>blindrelay-merge</artifactId>
       <version>${project.version}</version>
     </dependency>

@@ -2,8 +2,8 @@ package org.blindrelay.client;
 
 import java.time.Duration;
 import java.util.function.Consumer;
-import org.blindrelay.client.sync.TimeLimit;
 import org.blindrelay.format.BlindrelayException;
+import org.blindrelay.sync.Waits;
 
 /**
  * How to sync in the background.
@@ -23,7 +23,7 @@ public record BackgroundOptions(
 
   /** Refuses waits that are not positive, or out of order. */
   public BackgroundOptions {
-    if (TimeLimit.millis(firstWait) < 1 || longestWait.compareTo(firstWait) < 0) {
+    if (Waits.millis(firstWait) < 1 || longestWait.compareTo(firstWait) < 0) {
       throw new BlindrelayException(
           "The first wait must be at least 1 ms, and the longest no shorter than the first.");
     }

@@ -5,15 +5,18 @@ import static java.util.stream.Collectors.toList;
 import java.nio.file.Path;
 import java.util.Collection;
 import java.util.List;
+import java.util.function.Supplier;
 import org.blindrelay.client.files.FrameReader;
 import org.blindrelay.client.files.FrameWriter;
 import org.blindrelay.client.internal.Core;
-import org.blindrelay.client.sync.FileIntake;
-import org.blindrelay.client.sync.FileOutput;
-import org.blindrelay.client.sync.FileReceipts;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.FormatException;
 import org.blindrelay.format.NewerFormatException;
+import org.blindrelay.sync.FileIntake;
+import org.blindrelay.sync.FileOutcome;
+import org.blindrelay.sync.FileOutput;
+import org.blindrelay.sync.FileReceipts;
+import org.blindrelay.sync.Frames;
 import org.blindrelay.wire.Frame;
 
 /**
@@ -37,10 +40,10 @@ public final class SyncFiles {
   /** The same, with all of these spaces too, for a shipmate who lacks their earlier history. */
   public FileResult write(Path file, Collection<Space> whole) {
     try (FrameWriter out = new FrameWriter(file)) {
-      FileResult result =
+      FileOutcome written =
           new FileOutput(core, out).write(whole.stream().map(Space::id).collect(toList()));
       out.finish();
-      return result;
+      return result(FileResult.Kind.WORK, written);
     }
   }
 
@@ -51,10 +54,11 @@ public final class SyncFiles {
    */
   public FileResult read(Path file) {
     Frame first = FrameReader.firstOfSound(file);
+    Supplier<Frames> frames = () -> new FrameReader(file);
     try {
       return first.hasHello()
-          ? new FileIntake(core, file).read()
-          : new FileReceipts(core).read(file);
+          ? result(FileResult.Kind.WORK, new FileIntake(core, file.toString(), frames).read())
+          : result(FileResult.Kind.RECEIPTS, new FileReceipts(core).read(frames));
     } catch (NewerFormatException e) {
       throw new BlindrelayException(file + " cannot be read: " + e.getMessage() + ".", e);
     } catch (FormatException e) {
@@ -65,5 +69,9 @@ public final class SyncFiles {
     } finally {
       afterArrivals.run();
     }
+  }
+
+  private static FileResult result(FileResult.Kind kind, FileOutcome outcome) {
+    return new FileResult(kind, outcome.changes(), outcome.problems());
   }
 }

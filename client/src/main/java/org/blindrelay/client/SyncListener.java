@@ -1,21 +1,27 @@
 package org.blindrelay.client;
 
 import org.blindrelay.format.Item;
+import org.blindrelay.sync.SyncObserver;
 
 /** Hears how a sync goes. It is called with the device locked, so it must return quickly. */
-public interface SyncListener {
+public interface SyncListener extends SyncObserver {
   /** Two replicas have given matching receipts for the item: it is saved. */
+  @Override
   default void acked(Item item) {}
 
   /** The item was received, verified and fsynced. */
+  @Override
   default void stored(Item item) {}
 
   /** Something is wrong with the host, though the sync goes on. */
+  @Override
   default void warning(String message) {}
 
   /** A subscription has reached a gateway. */
+  @Override
   default void connected() {}
 
   /** A subscription has lost its gateway, or failed to reach one. It tries the next. */
+  @Override
   default void disconnected(String reason) {}
 }

@@ -6,11 +6,11 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.blindrelay.client.coverage.Attachments;
-import org.blindrelay.client.coverage.Coverage;
 import org.blindrelay.client.documents.Housekeeper;
 import org.blindrelay.client.internal.Core;
 import org.blindrelay.client.sync.Syncer;
 import org.blindrelay.client.sync.TimeLimit;
+import org.blindrelay.sync.Coverage;
 
 /** What a device does around a sync with the cluster, and its account of what that covered. */
 record SyncRun(Core core, Housekeeper housekeeper, Supplier<Syncer> syncers) {

@@ -32,7 +32,7 @@ class BlindnessTest {
             "membership",
             "transport",
             "server");
-    for (String module : List.of("secrets", "merge", "client")) {
+    for (String module : List.of("secrets", "merge", "sync", "client")) {
       assertThat(getClass().getResource("/org/blindrelay/" + module)).isNull();
     }
   }

@@ -2,13 +2,13 @@ package org.blindrelay.simulation;
 
 import static java.util.Objects.requireNonNull;
 
-import org.blindrelay.client.PeerSyncResult;
-import org.blindrelay.client.SyncOptions;
-import org.blindrelay.client.sync.PeerSync;
 import org.blindrelay.format.Hash;
 import org.blindrelay.reconcile.Link;
 import org.blindrelay.reconcile.LoopListener;
 import org.blindrelay.simulation.machine.TaskLoop;
+import org.blindrelay.sync.Moved;
+import org.blindrelay.sync.PeerSync;
+import org.blindrelay.sync.SyncRequest;
 import org.blindrelay.wire.Frame;
 import org.jspecify.annotations.Nullable;
 
@@ -21,7 +21,7 @@ final class Meeting implements PeerSync.Events, Link.Listener {
   Meeting(Tablet.Run run) {
     this.run = run;
     this.loop = run.newSyncLoop(() -> end("abandoned", ""));
-    loop.execute(() -> sync = new PeerSync(run.core, loop, SyncOptions.defaults(), this));
+    loop.execute(() -> sync = new PeerSync(run.core, loop, SyncRequest.defaults(), this));
   }
 
   Link.Listener listener() {
@@ -48,7 +48,7 @@ final class Meeting implements PeerSync.Events, Link.Listener {
   }
 
   @Override
-  public void done(PeerSyncResult result) {
+  public void done(Moved result) {
     end("done", "");
   }
 

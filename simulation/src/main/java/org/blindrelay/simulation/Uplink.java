@@ -4,10 +4,12 @@ import java.util.function.Consumer;
 import org.blindrelay.client.SyncListener;
 import org.blindrelay.client.SyncOptions;
 import org.blindrelay.client.SyncResult;
-import org.blindrelay.client.sync.ClusterSync;
-import org.blindrelay.client.sync.LiveSync;
+import org.blindrelay.client.sync.SyncTypes;
 import org.blindrelay.format.Item;
 import org.blindrelay.simulation.machine.TaskLoop;
+import org.blindrelay.sync.ClusterSync;
+import org.blindrelay.sync.LiveSync;
+import org.blindrelay.sync.SyncOutcome;
 import org.jspecify.annotations.Nullable;
 
 /** A device's connection to the cluster: for one sync, or a subscription that carries them all. */
@@ -41,14 +43,15 @@ final class Uplink {
   static void sync(Tablet.Run run, SyncOptions options, Consumer<SyncResult> done) {
     Uplink uplink = run.subscription != null ? run.subscription : new Uplink(run);
     run.syncing = true;
-    uplink.loop.execute(() -> uplink.start(options, result -> uplink.finished(result, done)));
+    uplink.loop.execute(
+        () -> uplink.start(options, outcome -> uplink.finished(SyncTypes.result(outcome), done)));
   }
 
-  private void start(SyncOptions options, Consumer<SyncResult> done) {
+  private void start(SyncOptions options, Consumer<SyncOutcome> done) {
     world.note("sync started", run.tablet());
     witness.asked(options.accessOnly());
     if (live != null) {
-      live.sync(options, done);
+      live.sync(SyncTypes.request(options), done);
       return;
     }
     SyncListener both =
@@ -65,7 +68,11 @@ final class Uplink {
           }
         };
     single =
-        ClusterSync.start(run.core, witness.environment(loop), options.withListener(both), done);
+        ClusterSync.start(
+            run.core,
+            witness.environment(loop),
+            SyncTypes.request(options.withListener(both)),
+            done);
   }
 
   private void finished(SyncResult result, Consumer<SyncResult> done) {

@@ -6,7 +6,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import org.blindrelay.client.SyncListener;
-import org.blindrelay.client.sync.ClusterSync;
 import org.blindrelay.format.Bundle;
 import org.blindrelay.format.Item;
 import org.blindrelay.reconcile.Loop;
@@ -15,6 +14,7 @@ import org.blindrelay.simulation.check.Freshness;
 import org.blindrelay.simulation.check.Ledger;
 import org.blindrelay.simulation.machine.Disk;
 import org.blindrelay.simulation.machine.Violation;
+import org.blindrelay.sync.ClusterSync;
 
 /** Records one connection's acks, and checks P4 at the very moment that a sync on it completes. */
 final class Witness implements SyncListener {

@@ -2,7 +2,7 @@ package org.blindrelay.client.background;
 
 import java.time.Duration;
 import java.util.Random;
-import org.blindrelay.client.sync.TimeLimit;
+import org.blindrelay.sync.Waits;
 
 /** Waits that double, each drawn from the upper half so that a fleet does not return in step. */
 final class BackOff {
@@ -12,8 +12,8 @@ final class BackOff {
   private long ceilingMillis;
 
   BackOff(Duration first, Duration longest, Random random) {
-    this.firstMillis = TimeLimit.millis(first);
-    this.longestMillis = TimeLimit.millis(longest);
+    this.firstMillis = Waits.millis(first);
+    this.longestMillis = Waits.millis(longest);
     this.random = random;
     this.ceilingMillis = firstMillis;
   }

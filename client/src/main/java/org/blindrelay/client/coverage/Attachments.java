@@ -6,14 +6,15 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
-import org.blindrelay.client.coverage.Coverage.Bare;
-import org.blindrelay.client.sync.SyncHost;
 import org.blindrelay.client.sync.Syncer;
 import org.blindrelay.client.sync.TimeLimit;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.BundleHeader;
 import org.blindrelay.format.FormatException;
 import org.blindrelay.format.Hash;
+import org.blindrelay.sync.Coverage;
+import org.blindrelay.sync.Coverage.Bare;
+import org.blindrelay.sync.SyncHost;
 import org.jspecify.annotations.Nullable;
 
 /** Downloads attachments that were left on the cluster. Call it without the lock. */

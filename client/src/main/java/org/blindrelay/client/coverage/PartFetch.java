@@ -4,14 +4,14 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongConsumer;
-import org.blindrelay.client.sync.Lookups;
-import org.blindrelay.client.sync.SyncHost;
 import org.blindrelay.client.sync.Syncer;
 import org.blindrelay.client.sync.TimeLimit;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.FormatException;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.Part;
+import org.blindrelay.sync.Lookups;
+import org.blindrelay.sync.SyncHost;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -6,7 +6,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import org.blindrelay.client.sync.Outbox;
 import org.blindrelay.format.Bundle;
 import org.blindrelay.format.Change;
 import org.blindrelay.format.Hash;
@@ -15,6 +14,7 @@ import org.blindrelay.format.Signer;
 import org.blindrelay.merge.Footprint;
 import org.blindrelay.store.Batch;
 import org.blindrelay.store.Engine;
+import org.blindrelay.sync.Outbox;
 
 /** The device's unsealed changes, as one {@link OpenBundle} for each space. */
 final class Backlog {

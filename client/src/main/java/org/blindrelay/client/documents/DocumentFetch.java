@@ -10,8 +10,6 @@ import java.util.Map;
 import java.util.function.Consumer;
 import org.blindrelay.client.FetchResult;
 import org.blindrelay.client.SnapshotInfo;
-import org.blindrelay.client.sync.Lookups;
-import org.blindrelay.client.sync.SyncHost;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.Bundle;
 import org.blindrelay.format.FormatException;
@@ -28,6 +26,8 @@ import org.blindrelay.merge.TooLargeException;
 import org.blindrelay.reconcile.SnapshotIndex;
 import org.blindrelay.reconcile.Wire;
 import org.blindrelay.secrets.ContentKey;
+import org.blindrelay.sync.Lookups;
+import org.blindrelay.sync.SyncHost;
 import org.blindrelay.wire.Locate;
 import org.jspecify.annotations.Nullable;
 

@@ -6,7 +6,6 @@ import java.util.Optional;
 import java.util.function.BiPredicate;
 import org.blindrelay.access.Role;
 import org.blindrelay.client.internal.Keyring;
-import org.blindrelay.client.sync.Outbox;
 import org.blindrelay.format.Change;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.PublicKey;
@@ -16,6 +15,7 @@ import org.blindrelay.secrets.ChangeCipher;
 import org.blindrelay.secrets.ContentKey;
 import org.blindrelay.secrets.DocumentKey;
 import org.blindrelay.store.SpaceStore;
+import org.blindrelay.sync.Outbox;
 import org.jspecify.annotations.Nullable;
 
 /** All that a device has stored of one document: its bundles, unsealed changes and keys. */

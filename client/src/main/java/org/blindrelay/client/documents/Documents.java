@@ -14,8 +14,6 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 import org.blindrelay.client.Document;
 import org.blindrelay.client.internal.Keyring;
-import org.blindrelay.client.sync.Outbox;
-import org.blindrelay.client.sync.SyncHost;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.Bundle;
 import org.blindrelay.format.Change;
@@ -31,6 +29,8 @@ import org.blindrelay.secrets.ChangeCipher;
 import org.blindrelay.secrets.DocumentKey;
 import org.blindrelay.store.Batch;
 import org.blindrelay.store.Engine;
+import org.blindrelay.sync.Outbox;
+import org.blindrelay.sync.SyncHost;
 import org.jspecify.annotations.Nullable;
 
 /** One device's documents. But for {@link #document}, call its methods under the device's lock. */

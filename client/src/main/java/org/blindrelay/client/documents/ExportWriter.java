@@ -8,7 +8,6 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import org.blindrelay.client.sync.SyncHost;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.Bundle;
 import org.blindrelay.format.ChangeContext;
@@ -19,6 +18,7 @@ import org.blindrelay.format.PublicKey;
 import org.blindrelay.format.SignedChange;
 import org.blindrelay.format.Topic;
 import org.blindrelay.secrets.DocumentKey;
+import org.blindrelay.sync.SyncHost;
 
 /** Exports one document's history. It takes the lock to read each item, and not to write it. */
 final class ExportWriter {

@@ -17,12 +17,12 @@ import org.blindrelay.client.FetchResult;
 import org.blindrelay.client.SyncOptions;
 import org.blindrelay.client.SyncResult;
 import org.blindrelay.client.internal.Core;
-import org.blindrelay.client.sync.Lookups;
 import org.blindrelay.client.sync.Syncer;
 import org.blindrelay.client.sync.TimeLimit;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.Topic;
+import org.blindrelay.sync.Lookups;
 import org.blindrelay.transport.Daemons;
 
 /**

@@ -6,7 +6,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import org.blindrelay.client.sync.Outbox;
 import org.blindrelay.format.Bundle;
 import org.blindrelay.format.BundleBuilder;
 import org.blindrelay.format.Change;
@@ -19,6 +18,7 @@ import org.blindrelay.format.Signer;
 import org.blindrelay.format.Topic;
 import org.blindrelay.store.Batch;
 import org.blindrelay.store.Engine;
+import org.blindrelay.sync.Outbox;
 import org.jspecify.annotations.Nullable;
 
 /**

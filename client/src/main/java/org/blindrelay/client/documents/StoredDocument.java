@@ -26,7 +26,6 @@ import org.blindrelay.client.NoSuchAttachmentException;
 import org.blindrelay.client.Revision;
 import org.blindrelay.client.SnapshotInfo;
 import org.blindrelay.client.Version;
-import org.blindrelay.client.sync.SyncHost;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.Encoder;
 import org.blindrelay.format.FormatException;
@@ -37,6 +36,7 @@ import org.blindrelay.merge.ChangeSummary;
 import org.blindrelay.merge.Resolution;
 import org.blindrelay.merge.Rollback;
 import org.blindrelay.merge.Transaction;
+import org.blindrelay.sync.SyncHost;
 import org.jspecify.annotations.Nullable;
 
 /** The public handle. It takes the device's lock for each call, but never while streaming. */

@@ -5,11 +5,11 @@ import java.io.InputStream;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
-import org.blindrelay.client.sync.SyncHost;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.Part;
 import org.blindrelay.secrets.ChunkCipher;
 import org.blindrelay.store.StoreException;
+import org.blindrelay.sync.SyncHost;
 
 /**
  * One attachment on its way into the store. Closing it deletes its chunks unless a change names

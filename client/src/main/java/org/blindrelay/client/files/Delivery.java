@@ -12,7 +12,6 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import org.blindrelay.client.FileResult;
-import org.blindrelay.client.sync.TimeLimit;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.ClusterMap;
 import org.blindrelay.format.FormatException;
@@ -21,6 +20,7 @@ import org.blindrelay.format.Item;
 import org.blindrelay.format.MapCodec;
 import org.blindrelay.reconcile.Dialer;
 import org.blindrelay.reconcile.Wire;
+import org.blindrelay.sync.Waits;
 import org.blindrelay.wire.Frame;
 import org.blindrelay.wire.Receipt;
 import org.jspecify.annotations.Nullable;
@@ -91,7 +91,7 @@ public final class Delivery {
 
   long millisLeft() {
     Duration limit = timeout == null ? IDLE_LIMIT : timeout;
-    return TimeLimit.millis(limit) - TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - countedFrom);
+    return Waits.millis(limit) - TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - countedFrom);
   }
 
   void learn(Frame update) {

@@ -16,6 +16,7 @@ import java.util.Arrays;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.NewerFormatException;
 import org.blindrelay.reconcile.Link;
+import org.blindrelay.sync.Frames;
 import org.blindrelay.wire.Frame;
 import org.jspecify.annotations.Nullable;
 
@@ -23,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * Reads a sync file: a first line, frames that each follow their length, a zero, and the SHA-256 of
  * all that. The hash only shows damage. What the frames hold is checked by its own signatures.
  */
-public final class FrameReader implements AutoCloseable {
+public final class FrameReader implements Frames {
   private static final String NAME = "blindrelay sync file ";
   private static final String VERSION = "1\n";
 
@@ -58,6 +59,7 @@ public final class FrameReader implements AutoCloseable {
   }
 
   /** Returns null at the end, which it checks. */
+  @Override
   public @Nullable Frame next() {
     try {
       if (!started) {

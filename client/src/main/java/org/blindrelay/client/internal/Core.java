@@ -13,12 +13,7 @@ import org.blindrelay.client.DeviceStatus;
 import org.blindrelay.client.Platform;
 import org.blindrelay.client.documents.Documents;
 import org.blindrelay.client.sync.DeviceLock;
-import org.blindrelay.client.sync.Following;
-import org.blindrelay.client.sync.Outbox;
-import org.blindrelay.client.sync.Removals;
-import org.blindrelay.client.sync.RevocationStore;
-import org.blindrelay.client.sync.SyncActivity;
-import org.blindrelay.client.sync.SyncHost;
+import org.blindrelay.client.sync.LoopHost;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.ClusterMap;
 import org.blindrelay.format.Hash;
@@ -30,6 +25,11 @@ import org.blindrelay.secrets.DeviceSecrets;
 import org.blindrelay.store.Batch;
 import org.blindrelay.store.Engine;
 import org.blindrelay.store.StoreException;
+import org.blindrelay.sync.Following;
+import org.blindrelay.sync.Outbox;
+import org.blindrelay.sync.Removals;
+import org.blindrelay.sync.RevocationStore;
+import org.blindrelay.sync.SyncActivity;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,7 +39,7 @@ import org.jspecify.annotations.Nullable;
  * <p>All state is touched inside {@link #transact}, one thread at a time. When the outermost
  * transaction returns, what it wrote is durable.
  */
-public final class Core implements SyncHost {
+public final class Core implements LoopHost {
   private static final String FOUNDER_NAME = "admin";
 
   private final DeviceLock lock = new DeviceLock();

@@ -7,7 +7,6 @@ import org.blindrelay.access.AccessRecord;
 import org.blindrelay.access.Action;
 import org.blindrelay.access.Role;
 import org.blindrelay.access.SpaceAccess;
-import org.blindrelay.client.coverage.Coverage;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.BundleHeader;
 import org.blindrelay.format.ChangeContext;
@@ -17,6 +16,7 @@ import org.blindrelay.format.PublicKey;
 import org.blindrelay.format.Topic;
 import org.blindrelay.reconcile.Holdings;
 import org.blindrelay.secrets.ContentKey;
+import org.blindrelay.sync.Coverage;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -5,7 +5,6 @@ import static org.blindrelay.store.Engine.Table.PRIVATE;
 import java.util.ArrayList;
 import java.util.List;
 import org.blindrelay.access.Chunks;
-import org.blindrelay.client.coverage.Coverage;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.Bundle;
 import org.blindrelay.format.Hash;
@@ -17,6 +16,7 @@ import org.blindrelay.store.Engine;
 import org.blindrelay.store.LogEntry;
 import org.blindrelay.store.PartUses;
 import org.blindrelay.store.SpaceStore;
+import org.blindrelay.sync.Coverage;
 
 /**
  * Deletes a space's documents from a device that stays its member. Its access records and keys

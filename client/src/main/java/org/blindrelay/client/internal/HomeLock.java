@@ -7,9 +7,9 @@ import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import org.blindrelay.client.sync.TimeLimit;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.store.StoreException;
+import org.blindrelay.sync.Waits;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,7 +37,7 @@ final class HomeLock implements AutoCloseable {
       if (lock != null) {
         return lock;
       }
-      if (waited >= TimeLimit.millis(wait)) {
+      if (waited >= Waits.millis(wait)) {
         throw new BlindrelayException(
             "The device in "
                 + home

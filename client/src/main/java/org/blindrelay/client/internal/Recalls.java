@@ -7,11 +7,11 @@ import java.util.TreeSet;
 import org.blindrelay.access.AccessRecord;
 import org.blindrelay.access.Action;
 import org.blindrelay.access.SpaceAccess;
-import org.blindrelay.client.sync.Outbox;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.Notice;
 import org.blindrelay.format.PublicKey;
 import org.blindrelay.store.Batch;
+import org.blindrelay.sync.Outbox;
 
 /**
  * Calls back devices whose removal has failed after all. A device stops following a space when it

@@ -13,7 +13,6 @@ import org.blindrelay.access.DeviceKeys;
 import org.blindrelay.access.Role;
 import org.blindrelay.access.SpaceAccess;
 import org.blindrelay.access.Wraps;
-import org.blindrelay.client.sync.Outbox;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.PublicKey;
@@ -22,6 +21,7 @@ import org.blindrelay.format.Statement;
 import org.blindrelay.reconcile.Holdings;
 import org.blindrelay.secrets.ContentKey;
 import org.blindrelay.store.Batch;
+import org.blindrelay.sync.Outbox;
 import org.jspecify.annotations.Nullable;
 
 /** Signs, stores and queues this device's access records. */

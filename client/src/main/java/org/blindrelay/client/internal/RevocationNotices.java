@@ -9,9 +9,9 @@ import org.blindrelay.access.Action;
 import org.blindrelay.access.RevocationEntry;
 import org.blindrelay.access.RevocationEntry.Revoke;
 import org.blindrelay.access.RevocationList;
-import org.blindrelay.client.sync.Removals;
 import org.blindrelay.format.PublicKey;
 import org.blindrelay.store.SpaceStore;
+import org.blindrelay.sync.Removals;
 
 /** Tells the user what revocations mean for this device, and what they leave to be done. */
 final class RevocationNotices {

@@ -12,12 +12,12 @@ import org.blindrelay.access.RevocationList;
 import org.blindrelay.access.Rights;
 import org.blindrelay.access.Role;
 import org.blindrelay.access.SpaceAccess;
-import org.blindrelay.client.sync.Removals;
 import org.blindrelay.format.Decoder;
 import org.blindrelay.format.Encoder;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.PublicKey;
 import org.blindrelay.store.Batch;
+import org.blindrelay.sync.Removals;
 
 /** Keeps track of the revoked devices that this one must still remove from its spaces. */
 final class RevokedMembers implements Removals {

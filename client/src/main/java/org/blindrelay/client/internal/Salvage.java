@@ -8,7 +8,6 @@ import java.util.List;
 import java.util.Random;
 import java.util.function.Consumer;
 import org.blindrelay.client.SalvageReport;
-import org.blindrelay.client.coverage.Coverage;
 import org.blindrelay.client.documents.BacklogSalvage;
 import org.blindrelay.client.documents.SpaceReader;
 import org.blindrelay.format.BlindrelayException;
@@ -20,6 +19,7 @@ import org.blindrelay.store.DamagedException;
 import org.blindrelay.store.Engine;
 import org.blindrelay.store.ForwardingEngine;
 import org.blindrelay.store.Keys;
+import org.blindrelay.sync.Coverage;
 
 /**
  * Gets a device with rotten private rows going again. Most rows follow from the items in the store,

@@ -8,7 +8,6 @@ import org.blindrelay.access.Action;
 import org.blindrelay.access.Credential;
 import org.blindrelay.access.RevocationList;
 import org.blindrelay.access.SpaceAccess;
-import org.blindrelay.client.sync.RevocationStore;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.Part;
@@ -16,6 +15,7 @@ import org.blindrelay.format.PublicKey;
 import org.blindrelay.format.Statement;
 import org.blindrelay.reconcile.Holdings;
 import org.blindrelay.store.SpaceStore;
+import org.blindrelay.sync.RevocationStore;
 import org.jspecify.annotations.Nullable;
 
 /** Which spaces and keys the revocation list leaves this device to write with. */

@@ -4,11 +4,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.function.Consumer;
 import org.blindrelay.access.Organization;
-import org.blindrelay.client.coverage.Coverage;
 import org.blindrelay.client.documents.Documents;
-import org.blindrelay.client.sync.Following;
-import org.blindrelay.client.sync.Outbox;
-import org.blindrelay.client.sync.RevocationStore;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.Bundle;
 import org.blindrelay.format.Hash;
@@ -17,6 +13,10 @@ import org.blindrelay.format.Verifier;
 import org.blindrelay.reconcile.Holdings;
 import org.blindrelay.store.Engine;
 import org.blindrelay.store.Store;
+import org.blindrelay.sync.Coverage;
+import org.blindrelay.sync.Following;
+import org.blindrelay.sync.Outbox;
+import org.blindrelay.sync.RevocationStore;
 
 /** The parts of a device that has joined an organization. Use them only inside a transaction. */
 public final class Workspace {

@@ -10,9 +10,9 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import org.blindrelay.client.Listener;
 import org.blindrelay.client.Watch;
 import org.blindrelay.client.internal.Core;
-import org.blindrelay.client.sync.SyncActivity;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.Hash;
+import org.blindrelay.sync.SyncActivity;
 import org.blindrelay.transport.Daemons;
 import org.jspecify.annotations.Nullable;
 

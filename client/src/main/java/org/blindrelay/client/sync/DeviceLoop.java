@@ -6,10 +6,11 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
-import org.blindrelay.client.coverage.Coverage;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.reconcile.Dialer;
 import org.blindrelay.reconcile.Loop;
+import org.blindrelay.sync.ClusterSync;
+import org.blindrelay.sync.Coverage;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -53,7 +54,7 @@ final class DeviceLoop implements Loop {
   }
 
   private final LeaseClock clock;
-  private final SyncHost host;
+  private final LoopHost host;
   private final BlockingQueue<Runnable> tasks = new LinkedBlockingQueue<>();
   private final PriorityQueue<Scheduled> timers =
       new PriorityQueue<>(
@@ -65,7 +66,7 @@ final class DeviceLoop implements Loop {
   private Runnable endOfTurn = () -> {};
   private long scheduled;
 
-  DeviceLoop(SyncHost host) {
+  DeviceLoop(LoopHost host) {
     this.host = host;
     this.clock = new LeaseClock(host.platform());
     this.coverage = host.following().coverage();

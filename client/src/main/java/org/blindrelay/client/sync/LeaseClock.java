@@ -3,6 +3,7 @@ package org.blindrelay.client.sync;
 import java.time.Instant;
 import java.util.function.Supplier;
 import org.blindrelay.client.Platform;
+import org.blindrelay.sync.ClusterSync;
 import org.jspecify.annotations.Nullable;
 
 /**

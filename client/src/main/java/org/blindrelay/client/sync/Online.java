@@ -12,6 +12,7 @@ import org.blindrelay.client.SyncOptions;
 import org.blindrelay.client.SyncResult;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.reconcile.Dialer;
+import org.blindrelay.sync.LiveSync;
 import org.blindrelay.transport.Daemons;
 import org.jspecify.annotations.Nullable;
 
@@ -22,7 +23,7 @@ public final class Online implements Subscription {
   private final Queue<CompletableFuture<SyncResult>> waiting = new ConcurrentLinkedQueue<>();
   private volatile @Nullable Throwable stoppedBy;
 
-  Online(SyncHost host, Dialer dialer, SyncListener listener) {
+  Online(LoopHost host, Dialer dialer, SyncListener listener) {
     this.loop = new DeviceLoop(host);
     this.live = host.transact(() -> new LiveSync(host, loop.environment(dialer), listener));
     loop.whenOutdated(live::reconnect);
@@ -56,7 +57,11 @@ public final class Online implements Subscription {
     CompletableFuture<SyncResult> result = new CompletableFuture<>();
     waiting.add(result);
     failWaiting();
-    loop.execute(() -> live.sync(limit.cut(options), result::complete));
+    loop.execute(
+        () ->
+            live.sync(
+                SyncTypes.request(limit.cut(options)),
+                outcome -> result.complete(SyncTypes.result(outcome))));
     try {
       return Optional.of(result.get());
     } catch (CancellationException e) {

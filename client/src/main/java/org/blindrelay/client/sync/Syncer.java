@@ -16,6 +16,10 @@ import org.blindrelay.format.Hash;
 import org.blindrelay.reconcile.Dialer;
 import org.blindrelay.reconcile.Link;
 import org.blindrelay.reconcile.LoopListener;
+import org.blindrelay.sync.ClusterSync;
+import org.blindrelay.sync.Lookups;
+import org.blindrelay.sync.Moved;
+import org.blindrelay.sync.PeerSync;
 import org.blindrelay.transport.Daemons;
 import org.blindrelay.wire.Frame;
 import org.jspecify.annotations.Nullable;
@@ -24,11 +28,11 @@ import org.jspecify.annotations.Nullable;
 public final class Syncer {
   private static final int MAX_INCOMING_PEERS = 16;
 
-  private final SyncHost host;
+  private final LoopHost host;
   private final Dialer dialer;
   private final AtomicInteger incomingPeers = new AtomicInteger();
 
-  public Syncer(SyncHost host, Dialer dialer) {
+  public Syncer(LoopHost host, Dialer dialer) {
     this.host = host;
     this.dialer = dialer;
   }
@@ -54,7 +58,13 @@ public final class Syncer {
     ClusterSync.Environment environment = loop.environment(dialer);
     AtomicReference<@Nullable SyncResult> result = new AtomicReference<>();
     ClusterSync sync =
-        host.transact(() -> ClusterSync.start(host, environment, limit.cut(options), result::set));
+        host.transact(
+            () ->
+                ClusterSync.start(
+                    host,
+                    environment,
+                    SyncTypes.request(limit.cut(options)),
+                    outcome -> result.set(SyncTypes.result(outcome))));
     adjust.accept(loop, sync);
     try {
       loop.runUntil(() -> result.get() != null || unwanted.getAsBoolean());
@@ -79,7 +89,8 @@ public final class Syncer {
 
   /** Connects, to ask about single documents of a space. */
   public Lookups lookUp(Hash space, @Nullable Duration timeout) {
-    return host.transact(() -> new Lookups(host, dialer, space, timeout));
+    DeviceLoop loop = new DeviceLoop(host);
+    return host.transact(() -> new Lookups(host, loop, loop::runUntil, dialer, space, timeout));
   }
 
   /** Syncs both ways with the device that listens at {@code host:port}, or throws. */
@@ -138,7 +149,7 @@ public final class Syncer {
     @Nullable String failure;
 
     PeerRun(SyncOptions options) {
-      sync = new PeerSync(host, loop, options, this);
+      sync = new PeerSync(host, loop, SyncTypes.request(options), this);
       listener = new LoopListener(loop, sync);
     }
 
@@ -152,8 +163,8 @@ public final class Syncer {
     }
 
     @Override
-    public void done(PeerSyncResult outcome) {
-      result = outcome;
+    public void done(Moved moved) {
+      result = SyncTypes.peerResult(moved);
     }
 
     @Override

@@ -2,13 +2,11 @@ package org.blindrelay.client.sync;
 
 import java.time.Duration;
 import org.blindrelay.client.SyncOptions;
+import org.blindrelay.sync.Waits;
 import org.jspecify.annotations.Nullable;
 
 /** A caller's timeout, counted from the call, for all the steps of that call to share. */
 public final class TimeLimit {
-  /** Leaves room to add it to any clock's reading. */
-  private static final Duration LONGEST = Duration.ofDays(36_500);
-
   private final @Nullable Duration timeout;
   private final long startNanos = System.nanoTime();
 
@@ -17,16 +15,11 @@ public final class TimeLimit {
     this.timeout = timeout;
   }
 
-  /** Any duration as a wait: no less than nothing, and no more than a century. */
-  public static long millis(Duration wait) {
-    return wait.isNegative() ? 0 : (wait.compareTo(LONGEST) > 0 ? LONGEST : wait).toMillis();
-  }
-
   /** What is left, or null if there is no limit. */
   public @Nullable Duration left() {
     return timeout == null
         ? null
-        : Duration.ofMillis(millis(timeout)).minusNanos(System.nanoTime() - startNanos);
+        : Duration.ofMillis(Waits.millis(timeout)).minusNanos(System.nanoTime() - startNanos);
   }
 
   /** The options, with what is left as their timeout. */

@@ -1,4 +1,4 @@
-/** A sync's steps. Only Syncer, DeviceLoop and LeaseClock have threads or clocks. */
+/** Runs the module {@code sync} on real threads and clocks. */
 @NullMarked
 package org.blindrelay.client.sync;
 

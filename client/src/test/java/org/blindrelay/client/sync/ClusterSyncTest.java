@@ -22,6 +22,8 @@ import org.blindrelay.store.ForwardingEngine;
 import org.blindrelay.store.MemoryEngine;
 import org.blindrelay.store.Store;
 import org.blindrelay.store.StoreException;
+import org.blindrelay.sync.ClusterSync;
+import org.blindrelay.sync.SyncRequest;
 import org.blindrelay.transport.ClusterMapJson;
 import org.blindrelay.wire.Frame;
 import org.blindrelay.wire.Refusal;
@@ -88,7 +90,7 @@ class ClusterSyncTest {
     core.transact(
         () ->
             ClusterSync.start(
-                core, loop.environment(dialer), SyncOptions.defaults(), result -> {}));
+                core, loop.environment(dialer), SyncRequest.defaults(), result -> {}));
     loop.runUntil(() -> dialled.size() >= 5);
     assertThat(dialled.subList(1, 5)).isSubsetOf("host:1", "host:2", "host:3");
   }
@@ -113,7 +115,7 @@ class ClusterSyncTest {
     core.transact(
         () ->
             ClusterSync.start(
-                core, loop.environment(dialer), SyncOptions.defaults(), result -> {}));
+                core, loop.environment(dialer), SyncRequest.defaults(), result -> {}));
     loop.runUntil(() -> dialled.size() >= 8);
     assertThat(dialled.get(3)).as("it goes back").isEqualTo(dialled.get(0));
     assertThat(dialled).contains("host:1", "host:2", "host:3", "host:4", "host:5", "host:6");

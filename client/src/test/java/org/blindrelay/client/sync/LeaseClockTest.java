@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Instant;
 import java.util.Random;
+import org.blindrelay.sync.ClusterSync;
 import org.junit.jupiter.api.Test;
 
 /** A plain JVM, whose {@code nanoTime} stands still while the machine sleeps. */

@@ -1,0 +1,247 @@
+package org.blindrelay.sync;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.blindrelay.format.Hash;
+import org.blindrelay.format.Item;
+import org.blindrelay.store.Batch;
+import org.blindrelay.store.Cursor;
+import org.blindrelay.store.Engine;
+import org.blindrelay.store.SpaceStore;
+import org.blindrelay.sync.Outbox.Entry;
+import org.blindrelay.wire.Receipt;
+import org.jspecify.annotations.Nullable;
+
+/** What one sync has learned of its outbox: what is acked, what is refused, what the host lost. */
+final class Acks {
+  private static final int MAX_KEPT_BYTES = 2 * 1024 * 1024;
+
+  /** Names a cursor into this device's own log. No source has this id. */
+  static final Hash ON_TWO_REPLICAS = Hash.ZERO;
+
+  final List<LostItem> losses = new ArrayList<>();
+  final List<String> warnings = new ArrayList<>();
+
+  /** Spaces whose replicas will not take what is left, and why. */
+  final Map<Hash, String> refused = new LinkedHashMap<>();
+
+  private final SyncHost host;
+  private final Tally tally;
+  private final SyncObserver listener;
+  private final Map<Hash, Entry> confirmed = new LinkedHashMap<>();
+  private final Set<Hash> rejectedOnce = new HashSet<>();
+  private final Set<Hash> withheldOnce = new HashSet<>();
+  private final Set<Hash> neverSent = new HashSet<>();
+  private final Set<Hash> warnedSpaces = new LinkedHashSet<>();
+  private final Map<Hash, Item> kept = new HashMap<>();
+  private long keptBytes;
+
+  Acks(SyncHost host, Tally tally, SyncObserver listener) {
+    this.host = host;
+    this.tally = tally;
+    this.listener = listener;
+  }
+
+  /** Seals, and remembers which bundles nobody else can have. Sync before sending any. */
+  void seal() {
+    List<Entry> before = host.outbox().entries();
+    host.seal();
+    host.outbox().entries().forEach(entry -> neverSent.add(entry.id()));
+    before.forEach(entry -> neverSent.remove(entry.id()));
+  }
+
+  /** Whether an item can go without an offer. It is true once at most. */
+  boolean takeNeverSent(Entry entry) {
+    return neverSent.remove(entry.id()) || entry.kind() == Outbox.Kind.NOTICE;
+  }
+
+  /** What remains to be acked over this connection. */
+  List<Entry> pending(boolean caches) {
+    List<Entry> pending = host.outbox().entries();
+    pending.removeIf(
+        entry ->
+            confirmed.containsKey(entry.id())
+                || refused.containsKey(entry.space())
+                || caches != (entry.kind() == Outbox.Kind.CACHE));
+    return pending;
+  }
+
+  /** The host may have lost what it acked, as when every server is restored between two links. */
+  void doubtConfirmed() {
+    confirmed.clear();
+    forgetRejections();
+  }
+
+  /** A rejection counts only if a download has had the chance to find its cause. */
+  void forgetRejections() {
+    rejectedOnce.clear();
+  }
+
+  void acked(List<Entry> entries, Map<Integer, Receipt> pair) {
+    Batch batch = new Batch();
+    List<Hash> ids = new ArrayList<>();
+    for (Entry entry : entries) {
+      Item item = entry.saved() ? null : itemAsSent(entry);
+      if (item == null && !entry.saved() && isRepairable(entry)) {
+        continue; // The listener needs a sound copy. The next round repairs it, and offers again.
+      }
+      confirmed.put(entry.id(), entry);
+      if (!entry.saved()) {
+        ids.add(entry.id());
+        host.outbox().put(batch, entry.withSaved(true));
+        tally.changesSent += entry.changes();
+        tally.progress++;
+        if (item != null) {
+          listener.acked(item);
+        }
+      }
+    }
+    if (!ids.isEmpty()) {
+      Receipts.put(batch, ids, pair);
+      engine().write(batch);
+    }
+  }
+
+  /**
+   * Two replicas will not take a space's items. That is final the second time: the first may only
+   * mean that they have lost this device's grant, which the same round's download finds out.
+   */
+  void rejected(Hash space, String cause) {
+    if (!rejectedOnce.add(space)) {
+      refused.put(space, "work in space " + host.describe(space) + " was refused: " + cause);
+    } else if (isRemovedFrom(space)) {
+      host.outbox().doubtAccessRecords(space); // It no longer downloads that space.
+    }
+  }
+
+  /**
+   * A quorum has left out of its answer some items. If it had just acked one, the host is hiding
+   * it. Once may be a restore; the second time is final.
+   */
+  void unlisted(Hash space, List<Hash> items) {
+    if (items.stream().anyMatch(confirmed::containsKey)) {
+      String problem = "the host withholds data of space " + host.describe(space);
+      if (withheldOnce.add(space)) {
+        warn(problem + ": it acks items, and leaves them out of its answers");
+      } else {
+        refused.put(space, problem + "; tell your administrator");
+      }
+    }
+  }
+
+  private void warn(String warning) {
+    warnings.add(warning);
+    listener.warning(warning);
+  }
+
+  /** The cluster lacks an item that is damaged here. For a removed device that is final. */
+  void unreadable(Entry entry) {
+    if (entry.kind() != Outbox.Kind.CACHE && isRemovedFrom(entry.space())) {
+      String cause = "this device is not a member any more, and its copy of an item is damaged";
+      rejected(entry.space(), cause);
+    }
+  }
+
+  /** Reads an item in order to send it, and keeps it for the listener while there is room. */
+  @Nullable Item itemToSend(Entry entry) {
+    Item item = itemAsSent(entry);
+    if (item != null
+        && !entry.saved()
+        && keptBytes < MAX_KEPT_BYTES
+        && kept.putIfAbsent(entry.id(), item) == null) {
+      keptBytes += item.encoded().length;
+    }
+    return item;
+  }
+
+  /** A stored copy that still equals the one that was sent need not be parsed and hashed again. */
+  private @Nullable Item itemAsSent(Entry entry) {
+    Item sent = kept.remove(entry.id());
+    if (sent == null) {
+      return item(entry);
+    }
+    keptBytes -= sent.encoded().length;
+    byte[] stored = host.holdings().store().space(entry.space()).body(entry.id());
+    return Arrays.equals(stored, sent.encoded()) ? sent : item(entry);
+  }
+
+  private @Nullable Item item(Entry entry) {
+    long position = host.holdings().store().space(entry.space()).position(entry.id());
+    Item item = position == 0 ? null : host.holdings().item(entry.space(), position);
+    return item == null && entry.kind() == Outbox.Kind.NOTICE ? host.outbox().remake(entry) : item;
+  }
+
+  /** Two voting replicas lack an item that the cluster once had. Returns its new entry. */
+  Entry lost(Entry entry) {
+    Map<Integer, Receipt> receipts = Receipts.of(engine(), entry.id());
+    if (!receipts.isEmpty()) {
+      losses.add(new LostItem(entry.space(), entry.id(), receipts));
+    }
+    boolean suspect = !receipts.isEmpty() || isHearsay(entry) || wasOnTwoReplicas(entry);
+    if (suspect && entry.kind() != Outbox.Kind.NOTICE && warnedSpaces.add(entry.space())) {
+      warn(
+          "the host lacks data of space "
+              + host.describe(entry.space())
+              + " that it had before, as if it withheld it or was restored from a backup;"
+              + " uploading it again");
+    }
+    Entry unsaved = entry.withSaved(false);
+    engine().write(host.outbox().put(new Batch(), unsaved));
+    return unsaved;
+  }
+
+  /** Whether a shipmate's file said that the cluster has it. */
+  boolean isHearsay(Entry entry) {
+    return entry.kind() == Outbox.Kind.ACCESS && Receipts.isHearsay(engine(), entry.id());
+  }
+
+  /** A later item may have come from one replica alone, such as one that is cut off. */
+  private boolean wasOnTwoReplicas(Entry entry) {
+    SpaceStore stored = host.holdings().store().space(entry.space());
+    Cursor mark = stored.cursor(ON_TWO_REPLICAS);
+    return mark != null && stored.position(entry.id()) <= mark.position();
+  }
+
+  /** Notes that two replicas have just listed all that the device has of a space. */
+  void markOnTwoReplicas(Hash space) {
+    SpaceStore stored = host.holdings().store().space(space);
+    if (!stored.end().equals(stored.cursor(ON_TWO_REPLICAS))) {
+      stored.saveCursor(ON_TWO_REPLICAS, stored.end());
+    }
+  }
+
+  /**
+   * A quorum has been read since these acks, so saved cursors now cover their items. No cursor
+   * covers a notice, so those stay while a grant may yet go up.
+   */
+  void retireConfirmed() {
+    List<Entry> retired = new ArrayList<>(confirmed.values());
+    if (retired.stream().anyMatch(entry -> entry.kind() == Outbox.Kind.NOTICE)
+        && host.outbox().entries().stream()
+            .anyMatch(e -> e.kind() == Outbox.Kind.ACCESS && !confirmed.containsKey(e.id()))) {
+      retired.removeIf(entry -> entry.kind() == Outbox.Kind.NOTICE);
+    }
+    host.outbox().remove(retired);
+    retired.forEach(entry -> confirmed.remove(entry.id()));
+  }
+
+  private boolean isRepairable(Entry entry) {
+    return (entry.kind() == Outbox.Kind.BUNDLE || entry.kind() == Outbox.Kind.ACCESS)
+        && !isRemovedFrom(entry.space());
+  }
+
+  private boolean isRemovedFrom(Hash space) {
+    return !host.holdings().access(space).removalEvidence(host.signer().publicKey()).isEmpty();
+  }
+
+  private Engine engine() {
+    return host.holdings().store().engine();
+  }
+}

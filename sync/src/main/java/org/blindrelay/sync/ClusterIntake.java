@@ -1,0 +1,132 @@
+package org.blindrelay.sync;
+
+import com.google.protobuf.ByteString;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.blindrelay.format.Bundle;
+import org.blindrelay.format.Hash;
+import org.blindrelay.format.Item;
+import org.blindrelay.format.Verified;
+import org.blindrelay.store.Batch;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Takes items from the cluster during one round. One that a replica cannot supply is named and
+ * passed over, so that all else still syncs, but no cursor moves past it.
+ */
+final class ClusterIntake extends DeviceIntake {
+  private static final int SHARED_WINDOW_BYTES = 16 * 1024 * 1024;
+
+  private record Failure(Hash space, String cause) {}
+
+  final Acks acks;
+  private final Tally tally;
+  private final Shelf shelf;
+  private final Forecheck forecheck;
+  private final boolean linkHasDropped;
+  private final boolean metered;
+  private final Map<Hash, Failure> failures = new LinkedHashMap<>();
+  private int windowBytes = SHARED_WINDOW_BYTES;
+
+  ClusterIntake(Round round, Findings findings, boolean linkHasDropped) {
+    super(round.host);
+    this.forecheck = round.forecheck;
+    this.acks = findings.acks;
+    this.tally = findings.tally;
+    this.shelf = findings.shelf;
+    this.linkHasDropped = linkHasDropped;
+    this.metered = host.following().coverage().isMetered();
+  }
+
+  /** A message for each item that no replica has supplied, by its id. */
+  Map<Hash, String> unobtained() {
+    Map<Hash, String> messages = new LinkedHashMap<>();
+    failures.forEach(
+        (id, failure) -> {
+          if (!holdings().store().space(failure.space).holds(id)) {
+            String where = "item " + id + " of space " + host.describe(failure.space);
+            messages.put(id, where + " could not be had from any replica: " + failure.cause);
+          }
+        });
+    return messages;
+  }
+
+  @Override
+  public Verified verify(Hash space, ByteString encoded) {
+    return forecheck.verify(space, encoded);
+  }
+
+  @Override
+  public void store(Verified verified) {
+    Item item = verified.item();
+    Batch batch = new Batch();
+    if (leavesParts(item) && !holdings().missingParts(item).isEmpty()) {
+      // This device could not upload it again, so the sync first sees two replicas vouch for it.
+      host.following().coverage().putBare(batch, new Coverage.Bare(item.space(), item.id()));
+      if (!host.outbox().contains(item.space(), item.id())) {
+        host.outbox().put(batch, Outbox.Entry.of(item, true));
+      }
+    }
+    holdings().admit(verified, batch);
+    shelf.remove(item);
+    tally.stored(item);
+  }
+
+  @Override
+  public void setAside(Verified verified) {
+    shelf.add(verified);
+  }
+
+  @Override
+  public @Nullable Verified setAside(Hash space, Hash id) {
+    return shelf.get(space, id);
+  }
+
+  /** Says how many spaces may be fetching at once from now on. */
+  void shareWindow(int spaces) {
+    windowBytes = SHARED_WINDOW_BYTES / Math.max(1, spaces);
+  }
+
+  @Override
+  public int windowBytes() {
+    return Math.min(super.windowBytes(), windowBytes);
+  }
+
+  @Override
+  public List<Hash> wantedParts(Item item) {
+    return leavesParts(item) ? List.of() : super.wantedParts(item);
+  }
+
+  private boolean leavesParts(Item item) {
+    return metered && item instanceof Bundle;
+  }
+
+  /** After a drop, some of the parts may be here already. */
+  @Override
+  public boolean takesRidingParts() {
+    return !linkHasDropped && !metered;
+  }
+
+  @Override
+  public boolean excuses(Hash need) {
+    return failures.containsKey(need);
+  }
+
+  @Override
+  public boolean giveUpOnItem(Hash space, Hash item, String cause) {
+    failures.put(item, new Failure(space, cause));
+    return false;
+  }
+
+  @Override
+  public boolean giveUpOnPart(Item item, Hash part) {
+    holdings().store().space(item.space()).markPartDamaged(part);
+    return true;
+  }
+
+  @Override
+  public boolean notesListed() {
+    return true;
+  }
+}

@@ -1,0 +1,139 @@
+package org.blindrelay.sync;
+
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import org.blindrelay.access.Chunks;
+import org.blindrelay.access.RevocationList;
+import org.blindrelay.format.Bundle;
+import org.blindrelay.format.Hash;
+import org.blindrelay.format.Item;
+import org.blindrelay.format.Topic;
+import org.blindrelay.reconcile.Holdings;
+import org.blindrelay.reconcile.RevocationWire;
+import org.blindrelay.reconcile.Waybills;
+import org.blindrelay.reconcile.Wire;
+import org.blindrelay.store.SpaceStore;
+import org.blindrelay.sync.Outbox.Entry;
+import org.blindrelay.wire.Frame;
+import org.blindrelay.wire.Put;
+
+/**
+ * Writes a device's work as the Puts that would upload it, each with a waybill: notices first, and
+ * in each space the access records first. Ahead of those go the removals that the cluster has, in
+ * case its host hides them from the reader. Call it without the lock, which it takes in short
+ * turns.
+ */
+public final class FileOutput {
+  private static final int ITEMS_PER_TURN = 64;
+
+  private final SyncHost host;
+  private final Consumer<Frame> out;
+  private final Set<String> problems = new LinkedHashSet<>();
+  private long changes;
+
+  public FileOutput(SyncHost host, Consumer<Frame> out) {
+    this.host = host;
+    this.out = out;
+  }
+
+  /** Writes the outbox, and all of some spaces. */
+  public FileOutcome write(List<Hash> whole) {
+    host.seal();
+    Frame.Builder pass = Waybills.pass(host.credential(), host.signer()).toBuilder();
+    RevocationList list = host.transact(() -> host.revocations().list());
+    out.accept(pass.setKnownRevocations(RevocationWire.newest(list)).build());
+    host.transact(this::savedRemovals).forEach((space, ids) -> writeSpace(space, ids, true));
+    host.transact(() -> select(whole)).forEach((space, ids) -> writeSpace(space, ids, false));
+    return new FileOutcome(changes, List.copyOf(problems));
+  }
+
+  private Map<Hash, List<Hash>> savedRemovals() {
+    Map<Hash, List<Hash>> records = new LinkedHashMap<>();
+    for (Hash space : host.following().spaces()) {
+      List<Hash> ids = host.holdings().access(space).removalsWithPast();
+      if (!ids.isEmpty()) {
+        BitSet unsaved = host.outbox().unsavedPositions(space);
+        ids.removeIf(id -> unsaved.get(Math.toIntExact(stored(space).position(id))));
+        records.put(space, ids);
+      }
+    }
+    return records;
+  }
+
+  /** Each space's items, in the order to write them. */
+  private Map<Hash, List<Hash>> select(List<Hash> whole) {
+    List<Entry> entries = host.outbox().entries();
+    entries.sort(Comparator.comparing(Entry::kind));
+    Map<Hash, Set<Long>> positions = new LinkedHashMap<>();
+    for (Entry entry : entries) {
+      long position = stored(entry.space()).position(entry.id());
+      if (position != 0) {
+        positions.computeIfAbsent(entry.space(), unused -> new TreeSet<>()).add(position);
+      }
+    }
+    for (Hash space : whole) {
+      Set<Long> all = positions.computeIfAbsent(space, unused -> new TreeSet<>());
+      for (long position = stored(space).end().position(); position > 0; position--) {
+        all.add(position);
+      }
+    }
+    Map<Hash, List<Hash>> items = new LinkedHashMap<>();
+    positions.forEach(
+        (space, wanted) -> {
+          Set<Long> ordered =
+              new LinkedHashSet<>(stored(space).positions(Topic.ACCESS, 0, Integer.MAX_VALUE));
+          ordered.retainAll(wanted);
+          ordered.addAll(wanted);
+          List<Hash> ids = new ArrayList<>();
+          ordered.forEach(position -> ids.add(stored(space).entry(position).id()));
+          items.put(space, ids);
+        });
+    return items;
+  }
+
+  private void writeSpace(Hash space, List<Hash> ids, boolean fromCluster) {
+    Set<Hash> plannedParts = new HashSet<>();
+    for (List<Hash> some : Chunks.of(ids, ITEMS_PER_TURN)) {
+      PutPlan plan = host.transact(() -> plan(space, some, plannedParts));
+      while (!plan.isEmpty()) {
+        Put.Builder put = Put.newBuilder().setSpace(Wire.bytes(space)).setFromCluster(fromCluster);
+        host.transact(() -> plan.next(put, new ArrayList<>(), true));
+        out.accept(Waybills.sign(put, host.signer()));
+      }
+    }
+  }
+
+  private PutPlan plan(Hash space, List<Hash> ids, Set<Hash> plannedParts) {
+    Holdings holdings = host.holdings();
+    PutPlan plan = new PutPlan(holdings, space, PutPlan.SMALL_FRAME_BYTES);
+    for (Hash id : ids) {
+      long position = stored(space).position(id);
+      Item item = position == 0 ? null : holdings.item(space, position);
+      if (item == null) {
+        problems.add("item " + id + " of " + host.describe(space) + " is damaged on this device");
+      } else if (!item.isCache()) {
+        if (item instanceof Bundle && !holdings.missingParts(item).isEmpty()) {
+          problems.add("some attachments of " + host.describe(space) + " are not on this device");
+        }
+        List<Hash> parts = holdings.reachableParts(item);
+        parts.removeIf(part -> !stored(space).holdsPart(part) || !plannedParts.add(part));
+        plan.add(item, parts);
+        changes += item.changeCount();
+      }
+    }
+    return plan;
+  }
+
+  private SpaceStore stored(Hash space) {
+    return host.holdings().store().space(space);
+  }
+}

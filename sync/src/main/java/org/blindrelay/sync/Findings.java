@@ -1,0 +1,47 @@
+package org.blindrelay.sync;
+
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import org.blindrelay.format.Hash;
+import org.blindrelay.store.Store;
+
+/** What one sync's rounds hand on to each other. All else they take from the disk. */
+final class Findings {
+  final Tally tally;
+  final Acks acks;
+
+  /**
+   * Whether a round has fallen short. Until then, reads and offers go to as few replicas as will
+   * do. From then on they go to all.
+   */
+  boolean asksAll;
+
+  /** The spaces that turned the device away in the last round. */
+  final Set<Hash> closedSpaces = new LinkedHashSet<>();
+
+  final Shelf shelf = new Shelf();
+
+  private final SyncHost host;
+  private Set<Hash> lacking = Set.of();
+
+  Findings(SyncHost host, SyncObserver listener) {
+    this.host = host;
+    this.tally = new Tally(host.holdings().store().engine(), listener);
+    this.acks = new Acks(host, tally, listener);
+  }
+
+  /** A removed device cannot fetch what is damaged, and is up to date without it. */
+  List<Store.Damage> damageIn(Set<Hash> spaces) {
+    Set<Hash> open = new LinkedHashSet<>(spaces);
+    open.removeAll(closedSpaces);
+    return Repairs.damage(host, open);
+  }
+
+  /** Notes what a round could not get, and returns whether the one before lacked just the same. */
+  boolean lacksAgain(Set<Hash> objects) {
+    boolean again = !objects.isEmpty() && objects.equals(lacking);
+    lacking = objects;
+    return again;
+  }
+}

@@ -1,0 +1,78 @@
+package org.blindrelay.sync;
+
+import java.util.LinkedHashSet;
+import java.util.Set;
+import java.util.function.Predicate;
+import org.blindrelay.format.Hash;
+import org.blindrelay.format.Notice;
+import org.blindrelay.format.PublicKey;
+import org.blindrelay.format.Topic;
+import org.blindrelay.reconcile.Holdings;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Which spaces a device syncs, as its inbox and the access records that it holds say. The list is
+ * worked out again only when one of those has changed.
+ */
+public final class Following {
+  private final Holdings holdings;
+  private final Coverage coverage;
+  private final PublicKey self;
+  private final Predicate<Hash> knownMember;
+  private Set<Hash> spaces = Set.of();
+  private long listedAtVersion = -1;
+
+  /** {@code knownMember} may say no when it cannot tell without loading the access records. */
+  public Following(Holdings holdings, PublicKey self, Predicate<Hash> knownMember) {
+    this.coverage = new Coverage(holdings.store().engine());
+    this.holdings = holdings;
+    this.self = self;
+    this.knownMember = knownMember;
+  }
+
+  public Coverage coverage() {
+    return coverage;
+  }
+
+  /**
+   * What to read of a space: everything, or if it is not followed its access records. Bundles leave
+   * the outbox only under cursors that cover them, so while there are any it is read in full.
+   */
+  @Nullable Topic topic(Hash space, Outbox outbox) {
+    return coverage.isFollowed(space) || outbox.holdsBundles(space) ? null : Topic.ACCESS;
+  }
+
+  /** Those it is a member of, or may be: the grant has yet to come, or a record is damaged. */
+  Set<Hash> spaces() {
+    if (listedAtVersion != holdings.accessVersion()) {
+      spaces = list();
+      listedAtVersion = holdings.accessVersion();
+    }
+    return new LinkedHashSet<>(spaces);
+  }
+
+  private Set<Hash> list() {
+    Hash inbox = Notice.inboxOf(self);
+    Set<Hash> listed = new LinkedHashSet<>();
+    for (long position = holdings.store().space(inbox).end().position(); position > 0; position--) {
+      if (holdings.item(inbox, position) instanceof Notice notice) {
+        Hash space = notice.grantedSpace();
+        if (isMember(space)
+            || !holdings.store().space(space).holds(notice.grant())
+            || holdings.isAccessDamaged(space)) {
+          listed.add(space);
+        }
+      }
+    }
+    return listed;
+  }
+
+  boolean isMember(Hash space) {
+    return knownMember.test(space) || holdings.access(space).isMember(self);
+  }
+
+  /** Whether to take a space's documents from a shipmate, and not only its access records. */
+  boolean wantsDocuments(Hash space) {
+    return isMember(space) && coverage.isFollowed(space);
+  }
+}

@@ -1,0 +1,70 @@
+package org.blindrelay.sync;
+
+import org.blindrelay.reconcile.Vouching;
+
+/** How long one sync waits for each thing. Each wait doubles whenever it has proved too short. */
+final class Pacing {
+  private static final int MIN_LEASE_MILLIS = 250;
+  private static final int LEASE_ROUND_TRIPS = 4;
+  private static final int LEASE_MILLIS_PER_SPACE = 1;
+
+  /** Allows for clocks whose rates differ, and for the resolution of ours. */
+  private static final double LEASE_USABLE_SHARE = 0.9;
+
+  private static final int LEASE_MARGIN_MILLIS = 10;
+  private static final int MIN_BACKOFF_MILLIS = 20;
+  private static final int MAX_BACKOFF_MILLIS = 500;
+  private static final int MIN_RECEIPT_WAIT_MILLIS = 600;
+  private static final int MIN_STALL_MILLIS = 3000;
+  private static final int SLOWEST_LINK_BYTES_PER_MILLI = 8;
+  private static final int MAX_DOUBLINGS = 4;
+
+  private int failedRounds;
+  private int lateRounds;
+  private int stalls;
+
+  int leaseMillis(Round round, int spaces) {
+    long lease = MIN_LEASE_MILLIS + LEASE_ROUND_TRIPS * round.roundTripMillis;
+    lease += (long) LEASE_MILLIS_PER_SPACE * spaces;
+    return (int) Math.min(Vouching.LEASE_CAP_MILLIS, doubled(lease, lateRounds));
+  }
+
+  /** Whether a lease that was asked for this long ago must still stand at every replica. */
+  static boolean stands(int leaseMillis, long elapsedMillis) {
+    return elapsedMillis <= (long) (leaseMillis * LEASE_USABLE_SHARE) - LEASE_MARGIN_MILLIS;
+  }
+
+  void leaseRanOut() {
+    lateRounds++;
+  }
+
+  /** From the last body stored to its receipts, which may wait for another reader's lease. */
+  long receiptWaitMillis(Round round) {
+    long wait = MIN_RECEIPT_WAIT_MILLIS + 2L * LEASE_ROUND_TRIPS * round.roundTripMillis;
+    return doubled(wait, failedRounds);
+  }
+
+  /** How long a gateway may send nothing but pulses. */
+  long stallMillis(long bytesInFlight) {
+    return doubled(MIN_STALL_MILLIS + bytesInFlight / SLOWEST_LINK_BYTES_PER_MILLI, stalls);
+  }
+
+  boolean hasStalled() {
+    return stalls > 0;
+  }
+
+  void stalled() {
+    stalls++;
+  }
+
+  /** Counts a round that failed, and returns the pause before the next. */
+  long backOffMillis(Round failed) {
+    long backoff = (long) MIN_BACKOFF_MILLIS << Math.min(failedRounds++, MAX_DOUBLINGS + 1);
+    long delay = Math.max(Math.min(backoff, MAX_BACKOFF_MILLIS), failed.retryAfterMillis);
+    return Round.retryDelay(delay, failed.host.random());
+  }
+
+  private static long doubled(long millis, int times) {
+    return millis << Math.min(times, MAX_DOUBLINGS);
+  }
+}

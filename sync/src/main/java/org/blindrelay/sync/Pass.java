@@ -1,0 +1,228 @@
+package org.blindrelay.sync;
+
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import org.blindrelay.format.Hash;
+import org.blindrelay.format.Notice;
+import org.blindrelay.format.Topic;
+import org.blindrelay.store.Store;
+import org.blindrelay.sync.Outbox.Entry;
+import org.blindrelay.wire.Frame;
+import org.blindrelay.wire.Release;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One round of upload, download and repair, from its requests to the decision of what comes next.
+ *
+ * <p>A round with nothing to upload takes read leases. The sync completes only if that round's
+ * signed answers named nothing that is not now on disk, and the leases still stand after the fsync.
+ * A round gives its leases up as soon as it has more than a little to fetch, so no bulk transfer
+ * holds one, and no round both holds leases and waits for receipts.
+ */
+final class Pass implements Download.Events {
+  /** How much a round may fetch and still be the last. */
+  private static final int MAX_LEASED_FETCH_BYTES = 768 * 1024;
+
+  /** Hears how the round ended. */
+  interface Events {
+    /** The sync is up to date at this very moment. {@link #completed} follows. */
+    void completing();
+
+    void completed();
+
+    /** All that the answers named is here, but the leases may have run out. */
+    void late();
+
+    /** Another round is needed. */
+    void unfinished(Round round);
+
+    /** No further round can mend these. */
+    void failed(List<String> problems);
+  }
+
+  private final Rounds rounds;
+  private final Round round;
+  private final SyncHost host;
+  private final Findings findings;
+  private final Acks acks;
+  private final Events events;
+  private final Set<Hash> spaces;
+  private final List<Store.Damage> damage;
+  private final ClusterIntake intake;
+  private final Download download;
+  private final Upload upload;
+  private final RevocationRound revocations;
+  private final int leaseMillis;
+  private long sentAt;
+  private long fetchedBytes;
+  private boolean leased;
+  private int jobsLeft = 3;
+
+  /** Begins the next round. {@code topic} limits what is read. */
+  Pass(Rounds rounds, Findings findings, @Nullable Topic topic, Events events) {
+    this.rounds = rounds;
+    this.round = rounds.next();
+    this.host = round.host;
+    this.findings = findings;
+    this.acks = findings.acks;
+    this.events = events;
+    this.spaces = followed();
+    this.damage = findings.damageIn(spaces);
+    this.intake = new ClusterIntake(round, findings, rounds.linkHasDropped());
+    List<Entry> pending = acks.pending(false);
+    download = new Download(round, intake, spaces, topic, !findings.asksAll, this);
+    upload = new Upload(round, acks, pending, rounds.manner(round, false), this::jobDone);
+    revocations = new RevocationRound(round);
+    boolean mayBeLast = pending.isEmpty() && damage.isEmpty();
+    leaseMillis = mayBeLast ? rounds.pacing.leaseMillis(round, spaces.size()) : 0;
+  }
+
+  private Set<Hash> followed() {
+    Set<Hash> all = host.following().spaces();
+    all.add(Notice.inboxOf(host.signer().publicKey()));
+    return all;
+  }
+
+  /** {@code watch} asks the replicas to push what comes later. */
+  void start(boolean watch) {
+    leased = leaseMillis > 0;
+    sentAt = round.nowMillis();
+    round.onEnd(this::release);
+    revocations.start();
+    download.start(leaseMillis, watch);
+    upload.start();
+    new Repairs(round, intake, this::jobDone).start(damage);
+    rounds.watchForStall(round, upload);
+  }
+
+  @Override
+  public void fetching(long bytes) {
+    fetchedBytes += bytes;
+    if (fetchedBytes > MAX_LEASED_FETCH_BYTES) {
+      release();
+    }
+  }
+
+  private void release() {
+    if (leased) {
+      leased = false;
+      round.tell(Frame.newBuilder().setRelease(Release.newBuilder().setNonce(download.nonce())));
+    }
+  }
+
+  @Override
+  public void done() {
+    revocations.afterDownload(leaseMillis > 0 ? download.spaces() : List.of(), this::jobDone);
+  }
+
+  private void jobDone() {
+    if (--jobsLeft == 0) {
+      round.soon(this::decide);
+    }
+  }
+
+  private void decide() {
+    host.afterDownload();
+    boolean accounted = true;
+    for (SpaceDownload each : download.spaces()) {
+      accounted &= acks.refused.containsKey(each.space()) || each.accountForAll();
+    }
+    findings.closedSpaces.clear();
+    download.spaces().stream()
+        .filter(SpaceDownload::isTurnedAway)
+        .forEach(each -> findings.closedSpaces.add(each.space()));
+    boolean settled =
+        upload.allAcked()
+            && revocations.isSettled()
+            && spaces.containsAll(followed())
+            && acks.pending(false).isEmpty();
+    boolean complete = download.spaces().stream().allMatch(SpaceDownload::isComplete);
+    if (settled && complete && leaseMillis > 0 && !accounted) {
+      acks.doubtConfirmed();
+      events.unfinished(round);
+    } else if (leased && settled && complete && findings.damageIn(spaces).isEmpty()) {
+      acks.retireConfirmed();
+      tryToComplete();
+    } else {
+      release();
+      round.tally.makeDurable();
+      List<String> problems = settled ? lastingDamage() : List.of();
+      if (problems.isEmpty()) {
+        events.unfinished(round);
+      } else {
+        events.failed(problems);
+      }
+    }
+  }
+
+  private void tryToComplete() {
+    if (publishesOnCatchingUp()) {
+      release();
+      round.tally.makeDurable();
+      events.unfinished(round);
+      return;
+    }
+    List<String> problems = lastingProblems();
+    round.tally.makeDurable();
+    boolean inTime = Pacing.stands(leaseMillis, round.nowMillis() - sentAt);
+    if (inTime && problems.isEmpty()) {
+      events.completing();
+    }
+    release();
+    download.spaces().stream()
+        .filter(SpaceDownload::isAllOnTwoReplicas)
+        .forEach(each -> acks.markOnTwoReplicas(each.space()));
+    if (!problems.isEmpty()) {
+      events.failed(problems);
+    } else if (inTime) {
+      events.completed();
+    } else {
+      rounds.pacing.leaseRanOut();
+      events.late();
+    }
+  }
+
+  private boolean publishesOnCatchingUp() {
+    boolean any = false;
+    for (SpaceDownload each : download.spaces()) {
+      if (each.ask().getTopic().isEmpty()
+          && !each.isTurnedAway()
+          && !acks.refused.containsKey(each.space())) {
+        any |= host.caughtUp(each.space());
+      }
+    }
+    return any;
+  }
+
+  /** Refused work and missing keys. */
+  private List<String> lastingProblems() {
+    List<String> problems = new ArrayList<>(acks.refused.values());
+    for (Hash space : spaces) {
+      List<String> missing = host.missingKeys(space);
+      if (!missing.isEmpty() && host.following().isMember(space)) {
+        problems.addAll(missing);
+      }
+    }
+    return problems;
+  }
+
+  /** Nothing, unless all else is done and two rounds in a row could not get the same objects. */
+  private List<String> lastingDamage() {
+    Set<Hash> lacking = new LinkedHashSet<>(intake.unobtained().keySet());
+    List<String> problems = new ArrayList<>(intake.unobtained().values());
+    for (Store.Damage one : findings.damageIn(spaces)) {
+      if (lacking.add(one.id())) {
+        String what = (one.isPart() ? "part " : "item ") + one.id();
+        problems.add(what + " of space " + host.describe(one.space()) + " is damaged everywhere");
+      }
+    }
+    if (!findings.lacksAgain(lacking)
+        || !download.spaces().stream().allMatch(SpaceDownload::isExhausted)) {
+      return List.of();
+    }
+    problems.addAll(lastingProblems());
+    return problems;
+  }
+}

@@ -1,0 +1,329 @@
+package org.blindrelay.sync;
+
+import static java.util.Objects.requireNonNull;
+import static org.blindrelay.format.FormatException.check;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.blindrelay.access.Credential;
+import org.blindrelay.access.RevocationEntry;
+import org.blindrelay.access.RevocationList;
+import org.blindrelay.access.SpaceAccess;
+import org.blindrelay.format.FormatException;
+import org.blindrelay.format.Hash;
+import org.blindrelay.format.Item;
+import org.blindrelay.format.PublicKey;
+import org.blindrelay.format.Topic;
+import org.blindrelay.format.Verified;
+import org.blindrelay.reconcile.Calls;
+import org.blindrelay.reconcile.Hellos;
+import org.blindrelay.reconcile.Holdings;
+import org.blindrelay.reconcile.Link;
+import org.blindrelay.reconcile.Loop;
+import org.blindrelay.reconcile.Pull;
+import org.blindrelay.reconcile.Refused;
+import org.blindrelay.reconcile.Responder;
+import org.blindrelay.reconcile.RevocationWire;
+import org.blindrelay.reconcile.Wire;
+import org.blindrelay.wire.Frame;
+import org.blindrelay.wire.Refusal;
+import org.blindrelay.wire.Share;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A sync between two devices, the same on both sides. Each names the spaces that the other may
+ * pull, and pulls those it is offered. A second turn shares spaces whose grants the first revealed,
+ * and a third, empty one says that everything pulled is durable. Nothing is saved by this: what
+ * arrives goes in the outbox.
+ *
+ * <p>Every call and every task of the loop must run inside {@link SyncHost#transact}.
+ */
+public final class PeerSync implements Link.Listener {
+  private static final int TURNS = 3;
+  private static final int MAX_SILENT_MILLIS = 10_000;
+
+  /** Hears how it ended, once. */
+  public interface Events {
+    void done(Moved result);
+
+    void failed(String cause);
+  }
+
+  private final SyncHost host;
+  private final Holdings holdings;
+  private final Loop loop;
+  private final Events events;
+  private final Tally tally;
+  private final Deadline deadline;
+  private final Calls calls = new Calls();
+  private final Calls.Group requests = calls.group(this::send);
+  private final Set<Hash> shared = new HashSet<>();
+  private final Set<Hash> retried = new HashSet<>();
+  private final Deque<Deque<Hash>> offered = new ArrayDeque<>();
+  private final List<String> problems = new ArrayList<>();
+  private @Nullable Link link;
+  private Hash tlsPin = Hash.ZERO;
+  private @Nullable PublicKey peer;
+  private @Nullable Credential credential;
+  private int turnsSent;
+  private int turnsHeard;
+  private boolean pulling;
+  private boolean finished;
+
+  public PeerSync(SyncHost host, Loop loop, SyncRequest options, Events events) {
+    this.host = host;
+    this.holdings = host.holdings();
+    this.loop = loop;
+    this.events = events;
+    this.tally = new Tally(holdings.store().engine(), options.listener());
+    this.deadline = new Deadline(loop, options.timeout(), tally, () -> fail("it ran out of time"));
+    watchForSilence(0);
+  }
+
+  private void watchForSilence(long bytesBefore) {
+    loop.after(
+        MAX_SILENT_MILLIS,
+        () -> {
+          long bytes = link == null ? 0 : link.bytesReceived() + link.bytesSent();
+          if (bytes == bytesBefore) {
+            fail("the other device does not answer");
+          } else if (!finished) {
+            watchForSilence(bytes);
+          }
+        });
+  }
+
+  @Override
+  public void opened(Link opened, Hash pin) {
+    link = opened;
+    tlsPin = pin;
+    Frame.Builder hello = Hellos.ofDevice(host.credential(), host.signer(), pin).toBuilder();
+    send(hello.setKnownRevocations(RevocationWire.marks(host.revocations().list())));
+  }
+
+  @Override
+  public void received(Link from, Frame frame) {
+    if (finished) {
+      return;
+    }
+    try {
+      if (frame.getRefusal().getReason() == Refusal.Reason.UNAUTHENTICATED) {
+        host.revocations().takeFromShipmate(RevocationStore.proofIn(frame.getRefusal()));
+        fail("the other device turned this one away: " + Wire.detail(frame.getRefusal()));
+      } else if (peer == null) {
+        greet(frame);
+      } else if (turnAwayIfShutOut()) {
+        return;
+      } else if (frame.hasRevocations()) {
+        host.revocations().takeFromShipmate(frame.getRevocations());
+      } else if (frame.hasShare()) {
+        heard(peer, frame.getShare());
+      } else if (Responder.serves(frame)) {
+        serve(peer, frame);
+      } else if (calls.deliver(frame) && frame.hasObjects()) {
+        tally.progress++;
+      }
+    } catch (FormatException e) {
+      fail(String.valueOf(e.getMessage()));
+    }
+  }
+
+  @Override
+  public void closed(Link closed, String reason) {
+    fail("the connection ended early: " + reason);
+  }
+
+  private void greet(Frame hello) {
+    try {
+      peer = Hellos.device(hello.getHello(), holdings.organization(), tlsPin, holdings.verifier());
+      check(!peer.equals(host.signer().publicKey()), "both sides are the same device");
+    } catch (FormatException e) {
+      send(Wire.refusal(Refusal.Reason.UNAUTHENTICATED, String.valueOf(e.getMessage())));
+      throw e;
+    }
+    credential = RevocationWire.credential(hello.getHello());
+    if (!turnAwayIfShutOut()) {
+      if (hello.hasKnownRevocations()) {
+        RevocationWire.pagesFor(hello.getKnownRevocations(), host.revocations().list())
+            .forEach(this::send);
+      }
+      host.seal();
+      share(peer);
+    }
+  }
+
+  /** Asked before each frame, since this device may learn of a revocation at any time. */
+  private boolean turnAwayIfShutOut() {
+    RevocationList list = host.revocations().list();
+    RevocationEntry by = list.shutOutBy(requireNonNull(credential));
+    if (by != null) {
+      send(RevocationWire.refusal(credential, by, list));
+      fail("the other device is shut out by a revocation");
+    }
+    return by != null;
+  }
+
+  private void share(PublicKey with) {
+    tally.makeDurable();
+    List<Hash> spaces = new ArrayList<>();
+    for (Hash space : ++turnsSent < TURNS ? host.following().spaces() : Set.<Hash>of()) {
+      SpaceAccess access = holdings.access(space);
+      if ((access.isMember(with) || !access.removalEvidence(with).isEmpty()) && shared.add(space)) {
+        spaces.add(space);
+      }
+    }
+    Share.Builder share = Share.newBuilder().setSpaces(Wire.bytes(spaces));
+    send(Frame.newBuilder().setShare(share.setChangesReceived(tally.changesReceived)));
+  }
+
+  private void heard(PublicKey from, Share share) {
+    check(++turnsHeard <= TURNS, "the other device went on after the end");
+    tally.changesSent = share.getChangesReceived();
+    offered.add(new ArrayDeque<>(Wire.hashes(share.getSpaces())));
+    if (!pulling) {
+      pullNext(from);
+    }
+  }
+
+  private void pullNext(PublicKey from) {
+    pulling = false;
+    while (!offered.isEmpty() && !finished) {
+      Hash space = offered.element().poll();
+      if (space != null && holdings.access(space).rights().suspension(from) != null) {
+        continue; // Its edits would take effect, where a removed device's are held.
+      } else if (space != null) {
+        pulling = true;
+        // Only access records are taken until they show that this device belongs in the space.
+        pull(from, space, host.following().wantsDocuments(space) ? null : Topic.ACCESS);
+        return;
+      }
+      offered.remove();
+      if (turnsSent < TURNS) {
+        share(from);
+      } else {
+        finish();
+      }
+    }
+  }
+
+  private void pull(PublicKey from, Hash space, @Nullable Topic topic) {
+    Consumer<Pull> next =
+        ended -> {
+          requests.forget();
+          if (ended.outcome() == Pull.Outcome.FAILED) {
+            if (retried.add(space)) {
+              // The other may have just learnt of this device's removal, which a listing will show.
+              pull(from, space, topic);
+              return;
+            }
+            problems.add("space " + host.describe(space) + ": " + ended.failure());
+          }
+          if (topic != null && host.following().wantsDocuments(space)) {
+            pull(from, space, null);
+          } else {
+            loop.execute(() -> pullNext(from));
+          }
+        };
+    new Pull(new PeerIntake(), new Pull.Target(space, from, topic), requests, next).start();
+  }
+
+  private void serve(PublicKey reader, Frame request) {
+    Consumer<Frame.Builder> reply = frame -> send(frame.setRequest(request.getRequest()));
+    try {
+      new Responder(holdings, reader).serve(request, reply);
+      tally.progress += request.hasGet() ? 1 : 0;
+    } catch (Refused e) {
+      reply.accept(e.frame());
+    }
+  }
+
+  private final class PeerIntake extends DeviceIntake {
+    PeerIntake() {
+      super(PeerSync.this.host);
+    }
+
+    @Override
+    public void store(Verified verified) {
+      host.outbox().relay(verified);
+      tally.stored(verified.item());
+    }
+
+    /** This device may be the one to upload a record, so it takes everyone's sheets of keys. */
+    @Override
+    public List<Hash> wantedParts(Item item) {
+      return item.isCache() ? List.of() : item.parts();
+    }
+
+    @Override
+    public List<Hash> wantedChildren(Item item, Hash part, List<Hash> children) {
+      return children;
+    }
+
+    /** A shipmate on a metered link may have left attachments on the cluster. */
+    @Override
+    public boolean sourceMayLackParts() {
+      return true;
+    }
+
+    /** The cluster could never ack it, so it must not enter the outbox. */
+    @Override
+    public boolean giveUpOnPart(Item item, Hash part) {
+      return false;
+    }
+
+    @Override
+    public boolean giveUpOnItem(Hash space, Hash item, String cause) {
+      problems.add(
+          "item " + item + " of space " + host.describe(space) + " was left out: " + cause);
+      return false;
+    }
+  }
+
+  private void send(Frame.Builder frame) {
+    if (link != null) {
+      link.send(frame.build());
+    }
+  }
+
+  private void finish() {
+    if (!problems.isEmpty()) {
+      String more = problems.size() > 1 ? " (and " + (problems.size() - 1) + " more)" : "";
+      fail("everything else was copied, but " + problems.get(0) + more);
+      return;
+    }
+    end();
+    Link used = requireNonNull(link);
+    events.done(
+        new Moved(
+            tally.changesSent, tally.changesReceived, used.bytesSent(), used.bytesReceived()));
+  }
+
+  private void fail(String cause) {
+    if (!finished) {
+      end();
+      events.failed(cause);
+    }
+  }
+
+  private void end() {
+    abandon();
+    host.afterDownload();
+    holdings.store().tidy();
+    tally.makeDurable();
+  }
+
+  /** Ends the sync with no result, and without touching the store. */
+  public void abandon() {
+    finished = true;
+    deadline.cancel();
+    requests.forget();
+    if (link != null) {
+      link.finish();
+    }
+  }
+}

@@ -1,0 +1,105 @@
+package org.blindrelay.sync;
+
+import java.util.ArrayDeque;
+import java.util.Collection;
+import java.util.Deque;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.blindrelay.format.Hash;
+import org.blindrelay.reconcile.Pull;
+import org.blindrelay.reconcile.Source;
+
+/**
+ * The bulk of a download, beside the upload: one replica of each space streams its log from the
+ * device's cursor. Nothing is signed and nothing is decided. Whatever it misses, or cannot get, is
+ * left to the leased round.
+ *
+ * <p>While the upload waits for a slow link it reads again. Shipmates are then uploading too, and
+ * the link's other direction would stand idle.
+ */
+final class Prefetch {
+  private static final int MIN_GAP_MILLIS = 250;
+
+  private final Round round;
+  private final ClusterIntake intake;
+  private final Collection<Hash> written;
+  private final Runnable done;
+  private final Deque<Hash> waiting = new ArrayDeque<>();
+  private final Map<Pull, Integer> running = new LinkedHashMap<>();
+  private boolean stopped;
+  private boolean finished;
+
+  /** {@code written} are the spaces to read again. */
+  Prefetch(Round round, ClusterIntake intake, Collection<Hash> written, Runnable done) {
+    this.round = round;
+    this.intake = intake;
+    this.written = written;
+    this.done = done;
+    round.onUnreachable(this::unreachable);
+  }
+
+  void start(Collection<Hash> spaces) {
+    waiting.addAll(spaces);
+    intake.shareWindow(Math.min(spaces.size(), Download.MAX_SPACES_FETCHING));
+    advance();
+  }
+
+  /** {@code done} follows, once what is being fetched is here. */
+  void stop() {
+    stopped = true;
+    advance();
+  }
+
+  private void advance() {
+    while (running.size() < Download.MAX_SPACES_FETCHING && !waiting.isEmpty()) {
+      follow(waiting.remove());
+    }
+    if (!running.isEmpty() || finished) {
+      return;
+    } else if (stopped) {
+      finished = true;
+      done.run();
+    } else {
+      round.after(MIN_GAP_MILLIS, this::readAgain);
+    }
+  }
+
+  private void readAgain() {
+    if (!stopped) {
+      start(round.unsentBytes() > 0 ? written : List.of());
+    }
+  }
+
+  private void follow(Hash space) {
+    if (round.host.following().topic(space, round.host.outbox()) != null) {
+      return;
+    }
+    Marks marks = new Marks(round, space, null);
+    int slot = marks.source();
+    int node = round.replicas(space).get(slot);
+    if (marks.mark(slot) != null) {
+      Source source = (request, replies) -> round.calls.ask(request.setNode(node), replies);
+      Pull pull = new Pull(intake, marks.target(slot), source, this::ended);
+      running.put(pull, node);
+      pull.followLog(marks.mark(slot));
+    }
+  }
+
+  private void ended(Pull pull) {
+    running.remove(pull);
+    if (running.isEmpty() || !waiting.isEmpty()) {
+      round.soon(this::advance);
+    }
+  }
+
+  private void unreachable(int node) {
+    new LinkedHashMap<>(running)
+        .forEach(
+            (pull, source) -> {
+              if (source == node) {
+                pull.fail("it is unreachable");
+              }
+            });
+  }
+}

@@ -1,0 +1,70 @@
+package org.blindrelay.sync;
+
+import static org.blindrelay.store.Engine.Table.PRIVATE;
+
+import com.google.protobuf.InvalidProtocolBufferException;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.blindrelay.format.Decoder;
+import org.blindrelay.format.Domain;
+import org.blindrelay.format.Encoder;
+import org.blindrelay.format.FormatException;
+import org.blindrelay.format.Hash;
+import org.blindrelay.store.Batch;
+import org.blindrelay.store.Engine;
+import org.blindrelay.wire.Receipt;
+
+/** The receipts behind each ack, kept as proof in case the host later loses the item. */
+final class Receipts {
+  private static final int PREFIX = 'r';
+  private static final int BY_ITEM = 0;
+  private static final int PAIR = 1;
+  private static final int HEARSAY = 4;
+
+  private Receipts() {}
+
+  static void put(Batch batch, List<Hash> items, Map<Integer, Receipt> pair) {
+    Encoder out = new Encoder();
+    pair.forEach((node, receipt) -> out.varint(node).bytes(receipt.toByteArray()));
+    byte[] encoded = out.toBytes();
+    Hash name = Domain.RECEIPT.begin().raw(encoded).hash();
+    batch.put(PRIVATE, key(PAIR, name), encoded);
+    items.forEach(item -> batch.put(PRIVATE, key(BY_ITEM, item), name.toBytes()));
+  }
+
+  /**
+   * A shipmate says that the cluster has the item. That saves nothing, but the host must have it.
+   */
+  static void putHearsay(Engine engine, Hash item) {
+    engine.write(new Batch().put(PRIVATE, key(HEARSAY, item), new byte[0]));
+  }
+
+  static boolean isHearsay(Engine engine, Hash item) {
+    return engine.get(PRIVATE, key(HEARSAY, item)) != null;
+  }
+
+  static boolean exist(Engine engine, Hash item) {
+    return engine.get(PRIVATE, key(BY_ITEM, item)) != null;
+  }
+
+  /** Returns the receipts by node, or none if this device never saw the item acked. */
+  static Map<Integer, Receipt> of(Engine engine, Hash item) {
+    Map<Integer, Receipt> pair = new TreeMap<>();
+    byte[] name = engine.get(PRIVATE, key(BY_ITEM, item));
+    byte[] encoded = name == null ? null : engine.get(PRIVATE, key(PAIR, Hash.fromBytes(name)));
+    Decoder in = new Decoder(encoded == null ? new byte[0] : encoded);
+    while (in.remaining() > 0) {
+      try {
+        pair.put(in.varint(Integer.MAX_VALUE), Receipt.parseFrom(in.bytes()));
+      } catch (InvalidProtocolBufferException e) {
+        throw new FormatException("a stored receipt is damaged", e);
+      }
+    }
+    return pair;
+  }
+
+  private static byte[] key(int kind, Hash id) {
+    return new Encoder().u8(PREFIX).u8(kind).id(id).toBytes();
+  }
+}

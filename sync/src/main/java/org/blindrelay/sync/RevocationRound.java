@@ -1,0 +1,112 @@
+package org.blindrelay.sync;
+
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.blindrelay.access.RevocationEntry;
+import org.blindrelay.format.Hash;
+import org.blindrelay.reconcile.RevocationSync;
+import org.blindrelay.reconcile.RevocationWire;
+import org.blindrelay.wire.Frame;
+import org.blindrelay.wire.Refusal;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One round's dealings with revocations: it compares the list with the gateway's, and after the
+ * download completes the removals that are due. The comparison goes out ahead of the read, so a
+ * gateway that says nothing before the read's answers has the same list.
+ */
+final class RevocationRound {
+  private static final int MAX_QUERIES_AT_ONCE = 32;
+
+  private final Round round;
+  private final RevocationStore store;
+  private final RevocationSync comparison;
+  private final List<RevocationEntry> unacked;
+  private @Nullable Runnable afterComparison;
+  private boolean level = true;
+  private boolean failed;
+  private List<Removals.Due> due = List.of();
+  private int started;
+  private int ended;
+
+  RevocationRound(Round round) {
+    this.round = round;
+    this.store = round.host.revocations();
+    this.unacked = store.unacked();
+    this.comparison = new RevocationSync(store, round.calls, this::compared);
+  }
+
+  /** Call it before anything else is sent, so that the replicas know of a revocation first. */
+  void start() {
+    if (unacked.isEmpty()) {
+      comparison.startQuietly();
+    } else {
+      comparison.start(unacked);
+    }
+  }
+
+  private void compared(Frame last) {
+    level = last.hasRevocations() && RevocationWire.isSame(store.list(), last.getRevocations());
+    boolean gatewayIsOld = last.getRefusal().getReason() == Refusal.Reason.MALFORMED;
+    if (last.hasRevocations()) {
+      store.acked(unacked);
+    } else if (!unacked.isEmpty() || !gatewayIsOld) {
+      failed = true;
+      round.gatewayCutOff = true;
+      String cause = round.refused(round.gateway, last.getRefusal());
+      round.troubles.add(
+          "a revocation is not saved: " + (gatewayIsOld ? "the servers need an upgrade" : cause));
+    }
+    if (afterComparison != null) {
+      afterComparison.run();
+    }
+  }
+
+  /** {@code downloads} must be empty in a round that uploads, and so may bring late items. */
+  void afterDownload(List<SpaceDownload> downloads, Runnable done) {
+    if (comparison.isBusy()) {
+      afterComparison = () -> afterDownload(downloads, done);
+      return;
+    }
+    Set<Hash> read = new HashSet<>();
+    Set<Hash> unread = round.host.following().spaces();
+    for (SpaceDownload each : downloads) {
+      if (level && each.isComplete()) {
+        unread.remove(each.space());
+        if (!each.isTurnedAway()) {
+          read.add(each.space());
+        }
+      }
+    }
+    Removals removals = round.host.removals();
+    if (unread.isEmpty() && read.contains(round.host.holdings().organization().directory())) {
+      removals.listRevokedInDirectory();
+    }
+    if (!read.isEmpty() && store.unacked().isEmpty()) {
+      due = removals.due();
+      due.removeIf(each -> !read.contains(each.space()));
+    }
+    askNext(done);
+  }
+
+  private void askNext(Runnable done) {
+    while (started < due.size() && started - ended < MAX_QUERIES_AT_ONCE) {
+      Removals.Due next = due.get(started++);
+      Runnable answered =
+          () -> {
+            ended++;
+            askNext(done);
+          };
+      new CutoffQuery(round, next, answered).start();
+    }
+    if (ended == due.size()) {
+      done.run();
+    }
+  }
+
+  /** Whether every revocation here is acked, and carried out as far as this device can. */
+  boolean isSettled() {
+    return !failed && store.unacked().isEmpty() && (due.isEmpty() || round.troubles.isEmpty());
+  }
+}

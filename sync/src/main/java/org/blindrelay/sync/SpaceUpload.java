@@ -1,0 +1,408 @@
+package org.blindrelay.sync;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.blindrelay.access.Chunks;
+import org.blindrelay.format.Bundle;
+import org.blindrelay.format.FormatException;
+import org.blindrelay.format.Hash;
+import org.blindrelay.format.Item;
+import org.blindrelay.reconcile.Holdings;
+import org.blindrelay.reconcile.Quorums;
+import org.blindrelay.reconcile.ReceiptCount;
+import org.blindrelay.reconcile.Vouching.Vote;
+import org.blindrelay.reconcile.Wire;
+import org.blindrelay.store.SpaceStore;
+import org.blindrelay.sync.Outbox.Entry;
+import org.blindrelay.wire.Frame;
+import org.blindrelay.wire.Put;
+import org.blindrelay.wire.Receipt;
+import org.blindrelay.wire.Refusal;
+import org.blindrelay.wire.Stored;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One pass over one space's outbox: offer ids, send what the replicas lack, and collect receipts.
+ * The first try asks just one replica what it lacks, and sends the other ids with the bodies. An
+ * item is acked only by signed receipts that form a quorum. Whatever goes wrong ends the pass, and
+ * the next round offers again.
+ */
+final class SpaceUpload {
+  private static final int MAX_IDS_PER_OFFER = 2048;
+
+  private final Upload upload;
+  private final Round round;
+  private final Holdings holdings;
+  private final Hash space;
+  private final boolean inbox;
+  private final Quorums quorums;
+  private final List<Integer> replicas;
+  private final Map<Hash, Entry> unacked = new LinkedHashMap<>();
+  private final ReceiptCount receipts;
+  private final Deque<Put.Builder> offers = new ArrayDeque<>();
+  private final Set<Hash> lacked = new LinkedHashSet<>();
+  private final List<Sent> open = new ArrayList<>();
+  private final Set<Integer> failedNodes = new HashSet<>();
+  private final Set<Integer> rejectingNodes = new HashSet<>();
+  private final Set<String> refusals = new LinkedHashSet<>();
+  private final PutPlan plan;
+  private final boolean othersMayHave;
+  private @Nullable Recheck recheck;
+
+  /** The ids that are to be acked without their bodies, once a query has been answered. */
+  private final Deque<List<Hash>> claims = new ArrayDeque<>();
+
+  /** The one node that is asked what it lacks, or -1 if all are. */
+  private int queried = -1;
+
+  private boolean offering;
+  private boolean sentBodies;
+  private boolean leftOut;
+
+  private boolean withheld;
+  private boolean finished;
+
+  SpaceUpload(Upload upload, List<Entry> entries, boolean inbox) {
+    this.upload = upload;
+    this.round = upload.round;
+    this.holdings = round.host.holdings();
+    this.space = entries.get(0).space();
+    this.inbox = inbox;
+    this.quorums = round.quorums(space);
+    this.receipts = new ReceiptCount(round.host.map().cluster(), quorums, space);
+    this.replicas = quorums.members();
+    this.plan =
+        new PutPlan(
+            holdings,
+            space,
+            upload.isFast() ? PutPlan.LARGE_FRAME_BYTES : PutPlan.SMALL_FRAME_BYTES);
+    SpaceStore stored = holdings.store().space(space);
+    Map<Hash, Long> positions = new HashMap<>();
+    for (Entry entry : entries) {
+      positions.put(entry.id(), stored.position(entry.id()));
+      offering |= !upload.acks.takeNeverSent(entry);
+    }
+    // Access records need only each other, and one of them may be what lets this device upload.
+    entries.stream()
+        .sorted(
+            Comparator.comparing(Entry::kind)
+                .thenComparing(e -> positions.getOrDefault(e.id(), 0L)))
+        .forEach(entry -> unacked.put(entry.id(), entry));
+    othersMayHave = offering;
+    if (offering) {
+      // A loss takes a quorum's word, which must come before the bodies wipe out its traces.
+      boolean queries = upload.manner.queries() && entries.stream().noneMatch(this::wasSaved);
+      queried = queries ? replicas.get(new Marks(round, space, null).source()) : -1;
+      prepareOffers();
+    } else {
+      planBodies(true);
+    }
+  }
+
+  private boolean wasSaved(Entry entry) {
+    return entry.saved() || upload.acks.isHearsay(entry);
+  }
+
+  private void prepareOffers() {
+    SpaceStore stored = holdings.store().space(space);
+    Set<Hash> parts = new LinkedHashSet<>();
+    for (Entry entry : unacked.values()) {
+      long position = stored.position(entry.id());
+      if (position != 0 && stored.entry(position).partCount() > 0) {
+        Item item = upload.acks.itemToSend(entry);
+        parts.addAll(item == null ? List.of() : holdings.reachableParts(item));
+      }
+    }
+    List<Hash> ids = new ArrayList<>(unacked.keySet());
+    int items = ids.size();
+    ids.addAll(parts);
+    for (int from = 0; from < ids.size(); from += MAX_IDS_PER_OFFER) {
+      int to = Math.min(ids.size(), from + MAX_IDS_PER_OFFER);
+      int split = Math.max(from, Math.min(to, items));
+      Put.Builder offer = newPut().setOfferedItems(Wire.bytes(ids.subList(from, split)));
+      offers.add(offer.setOfferedParts(Wire.bytes(ids.subList(split, to))));
+    }
+  }
+
+  private void planBodies(boolean everything) {
+    Set<Hash> plannedParts = new HashSet<>();
+    if (queried >= 0 && !everything) {
+      List<Hash> held = new ArrayList<>(unacked.keySet());
+      held.removeIf(lacked::contains);
+      claims.addAll(Chunks.of(held, MAX_IDS_PER_OFFER));
+    }
+    for (Entry entry : new ArrayList<>(unacked.values())) {
+      boolean lacking = everything || lacked.contains(entry.id());
+      Item item = lacking ? upload.acks.itemToSend(entry) : null;
+      if (item instanceof Bundle
+          && holdings.missingParts(item).stream().anyMatch(lacked::contains)) {
+        refusals.add(
+            ("neither they nor this device have the attachment of item " + entry.id())
+                + "; a device that has it must sync");
+      } else if (item != null) {
+        List<Hash> parts = holdings.reachableParts(item);
+        parts.removeIf(part -> !(everything || lacked.contains(part)) || !plannedParts.add(part));
+        plan.add(item, parts);
+      } else if (lacking) {
+        refusals.add("this device's copy of item " + entry.id() + " is damaged");
+        upload.acks.unreadable(entry);
+        unacked.remove(entry.id());
+        leftOut = true;
+      }
+    }
+    lacked.clear();
+    awaitReceiptsIfAllSent();
+  }
+
+  private Put.Builder newPut() {
+    return Put.newBuilder().setSpace(Wire.bytes(space)).setEpoch(quorums.epoch());
+  }
+
+  private boolean areQuorum(Set<Integer> nodes) {
+    return quorums.canForm(slot -> nodes.contains(replicas.get(slot)));
+  }
+
+  /** Sends one frame, and returns whether there was one to send. */
+  boolean sendOffer() {
+    if (finished || offers.isEmpty()) {
+      return false;
+    }
+    send(offers.remove().setQuery(queried >= 0), List.of());
+    return true;
+  }
+
+  /** Sends one frame, and returns whether there was one to send. */
+  boolean sendBodies(boolean attachmentsToo) {
+    Put.Builder put = newPut();
+    List<Hash> items = new ArrayList<>();
+    if (finished || offering) {
+      return false;
+    } else if (!claims.isEmpty()) {
+      put.setOfferedItems(Wire.bytes(claims.remove()));
+    }
+    if (!plan.next(put, items, attachmentsToo) && put.getOfferedItems().isEmpty()) {
+      return false;
+    }
+    send(put.setAlone(!sentBodies), items);
+    sentBodies = true;
+    return true;
+  }
+
+  private void send(Put.Builder put, List<Hash> items) {
+    Put built = put.build();
+    Sent sent = new Sent(built.getSerializedSize(), offering, items);
+    open.add(sent);
+    upload.inFlight(sent.bytes);
+    round.calls.ask(
+        Frame.newBuilder().setPut(built).setNode(Math.max(0, queried)),
+        reply -> replied(reply, stored -> sent.stored(reply.getNode(), stored)));
+  }
+
+  /** Asks whether a shipmate has meanwhile sent what is next in line. */
+  void recheck() {
+    if (finished || !othersMayHave || plan.isEmpty() || (recheck != null && !recheck.isOver())) {
+      return;
+    }
+    Put.Builder offer = newPut();
+    Recheck asked = new Recheck(plan, offer, this::areQuorum);
+    recheck = asked;
+    round.calls.ask(
+        Frame.newBuilder().setPut(offer),
+        reply ->
+            replied(
+                reply,
+                stored -> {
+                  if (asked.replied(reply.getNode(), stored)) {
+                    awaitReceiptsIfAllSent();
+                  }
+                }));
+  }
+
+  private void replied(Frame reply, Consumer<Stored> onStored) {
+    int node = reply.getNode();
+    if (finished || !replicas.contains(node)) {
+      return;
+    }
+    Receipt receipt = reply.getReceipt();
+    if (reply.hasRefusal() && offering && queried >= 0) {
+      offerToAll();
+    } else if (reply.hasRefusal()) {
+      refused(node, reply.getRefusal());
+    } else if (reply.hasStored() || receipt.hasStored()) {
+      onStored.accept(reply.hasStored() ? reply.getStored() : receipt.getStored());
+    }
+    if (!finished && Wire.hashes(receipt.getIds()).stream().anyMatch(unacked::containsKey)) {
+      receipt(node, receipt.toBuilder().clearStored().build());
+    }
+  }
+
+  /** The one replica that was asked cannot say. */
+  private void offerToAll() {
+    queried = -1;
+    open.forEach(sent -> upload.inFlight(-sent.bytes));
+    open.clear();
+    offers.clear();
+    lacked.clear();
+    prepareOffers();
+  }
+
+  /** One Put, until a quorum has said what they stored. */
+  private final class Sent {
+    final int bytes;
+    final boolean isOffer;
+    final Set<Integer> replied = new HashSet<>();
+    final List<Hash> items;
+
+    /** What each replica has said that it did not have. */
+    final Map<Vote, Set<Hash>> absences = new LinkedHashMap<>();
+
+    Sent(int bytes, boolean isOffer, List<Hash> items) {
+      this.items = items;
+      this.isOffer = isOffer;
+      this.bytes = bytes;
+    }
+
+    void stored(int node, Stored stored) {
+      if ((isOffer && !open.contains(this)) || !replied.add(node)) {
+        return;
+      }
+      Vote vote = new Vote(replicas.indexOf(node), stored.getIncarnationsList());
+      withheld |= stored.getWithheld();
+      List<Hash> missing = Wire.hashes(stored.getMissingItems());
+      boolean isQuery = isOffer && queried >= 0;
+      if (!isQuery) {
+        noteAbsent(vote, isOffer ? missing : added(stored));
+      }
+      missing.addAll(Wire.hashes(stored.getMissingParts()));
+      lacked.addAll(missing);
+      if (!isOffer && !missing.isEmpty()) {
+        refusals.add("node " + node + " lacks what an item needs");
+        failed(node);
+      }
+      if (!finished && (isQuery || areQuorum(replied)) && open.remove(this)) {
+        round.tally.progress += isOffer ? 0 : 1;
+        upload.inFlight(-bytes);
+        settled();
+      }
+    }
+
+    private List<Hash> added(Stored stored) {
+      List<Hash> added = new ArrayList<>();
+      for (int index : stored.getAddedList()) {
+        FormatException.check(index >= 0 && index < items.size(), "it added what was not sent");
+        added.add(items.get(index));
+      }
+      return added;
+    }
+
+    /** It takes a quorum: one of two others may be a replaced process, whose word says nothing. */
+    private void noteAbsent(Vote vote, List<Hash> absent) {
+      absences.put(vote, new HashSet<>(absent));
+      for (Hash id : absent) {
+        Entry entry = unacked.get(id);
+        if (entry != null && wasSaved(entry) && quorumLacks(id)) {
+          unacked.put(id, upload.acks.lost(entry));
+        }
+      }
+    }
+
+    private boolean quorumLacks(Hash id) {
+      List<Vote> lacking = new ArrayList<>(absences.keySet());
+      lacking.removeIf(vote -> !absences.getOrDefault(vote, Set.of()).contains(id));
+      return !quorums.find(lacking, vote -> vote).isEmpty();
+    }
+  }
+
+  private void settled() {
+    if (offering && offers.isEmpty() && open.isEmpty()) {
+      offering = false;
+      planBodies(withheld);
+    } else {
+      awaitReceiptsIfAllSent();
+    }
+  }
+
+  private void awaitReceiptsIfAllSent() {
+    if (!offering && open.isEmpty() && plan.isEmpty() && claims.isEmpty()) {
+      round.after(unacked.isEmpty() ? 0 : upload.manner.receiptWaitMillis(), this::giveUp);
+    }
+  }
+
+  private void receipt(int node, Receipt receipt) {
+    List<ReceiptCount.Ack> acks;
+    try {
+      acks = receipts.add(node, receipt, unacked::containsKey);
+    } catch (FormatException e) {
+      refusals.add(round.wronglySigned(node, "receipt"));
+      failed(node);
+      return;
+    }
+    for (ReceiptCount.Ack ack : acks) {
+      List<Entry> entries = new ArrayList<>();
+      ack.items().forEach(id -> entries.add(unacked.remove(id)));
+      upload.acks.acked(entries, ack.receipts());
+    }
+    if (unacked.isEmpty() && leftOut) {
+      giveUp();
+    } else if (unacked.isEmpty()) {
+      finish(true);
+    }
+  }
+
+  private void refused(int node, Refusal refusal) {
+    refusals.add(round.refused(node, refusal));
+    if (Wire.isFinal(refusal.getReason())) {
+      rejectingNodes.add(node);
+    }
+    failed(node);
+  }
+
+  void unreachable(int node) {
+    if (offering && node == queried) {
+      offerToAll();
+    }
+    if (replicas.contains(node)) {
+      failed(node);
+    }
+  }
+
+  private void failed(int node) {
+    failedNodes.add(node);
+    if (!quorums.canForm(slot -> !failedNodes.contains(replicas.get(slot)))) {
+      giveUp();
+    }
+  }
+
+  private void giveUp() {
+    if (finished) {
+      return;
+    }
+    if (!offering) {
+      // What the replicas said that they need, this device may hold: it goes up next round.
+      lacked.forEach(id -> round.host.outbox().doubt(space, id));
+    }
+    if (quorums.canForm(slot -> true)
+        && !quorums.canForm(slot -> !rejectingNodes.contains(replicas.get(slot)))) {
+      upload.acks.rejected(space, String.join("; ", refusals));
+    }
+    round.noQuorum(space, "save the changes to", refusals);
+    finish(false);
+  }
+
+  private void finish(boolean acked) {
+    finished = true;
+    open.forEach(sent -> upload.inFlight(-sent.bytes));
+    open.clear();
+    upload.finished(this, inbox, acked);
+  }
+}

@@ -1,0 +1,39 @@
+package org.blindrelay.sync;
+
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Consumer;
+
+/** Which syncs with the cluster are under way, for work that gives way to them. */
+public final class SyncActivity {
+  private final Set<ClusterSync> running = ConcurrentHashMap.newKeySet();
+  private final List<Consumer<Boolean>> observers = new CopyOnWriteArrayList<>();
+
+  void started(ClusterSync sync) {
+    running.add(sync);
+  }
+
+  /** Ending a sync again does nothing. */
+  void ended(ClusterSync sync, boolean moved) {
+    if (running.remove(sync)) {
+      observers.forEach(observer -> observer.accept(moved));
+    }
+  }
+
+  /** Thread-safe. */
+  public boolean isRunning() {
+    return !running.isEmpty();
+  }
+
+  /** Whether one is connected, and has stored something or had it acked. Needs the lock. */
+  public boolean isMoving() {
+    return running.stream().anyMatch(ClusterSync::isMoving);
+  }
+
+  /** Tells the observer, as each sync ends, whether it moved anything. It must not block. */
+  public void observeEnds(Consumer<Boolean> observer) {
+    observers.add(observer);
+  }
+}

@@ -1,0 +1,61 @@
+package org.blindrelay.sync;
+
+import java.util.List;
+import java.util.Random;
+import java.util.function.Supplier;
+import org.blindrelay.format.ClusterMap;
+import org.blindrelay.format.Hash;
+import org.blindrelay.format.Signer;
+import org.blindrelay.reconcile.Holdings;
+
+/** What a sync needs from its device. The other methods are called inside {@link #transact}. */
+public interface SyncHost {
+  /**
+   * Runs work under the device's lock, then syncs the engine if anything was written. On a {@code
+   * StoreException} it drops every cache and rethrows.
+   */
+  <T> T transact(Supplier<T> work);
+
+  Holdings holdings();
+
+  Outbox outbox();
+
+  Following following();
+
+  RevocationStore revocations();
+
+  Removals removals();
+
+  /** This one needs no transaction. */
+  SyncActivity syncActivity();
+
+  Signer signer();
+
+  /** The proof that the organization enrolled this device. */
+  byte[] credential();
+
+  ClusterMap map();
+
+  /** Stores a map that has been checked, in place of the present one. */
+  void adopt(ClusterMap other);
+
+  Random random();
+
+  /** Puts every unsealed change in a bundle, and so in the outbox. */
+  void seal();
+
+  /** Called when downloads have paused. It may publish key repairs. */
+  void afterDownload();
+
+  /**
+   * Called when the device holds all that a quorum listed of the space, in a read that began after
+   * its own items were acked. Returns whether it published anything, which this sync then uploads.
+   */
+  boolean caughtUp(Hash space);
+
+  /** A message for each key that this device lacks in a space. */
+  List<String> missingKeys(Hash space);
+
+  /** A space's name if it is known, for messages. */
+  String describe(Hash space);
+}

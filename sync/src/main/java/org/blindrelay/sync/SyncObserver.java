@@ -1,0 +1,21 @@
+package org.blindrelay.sync;
+
+import org.blindrelay.format.Item;
+
+/** Hears how a sync goes. It is called with the device locked, so it must return quickly. */
+public interface SyncObserver {
+  /** Two replicas have given matching receipts for the item: it is saved. */
+  default void acked(Item item) {}
+
+  /** The item was received, verified and fsynced. */
+  default void stored(Item item) {}
+
+  /** Something is wrong with the host, though the sync goes on. */
+  default void warning(String message) {}
+
+  /** A subscription has reached a gateway. */
+  default void connected() {}
+
+  /** A subscription has lost its gateway, or failed to reach one. It tries the next. */
+  default void disconnected(String reason) {}
+}

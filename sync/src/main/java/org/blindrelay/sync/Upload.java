@@ -1,0 +1,175 @@
+package org.blindrelay.sync;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+import org.blindrelay.format.Hash;
+import org.blindrelay.sync.Outbox.Entry;
+
+/**
+ * One round's attempt to get outbox entries acked, across spaces, within one window of bytes.
+ * Notices go first and alone: a grant that was acked before its notice could be missed by a sync.
+ *
+ * <p>Little is left waiting in the link. So the download's requests are not held up, and a body
+ * that a shipmate sends meanwhile can still be left out.
+ */
+final class Upload {
+  /** Enough to go on sending while the replies wait behind a download. */
+  private static final int WINDOW_BYTES = 2 * 1024 * 1024;
+
+  /** What may wait in the link at first. It doubles whenever the link has run dry. */
+  private static final int SLOW_QUEUE_BYTES = 64 * 1024;
+
+  private static final int FAST_QUEUE_BYTES = 512 * 1024;
+  private static final int FAST_ROUND_TRIP_MILLIS = 20;
+  private static final int MIN_POLL_MILLIS = 10;
+  private static final int POLLS_PER_ROUND_TRIP = 8;
+  private static final int RECHECK_MILLIS = 200;
+  private static final int MAX_SPACES_AT_ONCE = 128;
+
+  /**
+   * How to go about it.
+   *
+   * @param queries whether one replica's word on what is missing will do
+   * @param linkHolds whether this sync has yet to lose a link
+   */
+  record Manner(long receiptWaitMillis, boolean queries, boolean linkHolds) {}
+
+  final Round round;
+  final Acks acks;
+  final Manner manner;
+  private final Runnable done;
+  private final Deque<List<Entry>> inboxes = new ArrayDeque<>();
+  private final Deque<List<Entry>> spaces = new ArrayDeque<>();
+  private final List<SpaceUpload> active = new ArrayList<>();
+  private int inboxesLeft;
+  private long bytesInFlight;
+  private int queueBytes;
+  private long recheckAt;
+  private boolean polling;
+  private boolean allAcked = true;
+  private boolean pumpQueued;
+  private boolean finished;
+
+  Upload(Round round, Acks acks, List<Entry> entries, Manner manner, Runnable done) {
+    this.round = round;
+    this.acks = acks;
+    this.manner = manner;
+    this.done = done;
+    Map<Hash, List<Entry>> bySpace = new LinkedHashMap<>();
+    for (Entry entry : entries) {
+      bySpace.computeIfAbsent(entry.space(), unused -> new ArrayList<>()).add(entry);
+    }
+    for (List<Entry> group : bySpace.values()) {
+      (isInbox(group) ? inboxes : spaces).add(group);
+    }
+    inboxesLeft = inboxes.size();
+    queueBytes = isFast() ? FAST_QUEUE_BYTES : SLOW_QUEUE_BYTES;
+    recheckAt = round.nowMillis() + round.roundTripMillis + RECHECK_MILLIS;
+  }
+
+  private static boolean isInbox(List<Entry> group) {
+    return group.get(0).kind() == Outbox.Kind.NOTICE;
+  }
+
+  boolean isFast() {
+    return manner.linkHolds && round.roundTripMillis < FAST_ROUND_TRIP_MILLIS;
+  }
+
+  boolean allAcked() {
+    return allAcked;
+  }
+
+  /** That wait has a limit of its own, which on a slow link is longer than a stall's. */
+  boolean awaitsOnlyReceipts() {
+    return !finished && bytesInFlight == 0;
+  }
+
+  long bytesInFlight() {
+    return bytesInFlight;
+  }
+
+  void start() {
+    round.onUnreachable(node -> new ArrayList<>(active).forEach(space -> space.unreachable(node)));
+    pump();
+  }
+
+  private void pump() {
+    pumpQueued = false;
+    Deque<List<Entry>> waiting = inboxesLeft > 0 ? inboxes : spaces;
+    while (active.size() < MAX_SPACES_AT_ONCE && !waiting.isEmpty()) {
+      List<Entry> group = waiting.remove();
+      active.add(new SpaceUpload(this, group, isInbox(group)));
+    }
+    send(SpaceUpload::sendOffer);
+    send(space -> space.sendBodies(isFast()));
+    send(space -> space.sendBodies(true));
+    if (active.isEmpty() && inboxes.isEmpty() && spaces.isEmpty() && !finished) {
+      finished = true;
+      done.run();
+    }
+  }
+
+  /** {@code step} sends one frame, and says whether there was one. */
+  private void send(Predicate<SpaceUpload> step) {
+    for (SpaceUpload space : new ArrayList<>(active)) {
+      boolean more = true;
+      while (more && bytesInFlight < WINDOW_BYTES && linkHasRoom()) {
+        more = step.test(space);
+      }
+    }
+  }
+
+  /** If not, it looks again soon: a link does not say when it has drained. */
+  private boolean linkHasRoom() {
+    boolean room = round.unsentBytes() < queueBytes;
+    if (!room && !polling) {
+      polling = true;
+      long millis = Math.max(MIN_POLL_MILLIS, round.roundTripMillis / POLLS_PER_ROUND_TRIP);
+      round.after(millis, this::poll);
+    }
+    return room;
+  }
+
+  private void poll() {
+    polling = false;
+    if (round.unsentBytes() == 0) {
+      queueBytes = Math.min(2 * queueBytes, WINDOW_BYTES);
+    } else if (round.nowMillis() >= recheckAt) {
+      recheckAt = round.nowMillis() + RECHECK_MILLIS;
+      active.forEach(SpaceUpload::recheck);
+    }
+    pump();
+  }
+
+  /** Bytes were sent or, if negative, accounted for. */
+  void inFlight(long bytes) {
+    bytesInFlight += bytes;
+    if (bytes < 0) {
+      pumpSoon();
+    }
+  }
+
+  void finished(SpaceUpload space, boolean inbox, boolean acked) {
+    active.remove(space);
+    allAcked &= acked;
+    if (inbox) {
+      inboxesLeft--;
+      if (!acked) {
+        spaces.removeIf(group -> group.stream().anyMatch(e -> e.kind() == Outbox.Kind.ACCESS));
+      }
+    }
+    pumpSoon();
+  }
+
+  private void pumpSoon() {
+    if (!pumpQueued) {
+      pumpQueued = true;
+      round.soon(this::pump);
+    }
+  }
+}
