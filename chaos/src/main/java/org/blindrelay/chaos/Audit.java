@@ -30,6 +30,7 @@ import org.blindrelay.server.Operator;
  */
 final class Audit implements AutoCloseable {
   static final Duration RECOVERY_LIMIT = Duration.ofMinutes(2);
+  private static final Duration STATUS_LIMIT = Duration.ofSeconds(3);
 
   private final RecordFile record;
   private final Operator operator;
@@ -50,7 +51,8 @@ final class Audit implements AutoCloseable {
   }
 
   /**
-   * If a node votes, records what it lacks of what was acked before it started.
+   * If a node votes and says that it has caught up, records what it lacks of what was acked before
+   * it started.
    *
    * @return false if that has to be tried again
    */
@@ -74,6 +76,9 @@ final class Audit implements AutoCloseable {
     long epoch = placement(space).epoch();
     List<String> missing;
     try {
+      if (inspector(before.node()).status(STATUS_LIMIT).getBehind()) {
+        return false;
+      }
       missing = missing(before.node(), space, since);
     } catch (BlindrelayException e) {
       return false;

@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import org.blindrelay.chaos.load.Waiting;
 import org.blindrelay.chaos.record.Event.Failed;
 import org.blindrelay.chaos.record.Event.Fault;
@@ -50,6 +51,8 @@ final class Faults {
   private final List<Active> active = new ArrayList<>();
   private final Map<Integer, Long> catchingUpSince = new HashMap<>();
   private final Set<Integer> down = new HashSet<>();
+  private final Set<Integer> ranSinceBackup = ConcurrentHashMap.newKeySet();
+  private final Map<Integer, Long> lostDataAt = new ConcurrentHashMap<>();
   private int lostData = -1;
   private boolean repairing;
 
@@ -146,7 +149,7 @@ final class Faults {
     long since = record.now();
     cluster.start(node);
     if (firstVotes != null) {
-      firstVotes.started(node, since);
+      firstVotes.started(node, since, lostDataAt.getOrDefault(node, 0L));
     }
   }
 
@@ -157,6 +160,7 @@ final class Faults {
       int node = entry.getKey();
       if (audit.restarted(node, entry.getValue())) {
         catchingUpSince.remove(node);
+        ranSinceBackup.add(node);
       }
     }
     if (lostData >= 0 && !catchingUpSince.containsKey(lostData) && allVotersReturned()) {
@@ -190,15 +194,21 @@ final class Faults {
   void backUpAll() {
     all.forEach(cluster::backup);
     cluster.up();
+    ranSinceBackup.addAll(all);
   }
 
   private void treatDisk(Kind kind, int node) {
     if (kind == Kind.WIPE) {
       cluster.wipe(node);
+      lostDataAt.put(node, record.now());
     } else if (kind == Kind.ROLL_BACK) {
       cluster.restore(node);
+      if (ranSinceBackup.contains(node)) {
+        lostDataAt.put(node, record.now());
+      }
     } else if (node != lostData && random.nextBoolean()) {
       cluster.backup(node);
+      ranSinceBackup.remove(node);
     }
   }
 

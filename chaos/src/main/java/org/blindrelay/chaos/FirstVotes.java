@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import org.blindrelay.chaos.load.Waiting;
 import org.blindrelay.chaos.record.Event.Audited;
 import org.blindrelay.chaos.record.Event.Founded;
@@ -22,6 +23,9 @@ import org.blindrelay.wire.NodeStatus;
  * Audits each new process within milliseconds of its first vote, also while other faults last. A
  * later audit lets off a node that votes too soon and then copies quickly. The spaces must not
  * move.
+ *
+ * <p>A process that has resumed votes while it is behind. It must then hold all that was acked
+ * before its disk last lost anything, and the rest by the time it says that it has caught up.
  */
 final class FirstVotes implements AutoCloseable {
   private static final Duration POLL = Duration.ofMillis(5);
@@ -39,13 +43,16 @@ final class FirstVotes implements AutoCloseable {
     this.record = record;
   }
 
-  /** Call it once the process runs. Thread-safe. */
-  synchronized void started(int node, long since) {
+  /** Call it once the process runs, with 0 if its disk never lost anything. Thread-safe. */
+  synchronized void started(int node, long since, long lostDataAt) {
     long pid = cluster.pid(node);
-    watches.add(Waiting.inBackground(() -> watch(node, pid, since)));
+    watches.add(Waiting.inBackground(() -> watch(node, pid, since, status -> !status.getBehind())));
+    if (lostDataAt > 0) {
+      watches.add(Waiting.inBackground(() -> watch(node, pid, lostDataAt, status -> true)));
+    }
   }
 
-  private void watch(int node, long pid, long since) {
+  private void watch(int node, long pid, long since, Predicate<NodeStatus> when) {
     Map<Founded, List<Hash>> due = new HashMap<>();
     record.events(Founded.class).stream()
         .filter(space -> space.replicas().contains(node))
@@ -53,7 +60,7 @@ final class FirstVotes implements AutoCloseable {
     try (Inspector inspector =
         new Inspector(cluster.map(), node, ClusterLayout.node(clusterDir, node))) {
       while (!over && runs(node, pid)) {
-        List<Audited> audits = auditIfVoting(inspector, node, since, due);
+        List<Audited> audits = auditIfVoting(inspector, node, since, due, when);
         if (!audits.isEmpty() && runs(node, pid)) {
           audits.forEach(record::add);
           return;
@@ -64,11 +71,15 @@ final class FirstVotes implements AutoCloseable {
   }
 
   private List<Audited> auditIfVoting(
-      Inspector inspector, int node, long since, Map<Founded, List<Hash>> due) {
+      Inspector inspector,
+      int node,
+      long since,
+      Map<Founded, List<Hash>> due,
+      Predicate<NodeStatus> when) {
     List<Audited> audits = new ArrayList<>();
     try {
       NodeStatus status = inspector.status(STATUS_LIMIT);
-      if (status.getVoting() == status.getPartitions()) {
+      if (status.getVoting() == status.getPartitions() && when.test(status)) {
         due.forEach(
             (space, ids) -> {
               List<String> missing =

@@ -299,7 +299,7 @@ final class DeviceSession implements Link.Listener, Admission.Waiter {
       return; // After a hedged read, or one of all replicas, more than one of them pushes.
     }
     gateway.allowance(account).spend(RequestCost.ofBytes(frame), loop.nowMillis());
-    send(frame.toBuilder().clearSession().clearMapVersion().setNode(node));
+    send(frame.toBuilder().clearSession().clearMapVersion().clearBehind().setNode(node));
     relay.replied(node, frame);
   }
 

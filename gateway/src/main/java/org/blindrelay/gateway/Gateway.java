@@ -70,7 +70,7 @@ public final class Gateway {
     this.admission = new Admission();
     this.replyTimes = new ReplyTimes(self);
     this.reception =
-        new Reception(loop, nodes::votesEverywhere, () -> replyTimes.isSelfSlow(loop.nowMillis()));
+        new Reception(loop, nodes::isCaughtUp, () -> replyTimes.isSelfSlow(loop.nowMillis()));
     this.revocations =
         new RevocationService(
             self,
@@ -201,6 +201,9 @@ public final class Gateway {
   public void received(int node, Frame frame) {
     if (revocations.gossip.received(frame)) {
       return;
+    }
+    if (frame.getBehind()) {
+      replyTimes.behind(node, loop.nowMillis());
     }
     DeviceSession session = sessions.get(frame.getSession());
     if (session != null) {

@@ -23,5 +23,5 @@ public interface Nodes {
   void askForMap();
 
   /** Whether the gateway's own node has caught up. Any thread may call. */
-  boolean votesEverywhere();
+  boolean isCaughtUp();
 }

@@ -11,27 +11,27 @@ import org.blindrelay.wire.Refusal;
  * Decides whether this node becomes a device's gateway. Thread-safe.
  *
  * <p>A node that is stopping takes nobody. One that has just started is slow, and busy catching up,
- * so until it first votes it takes only devices that insist because they found no other gateway. So
- * does one that is far slower than the others.
+ * so until it has done that it takes only devices that insist because they found no other gateway.
+ * So does one that is far slower than the others.
  */
 final class Reception {
   /** A node that waits longer than this for a peer is as good a gateway as any. */
   private static final int MAX_STARTING_MILLIS = 30_000;
 
-  private final BooleanSupplier voting;
+  private final BooleanSupplier caughtUp;
   private final BooleanSupplier slow;
   private volatile boolean starting = true;
   private volatile boolean leaving;
 
-  Reception(Loop loop, BooleanSupplier voting, BooleanSupplier slow) {
+  Reception(Loop loop, BooleanSupplier caughtUp, BooleanSupplier slow) {
     this.slow = slow;
-    this.voting = voting;
+    this.caughtUp = caughtUp;
     loop.execute(() -> loop.after(MAX_STARTING_MILLIS, () -> starting = false));
   }
 
   /** Checks no signature, so that a cold node answers at once. */
   boolean sendsOn(Hello hello) {
-    if (starting && voting.getAsBoolean()) {
+    if (starting && caughtUp.getAsBoolean()) {
       starting = false;
     }
     return hello.hasDeviceCredential()

@@ -31,6 +31,7 @@ final class ReplyTimes {
 
   private final int self;
   private final Map<Integer, Mean> means = new HashMap<>();
+  private final Map<Integer, Long> behindUntil = new HashMap<>();
   private double medianMillis;
   private long medianUntil = Long.MIN_VALUE;
   private volatile long selfSlowUntil = Long.MIN_VALUE;
@@ -54,7 +55,15 @@ final class ReplyTimes {
     }
   }
 
+  /** A node that is still fetching what it missed counts as slow, however soon it replies. */
+  void behind(int node, long now) {
+    behindUntil.put(node, now + VERDICT_MILLIS);
+  }
+
   boolean isSlow(int node, long now) {
+    if (now < behindUntil.getOrDefault(node, Long.MIN_VALUE)) {
+      return true;
+    }
     Mean mean = means.get(node);
     return mean != null
         && now < mean.until

@@ -128,8 +128,8 @@ final class Neighbours implements Nodes {
   }
 
   @Override
-  public boolean votesEverywhere() {
-    return shards.standing.votesEverywhere();
+  public boolean isCaughtUp() {
+    return shards.standing.isCaughtUp();
   }
 
   @Override

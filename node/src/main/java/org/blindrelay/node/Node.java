@@ -68,9 +68,9 @@ public final class Node {
     neighbours.gateway.leave(done);
   }
 
-  /** Whether it counts toward the quorums of all its partitions. May be called from any thread. */
-  public boolean votesEverywhere() {
-    return shards.standing.votesEverywhere();
+  /** Whether it votes everywhere, and has fetched what it missed. Any thread may call. */
+  public boolean isCaughtUp() {
+    return shards.standing.isCaughtUp();
   }
 
   /** Starts to look for damage, and to reclaim idle parts, in the background. Call it once. */

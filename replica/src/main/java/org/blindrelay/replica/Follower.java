@@ -27,6 +27,7 @@ import org.blindrelay.wire.Follow;
 import org.blindrelay.wire.Frame;
 import org.blindrelay.wire.Growth;
 import org.blindrelay.wire.Listing;
+import org.blindrelay.wire.ReplicaHeader;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -106,7 +107,7 @@ final class Follower {
     this.node = replica.quorums().members().get(slot);
     this.peer = replica.quorums().node(slot).key();
     this.cursorName = "feed/" + peer;
-    this.calls = newCalls();
+    this.calls = newCalls(false);
     this.levelAt = loop.nowMillis();
     this.refreshMillis = REFRESH_MILLIS + 1000 * (replica.partition % (REFRESH_MILLIS / 1000));
   }
@@ -260,7 +261,7 @@ final class Follower {
     cancelTimer();
     peerProcess = reply.getReplica().getProcess();
     confirmed = true;
-    replica.considerVoting();
+    replica.progressed();
     long thisTurn = turn;
     BooleanSupplier current = () -> turn == thisTurn;
     Consumer<Boolean> pulled =
@@ -277,7 +278,8 @@ final class Follower {
         };
     pullsLeft = spaces.size() + 1;
     for (Grown space : spaces) {
-      PullQueue.Job job = job(space.id, pull -> startUnlessHere(space, pull), current, pulled);
+      Consumer<Pull> start = pull -> startUnlessHere(space, pull);
+      PullQueue.Job job = job(space.id, replica.isBehind(), start, current, pulled);
       replica.shard.pulls.add(job, space.isSmall());
     }
     pulled.accept(true);
@@ -340,7 +342,7 @@ final class Follower {
     }
     feedPosition = feed.getPosition();
     refreshAt = loop.nowMillis() + refreshMillis;
-    replica.considerVoting();
+    replica.progressed();
     maintain();
     if (!behind && replica.startup().lacksCopyFrom(this)) {
       behind = true;
@@ -382,30 +384,36 @@ final class Follower {
           String what = damage.size() + " damaged objects in space " + space;
           replica.shard.host.events().log(what + ", such as " + damage.get(0).id());
           replica.shard.pulls.add(
-              job(space, pull -> pull.repair(damage), () -> true, answered), false);
+              job(space, false, pull -> pull.repair(damage), () -> true, answered), false);
         });
     answered.accept(true);
   }
 
   void pullNow(Hash space) {
-    replica.shard.pulls.addUrgent(job(space, Pull::start, () -> true, unused -> {}));
+    replica.shard.pulls.addUrgent(job(space, false, Pull::start, () -> true, unused -> {}));
   }
 
   private PullQueue.Job job(
-      Hash space, Consumer<Pull> start, BooleanSupplier wanted, Consumer<Boolean> done) {
+      Hash space,
+      boolean background,
+      Consumer<Pull> start,
+      BooleanSupplier wanted,
+      Consumer<Boolean> done) {
     Pull.Target target = new Pull.Target(space, peer, null);
     return new PullQueue.Job(
         new ReplicaIntake(replica.holdings),
         target,
-        newCalls(),
+        newCalls(background),
         start,
         wanted,
         () -> stopped,
         done);
   }
 
-  private Calls.Group newCalls() {
-    return replica.shard.calls.group(request -> replica.sendToPeer(node, request));
+  private Calls.Group newCalls(boolean background) {
+    ReplicaHeader header = ReplicaHeader.newBuilder().setBackground(background).build();
+    return replica.shard.calls.group(
+        request -> replica.sendToPeer(node, request.setReplica(header)));
   }
 
   private void pollAfter(long millis) {

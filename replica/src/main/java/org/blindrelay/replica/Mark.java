@@ -1,11 +1,12 @@
 package org.blindrelay.replica;
 
+import org.blindrelay.reconcile.Vouching;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The last fsync of a node's store, noted where no copy of the disk can take it along: in the
- * machine's memory. It outlives a process, and one process at a time has it. It may be lost at any
- * time, but must never go back.
+ * The last fsync of a node's store, and the end of its last lease, noted where no copy of the disk
+ * can take them along: in the machine's memory. It outlives a process, and one process at a time
+ * has it. It may be lost whole at any time, but must never go back.
  */
 public interface Mark {
   /** For a process that has no such memory. */
@@ -18,6 +19,14 @@ public interface Mark {
 
         @Override
         public void set(Fsync fsync) {}
+
+        @Override
+        public void leased(long millis) {}
+
+        @Override
+        public long leaseMillisLeft() {
+          return Vouching.LEASE_CAP_MILLIS;
+        }
       };
 
   /** One fsync, by the random name of the run that made it, and that run's count of them. */
@@ -26,4 +35,10 @@ public interface Mark {
   @Nullable Fsync get();
 
   void set(Fsync fsync);
+
+  /** Notes a lease that starts now, before its answer is sent. Any thread may call. */
+  void leased(long millis);
+
+  /** How long until every lease that was noted has run out, by the machine's clock. */
+  long leaseMillisLeft();
 }

@@ -24,6 +24,7 @@ public final class MarkedEngine extends ForwardingEngine {
   private final Mark mark;
   private final long run;
   private final long lineage;
+  private final long oldLeaseMillis;
   private long begun;
   private long marked;
 
@@ -34,6 +35,7 @@ public final class MarkedEngine extends ForwardingEngine {
     this.run = run;
     byte[] row = engine.get(Table.PRIVATE, KEY);
     this.lineage = row == null ? run : inherit(new Decoder(row));
+    this.oldLeaseMillis = mark.leaseMillisLeft();
   }
 
   private long inherit(Decoder row) {
@@ -46,6 +48,16 @@ public final class MarkedEngine extends ForwardingEngine {
 
   long lineage() {
     return lineage;
+  }
+
+  /** How long the leases of this lineage's earlier runs still stood, when this one began. */
+  long oldLeaseMillis() {
+    return oldLeaseMillis;
+  }
+
+  /** Notes a lease for the next run. Any thread may call. */
+  void leased(long millis) {
+    mark.leased(millis);
   }
 
   @Override

@@ -3,9 +3,11 @@ package org.blindrelay.replica;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -15,11 +17,12 @@ import org.blindrelay.reconcile.Intake;
 import org.blindrelay.reconcile.Loop;
 import org.blindrelay.reconcile.Pull;
 import org.blindrelay.wire.Frame;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A shard's pulls from its peers, a few at a time, so that rebuilding a node takes bounded memory.
- * Small spaces go hundreds at a time, for as long as they need no more than their listing. Two
- * background pulls of one space never overlap, or both peers would send the same bytes.
+ * Small spaces go hundreds at a time, for as long as they need no more than their listing. One pull
+ * at a time fetches a space's items, or both peers would send the same bytes.
  */
 final class PullQueue {
   private static final int MAX_BACKGROUND = 8;
@@ -27,6 +30,9 @@ final class PullQueue {
   private static final int MAX_URGENT = 32;
   private static final int CHECK_MILLIS = 500;
   private static final int MAX_SILENT_CHECKS = 8;
+
+  /** After this many, a pull no longer keeps others from fetching its space. */
+  private static final int STALLED_CHECKS = 2;
 
   /**
    * One pull.
@@ -59,6 +65,7 @@ final class PullQueue {
   private final Lane large = new Lane(MAX_BACKGROUND);
   private final Lane small = new Lane(MAX_SMALL);
   private final Set<Hash> background = new HashSet<>();
+  private final Map<Hash, Run> fetching = new HashMap<>();
   private final Set<Run> running = new LinkedHashSet<>();
   private int urgent;
   private boolean startDue;
@@ -76,10 +83,15 @@ final class PullQueue {
 
   /** Starts at once, or not at all: the uploader who needs it will ask again. */
   void addUrgent(Job job) {
-    if (urgent < MAX_URGENT) {
+    if (urgent < MAX_URGENT && !isBeingFetched(job)) {
       urgent++;
-      new Run(job, () -> urgent--, false).start();
+      new Run(job, null).start();
     }
+  }
+
+  private boolean isBeingFetched(Job job) {
+    Run fetcher = fetching.get(job.target.space());
+    return fetcher != null && !fetcher.job.equals(job) && fetcher.silentChecks < STALLED_CHECKS;
   }
 
   /** Ends the pulls that have been abandoned. */
@@ -110,16 +122,10 @@ final class PullQueue {
       Hash space = job.target.space();
       if (!job.wanted.getAsBoolean() || job.abandoned.getAsBoolean()) {
         jobs.remove();
-      } else if (background.add(space)) {
+      } else if (!isBeingFetched(job) && background.add(space)) {
         jobs.remove();
         lane.free--;
-        Runnable ended =
-            () -> {
-              background.remove(space);
-              lane.free++;
-              startSoon();
-            };
-        loop.execute(new Run(job, ended, lane.equals(small))::start);
+        loop.execute(new Run(job, lane)::start);
       }
     }
   }
@@ -127,29 +133,36 @@ final class PullQueue {
   private final class Run {
     private final Job job;
     private final Pull pull;
-    private final boolean isSmall;
-    private boolean outgrown;
+
+    /** Null if it is urgent. */
+    private final @Nullable Lane lane;
+
+    private boolean putOff;
     private int silentChecks;
 
-    Run(Job job, Runnable ended, boolean isSmall) {
-      this.isSmall = isSmall;
+    Run(Job job, @Nullable Lane lane) {
       this.job = job;
-      this.pull =
-          new Pull(
-              job.intake,
-              job.target,
-              this::ask,
-              result -> {
-                running.remove(this);
-                job.calls.forget();
-                ended.run();
-                if (outgrown) {
-                  add(job, false);
-                } else {
-                  job.done.accept(result.outcome() == Pull.Outcome.COMPLETE);
-                }
-              });
+      this.lane = lane;
+      this.pull = new Pull(job.intake, job.target, this::ask, this::ended);
       running.add(this);
+    }
+
+    private void ended(Pull result) {
+      running.remove(this);
+      fetching.remove(job.target.space(), this);
+      job.calls.forget();
+      startSoon();
+      if (lane == null) {
+        urgent--;
+      } else {
+        background.remove(job.target.space());
+        lane.free++;
+      }
+      if (putOff && lane != null) {
+        add(job, false);
+      } else {
+        job.done.accept(result.outcome() == Pull.Outcome.COMPLETE);
+      }
     }
 
     void start() {
@@ -160,10 +173,16 @@ final class PullQueue {
     }
 
     private void ask(Frame.Builder request, Consumer<Frame> replies) {
-      if (isSmall && request.hasGet()) {
-        // Few items, but heavy ones: it starts again among those whose memory is counted.
-        outgrown = true;
-        pull.fail("it is not small");
+      if (request.hasGet() && pull.outcome() == null) {
+        // A small space with heavy items starts again among those whose memory is counted.
+        putOff = small.equals(lane) || isBeingFetched(job);
+        if (putOff) {
+          pull.fail("it must wait its turn");
+        } else {
+          fetching.put(job.target.space(), this);
+        }
+      }
+      if (pull.outcome() != null) {
         return;
       }
       job.calls.ask(

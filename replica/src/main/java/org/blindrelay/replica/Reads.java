@@ -63,6 +63,7 @@ final class Reads {
     }
     if (lease > 0 && !entries.isEmpty()) {
       shard.leases.take(device, read.getNonce(), shown, lease);
+      shard.host.engine().leased(lease);
     }
     shard.disk.whenDurable(
         () -> {

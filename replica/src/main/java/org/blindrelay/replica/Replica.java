@@ -58,6 +58,7 @@ final class Replica {
   private int slot;
   private boolean running;
   private boolean voting;
+  private boolean behind;
   private boolean tidyDue;
 
   /** {@code process} is a name that no other incarnation has. */
@@ -91,6 +92,7 @@ final class Replica {
     if (!resumed) {
       noteVoted(new byte[0]);
     }
+    setBehind(resumed && !followers.isEmpty());
     followers.forEach(Follower::poll);
     startup.advance();
   }
@@ -98,6 +100,7 @@ final class Replica {
   /** After this it neither speaks nor touches the disk. */
   void stop() {
     running = false;
+    setBehind(false);
     feed.stop();
     followers.forEach(Follower::stop);
   }
@@ -150,13 +153,23 @@ final class Replica {
     return resumed;
   }
 
+  /** Whether it has resumed, and may still lack something that was acked without it. */
+  boolean isBehind() {
+    return behind;
+  }
+
+  private void setBehind(boolean now) {
+    behind = now;
+    shard.host.standing().setBehind(partition, now);
+  }
+
   /** Whether a frame's sender holds all that its slot has vouched for. */
   static boolean isSound(ReplicaHeader sender) {
     return sender.getVoting() || sender.getResumed();
   }
 
   private byte[] votedNote() {
-    Encoder note = new Encoder().varint(shard.host.lineage());
+    Encoder note = new Encoder().varint(shard.host.engine().lineage());
     return note.varint(quorums.epoch()).varint(incarnations.own()).toBytes();
   }
 
@@ -199,7 +212,7 @@ final class Replica {
 
   void sendToPeer(int node, Frame.Builder frame) {
     if (!incarnations.isSuperseded()) {
-      frame.setReplica(header());
+      frame.setReplica(header().setBackground(frame.getReplica().getBackground()));
       shard.disk.whenDurable(() -> shard.host.sendToPeer().accept(node, frame));
     }
   }
@@ -239,7 +252,10 @@ final class Replica {
       giveWay();
       return;
     }
-    Consumer<Frame.Builder> reply = message -> unstampedReply.accept(message.setReplica(header()));
+    Consumer<Frame.Builder> reply =
+        message ->
+            unstampedReply.accept(
+                message.setReplica(header().setBackground(header.getBackground())));
     if (frame.hasFollow()) {
       feed.follow(from, frame.getFollow(), reply);
       followerOf(from).ifPresent(follower -> follower.sawProcess(header.getProcess()));
@@ -296,7 +312,13 @@ final class Replica {
   }
 
   /** A follower has got further. */
-  void considerVoting() {
+  void progressed() {
+    // Whatever was acked without this replica is on both of its peers, so one will do.
+    if (behind
+        && (followers.stream().anyMatch(Follower::isCaughtUpWithSoundPeer)
+            || followers.stream().allMatch(Follower::isCaughtUp))) {
+      setBehind(false);
+    }
     if (!voting) {
       startup.advance();
     }

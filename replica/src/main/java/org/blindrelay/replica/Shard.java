@@ -36,12 +36,11 @@ final class Shard {
    * What all of a node's shards share.
    *
    * @param process a random name for this run of the node
-   * @param lineage see {@link MarkedEngine}
    */
   record Host(
       NodeConfig config,
       long process,
-      long lineage,
+      MarkedEngine engine,
       NodeEvents events,
       BiConsumer<Integer, Frame.Builder> sendToPeer,
       Standing standing,
@@ -131,10 +130,12 @@ final class Shard {
     }
   }
 
-  /** Whether a frame is part of a pull by a replica that may have everything to copy. */
+  /** Whether a frame is part of a pull by a replica that may have much to copy. */
   private boolean isCopying(Frame frame) {
     if (!frame.hasReplica() || frame.hasFollow() || frame.hasFeed()) {
       return false;
+    } else if (frame.getReplica().getBackground()) {
+      return true;
     }
     Replica replica = seats.replica(frame.getReplica().getPartition());
     return Responder.serves(frame)

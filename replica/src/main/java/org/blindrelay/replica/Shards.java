@@ -73,7 +73,7 @@ public final class Shards {
         new Shard.Host(
             config,
             process,
-            engine.lineage(),
+            engine,
             environment.events(),
             sendToPeer,
             standing,
@@ -148,6 +148,7 @@ public final class Shards {
     Consumer<Frame.Builder> stamped =
         builder -> {
           builder.setRequest(frame.getRequest()).setSession(frame.getSession());
+          builder.setBehind(standing.isBehind());
           back.accept(builder.setMapVersion(maps.current().version()).build());
         };
     Consumer<Frame.Builder> reply =

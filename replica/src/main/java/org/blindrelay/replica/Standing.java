@@ -3,7 +3,9 @@ package org.blindrelay.replica;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 import org.blindrelay.format.ClusterMap;
 import org.blindrelay.host.NodeEvents;
 import org.blindrelay.replica.PartitionReport.Phase;
@@ -18,6 +20,10 @@ public final class Standing {
   /** Where the map makes this node a replica. A newcomer is not one yet. */
   private List<Integer> seats = List.of();
 
+  /** The partitions whose replicas have resumed, and are still fetching what they missed. */
+  private final Set<Integer> behind = ConcurrentHashMap.newKeySet();
+
+  private boolean announcedVote;
   private boolean announced;
 
   Standing(int self, NodeEvents events) {
@@ -36,10 +42,36 @@ public final class Standing {
 
   synchronized void put(PartitionReport report) {
     reports.put(report.partition(), report);
-    if (!announced && report.phase() == Phase.VOTING && !seats.isEmpty() && votesEverywhere()) {
-      announced = true;
-      events.log("caught up, and voting in all " + seats.size() + " partitions");
+    if (report.phase() == Phase.VOTING) {
+      announce();
     }
+  }
+
+  synchronized void setBehind(int partition, boolean isBehind) {
+    if (isBehind) {
+      behind.add(partition);
+    } else if (behind.remove(partition)) {
+      announce();
+    }
+  }
+
+  private void announce() {
+    if (announced || seats.isEmpty() || !votesEverywhere() || (announcedVote && isBehind())) {
+      return;
+    }
+    announcedVote = true;
+    announced = !isBehind();
+    String how = announced ? "caught up" : "resumed";
+    events.log(how + ", and voting in all " + seats.size() + " partitions");
+  }
+
+  boolean isBehind() {
+    return !behind.isEmpty();
+  }
+
+  /** Whether it votes everywhere, and holds all that was acked before it started. */
+  public synchronized boolean isCaughtUp() {
+    return votesEverywhere() && !isBehind();
   }
 
   synchronized void forget(int partition) {
@@ -50,7 +82,7 @@ public final class Standing {
     return List.copyOf(reports.values());
   }
 
-  public synchronized boolean votesEverywhere() {
+  private boolean votesEverywhere() {
     return seats.stream().allMatch(this::votesIn);
   }
 
@@ -59,6 +91,7 @@ public final class Standing {
     return NodeStatus.newBuilder()
         .setPartitions(seats.size())
         .setVoting((int) seats.stream().filter(this::votesIn).count())
+        .setBehind(isBehind())
         .addAllVotesIn(asked.stream().filter(this::votesIn).toList())
         .build();
   }

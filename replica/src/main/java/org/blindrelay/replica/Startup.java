@@ -15,8 +15,9 @@ import org.blindrelay.replica.PartitionReport.Phase;
  * that an earlier process gave has run out.
  *
  * <p>A <em>resumed</em> replica has proof from elsewhere that its disk is not old, and that its
- * predecessor has ended. So it waits out the leases from its own start, and needs just one sound
- * peer: whatever was acked without it is on both.
+ * predecessor has ended. It holds all that it vouched for, as after a pause, so it only waits for
+ * the leases in the {@link Mark} to run out. It also waits for one peer's reply, which would tell
+ * it if it had been replaced.
  *
  * <p>A newcomer must have read two old replicas' feeds while they voted in the joint epoch and
  * agreed on each other's incarnations, and it waits out the lease cap from then. They are a quorum
@@ -43,9 +44,8 @@ final class Startup {
   void advance() {
     if (!waitingOutLeases && (replica.isResumed() || oldLeasesHaveStopped())) {
       waitingOutLeases = true;
-      // The first incarnation has no earlier process, so no leases to wait out.
       replica.after(
-          isFirstProcess() ? 0 : Vouching.LEASE_CAP_MILLIS,
+          oldLeaseMillis(),
           () -> {
             oldLeasesOver = true;
             advance();
@@ -61,13 +61,17 @@ final class Startup {
     replica.report();
   }
 
-  private boolean isFirstProcess() {
-    return replica.incarnations.own() == 1 && !replica.isResumed();
+  private long oldLeaseMillis() {
+    if (replica.isResumed()) {
+      return replica.shard.host.engine().oldLeaseMillis();
+    }
+    // The first incarnation has no earlier process, so no leases to wait out.
+    return replica.incarnations.own() == 1 ? 0 : Vouching.LEASE_CAP_MILLIS;
   }
 
   /** What is damaged here is left to the followers, as it is after a pause. */
   private void resumeWithOnePeer() {
-    if (followers.stream().anyMatch(Follower::isCaughtUpWithSoundPeer)) {
+    if (followers.stream().anyMatch(Follower::isConfirmed)) {
       repairing = true;
       vote.run();
     }

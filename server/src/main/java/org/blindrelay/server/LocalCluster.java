@@ -227,8 +227,14 @@ public final class LocalCluster {
   }
 
   /** Waits until the node counts toward the quorums of all its partitions, or throws. */
+  public void awaitVoting(int node, Duration limit) {
+    await(node, limit, LocalCluster::votesEverywhere, "does not vote, which needs its peers");
+  }
+
+  /** The same, and until it holds all that was acked before it started. */
   public void awaitServing(int node, Duration limit) {
-    await(node, limit, LocalCluster::votesEverywhere, "has not caught up, which needs its peers");
+    Predicate<NodeStatus> caughtUp = status -> votesEverywhere(status) && !status.getBehind();
+    await(node, limit, caughtUp, "has not caught up, which needs its peers");
   }
 
   /** Stops every node gracefully. */

@@ -18,21 +18,26 @@ import java.nio.file.attribute.PosixFileAttributes;
 import java.nio.file.attribute.PosixFilePermission;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.nio.file.attribute.UserPrincipal;
-import java.util.Arrays;
 import java.util.Set;
 import org.blindrelay.format.PublicKey;
+import org.blindrelay.reconcile.Vouching;
 import org.blindrelay.replica.Mark;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A node's {@link Mark}, as a locked and mapped file in shared memory. It holds the run and the
- * count, and then the node's directory, so that it can be cleared away once that has gone.
+ * A node's {@link Mark}, as a locked and mapped file in shared memory. It holds the run, the count
+ * and the leases' end, and then the node's directory, so that it can be cleared away once that has
+ * gone.
+ *
+ * <p>That end is a reading of {@code System.nanoTime}, which on Linux is one clock for all
+ * processes until the next boot.
  */
 public final class MarkFile implements Mark, AutoCloseable {
   private static final Path MEMORY = Path.of("/dev/shm");
   private static final Set<PosixFilePermission> PRIVATE =
       PosixFilePermissions.fromString("rwx------");
-  private static final int BYTES = 2 * Long.BYTES;
+  private static final int LEASES_END = 2 * Long.BYTES;
+  private static final int BYTES = 3 * Long.BYTES;
 
   private final FileChannel channel;
   private final ByteBuffer memory;
@@ -44,6 +49,8 @@ public final class MarkFile implements Mark, AutoCloseable {
     channel.write(ByteBuffer.wrap(directory), BYTES);
     channel.truncate(BYTES + directory.length);
     this.memory = channel.map(FileChannel.MapMode.READ_WRITE, 0, BYTES);
+    long left = Math.min(leaseMillisLeft(), Vouching.LEASE_CAP_MILLIS);
+    memory.putLong(LEASES_END, Alarms.nowMillis() + left);
   }
 
   /** Where the mark of the node with this key and directory is. Deleting it is always safe. */
@@ -107,9 +114,9 @@ public final class MarkFile implements Mark, AutoCloseable {
   private static boolean isOrphan(Path file) {
     try {
       byte[] bytes = Files.readAllBytes(file);
-      return bytes.length > BYTES
-          && Files.notExists(
-              Path.of(new String(Arrays.copyOfRange(bytes, BYTES, bytes.length), UTF_8)));
+      int start = Math.min(BYTES, bytes.length);
+      Path directory = Path.of(new String(bytes, start, bytes.length - start, UTF_8));
+      return directory.isAbsolute() && Files.notExists(directory);
     } catch (IOException | InvalidPathException e) {
       return false; // Another node is deleting or writing it.
     }
@@ -126,6 +133,18 @@ public final class MarkFile implements Mark, AutoCloseable {
     memory.putLong(0, fsync.run());
     VarHandle.storeStoreFence();
     memory.putLong(Long.BYTES, fsync.count());
+  }
+
+  @Override
+  public synchronized void leased(long millis) {
+    if (millis >= leaseMillisLeft()) {
+      memory.putLong(LEASES_END, Alarms.nowMillis() + millis + 1);
+    }
+  }
+
+  @Override
+  public synchronized long leaseMillisLeft() {
+    return Math.max(0, memory.getLong(LEASES_END) - Alarms.nowMillis());
   }
 
   @Override

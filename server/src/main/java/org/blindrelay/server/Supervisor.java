@@ -73,9 +73,9 @@ final class Supervisor implements Runnable, NodeEvents {
     return meters;
   }
 
-  /** Whether the node votes in all its partitions, and is not stopping. */
+  /** Whether the node votes in all its partitions, has caught up, and is not stopping. */
   boolean isServing() {
-    return !leaving && node().filter(Node::votesEverywhere).isPresent();
+    return !leaving && node().filter(Node::isCaughtUp).isPresent();
   }
 
   /** Completes once the node has first started, or has failed to. */

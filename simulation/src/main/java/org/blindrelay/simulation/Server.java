@@ -42,7 +42,7 @@ final class Server implements Durability.Replica {
 
   private NodeConfig config;
   private Run current;
-  private Memory memory = new Memory();
+  private Memory memory;
   private boolean recovering;
   private boolean dead;
 
@@ -54,6 +54,7 @@ final class Server implements Durability.Replica {
     this.config = new NodeConfig(world.map, node, world.nodeKeys.get(node), organization);
     this.holdsPartitions =
         world.map.partitions().stream().anyMatch(partition -> partition.replicas().contains(node));
+    memory = new Memory();
     disks.add(world.newDisk());
     backUp();
     current = new Run();
@@ -94,6 +95,10 @@ final class Server implements Durability.Replica {
         || (current.votesByItsOwnMap()
             && current.node.map().version() == world.map.version()
             && current.node.report().stream().allMatch(one -> one.phase() == Phase.VOTING));
+  }
+
+  boolean isCaughtUp() {
+    return current.program.isAlive() && current.node.isCaughtUp();
   }
 
   boolean hasLostDisk() {
@@ -209,13 +214,25 @@ final class Server implements Durability.Replica {
   }
 
   void loseMark() {
-    memory.fsync = null;
+    memory = new Memory();
   }
 
   /** Kills the process and starts it again on another disk, with the machine's memory intact. */
   void swapDisk(Disk disk, long restartAt) {
     kill(restartAt);
     use(disk);
+  }
+
+  /** Starts again on another machine, and returns what brings it back to this one. */
+  Runnable moveAway(Disk other) {
+    Disk ownDisk = disk();
+    Memory ownMemory = memory;
+    swapDisk(other, 0);
+    memory = new Memory();
+    return () -> {
+      swapDisk(ownDisk, 0);
+      memory = ownMemory;
+    };
   }
 
   void replaceDisk(Disk disk, long restartAt) {
@@ -262,9 +279,11 @@ final class Server implements Durability.Replica {
     return host(node());
   }
 
-  /** One machine's. */
-  private static final class Memory implements Mark {
-    @Nullable Fsync fsync;
+  /** One machine's, with its clock. */
+  private final class Memory implements Mark {
+    private final double clockRate = world.soundClockRate();
+    private @Nullable Fsync fsync;
+    private long leasesEnd;
 
     @Override
     public @Nullable Fsync get() {
@@ -275,11 +294,25 @@ final class Server implements Durability.Replica {
     public void set(Fsync newer) {
       fsync = newer;
     }
+
+    @Override
+    public void leased(long millis) {
+      leasesEnd = Math.max(leasesEnd, nowMillis() + millis + 1);
+    }
+
+    @Override
+    public long leaseMillisLeft() {
+      return Math.max(0, leasesEnd - nowMillis());
+    }
+
+    private long nowMillis() {
+      return (long) (world.scheduler.now() * clockRate / MILLI);
+    }
   }
 
   /** One process. */
   private final class Run implements NodeEvents {
-    final Program program = new Program(world.scheduler, host(node()), world.soundClockRate());
+    final Program program = new Program(world.scheduler, host(node()), memory.clockRate);
     final Disk disk = disk();
     final List<Run> contenders = ghosts.stream().filter(ghost -> !ghost.voted).toList();
     final Node node;
@@ -340,7 +373,7 @@ final class Server implements Durability.Replica {
       world.scheduler.log(() -> Server.this + " logs: " + line);
       if (line.startsWith("a request failed") || line.startsWith("refused version")) {
         throw new Violation("crash: " + Server.this + " logs: " + line);
-      } else if (line.startsWith("caught up") && !world.scenario.moves()) {
+      } else if (line.contains("voting in all") && !world.scenario.moves()) {
         voted = true;
         disk.whenSynced(this::caughtUp);
       }

@@ -45,6 +45,8 @@ final class ServerFaults {
                 unused -> restartUnderLeases(),
                 this::leaveGhost,
                 this::leaveGhost,
+                this::moveAwayAndBack,
+                this::deleteMark,
                 this::fillDisk,
                 this::rot,
                 unused -> restartAll()));
@@ -63,6 +65,31 @@ final class ServerFaults {
     world.note("server killed while another is down", server);
     dice.pick(world.servers).kill(world.endOfFault(6 * SECOND, 14 * SECOND));
     kill(server);
+  }
+
+  /** The process goes on writing to a mark that the next will not find. */
+  private void deleteMark(Server server) {
+    world.note("server's mark deleted", server);
+    server.loseMark();
+    dice.after(dice.span(MILLI, 3 * SECOND), world.ifStormy(() -> kill(server)));
+  }
+
+  /** The node runs on another machine for a while, and then on its own disk and mark again. */
+  private void moveAwayAndBack(Server server) {
+    if (FaultModel.mayLoseDisk(world, server, true)) {
+      world.note("server moves to another machine", server);
+      Runnable moveBack = server.moveAway(server.oldDisk());
+      world.checkAckedItemsSurvive();
+      Runnable back =
+          () -> {
+            if (FaultModel.mayLoseDisk(world, server, true)) {
+              world.note("server moves back", server);
+              moveBack.run();
+              world.checkAckedItemsSurvive();
+            }
+          };
+      dice.after(dice.span(MILLI, 8 * SECOND), world.ifStormy(back));
+    }
   }
 
   private void cutPower(Server server) {
@@ -153,7 +180,11 @@ final class ServerFaults {
     Runnable restart =
         () -> {
           world.note("whole cluster restarts under leases", "");
-          world.servers.forEach(server -> server.cutPower(dice.now()));
+          if (dice.chance(0.5)) {
+            world.servers.forEach(server -> server.kill(dice.now()));
+          } else {
+            world.servers.forEach(server -> server.cutPower(dice.now()));
+          }
           dice.after(dice.span(20 * MILLI, 100 * MILLI), world.ifStormy(workload::rush));
         };
     dice.after(dice.span(5 * MILLI, 50 * MILLI), world.ifStormy(restart));

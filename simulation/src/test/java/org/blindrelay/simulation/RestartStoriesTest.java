@@ -5,9 +5,15 @@ import static org.blindrelay.simulation.Scenario.Host.HONEST;
 import static org.blindrelay.simulation.machine.Scheduler.MILLI;
 import static org.blindrelay.simulation.machine.Scheduler.SECOND;
 
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.blindrelay.format.Hash;
 import org.blindrelay.reconcile.Vouching;
 import org.blindrelay.simulation.machine.Disk;
+import org.blindrelay.wire.Frame;
+import org.blindrelay.wire.Objects;
+import org.blindrelay.wire.Read;
 import org.junit.jupiter.api.Test;
 
 /** With one replica dead, a second votes after a restart only if it can prove its disk. */
@@ -26,15 +32,41 @@ class RestartStoriesTest {
   }
 
   @Test
-  void aKilledProcessVotesAgainOnceItsLeasesAreOver() {
+  void aKilledProcessWhoseLeasesAreOverVotesAtOnce() {
     dead.kill(NEVER);
     for (int restart = 0; restart < 3; restart++) {
       save();
-      restarted.kill(0);
+      restarted.kill(quay.scheduler.now() + SECOND);
 
-      assertThat(millisToVote()).isBetween(Vouching.LEASE_CAP_MILLIS * 9L / 10, 5000L);
+      assertThat(millisToVote()).isLessThan(1200);
     }
     assertThat(quay.upToDate(quay.ben).changesReceived()).isEqualTo(3);
+  }
+
+  @Test
+  void aLongLeaseIsWaitedOutThroughShorterOnesAndTwoRestarts() {
+    dead.kill(NEVER);
+    AtomicInteger lease = new AtomicInteger(Vouching.LEASE_CAP_MILLIS);
+    quay.world.network.tap(
+        (from, frame) -> {
+          if (frame.getRead().getLeaseMs() == 0 || !Quay.sends(quay.ben, from)) {
+            return List.of(frame);
+          }
+          Read.Builder read = frame.getRead().toBuilder();
+          read.setLeaseMs(Math.max(read.getLeaseMs(), lease.getAndSet(0)));
+          return List.of(frame.toBuilder().setRead(read).build());
+        });
+    long start = quay.scheduler.now();
+    quay.upToDate(quay.ben);
+    quay.upToDate(quay.anna);
+    restarted.kill(0);
+    quay.scheduler.sleep(SECOND);
+    restarted.kill(0);
+
+    millisToVote();
+
+    assertThat((quay.scheduler.now() - start) / MILLI)
+        .isBetween(Vouching.LEASE_CAP_MILLIS * 9L / 10, 5000L);
   }
 
   @Test
@@ -43,22 +75,73 @@ class RestartStoriesTest {
     restarted.kill(0);
     third.kill(0);
 
-    assertThat(millisToVote()).isLessThan(5000);
+    assertThat(millisToVote()).isLessThan(1000);
     save();
   }
 
   @Test
-  void itFirstFetchesWhatWasSavedWithoutIt() {
-    restarted.kill(quay.scheduler.now() + 5 * SECOND);
-    save();
+  void itVotesBeforeItHasWhatWasSavedWithoutItAndReadersStillGetThat() {
+    missASaveAndFailToFetchIt();
     dead.kill(NEVER);
-    quay.loses = (from, frame) -> NetworkFaults.carriesItems(frame);
-    assertNoVote();
+
+    assertThat(quay.upToDate(quay.ben).changesReceived()).isEqualTo(1);
+    assertThat(restarted.isCaughtUp()).isFalse();
 
     quay.loses = (from, frame) -> false;
 
-    assertThat(millisToVote()).isLessThan(10_000);
+    assertThat(quay.scheduler.await(10 * SECOND, restarted::isCaughtUp)).isTrue();
+    quay.scheduler.sleep(100 * MILLI);
     assertThat(restarted.disk().bodies()).containsAll(third.disk().bodies());
+  }
+
+  @Test
+  void whatAnUploadNeedsIsFetchedAheadOfTheRestAndOnlyOnce() {
+    restarted.kill(quay.scheduler.now() + 5 * SECOND);
+    save();
+    quay.loses = (from, frame) -> frame.getReplica().getBackground();
+    millisToVote();
+    List<Frame> bodies = new ArrayList<>();
+    quay.world.network.tap(
+        (from, frame) -> {
+          if (frame.hasReplica() && frame.hasObjects()) {
+            bodies.add(frame);
+          }
+          return List.of(frame);
+        });
+
+    save();
+    quay.scheduler.sleep(SECOND / 2);
+
+    assertThat(restarted.disk().bodies()).containsAll(third.disk().bodies());
+    assertThat(bodies.stream().flatMap(frame -> frame.getObjects().getBodiesList().stream()))
+        .map(Objects.Body::getEncoded)
+        .isNotEmpty()
+        .doesNotHaveDuplicates();
+  }
+
+  @Test
+  void whileItIsBehindTheOthersAnswerInItsPlace() {
+    missASaveAndFailToFetchIt();
+    save();
+    List<Integer> answerers = new ArrayList<>();
+    quay.world.network.tap(
+        (from, frame) -> {
+          if (frame.hasAnswer() && Quay.sends(quay.anna, from.other())) {
+            answerers.add(frame.getNode());
+          }
+          return List.of(frame);
+        });
+
+    save();
+
+    assertThat(answerers).containsExactlyInAnyOrder(dead.node(), third.node());
+  }
+
+  private void missASaveAndFailToFetchIt() {
+    restarted.kill(quay.scheduler.now() + 5 * SECOND);
+    save();
+    quay.loses = (from, frame) -> frame.hasReplica() && NetworkFaults.carriesItems(frame);
+    assertThat(millisToVote()).isLessThan(5200);
   }
 
   @Test
@@ -113,9 +196,9 @@ class RestartStoriesTest {
     var original = restarted.program();
     original.pauseUntil(quay.scheduler.now() + 2 * SECOND);
     restarted.replaceLeavingGhost(quay.world.newDisk(), NEVER);
+    var replacement = restarted.program();
 
-    quay.scheduler.sleep(2 * SECOND + 100 * MILLI);
-
+    assertThat(quay.scheduler.await(3 * SECOND, () -> !replacement.isAlive())).isTrue();
     assertThat(original.isAlive()).isTrue();
   }
 

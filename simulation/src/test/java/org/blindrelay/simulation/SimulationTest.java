@@ -44,6 +44,8 @@ class SimulationTest {
             "scrub finds damage",
             "part reclaimed",
             "old process outlives its replacement",
+            "server's mark deleted",
+            "server moves back",
             "server exit when superseded",
             "replica rebuilt",
             "whole cluster loses power",

@@ -81,10 +81,13 @@ public record WorkerRecord(
   /**
    * One start of a server.
    *
-   * @param answering when it served requests, or 0 if it was killed first
-   * @param voting when it had caught up and counted toward quorums, or 0 likewise
+   * @param listening when it listened, or 0 if it was killed first
+   * @param answering when it served requests, or 0 likewise
+   * @param voting when it counted toward all its quorums
+   * @param caughtUp when it also held all that was acked before it started
    */
-  public record Start(String reason, long began, long answering, long voting) {}
+  public record Start(
+      String reason, long began, long listening, long answering, long voting, long caughtUp) {}
 
   /** A fault as it happened. */
   public record Fault(Workload.Fault.Kind kind, int server, long began, long ended) {}

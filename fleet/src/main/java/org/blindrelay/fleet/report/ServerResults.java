@@ -94,8 +94,13 @@ final class ServerResults {
   private static JsonObject describe(Start start) {
     JsonObject json = new JsonObject();
     json.addProperty("after", start.reason());
+    json.addProperty("listening_ms", millisUntil(start, start.listening()));
     json.addProperty("serving_ms", millisUntil(start, start.answering()));
     json.addProperty("voting_ms", millisUntil(start, start.voting()));
+    json.addProperty(
+        "listening_to_voting_ms",
+        start.voting() == 0 ? null : Samples.millis(start.voting() - start.listening()));
+    json.addProperty("caught_up_ms", millisUntil(start, start.caughtUp()));
     return json;
   }
 

@@ -91,7 +91,7 @@ final class Servers implements AutoCloseable {
     Tasks.allAtOnce(states.keySet(), this::kill);
   }
 
-  /** Returns once the server counts toward quorums, or has been killed again. */
+  /** Returns once the server has caught up, or has been killed again. */
   void start(int node, String reason) {
     State state = state(node);
     int kills;
@@ -99,14 +99,19 @@ final class Servers implements AutoCloseable {
     synchronized (state) {
       kills = state.kills;
     }
+    long listening = 0;
     long answering = 0;
     long voting = 0;
+    long caughtUp = 0;
     try {
       cluster.start(node);
+      listening = Clock.now();
       cluster.awaitAnswering(node, START_LIMIT);
       answering = Clock.now();
-      cluster.awaitServing(node, START_LIMIT);
+      cluster.awaitVoting(node, START_LIMIT);
       voting = Clock.now();
+      cluster.awaitServing(node, START_LIMIT);
+      caughtUp = Clock.now();
     } catch (BlindrelayException e) {
       synchronized (state) {
         if (state.kills == kills) {
@@ -115,8 +120,11 @@ final class Servers implements AutoCloseable {
       }
     }
     synchronized (state) {
-      state.serving |= state.kills == kills;
-      state.starts.add(new Start(reason, began, answering, state.kills == kills ? voting : 0));
+      boolean lasted = state.kills == kills;
+      state.serving |= lasted;
+      state.starts.add(
+          new Start(
+              reason, began, listening, answering, lasted ? voting : 0, lasted ? caughtUp : 0));
     }
   }
 
