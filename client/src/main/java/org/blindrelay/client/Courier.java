@@ -24,7 +24,7 @@ public final class Courier {
       Path file, String clusterJson, Path receipts, @Nullable Duration timeout) {
     ClusterMap map = ClusterMapJson.parse(clusterJson);
     try (FrameWriter out = new FrameWriter(receipts)) {
-      FileResult result = new Delivery(new TlsDialer(null), map, out, timeout).run(file);
+      FileResult result = new Delivery(TlsDialer.throughProxy(), map, out, timeout).run(file);
       out.finish();
       return result;
     }

@@ -298,7 +298,8 @@ public final class Device implements AutoCloseable {
 
   /** Exchanges changes with a device that {@linkplain #servePeers serves}. That saves nothing. */
   public PeerSyncResult syncWithPeer(String address, SyncOptions syncOptions) {
-    PeerSyncResult result = syncer().syncWithPeer(address, syncOptions);
+    Syncer nearby = new Syncer(core, new TlsDialer(options.sockets)); // No proxy lies between.
+    PeerSyncResult result = nearby.syncWithPeer(address, syncOptions);
     housekeeper.resume();
     return result;
   }
@@ -383,6 +384,7 @@ public final class Device implements AutoCloseable {
   }
 
   Syncer syncer() {
-    return new Syncer(core, new TlsDialer(options.sockets));
+    return new Syncer(
+        core, options.sockets == null ? TlsDialer.throughProxy() : new TlsDialer(options.sockets));
   }
 }

@@ -34,7 +34,10 @@ public final class DeviceOptions {
     return DEFAULTS;
   }
 
-  /** Makes outgoing connections with this factory, for instance to bind them to one network. */
+  /**
+   * Makes outgoing connections with this factory, for instance to bind them to one network. The
+   * route is then the factory's business, and the system's HTTP proxy is not used.
+   */
   public DeviceOptions withSocketFactory(SocketFactory factory) {
     return new DeviceOptions(factory, bundleLimit, fsync, lockWait, platform);
   }

@@ -58,7 +58,7 @@ final class Network implements Dialer, AutoCloseable {
   @Override
   public Link dial(String address, @Nullable Hash tlsPin, Link.Listener listener) {
     PinnedTrust trust = new PinnedTrust(tlsPin);
-    SSLEngine tls = engine(Tls.dialling(provider, trust), true);
+    SSLEngine tls = Tls.engine(Tls.dialling(provider, trust), true);
     return ChannelLink.dial(reactor, address, tls, trust::pin, listener);
   }
 
@@ -84,13 +84,6 @@ final class Network implements Dialer, AutoCloseable {
   @Override
   public void close() {
     reactor.stop();
-  }
-
-  private static SSLEngine engine(SSLContext context, boolean dialled) {
-    SSLEngine engine = context.createSSLEngine();
-    engine.setUseClientMode(dialled);
-    engine.setEnabledProtocols(Tls.protocols());
-    return engine;
   }
 
   /** Otherwise the key would be converted for each handshake. */
@@ -161,7 +154,7 @@ final class Network implements Dialer, AutoCloseable {
           if (accepted == null) {
             return;
           }
-          ChannelLink.accept(reactor, accepted, engine(tls, false), tlsPin, acceptor, pace);
+          ChannelLink.accept(reactor, accepted, Tls.engine(tls, false), tlsPin, acceptor, pace);
         }
       } catch (IOException e) {
         watch(0); // Out of file descriptors for now.

@@ -29,9 +29,19 @@ public final class Addresses {
     InetSocketAddress named = parse(address);
     InetSocketAddress found = new InetSocketAddress(named.getHostString(), named.getPort());
     if (found.isUnresolved()) {
-      throw new BlindrelayException(
-          "cannot find the host " + named.getHostString() + "; check its name and the network");
+      throw notFound(named.getHostString());
     }
     return found;
+  }
+
+  static BlindrelayException notFound(String host) {
+    return new BlindrelayException(
+        "cannot find the host " + host + "; check its name and the network");
+  }
+
+  static String print(InetSocketAddress address) {
+    String host = address.getHostString();
+    boolean bareIpv6 = host.contains(":") && !host.startsWith("[");
+    return (bareIpv6 ? "[" + host + "]" : host) + ":" + address.getPort();
   }
 }

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * closing one with unread bytes could destroy what it has just sent.
  */
 public abstract class FramedLink implements Link {
-  private static final String ENDED = "the other side closed the link";
+  static final String ENDED = "the other side closed the link";
 
   private final AtomicLong sent = new AtomicLong();
   private final AtomicLong received = new AtomicLong();
@@ -200,11 +200,16 @@ public abstract class FramedLink implements Link {
 
   /** Ends the link because its socket has failed or, given null, has reached its end. */
   protected final void fail(@Nullable Exception failure) {
+    drop(reasonOf(failure));
+  }
+
+  /** The words of the deepest cause that has any. */
+  static String reasonOf(@Nullable Exception failure) {
     String reason = ENDED;
     for (Throwable cause = failure; cause != null; cause = cause.getCause()) {
       reason = cause.getMessage() == null ? reason : cause.getMessage();
     }
-    drop(reason);
+    return reason;
   }
 
   /** Ends the link and frees its socket, now. */

@@ -1,16 +1,10 @@
 package org.blindrelay.transport;
 
 import java.io.IOException;
-import java.io.InputStream;
-import java.io.OutputStream;
-import java.net.InetSocketAddress;
-import java.net.Proxy;
 import java.net.Socket;
 import java.nio.ByteBuffer;
-import java.util.function.Supplier;
-import javax.net.SocketFactory;
 import javax.net.ssl.SSLContext;
-import javax.net.ssl.SSLSocket;
+import javax.net.ssl.SSLEngine;
 import org.blindrelay.format.Hash;
 import org.jspecify.annotations.Nullable;
 
@@ -19,13 +13,11 @@ import org.jspecify.annotations.Nullable;
  * Another writes, while there is something to write.
  */
 final class SocketLink extends FramedLink {
-  /** The most that one TLS record holds. */
-  private static final int READ_BYTES = 16 << 10;
+  private record Secured(TlsStream stream, Hash tlsPin) {}
 
+  private final OwnedSockets sockets = new OwnedSockets();
   private final Object state = new Object();
-  private @Nullable Socket socket;
-  private boolean socketClosed;
-  private @Nullable OutputStream out;
+  private @Nullable TlsStream out;
   private boolean writeWaits;
 
   private SocketLink(Listener listener) {
@@ -36,19 +28,20 @@ final class SocketLink extends FramedLink {
     super(acceptor);
   }
 
-  static SocketLink dial(
-      String address, PinnedTrust trust, @Nullable SocketFactory sockets, Listener listener) {
+  static SocketLink dial(String address, @Nullable Hash tlsPin, Routes routes, Listener listener) {
     SocketLink link = new SocketLink(listener);
     link.begin();
-    link.run(() -> link.connect(Addresses.resolve(address), trust, sockets));
+    link.run(
+        () -> link.serve(routes.open(address, link.sockets, socket -> link.greet(socket, tlsPin))));
     return link;
   }
 
-  static void accept(Socket socket, SSLContext tls, Hash tlsPin, Acceptor acceptor) {
+  static void accept(Socket socket, SSLContext tls, Hash tlsPin, Acceptor acceptor)
+      throws IOException {
     SocketLink link = new SocketLink(acceptor);
-    link.own(socket);
+    link.sockets.add(socket);
     if (link.begin()) {
-      link.run(() -> link.serve(socket, tls, false, () -> tlsPin));
+      link.run(() -> link.serve(new Secured(link.secure(socket, Tls.engine(tls, false)), tlsPin)));
     }
   }
 
@@ -67,57 +60,42 @@ final class SocketLink extends FramedLink {
         });
   }
 
-  private void connect(InetSocketAddress to, PinnedTrust trust, @Nullable SocketFactory sockets)
-      throws IOException {
-    Socket plain =
-        sockets == null
-            ? new Socket(Proxy.NO_PROXY)
-            : sockets.createSocket(to.getAddress(), to.getPort());
-    own(plain);
-    if (sockets == null) {
-      plain.connect(to);
-    }
-    serve(plain, Tls.dialling(Tls.installed(), trust), true, trust::pin);
+  private Secured greet(Socket socket, @Nullable Hash tlsPin) throws IOException {
+    PinnedTrust trust = new PinnedTrust(tlsPin);
+    TlsStream stream = secure(socket, Tls.engine(Tls.dialling(Tls.installed(), trust), true));
+    return new Secured(stream, trust.pin());
   }
 
-  private void serve(Socket plain, SSLContext tls, boolean dialled, Supplier<Hash> tlsPin)
-      throws IOException {
-    plain.setTcpNoDelay(true);
-    Socket counted = new CountedSocket(plain, this::countSent, this::countReceived);
-    SSLSocket secure =
-        (SSLSocket) tls.getSocketFactory().createSocket(counted, "blindrelay", 0, true);
-    secure.setUseClientMode(dialled);
-    secure.setEnabledProtocols(Tls.protocols());
+  private TlsStream secure(Socket socket, SSLEngine engine) throws IOException {
+    TlsStream stream = new TlsStream(socket, engine, this::countSent, this::countReceived);
+    stream.shakeHands();
+    return stream;
+  }
+
+  private void serve(Secured secured) throws IOException {
+    TlsStream stream = secured.stream;
+    sockets.keepOnly(stream.socket);
     try {
-      secure.startHandshake();
-      readAll(secure, tlsPin.get());
-      fail(null);
-    } catch (IOException e) {
-      fail(e);
-    }
-    secure.close(); // The socket beneath is closed, so this only frees TLS's memory.
-  }
-
-  private void readAll(SSLSocket secure, Hash tlsPin) throws IOException {
-    OutputStream opened = secure.getOutputStream();
-    open(tlsPin);
-    synchronized (state) {
-      out = opened;
-      if (writeWaits) {
-        startWriting();
+      open(secured.tlsPin);
+      synchronized (state) {
+        out = stream;
+        if (writeWaits) {
+          startWriting();
+        }
       }
-    }
-    InputStream in = secure.getInputStream();
-    byte[] buffer = new byte[READ_BYTES];
-    for (int count; (count = in.read(buffer)) >= 0; ) {
-      take(ByteBuffer.wrap(buffer, 0, count));
+      for (ByteBuffer plain; (plain = stream.read()) != null; ) {
+        take(plain);
+      }
+      fail(null);
+    } finally {
+      stream.release();
     }
   }
 
   @Override
   protected void startWriting() {
     synchronized (state) {
-      OutputStream opened = out;
+      TlsStream opened = out;
       writeWaits = opened == null;
       if (opened != null) {
         run(() -> writeAll(opened));
@@ -125,11 +103,11 @@ final class SocketLink extends FramedLink {
     }
   }
 
-  private void writeAll(OutputStream opened) throws IOException {
+  private void writeAll(TlsStream stream) throws IOException {
     for (Records records; (records = next()) != null; ) {
       byte[] bytes = new byte[records.size()];
       records.writeTo(ByteBuffer.wrap(bytes));
-      opened.write(bytes);
+      stream.write(ByteBuffer.wrap(bytes));
     }
   }
 
@@ -138,31 +116,9 @@ final class SocketLink extends FramedLink {
     LinkThreads.POOL.execute(task);
   }
 
-  private void own(Socket opened) {
-    boolean late;
-    synchronized (state) {
-      socket = opened;
-      late = socketClosed;
-    }
-    if (late) {
-      closeSocket();
-    }
-  }
-
   /** Closes the socket beneath TLS, which could not say goodbye while a write is stuck. */
   @Override
   protected void closeSocket() {
-    Socket open;
-    synchronized (state) {
-      socketClosed = true;
-      open = socket;
-    }
-    try {
-      if (open != null) {
-        open.close();
-      }
-    } catch (IOException ignored) {
-      // It is gone either way.
-    }
+    sockets.keepOnly(null);
   }
 }

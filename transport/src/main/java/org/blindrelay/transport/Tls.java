@@ -5,6 +5,7 @@ import java.security.Provider;
 import java.security.Security;
 import javax.net.ssl.KeyManager;
 import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLEngine;
 import javax.net.ssl.TrustManager;
 import org.blindrelay.format.BlindrelayException;
 import org.jspecify.annotations.Nullable;
@@ -20,9 +21,12 @@ public final class Tls {
     return Security.getProvider("Conscrypt");
   }
 
-  /** The only protocol to enable. */
-  public static String[] protocols() {
-    return new String[] {VERSION};
+  /** For one end of one connection. It speaks no other version. */
+  public static SSLEngine engine(SSLContext context, boolean dialled) {
+    SSLEngine engine = context.createSSLEngine();
+    engine.setUseClientMode(dialled);
+    engine.setEnabledProtocols(new String[] {VERSION});
+    return engine;
   }
 
   /** For one connection, so that it resumes no session and its trust is always asked. */

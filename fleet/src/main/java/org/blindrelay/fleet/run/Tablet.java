@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
+import javax.net.SocketFactory;
 import org.blindrelay.client.Device;
 import org.blindrelay.client.DeviceOptions;
 import org.blindrelay.client.Space;
@@ -101,9 +102,9 @@ final class Tablet implements AutoCloseable {
     device().subscribe(new Notes());
   }
 
-  /** Opens the device for work that is not timed, on the plain network. */
+  /** Opens the device for work that is not timed, on the plain network, past any proxy. */
   void openUntimed() {
-    open(DeviceOptions.defaults().withoutFsync());
+    open(DeviceOptions.defaults().withoutFsync().withSocketFactory(SocketFactory.getDefault()));
   }
 
   private void open(DeviceOptions options) {
