@@ -122,6 +122,16 @@ class ShipNetworkTest {
   }
 
   @Test
+  void aLinkThatDropsLargePacketsIsNamedAsTheCause() throws IOException {
+    proxy.longestBurst = 1400;
+
+    Shell.Result result = sync("", exportProxy(ShipProxy.LOGIN), "--timeout 5");
+
+    assertThat(result.status()).isEqualTo(Exit.NOT_UP_TO_DATE);
+    assertThat(result.out() + result.err()).contains("MTU").doesNotContain("org connect");
+  }
+
+  @Test
   void aNameWhoseFirstAddressIsSilentIsReachedAtItsSecond() throws IOException {
     List<ServerSocket> silent = new ArrayList<>();
     try {

@@ -297,6 +297,7 @@ public final class ClusterSync {
     if (round != null) {
       problems.addAll(round.troubles);
     }
+    problems.addAll(connector.advice());
     return List.copyOf(problems);
   }
 

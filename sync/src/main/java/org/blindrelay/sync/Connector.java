@@ -2,19 +2,12 @@ package org.blindrelay.sync;
 
 import static java.util.Objects.requireNonNull;
 
-import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.Random;
-import org.blindrelay.format.ClusterMap;
 import org.blindrelay.format.Hash;
 import org.blindrelay.reconcile.Calls;
 import org.blindrelay.reconcile.Dialer;
-import org.blindrelay.reconcile.Hellos;
 import org.blindrelay.reconcile.Link;
 import org.blindrelay.reconcile.Loop;
-import org.blindrelay.reconcile.Scout;
 import org.blindrelay.reconcile.Wire;
 import org.blindrelay.wire.Frame;
 import org.blindrelay.wire.Refusal;
@@ -22,18 +15,10 @@ import org.blindrelay.wire.Release;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps a link to some gateway. If one is slow to connect, it tries the next as well, and the first
- * to open wins. A gateway that falls silent is dropped, with more patience each time.
+ * Keeps a link to some gateway. From its start until it is stopped, it either has a link or is
+ * {@link Dialling}. It handles the frames that concern the link itself, and passes on the rest.
  */
 final class Connector implements Link.Listener {
-  private static final int HEDGE_MILLIS = 300;
-  private static final int MAX_ATTEMPTS_AT_ONCE = 3;
-  private static final int SCOUT_EVERY_MILLIS = 250;
-  private static final int ATTEMPTS_BEFORE_SCOUTING = 5;
-  private static final int MIN_RETRY_MILLIS = 25;
-  private static final int MAX_RETRY_MILLIS = 500;
-  private static final int OUTAGE_FRACTION = 32;
-  private static final int MAX_RESUMED_OUTAGE_MILLIS = 10_000;
   private static final int MIN_CHECK_MILLIS = 100;
   private static final int IDLE_CHECK_MILLIS = 1000;
   private static final int MAX_PATIENCE = 5;
@@ -53,53 +38,33 @@ final class Connector implements Link.Listener {
     void lost(String reason, boolean notEnrolled);
   }
 
-  /**
-   * One dial.
-   *
-   * @param interrupted the place among the candidates that it left to go back and insist, or -1
-   */
-  private record Attempt(int node, long startedAt, int interrupted) {}
-
   final Calls calls = new Calls();
   final Forecheck forecheck;
   private final SyncHost host;
   private final Loop loop;
-  private final Dialer dialer;
-  private final Map<Link, Attempt> attempts = new LinkedHashMap<>();
-  private final Referrals referrals = new Referrals();
+  private final Dialling dialling;
   private final MapNews news;
-  private final Scout scout;
   private Runnable onMapChange = () -> {};
   private @Nullable Events events;
-  private List<Integer> candidates = List.of();
   private @Nullable Link link;
   private Loop.@Nullable Timer timer;
   private int gateway = -1;
-  private int avoided = -1;
-  private int dialled;
-  private int unopened;
-  private int failuresInARow;
-  private int hedges;
   private int patience;
   private int silentChecks;
   private long bytesAtCheck;
   private long sentOnceDrained;
-  private long offlineSince;
   private long roundTripMillis;
   private int promisedPulseMillis;
   private long earlierBytesSent;
   private long earlierBytesReceived;
   private boolean idle;
-  private boolean wasServed;
-  private boolean stopped;
 
   Connector(SyncHost host, Loop loop, Dialer dialer) {
     this.host = host;
     this.loop = loop;
-    this.dialer = dialer;
     this.forecheck = new Forecheck(loop, host.holdings().verifier(), this);
     this.news = new MapNews(host, new NewsEvents());
-    this.scout = new Scout(new Search(), loop, dialer, SCOUT_EVERY_MILLIS);
+    this.dialling = new Dialling(host, loop, dialer, forecheck, this::retire);
   }
 
   /** Sets the one task to run when the device's map may have changed under an open link. */
@@ -124,10 +89,7 @@ final class Connector implements Link.Listener {
 
     @Override
     public void mapChanged() {
-      candidates = Gateways.inOrder(host);
-      dialled = candidates.indexOf(gateway) + 1;
-      referrals.forget();
-      if (candidates.contains(gateway)) {
+      if (dialling.rotation.goOnAfter(gateway)) {
         onMapChange.run();
       } else {
         drop("it has left the cluster");
@@ -135,40 +97,15 @@ final class Connector implements Link.Listener {
     }
   }
 
-  private final class Search implements Scout.Seeker {
-    @Override
-    public ClusterMap map() {
-      return host.map();
-    }
-
-    @Override
-    public Random random() {
-      return host.random();
-    }
-
-    @Override
-    public void found(ClusterMap map, int node) {
-      host.adopt(map);
-      scout.stop();
-      referrals.forget();
-      candidates = Gateways.inOrder(host);
-      dialled = candidates.indexOf(node);
-      unopened = 0;
-      connect();
-    }
-  }
-
   /** Starts to connect, and keeps reconnecting until stopped. */
   void start(Events listener) {
     events = listener;
-    candidates = Gateways.inOrder(host);
-    offlineSince = loop.nowMillis();
-    connect();
+    dialling.start();
   }
 
   /** Dials any gateway but this one. -1 is none. */
   void avoid(int node) {
-    avoided = node;
+    dialling.rotation.avoid(node);
   }
 
   boolean isConnected() {
@@ -228,86 +165,40 @@ final class Connector implements Link.Listener {
     return link == null ? 0 : Math.max(0, sentOnceDrained - link.bytesSent());
   }
 
-  private void connect() {
-    if (attempts.size() == MAX_ATTEMPTS_AT_ONCE) {
-      Link oldest = attempts.keySet().iterator().next();
-      attempts.remove(oldest);
-      oldest.abort();
-      retire(oldest);
-    }
-    if (++unopened > ATTEMPTS_BEFORE_SCOUTING) {
-      scout.start();
-    }
-    ClusterMap map = host.map();
-    // The device may have been given another map since the candidates were chosen.
-    if (candidates.stream().anyMatch(node -> !isIn(map, node))) {
-      candidates = Gateways.inOrder(host);
-      referrals.forget();
-    }
-    int insistOn = referrals.nextInsistence();
-    // The node that sent this device on may have been dialled under another map.
-    boolean insists = insistOn >= 0 && isIn(map, insistOn);
-    int node = insists ? insistOn : nextCandidate();
-    ClusterMap.Node target = map.nodes().get(node);
-    Link attempt = dialer.dial(target.address(), target.tlsPin(), forecheck);
-    attempts.put(attempt, new Attempt(node, loop.nowMillis(), insists ? dialled : -1));
-    boolean resumes = wasServed && loop.nowMillis() - offlineSince < MAX_RESUMED_OUTAGE_MILLIS;
-    Frame.Builder hello =
-        Hellos.ofDevice(host.credential(), host.signer(), target.tlsPin()).toBuilder();
-    hello.setHello(hello.getHello().toBuilder().setInsist(insists).setResumes(resumes));
-    attempt.send(hello.setMapVersion(map.version()).build());
-    after(
-        (long) HEDGE_MILLIS << Math.min(hedges, MAX_PATIENCE),
-        () -> {
-          hedges++;
-          connect();
-        });
-  }
-
-  private static boolean isIn(ClusterMap map, int node) {
-    return node < map.nodes().size() && !map.isGone(node);
-  }
-
-  private int nextCandidate() {
-    int node = candidates.get(dialled++ % candidates.size());
-    return node != avoided ? node : candidates.get(dialled++ % candidates.size());
-  }
-
   /** Gives up on this gateway, and moves to the next. */
   void drop(String reason) {
-    drop(reason, false);
+    drop(reason, false, 0);
   }
 
-  private void drop(String reason, boolean notEnrolled) {
+  /** The same for a link that no longer carries what it should. */
+  void dropStalled(String reason) {
+    dialling.symptoms.stalled(gateway);
+    drop(reason);
+  }
+
+  private void drop(String reason, boolean notEnrolled, long retryMillis) {
     if (link != null) {
+      cancelTimer();
       link.abort();
       retire(link);
       link = null;
-      offlineSince = loop.nowMillis();
-      failed("node " + gateway + ": " + reason, notEnrolled, MAX_RETRY_MILLIS);
+      dialling.restart(retryMillis);
+      requireNonNull(events).lost("node " + gateway + ": " + reason, notEnrolled);
     }
   }
 
-  private void failed(String reason, boolean notEnrolled, long longestWait) {
-    // The replicas of the busiest space are tried back to back; after that the fault is wider.
-    int waits = ++failuresInARow - ClusterMap.REPLICAS;
-    long delay = waits < 0 ? 0 : (long) MIN_RETRY_MILLIS << Math.min(waits, MAX_PATIENCE);
-    after(Math.min(delay, longestWait), this::connect);
-    requireNonNull(events)
-        .lost(scout.isSearching() ? reason + MapNews.ADVICE : reason, notEnrolled);
+  void madeProgress() {
+    dialling.madeProgress();
   }
 
-  /** The sync got somewhere, so the next failure is retried at once. */
-  void madeProgress() {
-    failuresInARow = 0;
-    referrals.forget();
+  /** What the user might do about a sync that gets nowhere. */
+  List<String> advice() {
+    return dialling.advice();
   }
 
   void stop() {
-    stopped = true;
     cancelTimer();
-    scout.stop();
-    abortAttempts();
+    dialling.stop();
     if (link != null) {
       link.finish();
       retire(link);
@@ -317,19 +208,13 @@ final class Connector implements Link.Listener {
 
   @Override
   public void opened(Link opened, Hash tlsPin) {
-    Attempt attempt = attempts.remove(opened);
+    Dialling.Attempt attempt = dialling.opened(opened);
     if (attempt != null) {
-      abortAttempts();
       link = opened;
       sentOnceDrained = 0;
-      gateway = attempt.node;
-      // Going on from a node that it went back to would try the same two others for ever.
-      dialled = attempt.interrupted >= 0 ? attempt.interrupted : candidates.indexOf(gateway) + 1;
-      hedges = 0;
-      unopened = 0;
-      scout.stop();
+      gateway = attempt.node();
       news.connected();
-      roundTripMillis = (loop.nowMillis() - attempt.startedAt) / ROUND_TRIPS_TO_OPEN;
+      roundTripMillis = (loop.nowMillis() - attempt.startedAt()) / ROUND_TRIPS_TO_OPEN;
       silentChecks = 0;
       promisedPulseMillis = 0;
       checkLater();
@@ -345,13 +230,13 @@ final class Connector implements Link.Listener {
     expectPulseIn(Math.min(frame.getPulse().getNextMs(), IDLE_CHECK_MILLIS));
     if (frame.hasRefusal() && frame.getRefusal().getReason() == Refusal.Reason.UNAUTHENTICATED) {
       host.revocations().turnedAway(frame.getRefusal());
-      drop(Wire.detail(frame.getRefusal()), true);
+      drop(Wire.detail(frame.getRefusal()), true, 0);
     } else if (frame.getRefusal().getReason() == Refusal.Reason.GO_ELSEWHERE) {
-      referrals.sentOnBy(gateway);
+      dialling.rotation.sentOnBy(gateway);
       drop(Wire.detail(frame.getRefusal()));
     } else if (frame.hasRefusal() && frame.getRequest() == 0) {
-      drop(Wire.detail(frame.getRefusal()));
-      after(Round.retryDelay(frame.getRefusal().getRetryAfterMs(), host.random()), this::connect);
+      long wait = Round.retryDelay(frame.getRefusal().getRetryAfterMs(), host.random());
+      drop(Wire.detail(frame.getRefusal()), false, wait);
     } else if (frame.hasMapUpdate()) {
       news.updated(frame);
     } else if (frame.hasRefusal() && frame.getMapVersion() != 0) {
@@ -359,20 +244,18 @@ final class Connector implements Link.Listener {
         news.refused(frame.getMapVersion());
       }
     } else {
-      wasServed |= frame.getRequest() != 0;
+      if (frame.getRequest() != 0) {
+        dialling.served();
+      }
       requireNonNull(events).received(frame);
     }
   }
 
   @Override
   public void closed(Link closed, String reason) {
-    Attempt attempt = attempts.remove(closed);
+    Dialling.Attempt attempt = dialling.closed(closed);
     if (attempt != null) {
-      retire(closed);
-      // Such an attempt costs little, and waiting should add only a fraction to an outage.
-      long fraction = (loop.nowMillis() - offlineSince) / OUTAGE_FRACTION;
-      long wait = Math.min(MIN_RETRY_MILLIS + fraction, MAX_RETRY_MILLIS);
-      failed("node " + attempt.node + ": " + reason, false, wait);
+      requireNonNull(events).lost("node " + attempt.node() + ": " + reason, false);
     } else if (closed.equals(link)) {
       drop(reason);
     }
@@ -389,7 +272,8 @@ final class Connector implements Link.Listener {
 
   private void checkLater() {
     long least = idle ? IDLE_CHECK_MILLIS : Math.max(MIN_CHECK_MILLIS, promisedPulseMillis);
-    after(Math.max(least, roundTripMillis) << patience, this::check);
+    cancelTimer();
+    timer = loop.after(Math.max(least, roundTripMillis) << patience, this::check);
   }
 
   private void check() {
@@ -402,20 +286,7 @@ final class Connector implements Link.Listener {
       checkLater();
     } else {
       patience = Math.min(patience + 1, MAX_PATIENCE);
-      drop("it has gone silent");
-    }
-  }
-
-  private void abortAttempts() {
-    new ArrayList<>(attempts.keySet()).forEach(Link::abort);
-    attempts.keySet().forEach(this::retire);
-    attempts.clear();
-  }
-
-  private void after(long millis, Runnable task) {
-    cancelTimer();
-    if (!stopped) {
-      timer = loop.after(millis, task);
+      dropStalled("it has gone silent");
     }
   }
 

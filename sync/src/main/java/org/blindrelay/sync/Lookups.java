@@ -212,7 +212,8 @@ public final class Lookups implements AutoCloseable {
     awaited.clear();
     if (timedOut) {
       throw new BlindrelayException(
-          "the cluster did not answer in time (" + trouble + "); try again");
+          ("the cluster did not answer in time (" + trouble + "); ")
+              + connector.advice().stream().findFirst().orElse("try again"));
     }
   }
 

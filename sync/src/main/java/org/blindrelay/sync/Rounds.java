@@ -132,7 +132,7 @@ final class Rounds implements Connector.Events {
             watchForStall(round, upload);
           } else {
             pacing.stalled();
-            connector.drop("requests go unanswered");
+            connector.dropStalled("requests go unanswered");
           }
         });
   }
