@@ -10,6 +10,7 @@ import org.blindrelay.client.sync.Online;
 import org.blindrelay.client.sync.Syncer;
 import org.blindrelay.client.sync.TimeLimit;
 import org.blindrelay.format.BlindrelayException;
+import org.blindrelay.sync.SyncObserver;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -68,7 +69,7 @@ final class Presence implements AutoCloseable {
         () -> link.isOpen() && !core.with(parts -> parts.standing().hasUnsent()));
   }
 
-  private Online stayOnline(SyncListener listener) {
+  private Online stayOnline(SyncObserver listener) {
     Online connection = syncers.get().stayOnline(listener);
     replaceSubscription(connection);
     return connection;

@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.blindrelay.client.Document;
 import org.blindrelay.client.SyncOptions;
@@ -38,6 +39,8 @@ final class Calm {
   /** Uploads; their downloads and requests for keys; the keys; their downloads; and quiet. */
   private static final int MAX_PASSES = 6;
 
+  private static final String LACKS_A_KEY = "lacks a key";
+
   private final World world;
   private final Set<Ledger.Entry> lostNotices = new LinkedHashSet<>();
   private final List<String> troubles = new ArrayList<>();
@@ -58,6 +61,7 @@ final class Calm {
     }
     noteLostNotices();
     await(() -> world.servers.stream().allMatch(Server::isVoting), () -> "a replica never votes");
+    world.tablets.forEach(this::awaitBackgroundSync);
     await(
         () -> world.tablets.stream().noneMatch(tablet -> tablet.run().syncing),
         () -> "a sync outlasts its timeout");
@@ -80,6 +84,29 @@ final class Calm {
       survivors = survivors();
     } while (!isSettled(survivors));
     demandThreeCopies(survivors);
+  }
+
+  /** With no help from its user, it must save everything or have a reason that a sync may have. */
+  private void awaitBackgroundSync(Tablet tablet) {
+    Tablet.Run run = tablet.run();
+    BackgroundRun background = run.background;
+    if (background == null) {
+      return;
+    }
+    Consumer<Tablet.Run> closeIfDone =
+        unused -> {
+          List<String> problems = background.status().problems();
+          if (background.isAtRest()
+              || (!problems.isEmpty() && problems.stream().allMatch(one -> isExcused(run, one)))) {
+            background.close();
+          }
+        };
+    await(
+        () -> {
+          run.act(closeIfDone);
+          return tablet.run().background == null;
+        },
+        () -> tablet + " does not sync in the background: " + background.status());
   }
 
   private void demandThreeCopies(List<Ledger.Entry> survivors) {
@@ -143,22 +170,26 @@ final class Calm {
     onEveryTablet((run, done) -> Uplink.sync(run, options, result -> synced(run, result, done)));
   }
 
-  /**
-   * A key may have to come from a device that syncs later, and a removed one cannot mend damage.
-   */
   private void synced(Tablet.Run run, SyncResult result, Runnable done) {
-    boolean removed =
-        world.spaces.stream().anyMatch(space -> world.edits.wasRemoved(space, run.tablet().id));
     for (String problem : result.problems()) {
-      if (problem.contains("lacks a key")) {
-        troubles.add(run.tablet() + ": " + problem);
-      } else if (!removed
-          || !run.image.disk().hasRot()
-          || !problem.contains("not a member any more")) {
+      if (!isExcused(run, problem)) {
         throw new Violation("progress: " + run.tablet() + " cannot sync: " + result.problems());
+      } else if (problem.contains(LACKS_A_KEY)) {
+        troubles.add(run.tablet() + ": " + problem);
       }
     }
     done.run();
+  }
+
+  /**
+   * A key may have to come from a device that syncs later, and a removed one cannot mend damage.
+   */
+  private boolean isExcused(Tablet.Run run, String problem) {
+    return problem.contains(LACKS_A_KEY)
+        || (problem.contains("not a member any more")
+            && run.image.disk().hasRot()
+            && world.spaces.stream()
+                .anyMatch(space -> world.edits.wasRemoved(space, run.tablet().id)));
   }
 
   private void editOnce(Tablet.Run run, Runnable done) {

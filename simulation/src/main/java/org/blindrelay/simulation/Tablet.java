@@ -114,6 +114,7 @@ final class Tablet {
     final Image image = Tablet.this.image;
     private final TaskLoop user;
     @Nullable Uplink subscription;
+    @Nullable BackgroundRun background;
     boolean syncing;
     int acksBeforeLastRead;
     long lastReadAt;

@@ -1,15 +1,16 @@
 package org.blindrelay.simulation;
 
 import java.util.function.Consumer;
-import org.blindrelay.client.SyncListener;
 import org.blindrelay.client.SyncOptions;
 import org.blindrelay.client.SyncResult;
 import org.blindrelay.client.sync.SyncTypes;
-import org.blindrelay.format.Item;
 import org.blindrelay.simulation.machine.TaskLoop;
+import org.blindrelay.sync.BothObservers;
 import org.blindrelay.sync.ClusterSync;
 import org.blindrelay.sync.LiveSync;
+import org.blindrelay.sync.SyncObserver;
 import org.blindrelay.sync.SyncOutcome;
+import org.blindrelay.sync.SyncRequest;
 import org.jspecify.annotations.Nullable;
 
 /** A device's connection to the cluster: for one sync, or a subscription that carries them all. */
@@ -21,27 +22,36 @@ final class Uplink {
   private @Nullable ClusterSync single;
   private @Nullable LiveSync live;
 
-  private Uplink(Tablet.Run run) {
+  private Uplink(Tablet.Run run, Runnable writeFailed) {
     this.run = run;
     this.world = run.tablet().world;
     this.witness = new Witness(run);
-    this.loop = run.newSyncLoop(this::close);
+    this.loop =
+        run.newSyncLoop(
+            () -> {
+              close();
+              writeFailed.run();
+            });
   }
 
   /** The device stays online until it dies or a write fails. */
   static void subscribe(Tablet.Run run) {
-    Uplink uplink = new Uplink(run);
+    subscribe(run, new SyncObserver() {}, () -> {});
+  }
+
+  static Uplink subscribe(Tablet.Run run, SyncObserver observer, Runnable writeFailed) {
+    Uplink uplink = new Uplink(run, writeFailed);
+    SyncObserver both = new BothObservers(uplink.witness, observer);
     run.subscription = uplink;
     uplink.world.note("subscription", run.tablet());
     uplink.loop.execute(
-        () ->
-            uplink.live =
-                new LiveSync(run.core, uplink.witness.environment(uplink.loop), uplink.witness));
+        () -> uplink.live = new LiveSync(run.core, uplink.witness.environment(uplink.loop), both));
+    return uplink;
   }
 
   /** {@code done} is not called if the device crashes or a write fails. */
   static void sync(Tablet.Run run, SyncOptions options, Consumer<SyncResult> done) {
-    Uplink uplink = run.subscription != null ? run.subscription : new Uplink(run);
+    Uplink uplink = run.subscription != null ? run.subscription : new Uplink(run, () -> {});
     run.syncing = true;
     uplink.loop.execute(
         () -> uplink.start(options, outcome -> uplink.finished(SyncTypes.result(outcome), done)));
@@ -54,25 +64,9 @@ final class Uplink {
       live.sync(SyncTypes.request(options), done);
       return;
     }
-    SyncListener both =
-        new SyncListener() {
-          @Override
-          public void acked(Item item) {
-            witness.acked(item);
-            options.listener().acked(item);
-          }
-
-          @Override
-          public void warning(String message) {
-            witness.warning(message);
-          }
-        };
-    single =
-        ClusterSync.start(
-            run.core,
-            witness.environment(loop),
-            SyncTypes.request(options.withListener(both)),
-            done);
+    SyncRequest request =
+        SyncTypes.request(options).withListener(new BothObservers(witness, options.listener()));
+    single = ClusterSync.start(run.core, witness.environment(loop), request, done);
   }
 
   private void finished(SyncResult result, Consumer<SyncResult> done) {
@@ -88,7 +82,7 @@ final class Uplink {
     run.act(unused -> done.accept(result));
   }
 
-  private void close() {
+  void close() {
     if (single != null) {
       single.abandon();
     } else if (live != null) {

@@ -28,6 +28,7 @@ final class Workload {
   private final double attachmentShare;
   private final double removalShare;
   private final double subscriberShare;
+  private final double backgroundShare;
   private int bursts;
 
   Workload(World world) {
@@ -37,6 +38,7 @@ final class Workload {
     this.peerShare = dice.pick(List.of(0.0, 0.1, 0.3));
     this.attachmentShare = dice.pick(List.of(0.0, 0.05, 0.2));
     this.subscriberShare = dice.pick(List.of(0.0, 0.0, 0.3));
+    this.backgroundShare = dice.pick(List.of(0.0, 0.0, 0.0, 0.3));
     this.bursts = dice.chance(0.05) ? 1 : 0;
     this.removalShare = dice.pick(List.of(0.0, 0.5, 0.9));
   }
@@ -83,6 +85,12 @@ final class Workload {
     Tablet shipmate = dice.pick(world.tablets);
     if (dice.chance(peerShare) && !shipmate.id.equals(run.tablet().id)) {
       new Meeting(run).dial(shipmate);
+    } else if (run.background != null) {
+      if (dice.chance(0.3)) {
+        run.background.setOnline(dice.chance(0.7));
+      }
+    } else if (!run.syncing && run.subscription == null && dice.chance(backgroundShare)) {
+      BackgroundRun.start(run, Duration.ofMillis(dice.between(20, 1000)), Duration.ofSeconds(8));
     } else if (!run.syncing) {
       Duration timeout = Duration.ofMillis(dice.span(SECOND / 4, 30 * SECOND) / Scheduler.MILLI);
       SyncOptions options = SyncOptions.defaults().withTimeout(timeout);

@@ -59,6 +59,8 @@ class SimulationTest {
             "attachment",
             "peer sync done",
             "subscription",
+            "background sync",
+            "background sync tries again",
             "grant",
             "removal",
             "a remover's upload breaks off",

@@ -139,7 +139,8 @@ public final class LiveSync {
     startedAt = environment.loop().nowMillis();
     long sent = connector.bytesSent();
     long received = connector.bytesReceived();
-    SyncRequest options = request.optionsNow().withListener(both(request.options.listener()));
+    SyncRequest options =
+        request.optionsNow().withListener(new BothObservers(listener, request.options.listener()));
     running =
         ClusterSync.over(
             connector, () -> keptUp, host, environment, options, r -> ended(request, r));
@@ -274,27 +275,5 @@ public final class LiveSync {
     }
     pushed.stored(item);
     environment.loop().execute(pushed::makeDurable); // Pushes that have arrived share an fsync.
-  }
-
-  private SyncObserver both(SyncObserver other) {
-    return new SyncObserver() {
-      @Override
-      public void acked(Item item) {
-        listener.acked(item);
-        other.acked(item);
-      }
-
-      @Override
-      public void stored(Item item) {
-        listener.stored(item);
-        other.stored(item);
-      }
-
-      @Override
-      public void warning(String message) {
-        listener.warning(message);
-        other.warning(message);
-      }
-    };
   }
 }

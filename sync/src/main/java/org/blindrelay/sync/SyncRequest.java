@@ -19,7 +19,7 @@ public record SyncRequest(@Nullable Duration timeout, boolean accessOnly, SyncOb
     return new SyncRequest(limit, accessOnly, listener);
   }
 
-  SyncRequest withListener(SyncObserver other) {
+  public SyncRequest withListener(SyncObserver other) {
     return new SyncRequest(timeout, accessOnly, other);
   }
 }

@@ -1,6 +1,7 @@
 package org.blindrelay.client.background;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import java.security.SecureRandom;
 import java.time.Instant;
@@ -11,13 +12,11 @@ import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.ThreadPoolExecutor;
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiFunction;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.blindrelay.client.BackgroundOptions;
 import org.blindrelay.client.BackgroundSync;
-import org.blindrelay.client.SyncListener;
 import org.blindrelay.client.SyncOptions;
 import org.blindrelay.client.SyncResult;
 import org.blindrelay.client.SyncState;
@@ -25,68 +24,53 @@ import org.blindrelay.client.SyncState.Phase;
 import org.blindrelay.client.internal.Core;
 import org.blindrelay.client.sync.Online;
 import org.blindrelay.format.BlindrelayException;
-import org.blindrelay.format.Item;
+import org.blindrelay.reconcile.Loop;
+import org.blindrelay.sync.BackOff;
+import org.blindrelay.sync.Background;
+import org.blindrelay.sync.SyncObserver;
 import org.blindrelay.transport.Daemons;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Runs a {@link BackgroundSync}. Every decision is a task of one control thread, and a second waits
- * for the running sync. Callers and listeners only set flags and queue tasks, so they may hold the
- * device's lock. While it waits after a failure, it has no connection and dials nobody.
+ * Runs a {@link Background} on a control thread, while a second waits for the running sync. Callers
+ * and listeners only set flags and queue tasks, so they may hold the device's lock.
  */
 public final class Scheduler implements BackgroundSync {
-  /** Under the half minute after which a connection syncs by itself, with no result to show. */
-  private static final int RENEW_MILLIS = 25_000;
-
-  /** Lets a burst of edits share a bundle, and a burst of arrivals a report. */
-  private static final int GATHER_MILLIS = 10;
-
-  /** Twice round a space's replicas. */
-  private static final int MAX_FAILED_DIALS = 6;
-
   private static final ThreadFactory THREADS = Daemons.named("blindrelay-background");
 
-  private record Standing(
-      Phase phase, @Nullable Instant asOf, @Nullable Instant nextAttempt, List<String> problems) {}
-
   private final Core core;
-  private final Function<SyncListener, Online> connect;
+  private final Function<SyncObserver, Online> connect;
   private final BiFunction<Online, SyncOptions, SyncResult> sync;
-  private final BackgroundOptions options;
-  private final BackOff backOff;
+  private final Consumer<SyncState> stateListener;
   private final ScheduledThreadPoolExecutor control =
       new ScheduledThreadPoolExecutor(1, THREADS, new ThreadPoolExecutor.DiscardPolicy());
   private final ExecutorService waiter = Executors.newSingleThreadExecutor(THREADS);
-  private final AtomicLong changesSent = new AtomicLong();
-  private final AtomicLong changesReceived = new AtomicLong();
-  private final AtomicBoolean reviewDue = new AtomicBoolean();
-  private final Runnable onWrite = this::reviewSoon;
+  private final Loop loop = new ControlLoop();
+  private final Background background;
+  private final Runnable onWrite;
   private volatile boolean online;
   private volatile boolean closed;
   private volatile @Nullable Online connection;
-  private volatile Standing standing = new Standing(Phase.SYNCING, null, null, List.of());
   private volatile long unackedChanges;
   private volatile List<String> leftOut = List.of();
 
-  // Only the control thread touches these.
-  private @Nullable Future<?> timer;
+  /** Only the control thread touches it. */
   private @Nullable SyncState reported;
-  private boolean syncing;
-  private boolean again;
-  private long movedBeforeSync;
 
   /** Starts at once. {@code sync} runs one whole sync over a connection, and waits for it. */
   public Scheduler(
       Core core,
-      Function<SyncListener, Online> connect,
+      Function<SyncObserver, Online> connect,
       BiFunction<Online, SyncOptions, SyncResult> sync,
       BackgroundOptions options) {
     this.core = core;
     this.connect = connect;
     this.sync = sync;
-    this.options = options;
+    this.stateListener = options.stateListener();
     this.online = options.online();
-    this.backOff = new BackOff(options.firstWait(), options.longestWait(), new SecureRandom());
+    BackOff backOff = new BackOff(options.firstWait(), options.longestWait(), new SecureRandom());
+    this.background = new Background(new DeviceHost(), loop, backOff, options.listener());
+    this.onWrite = background::written;
     control.setRemoveOnCancelPolicy(true);
     control.setExecuteExistingDelayedTasksAfterShutdownPolicy(false);
     core.writeListeners().add(onWrite);
@@ -95,43 +79,49 @@ public final class Scheduler implements BackgroundSync {
 
   @Override
   public SyncState state() {
-    Standing now = standing;
-    Phase phase = closed ? Phase.CLOSED : online ? now.phase : Phase.OFFLINE;
+    Background.Status status = background.status();
+    Online current = connection;
+    boolean nothingToDo = current != null && current.isOpen();
     try {
       unackedChanges = core.with(parts -> parts.standing().unackedChanges());
     } catch (BlindrelayException e) {
-      // The device is closed or its disk has failed. The last count stands.
-      phase = phase == Phase.UP_TO_DATE ? Phase.SYNCING : phase;
+      nothingToDo = false; // The device is closed or its disk has failed. The last count stands.
     }
     long unacked = unackedChanges;
+    Phase phase = phase(status.state(), nothingToDo && unacked == 0);
     return new SyncState(
-        phase == Phase.UP_TO_DATE && unacked > 0 ? Phase.SYNCING : phase,
-        now.asOf,
+        phase,
+        status.asOf(),
         unacked,
-        changesSent.get(),
-        changesReceived.get(),
-        phase == Phase.WAITING ? now.nextAttempt : null,
-        now.problems,
+        background.changesSent(),
+        background.changesReceived(),
+        phase == Phase.WAITING ? status.nextAttempt() : null,
+        phase == Phase.OFFLINE ? List.of() : status.problems(),
         leftOut);
+  }
+
+  /** What the caller has just done counts already, though the control thread has yet to hear. */
+  private Phase phase(Background.State state, boolean nothingToDo) {
+    if (closed || !online) {
+      return closed ? Phase.CLOSED : Phase.OFFLINE;
+    }
+    return switch (state) {
+      case OFFLINE, SYNCING -> Phase.SYNCING;
+      case UP_TO_DATE, RENEWING -> nothingToDo ? Phase.UP_TO_DATE : Phase.SYNCING;
+      case WAITING -> Phase.WAITING;
+    };
   }
 
   @Override
   public void setOnline(boolean now) {
-    if (!now) {
-      standing = new Standing(Phase.SYNCING, standing.asOf, null, List.of());
-    }
     online = now;
+    loop.execute(now ? background::syncNow : background::goOffline);
     hangUpUnlessOnline();
-    syncNow();
   }
 
   @Override
   public void syncNow() {
-    decide(
-        () -> {
-          backOff.reset();
-          start();
-        });
+    loop.execute(background::syncNow);
   }
 
   @Override
@@ -139,7 +129,7 @@ public final class Scheduler implements BackgroundSync {
     closed = true;
     core.writeListeners().remove(onWrite);
     hangUpUnlessOnline();
-    decide(
+    loop.execute(
         () -> {
           control.shutdown();
           waiter.shutdown();
@@ -153,181 +143,95 @@ public final class Scheduler implements BackgroundSync {
     }
   }
 
-  private void decide(Runnable decision) {
-    control.execute(() -> runAndReport(decision));
+  /** Tells the state listener of whatever each task has changed. */
+  private final class ControlLoop implements Loop {
+    @Override
+    public void execute(Runnable task) {
+      control.execute(() -> runAndReport(task));
+    }
+
+    @Override
+    public Timer after(long delayMillis, Runnable task) {
+      Future<?> due = control.schedule(() -> runAndReport(task), delayMillis, MILLISECONDS);
+      return () -> due.cancel(false);
+    }
+
+    @Override
+    public long nowMillis() {
+      return NANOSECONDS.toMillis(System.nanoTime());
+    }
+
+    private void runAndReport(Runnable task) {
+      try {
+        task.run();
+      } catch (RuntimeException | Error e) {
+        background.failed(List.of(Online.describe(e)));
+      }
+      SyncState now = state();
+      if (!now.equals(reported)) {
+        reported = now;
+        stateListener.accept(now);
+      }
+    }
   }
 
-  private Future<?> decideAfter(long millis, Runnable decision) {
-    return control.schedule(() -> runAndReport(decision), millis, MILLISECONDS);
-  }
+  private final class DeviceHost implements Background.Host {
+    @Override
+    public boolean isOnline() {
+      return online && !closed;
+    }
 
-  private void runAndReport(Runnable decision) {
-    try {
-      decision.run();
-    } catch (RuntimeException | Error e) {
-      failed(List.of(Online.describe(e)));
+    @Override
+    public boolean hasUnsent() {
+      return core.with(parts -> parts.standing().hasUnsent());
     }
-    SyncState now = state();
-    if (!now.equals(reported)) {
-      reported = now;
-      options.stateListener().accept(now);
-    }
-  }
 
-  private void start() {
-    Online current = connection;
-    if (current != null && !current.isOpen()) {
-      hangUp();
-      current = null;
+    @Override
+    public Instant now() {
+      return Instant.now();
     }
-    again = syncing;
-    if (closed || !online || syncing) {
-      return;
-    }
-    startAfter(RENEW_MILLIS);
-    movedBeforeSync = changesSent.get() + changesReceived.get();
-    if (current == null) {
-      Events events = new Events();
-      current = connect.apply(events);
-      events.source = current;
-      connection = current;
+
+    @Override
+    public Background.Connection connect(SyncObserver observer) {
+      Online link = connect.apply(observer);
+      connection = link;
       hangUpUnlessOnline();
-      showSyncing();
-    }
-    syncing = true;
-    Online used = current;
-    waiter.execute(() -> await(used));
-  }
-
-  private void await(Online used) {
-    try {
-      SyncResult result = sync.apply(used, SyncOptions.defaults());
-      decideIfCurrent(used, () -> ended(result));
-    } catch (RuntimeException | Error e) { // A listener's. Syncing must go on.
-      decideIfCurrent(used, () -> failed(List.of(Online.describe(e))));
+      return new OnlineConnection(link);
     }
   }
 
-  private void decideIfCurrent(Online source, Runnable decision) {
-    decide(
-        () -> {
-          if (source.equals(connection)) {
-            decision.run();
-          }
-        });
-  }
+  private final class OnlineConnection implements Background.Connection {
+    private final Online link;
 
-  private void ended(SyncResult result) {
-    syncing = false;
-    if (!result.upToDate()) {
-      failed(result.problems());
-      return;
-    }
-    backOff.reset();
-    leftOut = result.leftOut();
-    boolean more = again || hasUnsent();
-    standing =
-        new Standing(more ? Phase.SYNCING : Phase.UP_TO_DATE, result.asOf(), null, List.of());
-    startAfter(more ? 0 : RENEW_MILLIS);
-  }
-
-  private void failed(List<String> problems) {
-    hangUp();
-    if (closed || !online) {
-      return;
-    }
-    if (changesSent.get() + changesReceived.get() != movedBeforeSync) {
-      backOff.reset();
-    }
-    long wait = backOff.nextMillis();
-    standing = new Standing(Phase.WAITING, standing.asOf, Instant.now().plusMillis(wait), problems);
-    startAfter(wait);
-  }
-
-  private void hangUp() {
-    Online current = connection;
-    connection = null;
-    syncing = false;
-    if (current != null) {
-      current.close();
-    }
-  }
-
-  private void startAfter(long millis) {
-    if (timer != null) {
-      timer.cancel(false);
-    }
-    timer = decideAfter(millis, this::start);
-  }
-
-  private void showSyncing() {
-    standing = new Standing(Phase.SYNCING, standing.asOf, null, standing.problems);
-  }
-
-  private boolean hasUnsent() {
-    return core.with(parts -> parts.standing().hasUnsent());
-  }
-
-  /** An edit starts a sync, but does not cut a wait short. */
-  private void reviewSoon() {
-    if (reviewDue.compareAndSet(false, true)) {
-      Future<?> unused =
-          decideAfter(
-              GATHER_MILLIS,
-              () -> {
-                reviewDue.set(false);
-                if (standing.phase == Phase.UP_TO_DATE && hasUnsent()) {
-                  showSyncing();
-                  start();
-                }
-              });
-    }
-  }
-
-  /** Hears one connection, with the device locked. */
-  private final class Events implements SyncListener {
-    private @Nullable Online source;
-    private int failedDials;
-
-    @Override
-    public void acked(Item item) {
-      changesSent.addAndGet(item.changeCount());
-      options.listener().acked(item);
+    OnlineConnection(Online link) {
+      this.link = link;
     }
 
     @Override
-    public void stored(Item item) {
-      changesReceived.addAndGet(item.changeCount());
-      reviewSoon();
-      options.listener().stored(item);
+    public void sync(Background.Ending ending) {
+      waiter.execute(() -> await(ending));
+    }
+
+    private void await(Background.Ending ending) {
+      try {
+        SyncResult result = sync.apply(link, SyncOptions.defaults());
+        if (result.upToDate()) {
+          leftOut = result.leftOut();
+        }
+        ending.ended(result.asOf(), result.problems());
+      } catch (RuntimeException | Error e) { // A listener's. Syncing must go on.
+        ending.ended(null, List.of(Online.describe(e)));
+      }
     }
 
     @Override
-    public void warning(String message) {
-      options.listener().warning(message);
+    public boolean isOpen() {
+      return link.isOpen();
     }
 
     @Override
-    public void connected() {
-      failedDials = 0;
-      options.listener().connected();
-    }
-
-    @Override
-    public void disconnected(String reason) {
-      boolean givenUp = ++failedDials >= MAX_FAILED_DIALS;
-      decide(
-          () -> {
-            if (source == null || !source.equals(connection)) {
-              return;
-            } else if (givenUp) {
-              failed(List.of("no link to the cluster; last tried " + reason));
-            } else if (!syncing) {
-              showSyncing();
-              start();
-            }
-          });
-      options.listener().disconnected(reason);
+    public void close() {
+      link.close();
     }
   }
 }

@@ -7,12 +7,12 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutionException;
 import org.blindrelay.client.Subscription;
-import org.blindrelay.client.SyncListener;
 import org.blindrelay.client.SyncOptions;
 import org.blindrelay.client.SyncResult;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.reconcile.Dialer;
 import org.blindrelay.sync.LiveSync;
+import org.blindrelay.sync.SyncObserver;
 import org.blindrelay.transport.Daemons;
 import org.jspecify.annotations.Nullable;
 
@@ -23,14 +23,14 @@ public final class Online implements Subscription {
   private final Queue<CompletableFuture<SyncResult>> waiting = new ConcurrentLinkedQueue<>();
   private volatile @Nullable Throwable stoppedBy;
 
-  Online(LoopHost host, Dialer dialer, SyncListener listener) {
+  Online(LoopHost host, Dialer dialer, SyncObserver listener) {
     this.loop = new DeviceLoop(host);
     this.live = host.transact(() -> new LiveSync(host, loop.environment(dialer), listener));
     loop.whenOutdated(live::reconnect);
     Daemons.start("blindrelay-online", () -> run(listener));
   }
 
-  private void run(SyncListener listener) {
+  private void run(SyncObserver listener) {
     try {
       loop.runUntil(() -> stoppedBy != null);
     } catch (RuntimeException | Error e) { // Whatever a listener throws, no caller may hang.

@@ -8,7 +8,6 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import org.blindrelay.client.PeerSyncResult;
-import org.blindrelay.client.SyncListener;
 import org.blindrelay.client.SyncOptions;
 import org.blindrelay.client.SyncResult;
 import org.blindrelay.format.BlindrelayException;
@@ -20,6 +19,7 @@ import org.blindrelay.sync.ClusterSync;
 import org.blindrelay.sync.Lookups;
 import org.blindrelay.sync.Moved;
 import org.blindrelay.sync.PeerSync;
+import org.blindrelay.sync.SyncObserver;
 import org.blindrelay.transport.Daemons;
 import org.blindrelay.wire.Frame;
 import org.jspecify.annotations.Nullable;
@@ -75,7 +75,7 @@ public final class Syncer {
   }
 
   /** Stays online, on a thread of its own, until the result is closed. */
-  public Online stayOnline(SyncListener listener) {
+  public Online stayOnline(SyncObserver listener) {
     return new Online(host, dialer, listener);
   }
 

@@ -1,17 +1,16 @@
-package org.blindrelay.client.background;
+package org.blindrelay.sync;
 
 import java.time.Duration;
 import java.util.Random;
-import org.blindrelay.sync.Waits;
 
 /** Waits that double, each drawn from the upper half so that a fleet does not return in step. */
-final class BackOff {
+public final class BackOff {
   private final long firstMillis;
   private final long longestMillis;
   private final Random random;
   private long ceilingMillis;
 
-  BackOff(Duration first, Duration longest, Random random) {
+  public BackOff(Duration first, Duration longest, Random random) {
     this.firstMillis = Waits.millis(first);
     this.longestMillis = Waits.millis(longest);
     this.random = random;

@@ -1,4 +1,4 @@
-package org.blindrelay.client.background;
+package org.blindrelay.sync;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

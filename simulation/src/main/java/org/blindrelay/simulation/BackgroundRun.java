@@ -1,0 +1,123 @@
+package org.blindrelay.simulation;
+
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import org.blindrelay.client.SyncOptions;
+import org.blindrelay.simulation.machine.TaskLoop;
+import org.blindrelay.sync.BackOff;
+import org.blindrelay.sync.Background;
+import org.blindrelay.sync.SyncObserver;
+
+/** A device's background sync, until its process dies or its user closes it. */
+final class BackgroundRun implements Background.Host {
+  private static final List<String> WRITE_FAILED = List.of("a write failed");
+
+  private final Tablet.Run run;
+  private final World world;
+  private final TaskLoop loop;
+  private final Background background;
+  private boolean online = true;
+
+  private BackgroundRun(Tablet.Run run, Duration firstWait, Duration longestWait) {
+    this.run = run;
+    this.world = run.tablet().world;
+    this.loop = run.newSyncLoop(this::writeFailed);
+    BackOff backOff = new BackOff(firstWait, longestWait, world.newRandom());
+    this.background = new Background(this, loop, backOff, new SyncObserver() {});
+  }
+
+  /** The device must have no sync or subscription. */
+  static BackgroundRun start(Tablet.Run run, Duration firstWait, Duration longestWait) {
+    BackgroundRun started = new BackgroundRun(run, firstWait, longestWait);
+    run.background = started;
+    run.core.writeListeners().add(started.background::written);
+    started.world.note("background sync", run.tablet());
+    started.setOnline(true);
+    return started;
+  }
+
+  void setOnline(boolean now) {
+    online = now;
+    loop.execute(now ? background::syncNow : background::goOffline);
+  }
+
+  void close() {
+    background.goOffline();
+    loop.stop();
+    run.background = null;
+  }
+
+  Background.Status status() {
+    return background.status();
+  }
+
+  /** Whether it has done all that it will until something happens. */
+  boolean isAtRest() {
+    return !online || (status().state() == Background.State.UP_TO_DATE && !hasUnsent());
+  }
+
+  private void writeFailed() {
+    background.failed(WRITE_FAILED);
+  }
+
+  @Override
+  public boolean isOnline() {
+    return online;
+  }
+
+  @Override
+  public boolean hasUnsent() {
+    return run.core.with(parts -> parts.standing().hasUnsent());
+  }
+
+  @Override
+  public Instant now() {
+    return world.date.plusMillis(loop.nowMillis());
+  }
+
+  @Override
+  public Background.Connection connect(SyncObserver observer) {
+    if (status().state() == Background.State.WAITING) {
+      world.note("background sync tries again", run.tablet());
+    }
+    return new Connection(observer);
+  }
+
+  private final class Connection implements Background.Connection {
+    private final Uplink uplink;
+    private Runnable interrupt = () -> {};
+
+    Connection(SyncObserver observer) {
+      this.uplink = Uplink.subscribe(run, observer, () -> interrupt.run());
+    }
+
+    @Override
+    public void sync(Background.Ending ending) {
+      interrupt = () -> ending.ended(null, WRITE_FAILED);
+      if (!isOpen()) {
+        interrupt.run();
+        return;
+      }
+      Uplink.sync(
+          run,
+          SyncOptions.defaults(),
+          result -> {
+            interrupt = () -> {};
+            ending.ended(result.asOf(), result.problems());
+          });
+    }
+
+    @Override
+    public boolean isOpen() {
+      return uplink.equals(run.subscription);
+    }
+
+    @Override
+    public void close() {
+      if (isOpen()) {
+        uplink.close();
+      }
+    }
+  }
+}

@@ -1,0 +1,282 @@
+package org.blindrelay.sync;
+
+import static java.util.Objects.requireNonNull;
+
+import java.time.Instant;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
+import org.blindrelay.format.Item;
+import org.blindrelay.reconcile.Loop;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides when a device that syncs in the background connects, syncs, hangs up and waits. Call it
+ * from its loop, unless a method says otherwise. The loop need not hold the device's lock.
+ */
+public final class Background {
+  /** Under the half minute after which a connection syncs by itself, with no result to show. */
+  private static final int RENEW_MILLIS = 25_000;
+
+  /** Lets a burst of edits share a bundle, and a burst of arrivals a report. */
+  private static final int GATHER_MILLIS = 10;
+
+  /** Twice round a space's replicas. */
+  private static final int MAX_FAILED_DIALS = 6;
+
+  /** What it is doing. */
+  public enum State {
+    /** No connection and no timer. */
+    OFFLINE,
+    /** A sync is running, and the device is not known to be up to date. */
+    SYNCING,
+    /** Connected, with no sync running. An edit or a lost link starts one, and so does a timer. */
+    UP_TO_DATE,
+    /** A sync is running, though nothing has happened since the last. */
+    RENEWING,
+    /** After a failure. It has no connection, and only its timer or the user ends the wait. */
+    WAITING
+  }
+
+  /**
+   * What to show the user.
+   *
+   * @param nextAttempt when the wait ends, while it is {@link State#WAITING}
+   * @param problems why the latest sync failed, until one completes
+   */
+  public record Status(
+      State state, @Nullable Instant asOf, @Nullable Instant nextAttempt, List<String> problems) {}
+
+  /** What it needs from the device. */
+  public interface Host {
+    /** Whether the user wants it to sync. */
+    boolean isOnline();
+
+    boolean hasUnsent();
+
+    /** The time to show the user. */
+    Instant now();
+
+    Connection connect(SyncObserver observer);
+  }
+
+  /** A {@link LiveSync}, wherever it runs. */
+  public interface Connection {
+    /** Starts a whole sync, and tells the ending how it went. */
+    void sync(Ending ending);
+
+    boolean isOpen();
+
+    void close();
+  }
+
+  /** Hears once how a sync ended, on any thread. */
+  public interface Ending {
+    /** {@code asOf} is null unless the device is up to date. */
+    void ended(@Nullable Instant asOf, List<String> problems);
+  }
+
+  private final Host host;
+  private final Loop loop;
+  private final BackOff backOff;
+  private final SyncObserver listener;
+  private final AtomicLong changesSent = new AtomicLong();
+  private final AtomicLong changesReceived = new AtomicLong();
+  private final AtomicBoolean reviewDue = new AtomicBoolean();
+  private volatile Status status = new Status(State.OFFLINE, null, null, List.of());
+  private @Nullable Session session;
+  private Loop.Timer timer = () -> {};
+
+  /** Whether a sync was asked for that must start later than the running one did. */
+  private boolean again;
+
+  private long movedBeforeSync;
+
+  /** It does nothing before {@link #syncNow}. */
+  public Background(Host host, Loop loop, BackOff backOff, SyncObserver listener) {
+    this.host = host;
+    this.loop = loop;
+    this.backOff = backOff;
+    this.listener = listener;
+  }
+
+  /** Any thread may call. */
+  public Status status() {
+    return status;
+  }
+
+  /** Any thread may call. */
+  public long changesSent() {
+    return changesSent.get();
+  }
+
+  /** Any thread may call. */
+  public long changesReceived() {
+    return changesReceived.get();
+  }
+
+  /** Cuts any wait short. If the device is not online, it hangs up instead. */
+  public void syncNow() {
+    backOff.reset();
+    start();
+  }
+
+  /** Hangs up, and forgets its problems. */
+  public void goOffline() {
+    hangUp();
+    timer.cancel();
+    status = new Status(State.OFFLINE, status.asOf, null, List.of());
+  }
+
+  /** An edit starts a sync, but does not cut a wait short. Any thread may call. */
+  public void written() {
+    if (reviewDue.compareAndSet(false, true)) {
+      loop.execute(() -> loop.after(GATHER_MILLIS, this::review));
+    }
+  }
+
+  /** Hangs up and waits. Whoever runs the loop calls this if one of its tasks throws. */
+  public void failed(List<String> problems) {
+    if (!host.isOnline()) {
+      goOffline();
+      return;
+    }
+    hangUp();
+    if (moved() != movedBeforeSync) {
+      backOff.reset();
+    }
+    long wait = backOff.nextMillis();
+    status = new Status(State.WAITING, status.asOf, host.now().plusMillis(wait), problems);
+    startAfter(wait);
+  }
+
+  private void review() {
+    reviewDue.set(false);
+    if ((status.state == State.UP_TO_DATE || status.state == State.RENEWING) && host.hasUnsent()) {
+      fellBehind();
+    }
+  }
+
+  /** A running sync goes on over the next link. */
+  private void linkLost() {
+    if (status.state == State.UP_TO_DATE) {
+      fellBehind();
+    } else {
+      enter(State.SYNCING);
+    }
+  }
+
+  private void fellBehind() {
+    start();
+    if (status.state == State.RENEWING) {
+      enter(State.SYNCING);
+    }
+  }
+
+  private void start() {
+    if (!host.isOnline()) {
+      goOffline();
+    } else if (session == null || !session.connection.isOpen()) {
+      hangUp();
+      session = new Session();
+      sync(session, State.SYNCING);
+    } else if (status.state == State.UP_TO_DATE) {
+      sync(session, State.RENEWING);
+    } else {
+      again = true;
+    }
+  }
+
+  private void sync(Session over, State state) {
+    timer.cancel();
+    again = false;
+    movedBeforeSync = moved();
+    enter(state);
+    over.connection.sync((asOf, problems) -> over.decide(() -> ended(asOf, problems)));
+  }
+
+  private void ended(@Nullable Instant asOf, List<String> problems) {
+    if (asOf == null) {
+      failed(problems);
+      return;
+    }
+    backOff.reset();
+    if (again || host.hasUnsent()) {
+      status = new Status(State.SYNCING, asOf, null, List.of());
+      sync(requireNonNull(session), State.SYNCING);
+    } else {
+      status = new Status(State.UP_TO_DATE, asOf, null, List.of());
+      startAfter(RENEW_MILLIS);
+    }
+  }
+
+  private void enter(State state) {
+    status = new Status(state, status.asOf, null, status.problems);
+  }
+
+  private void hangUp() {
+    if (session != null) {
+      session.connection.close();
+      session = null;
+    }
+  }
+
+  private void startAfter(long millis) {
+    timer.cancel();
+    timer = loop.after(millis, this::start);
+  }
+
+  private long moved() {
+    return changesSent.get() + changesReceived.get();
+  }
+
+  /** One connection, which it hears from that connection's thread. */
+  private final class Session implements SyncObserver {
+    final Connection connection = host.connect(this);
+    private int failedDials;
+
+    /** What a connection says after it has been hung up on counts for nothing. */
+    void decide(Runnable decision) {
+      loop.execute(
+          () -> {
+            if (equals(session)) {
+              decision.run();
+            }
+          });
+    }
+
+    @Override
+    public void acked(Item item) {
+      changesSent.addAndGet(item.changeCount());
+      listener.acked(item);
+    }
+
+    @Override
+    public void stored(Item item) {
+      changesReceived.addAndGet(item.changeCount());
+      written();
+      listener.stored(item);
+    }
+
+    @Override
+    public void warning(String message) {
+      listener.warning(message);
+    }
+
+    @Override
+    public void connected() {
+      failedDials = 0;
+      listener.connected();
+    }
+
+    @Override
+    public void disconnected(String reason) {
+      if (++failedDials >= MAX_FAILED_DIALS) {
+        decide(() -> failed(List.of("no link to the cluster; last tried " + reason)));
+      } else {
+        decide(Background.this::linkLost);
+      }
+      listener.disconnected(reason);
+    }
+  }
+}
