@@ -34,7 +34,10 @@ public final class App implements AutoCloseable {
   public App(Device device, Path dir, Options options) {
     folder = new AppFolder(dir);
     List<String> notices = new CopyOnWriteArrayList<>();
-    api = new LocalApi(device, options.online(), notices);
+    if (folder.isMetered()) {
+      device.setMetered(true);
+    }
+    api = new LocalApi(device, options.online(), notices, folder::setMetered);
     try {
       int last = folder.lastPort();
       server = listen(folder.key(), options.port(), last);

@@ -55,6 +55,15 @@ public final class AppFolder {
         .orElseGet(() -> write("key", Credentials.newSecret()));
   }
 
+  /** Whether the user last marked the link as metered. */
+  boolean isMetered() {
+    return read("metered").map(Boolean::parseBoolean).orElse(false);
+  }
+
+  void setMetered(boolean metered) {
+    write("metered", String.valueOf(metered));
+  }
+
   /** The port of the last run, or 0. */
   int lastPort() {
     return read("url")

@@ -31,10 +31,11 @@ final class Removal {
     }
   }
 
-  /** Returns whether the device is now up to date. */
+  /** Returns whether the device has now saved and downloaded everything. */
   boolean trySync(Device device) {
     try {
-      return !offline && device.sync(SyncOptions.defaults().withTimeout(timeout)).upToDate();
+      return !offline
+          && device.sync(SyncOptions.defaults().withTimeout(timeout)).currentAsOf() != null;
     } catch (BlindrelayException e) {
       Output.warn(String.valueOf(e.getMessage()));
       return false;

@@ -32,6 +32,7 @@ final class SyncCommand implements Callable<Integer> {
   record Outcome(
       boolean upToDate,
       @Nullable Instant asOf,
+      @Nullable Instant currentAsOf,
       boolean accessOnly,
       @Nullable String peer,
       long changesSent,
@@ -98,17 +99,12 @@ final class SyncCommand implements Callable<Integer> {
             });
     result.warnings().forEach(Output::warn);
     boolean finished = result.upToDate();
-    String verdict =
-        !finished
-            ? "Not up to date."
-            : accessOnly
-                ? "Took grants and keys only, and no documents."
-                : "Up to date as of " + result.asOf() + except(result.leftOut()) + ".";
     print(
-        verdict,
+        verdict(result),
         new Outcome(
             finished && !accessOnly,
             accessOnly ? null : result.asOf(),
+            accessOnly ? null : result.currentAsOf(),
             accessOnly,
             null,
             result.changesSent(),
@@ -125,12 +121,22 @@ final class SyncCommand implements Callable<Integer> {
     if (shutOut.get()) {
       return Exit.FAILED;
     }
-    Output.note("Nothing is lost. Sync again later; it goes on from where it stopped.");
+    if (result.currentAsOf() == null) {
+      Output.note("Nothing is lost. Sync again later; it goes on from where it stopped.");
+    }
     return Exit.NOT_UP_TO_DATE;
   }
 
-  private static String except(List<String> leftOut) {
-    return leftOut.isEmpty() ? "" : ", except for " + String.join(" and ", leftOut);
+  private String verdict(SyncResult result) {
+    if (result.currentAsOf() == null) {
+      return "Not up to date.";
+    } else if (accessOnly) {
+      return "Took grants and keys only, and no documents.";
+    }
+    List<String> leftOut = result.leftOut();
+    return (result.upToDate() ? "Up to date" : "Everything is saved. Current")
+        + (" as of " + result.currentAsOf())
+        + (leftOut.isEmpty() ? "." : ", except for " + String.join(" and ", leftOut) + ".");
   }
 
   private int withPeer(String address, SyncOptions options) {
@@ -172,6 +178,7 @@ final class SyncCommand implements Callable<Integer> {
         "Synced with the device at " + String.join(" and at ", reached) + ", not with the cluster.",
         new Outcome(
             false,
+            null,
             null,
             accessOnly,
             addresses,

@@ -262,6 +262,11 @@ public final class Device implements AutoCloseable {
     core.run(() -> core.following().coverage().setMetered(metered));
   }
 
+  /** See {@link #setMetered}. */
+  public boolean isMetered() {
+    return core.transact(() -> core.following().coverage().isMetered());
+  }
+
   /** Downloads an attachment that a metered sync left on the cluster. A new call resumes it. */
   public void fetchAttachment(
       String spaceName, String documentName, String attachmentName, SyncOptions syncOptions) {

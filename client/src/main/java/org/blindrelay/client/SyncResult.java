@@ -10,6 +10,9 @@ import org.jspecify.annotations.Nullable;
  *
  * @param asOf the moment of completion by the device's clock, or null if it is not up to date
  * @param completedNanos the same moment by {@link System#nanoTime}
+ * @param currentAsOf everything that the device held is saved, and it has every change that was
+ *     acked before this moment; or null. It is {@code asOf} if that is set. A link whose round trip
+ *     is above 3.5 s gives only this, since it cannot prove "up to date".
  * @param changesSent changes that were acked
  * @param problems why it is not up to date
  * @param losses proof of each acked item that the host had lost
@@ -19,6 +22,7 @@ import org.jspecify.annotations.Nullable;
 public record SyncResult(
     @Nullable Instant asOf,
     long completedNanos,
+    @Nullable Instant currentAsOf,
     long changesSent,
     long changesReceived,
     long bytesSent,
@@ -43,6 +47,7 @@ public record SyncResult(
     return new SyncResult(
         asOf,
         completedNanos,
+        currentAsOf,
         changesSent,
         changesReceived,
         bytesSent,

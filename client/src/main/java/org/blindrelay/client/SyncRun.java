@@ -26,7 +26,7 @@ record SyncRun(Core core, Housekeeper housekeeper, Supplier<Syncer> syncers) {
       warnings.add("This device was removed from " + name + ", and erased it as was asked.");
     }
     Attachments attachments = new Attachments(core, syncers, limit);
-    if (result.upToDate() && !options.accessOnly()) {
+    if (result.currentAsOf() != null && !options.accessOnly()) {
       core.run(() -> coverage.completed(version));
       warnings.addAll(attachments.fetchAll(hasTime));
     }

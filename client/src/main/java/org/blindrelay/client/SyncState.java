@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
  * Where a {@link BackgroundSync} stands.
  *
  * @param upToDateAsOf when its latest complete sync ended, or null if none has
+ * @param currentAsOf the latest {@link SyncResult#currentAsOf}, or null if no sync has had one
  * @param unackedChanges edits held here, this device's or a shipmate's, that are not yet saved
  * @param changesSent changes acked since it was started
  * @param changesReceived changes stored since it was started
@@ -18,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 public record SyncState(
     Phase phase,
     @Nullable Instant upToDateAsOf,
+    @Nullable Instant currentAsOf,
     long unackedChanges,
     long changesSent,
     long changesReceived,
@@ -32,6 +34,8 @@ public record SyncState(
     SYNCING,
     /** The latest sync completed, everything is saved, and others' changes are being pushed. */
     UP_TO_DATE,
+    /** The same, but the link is too slow to prove it. See {@link SyncState#currentAsOf}. */
+    SLOW_LINK,
     /** The latest sync failed. */
     WAITING,
     CLOSED
@@ -39,14 +43,13 @@ public record SyncState(
 
   /** A sentence or two for the user. */
   public String summary() {
+    String except = leftOut.isEmpty() ? "" : ", except for " + String.join(" and ", leftOut);
     String doing =
         switch (phase) {
           case OFFLINE -> "Offline.";
           case SYNCING -> "Syncing.";
-          case UP_TO_DATE ->
-              leftOut.isEmpty()
-                  ? "Up to date."
-                  : "Up to date, except for " + String.join(" and ", leftOut) + ".";
+          case UP_TO_DATE -> "Up to date" + except + ".";
+          case SLOW_LINK -> "Saved, and current as of " + currentAsOf + except + ".";
           case WAITING -> "Could not sync, and will try again.";
           case CLOSED -> "Not syncing.";
         };

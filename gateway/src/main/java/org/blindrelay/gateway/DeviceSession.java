@@ -90,14 +90,12 @@ final class DeviceSession implements Link.Listener, Admission.Waiter {
         new Relay(
             gateway,
             node -> send(Frame.newBuilder().setPulse(Pulse.newBuilder().addUnreachable(node))));
-    this.pulses =
-        new Pulses(
-            loop,
-            pulse ->
-                send(
-                    Frame.newBuilder()
-                        .setPulse(pulse.setHolding(!held.isEmpty() || awaitedAcks > 0))),
-            relay::watch);
+    this.pulses = new Pulses(loop, this::pulse, relay::watch);
+  }
+
+  private void pulse(Pulse.Builder pulse) {
+    pulse.setHolding(!held.isEmpty() || awaitedAcks > 0).setReceivedBytes(link.bytesReceived());
+    send(Frame.newBuilder().setPulse(pulse));
   }
 
   /** Call it before the session opens, if the device has had its wait on another link. */
@@ -156,6 +154,7 @@ final class DeviceSession implements Link.Listener, Admission.Waiter {
       admitted = false; // A device that stays online waits its turn too, but not for a live edit.
       inLine = false;
     }
+    pulses.ask(frame.getPulseMs());
     setIdle(frame.getRelease().getIdle());
     if (!admitted && !inLine) {
       inLine = gateway.admission.join(this, resumes);
@@ -213,7 +212,7 @@ final class DeviceSession implements Link.Listener, Admission.Waiter {
   }
 
   private Frame onBehalf(Frame.Builder request) {
-    request.clearReplica().setNode(gateway.self).setSession(number);
+    request.clearPulseMs().clearReplica().setNode(gateway.self).setSession(number);
     gateway.nodes.stamp(request);
     return request.setDevice(Wire.bytes(device)).build();
   }

@@ -16,6 +16,8 @@ final class Pulses {
   /** An online device that starts a sync turns to its other link after 40 ms of silence. */
   private static final int WAKING_MILLIS = 20;
 
+  private static final int MAX_ASKED_MILLIS = 60_000;
+
   /** A long line would otherwise take the node's time and network from those it serves. */
   private static final int LINE_FRACTION = 2;
 
@@ -31,6 +33,8 @@ final class Pulses {
   private State state = State.IDLE;
   private long since;
   private boolean spoken;
+  private long spokeAt;
+  private int askedMillis;
   private Loop.@Nullable Timer timer;
 
   /** {@code onBeat} runs whenever a pulse is due, sent or not. */
@@ -38,6 +42,7 @@ final class Pulses {
     this.loop = loop;
     this.send = send;
     this.onBeat = onBeat;
+    this.spokeAt = loop.nowMillis();
   }
 
   void enter(State next) {
@@ -48,14 +53,27 @@ final class Pulses {
       if (next != State.IDLE) {
         beatIn(wakes ? WAKING_MILLIS : SYNCING_MILLIS);
       }
-    } else if (timer == null) {
-      beatIn(SLOWEST_MILLIS); // A standby link may be idle from its first frame.
+    } else if (timer == null || (state == State.IDLE && idleBeatMillis() < SLOWEST_MILLIS)) {
+      beatIn(idleBeatMillis()); // A standby link may be idle from its first frame.
     }
+  }
+
+  /** The gap that the device wants from now on, or zero for the usual one. Call it first. */
+  void ask(int millis) {
+    askedMillis = Math.max(0, Math.min(millis, MAX_ASKED_MILLIS));
+  }
+
+  /** An idle device asks for less than the usual gap when a long frame is about to follow. */
+  private int idleBeatMillis() {
+    return askedMillis == 0
+        ? SLOWEST_MILLIS
+        : Math.max(SYNCING_MILLIS, Math.min(askedMillis, SLOWEST_MILLIS));
   }
 
   /** The device has been sent something. */
   void spoke() {
     spoken = true;
+    spokeAt = loop.nowMillis();
   }
 
   void stop() {
@@ -72,13 +90,13 @@ final class Pulses {
 
   private void beat() {
     Pulse.Builder pulse = Pulse.newBuilder();
-    int next = state == State.IDLE ? SLOWEST_MILLIS : SYNCING_MILLIS;
+    int next = state == State.IDLE ? idleBeatMillis() : SYNCING_MILLIS;
     if (state == State.IN_LINE) {
       long waited = loop.nowMillis() - since;
       next = (int) Math.max(next, Math.min(waited / LINE_FRACTION, SLOWEST_MILLIS));
       pulse.setNextMs(next);
     }
-    if (!spoken) {
+    if (!spoken && loop.nowMillis() - spokeAt >= askedMillis) {
       send.accept(pulse);
     }
     beatIn(next);

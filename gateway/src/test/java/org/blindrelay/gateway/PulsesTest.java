@@ -20,6 +20,19 @@ class PulsesTest {
   }
 
   @Test
+  void aDeviceMayAskForRarerPulsesOrForQuickOnesAheadOfALongFrame() {
+    pulses.ask(30_000);
+    pulses.enter(Pulses.State.IDLE);
+    loop.advance(29_500);
+    assertThat(sentAt).isEmpty();
+
+    pulses.ask(200);
+    pulses.enter(Pulses.State.IDLE);
+    loop.advance(450);
+    assertThat(sentAt).containsExactly(29_700L, 29_900L);
+  }
+
+  @Test
   void onlyALinkThatWasIdleGetsAnEarlyPulseWhenItsSyncIsSlow() {
     pulses.enter(Pulses.State.SYNCING);
     loop.advance(150);

@@ -94,7 +94,7 @@ final class BackgroundRun implements Background.Host {
 
     @Override
     public void sync(Background.Ending ending) {
-      interrupt = () -> ending.ended(null, WRITE_FAILED);
+      interrupt = () -> ending.ended(null, null, WRITE_FAILED);
       if (!isOpen()) {
         interrupt.run();
         return;
@@ -104,7 +104,7 @@ final class BackgroundRun implements Background.Host {
           SyncOptions.defaults(),
           result -> {
             interrupt = () -> {};
-            ending.ended(result.asOf(), result.problems());
+            ending.ended(result.asOf(), result.currentAsOf(), result.problems());
           });
     }
 

@@ -31,7 +31,8 @@ final class Witness implements SyncListener {
   }
 
   ClusterSync.Environment environment(Loop loop) {
-    return new ClusterSync.Environment(loop, world.network.dialer(run.program), this::completing);
+    return new ClusterSync.Environment(
+        loop, world.network.dialer(run.program), this::completing, () -> world.date);
   }
 
   /** The user asks for a sync, which must save every edit made so far. */

@@ -15,6 +15,7 @@ import org.blindrelay.client.SyncResult;
 import org.blindrelay.client.internal.Core;
 import org.blindrelay.format.Hash;
 import org.blindrelay.simulation.check.Edits;
+import org.blindrelay.simulation.machine.Line;
 import org.blindrelay.simulation.machine.Program;
 import org.blindrelay.simulation.machine.Scheduler;
 import org.blindrelay.simulation.machine.Socket;
@@ -99,6 +100,23 @@ final class Quay {
     Uplink.sync(tablet.run(), options.withTimeout(Duration.ofSeconds(20)), results::add);
     assertThat(scheduler.await(60 * SECOND, () -> !results.isEmpty())).isTrue();
     return results.get(0);
+  }
+
+  /** With no timeout. */
+  SyncResult syncPatiently(Tablet tablet) {
+    List<SyncResult> results = new ArrayList<>();
+    Uplink.sync(tablet.run(), SyncOptions.defaults(), results::add);
+    assertThat(scheduler.await(900 * SECOND, () -> !results.isEmpty())).isTrue();
+    return results.get(0);
+  }
+
+  void throttle(Tablet tablet, Line up, Line down) {
+    world.network.throttle(tablet.run().program.host(), up, down);
+  }
+
+  void attach(Tablet tablet, Hash space, int bytes) {
+    Reader.open(tablet.run(), new Edits.Place(space, tablet.name))
+        .attach(Writer.ATTACHMENT, scheduler.bytes(bytes));
   }
 
   SyncResult upToDate(Tablet tablet) {

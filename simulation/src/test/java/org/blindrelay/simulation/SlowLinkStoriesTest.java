@@ -14,7 +14,6 @@ import java.util.TreeMap;
 import org.blindrelay.client.SyncOptions;
 import org.blindrelay.client.SyncResult;
 import org.blindrelay.format.Hash;
-import org.blindrelay.simulation.check.Edits;
 import org.blindrelay.simulation.machine.Socket;
 import org.blindrelay.wire.Frame;
 import org.blindrelay.wire.Objects;
@@ -40,7 +39,7 @@ class SlowLinkStoriesTest {
       quay.edit(quay.anna, space, 2);
       quay.edit(quay.ben, space, 1);
       quay.edit(quay.admin, space, 3);
-      attach(quay.admin, space, 20_000);
+      quay.attach(quay.admin, space, 20_000);
     }
     quay.meet(quay.anna, quay.ben);
     quay.upToDate(quay.admin);
@@ -53,7 +52,7 @@ class SlowLinkStoriesTest {
   void aNewDeviceTakesFiveRoundTrips() {
     Hash space = quay.found(quay.anna);
     quay.edit(quay.admin, space, 100);
-    attach(quay.admin, space, 900_000);
+    quay.attach(quay.admin, space, 900_000);
     quay.upToDate(quay.admin);
 
     assertThat(roundTripsOfASync(quay.anna)).isEqualTo(5);
@@ -63,7 +62,7 @@ class SlowLinkStoriesTest {
   void aSmallFetchNeedsNoFurtherRead() {
     Hash space = quay.found(quay.anna);
     syncAll();
-    attach(quay.admin, space, 200_000);
+    quay.attach(quay.admin, space, 200_000);
     quay.upToDate(quay.admin);
 
     assertThat(roundTripsOfASync(quay.anna)).isEqualTo(3);
@@ -73,7 +72,7 @@ class SlowLinkStoriesTest {
   void aDownloadThatKeepsDroppingFetchesNoBundleTwice() {
     Hash space = quay.found(quay.anna);
     syncAll();
-    attach(quay.admin, space, 3 * MEGABYTE);
+    quay.attach(quay.admin, space, 3 * MEGABYTE);
     quay.edit(quay.admin, space, 50);
     quay.upToDate(quay.admin);
 
@@ -101,8 +100,8 @@ class SlowLinkStoriesTest {
   void shipmatesThatUploadAtOnceDoNotEachSendEverything() {
     Hash space = quay.found(quay.anna, quay.ben);
     syncAll();
-    attach(quay.anna, space, 3 * MEGABYTE);
-    attach(quay.ben, space, 3 * MEGABYTE);
+    quay.attach(quay.anna, space, 3 * MEGABYTE);
+    quay.attach(quay.ben, space, 3 * MEGABYTE);
     quay.meet(quay.anna, quay.ben);
 
     List<SyncResult> results = new ArrayList<>();
@@ -118,7 +117,7 @@ class SlowLinkStoriesTest {
   void aLongUploadDoesNotKeepTheDeviceFromDownloading() {
     Hash space = quay.found(quay.anna, quay.ben);
     syncAll();
-    attach(quay.anna, space, 8 * MEGABYTE);
+    quay.attach(quay.anna, space, 8 * MEGABYTE);
     List<Frame> frames = new ArrayList<>();
     quay.loses =
         (from, frame) ->
@@ -126,7 +125,7 @@ class SlowLinkStoriesTest {
     quay.scheduler.after(
         500 * MILLI,
         () -> {
-          attach(quay.ben, space, 100_000);
+          quay.attach(quay.ben, space, 100_000);
           Uplink.sync(quay.ben.run(), SyncOptions.defaults(), result -> {});
         });
     quay.upToDate(quay.anna);
@@ -154,11 +153,6 @@ class SlowLinkStoriesTest {
 
   private void syncAll() {
     quay.world.tablets.forEach(quay::upToDate);
-  }
-
-  private void attach(Tablet tablet, Hash space, int bytes) {
-    Reader.open(tablet.run(), new Edits.Place(space, tablet.name))
-        .attach(Writer.ATTACHMENT, quay.scheduler.bytes(bytes));
   }
 
   /** The longest chain of requests in which each was sent after a reply to the last had come. */

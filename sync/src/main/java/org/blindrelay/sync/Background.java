@@ -41,11 +41,16 @@ public final class Background {
   /**
    * What to show the user.
    *
+   * @param currentAsOf later than {@code asOf} if the link has since been too slow for leases
    * @param nextAttempt when the wait ends, while it is {@link State#WAITING}
    * @param problems why the latest sync failed, until one completes
    */
   public record Status(
-      State state, @Nullable Instant asOf, @Nullable Instant nextAttempt, List<String> problems) {}
+      State state,
+      @Nullable Instant asOf,
+      @Nullable Instant currentAsOf,
+      @Nullable Instant nextAttempt,
+      List<String> problems) {}
 
   /** What it needs from the device. */
   public interface Host {
@@ -72,8 +77,8 @@ public final class Background {
 
   /** Hears once how a sync ended, on any thread. */
   public interface Ending {
-    /** {@code asOf} is null unless the device is up to date. */
-    void ended(@Nullable Instant asOf, List<String> problems);
+    /** See {@link SyncOutcome}. {@code asOf} is null unless the device is up to date. */
+    void ended(@Nullable Instant asOf, @Nullable Instant currentAsOf, List<String> problems);
   }
 
   private final Host host;
@@ -83,7 +88,7 @@ public final class Background {
   private final AtomicLong changesSent = new AtomicLong();
   private final AtomicLong changesReceived = new AtomicLong();
   private final AtomicBoolean reviewDue = new AtomicBoolean();
-  private volatile Status status = new Status(State.OFFLINE, null, null, List.of());
+  private volatile Status status = new Status(State.OFFLINE, null, null, null, List.of());
   private @Nullable Session session;
   private Loop.Timer timer = () -> {};
 
@@ -125,7 +130,7 @@ public final class Background {
   public void goOffline() {
     hangUp();
     timer.cancel();
-    status = new Status(State.OFFLINE, status.asOf, null, List.of());
+    status = new Status(State.OFFLINE, status.asOf, status.currentAsOf, null, List.of());
   }
 
   /** An edit starts a sync, but does not cut a wait short. Any thread may call. */
@@ -146,7 +151,9 @@ public final class Background {
       backOff.reset();
     }
     long wait = backOff.nextMillis();
-    status = new Status(State.WAITING, status.asOf, host.now().plusMillis(wait), problems);
+    status =
+        new Status(
+            State.WAITING, status.asOf, status.currentAsOf, host.now().plusMillis(wait), problems);
     startAfter(wait);
   }
 
@@ -192,26 +199,28 @@ public final class Background {
     again = false;
     movedBeforeSync = moved();
     enter(state);
-    over.connection.sync((asOf, problems) -> over.decide(() -> ended(asOf, problems)));
+    over.connection.sync(
+        (asOf, current, problems) -> over.decide(() -> ended(asOf, current, problems)));
   }
 
-  private void ended(@Nullable Instant asOf, List<String> problems) {
-    if (asOf == null) {
+  private void ended(@Nullable Instant asOf, @Nullable Instant currentAsOf, List<String> problems) {
+    if (currentAsOf == null) {
       failed(problems);
       return;
     }
     backOff.reset();
-    if (again || host.hasUnsent()) {
-      status = new Status(State.SYNCING, asOf, null, List.of());
+    boolean more = again || host.hasUnsent();
+    State next = more ? State.SYNCING : State.UP_TO_DATE;
+    status = new Status(next, asOf != null ? asOf : status.asOf, currentAsOf, null, problems);
+    if (more) {
       sync(requireNonNull(session), State.SYNCING);
     } else {
-      status = new Status(State.UP_TO_DATE, asOf, null, List.of());
       startAfter(RENEW_MILLIS);
     }
   }
 
   private void enter(State state) {
-    status = new Status(state, status.asOf, null, status.problems);
+    status = new Status(state, status.asOf, status.currentAsOf, null, status.problems);
   }
 
   private void hangUp() {

@@ -24,6 +24,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ClusterSync {
   static final String LATE = "the sync ran out of time";
+  private static final String SLOW_LINK =
+      "the link's round trip is too long to prove that nothing newer has been saved";
   private static final String CUT_OFF = "it cannot reach the other replicas";
 
   /** A moment by both of the device's clocks. */
@@ -33,8 +35,10 @@ public final class ClusterSync {
    * What the sync runs on.
    *
    * @param lastReading the moment at which the loop last told the time
+   * @param wallClock only dates results
    */
-  public record Environment(Loop loop, Dialer dialer, Supplier<Moment> lastReading) {}
+  public record Environment(
+      Loop loop, Dialer dialer, Supplier<Moment> lastReading, Supplier<Instant> wallClock) {}
 
   private final SyncHost host;
   private final Environment environment;
@@ -55,6 +59,7 @@ public final class ClusterSync {
   private final Deadline deadline;
   private final Set<String> troubles = new LinkedHashSet<>();
   private @Nullable Moment completed;
+  private @Nullable Instant currentAsOf;
   private int notEnrolledReplies;
   private boolean finished;
   private boolean onlyCaches;
@@ -106,7 +111,7 @@ public final class ClusterSync {
     this.rounds = new Rounds(host, loop, tally, connector, new LinkEvents());
     this.bytesSentBefore = connector.bytesSent();
     this.bytesReceivedBefore = connector.bytesReceived();
-    this.deadline = new Deadline(loop, options.timeout(), tally, this::timedOut);
+    this.deadline = new Deadline(loop, options.timeout(), rounds::progress, this::timedOut);
     host.syncActivity().started(this);
   }
 
@@ -194,6 +199,8 @@ public final class ClusterSync {
   }
 
   private final class PassEvents implements Pass.Events {
+    private final Instant began = environment.wallClock.get();
+
     @Override
     public void completing() {
       completed = environment.lastReading.get();
@@ -205,9 +212,14 @@ public final class ClusterSync {
     }
 
     @Override
-    public void late() {
-      troubles.add("the link is too slow: answers come after their leases have run out");
-      startPass();
+    public void late(Round round) {
+      currentAsOf = began;
+      if (rounds.pacing.leaseRanOut(round)) {
+        troubles.add("the link is too slow: answers come after their leases have run out");
+        startPass();
+      } else {
+        giveUp(List.of(SLOW_LINK));
+      }
     }
 
     @Override
@@ -226,6 +238,7 @@ public final class ClusterSync {
 
     @Override
     public void failed(List<String> problems) {
+      currentAsOf = null;
       giveUp(problems);
     }
   }
@@ -319,6 +332,7 @@ public final class ClusterSync {
     done.accept(
         new SyncOutcome(
             completed,
+            completed == null ? currentAsOf : completed.time,
             new Moved(
                 tally.changesSent,
                 tally.changesReceived,

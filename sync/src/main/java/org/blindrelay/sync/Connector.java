@@ -3,28 +3,28 @@ package org.blindrelay.sync;
 import static java.util.Objects.requireNonNull;
 
 import java.util.List;
+import java.util.function.BooleanSupplier;
+import org.blindrelay.format.ClusterMap;
 import org.blindrelay.format.Hash;
 import org.blindrelay.reconcile.Calls;
 import org.blindrelay.reconcile.Dialer;
 import org.blindrelay.reconcile.Link;
 import org.blindrelay.reconcile.Loop;
 import org.blindrelay.reconcile.Wire;
+import org.blindrelay.sync.LinkMonitor.Alertness;
 import org.blindrelay.wire.Frame;
 import org.blindrelay.wire.Refusal;
 import org.blindrelay.wire.Release;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps a link to some gateway. From its start until it is stopped, it either has a link or is
- * {@link Dialling}. It handles the frames that concern the link itself, and passes on the rest.
+ * Keeps a link to some gateway. From its start until it is stopped, it has a link, or is {@link
+ * Dialling}, or both while the link is in {@link #doubt}. It handles the frames that concern the
+ * link itself, and passes on the rest.
  */
 final class Connector implements Link.Listener {
-  private static final int MIN_CHECK_MILLIS = 100;
-  private static final int IDLE_CHECK_MILLIS = 1000;
-  private static final int MAX_PATIENCE = 5;
-
-  /** Counted in checks rather than time, so that a pause of this device blames no gateway. */
-  private static final int MAX_SILENT_CHECKS = 5;
+  /** Longer than TCP takes to recover from a loss behind a queue of 10 s. */
+  private static final int MAX_DOUBT_MILLIS = 45_000;
 
   /** TCP and TLS. */
   private static final int ROUND_TRIPS_TO_OPEN = 2;
@@ -38,7 +38,11 @@ final class Connector implements Link.Listener {
     void lost(String reason, boolean notEnrolled);
   }
 
+  /** What may be wrong with the open link, for as long as it {@code stands}. */
+  private record Doubt(String reason, BooleanSupplier stands, Loop.Timer limit) {}
+
   final Calls calls = new Calls();
+  final LinkMonitor monitor;
   final Forecheck forecheck;
   private final SyncHost host;
   private final Loop loop;
@@ -47,21 +51,16 @@ final class Connector implements Link.Listener {
   private Runnable onMapChange = () -> {};
   private @Nullable Events events;
   private @Nullable Link link;
-  private Loop.@Nullable Timer timer;
+  private @Nullable Doubt doubt;
   private int gateway = -1;
-  private int patience;
-  private int silentChecks;
-  private long bytesAtCheck;
-  private long sentOnceDrained;
-  private long roundTripMillis;
-  private int promisedPulseMillis;
+  private int failedRivals;
   private long earlierBytesSent;
   private long earlierBytesReceived;
-  private boolean idle;
 
   Connector(SyncHost host, Loop loop, Dialer dialer) {
     this.host = host;
     this.loop = loop;
+    this.monitor = new LinkMonitor(loop, this::fellSilent);
     this.forecheck = new Forecheck(loop, host.holdings().verifier(), this);
     this.news = new MapNews(host, new NewsEvents());
     this.dialling = new Dialling(host, loop, dialer, forecheck, this::retire);
@@ -114,21 +113,22 @@ final class Connector implements Link.Listener {
 
   /** Tells the gateway that the sync is over. It then pulses less, and is checked less often. */
   void rest() {
+    relax(Alertness.RESTING);
+  }
+
+  /** The same, for a link on which nothing is likely to happen soon. */
+  void doze() {
+    relax(Alertness.DOZING);
+  }
+
+  private void relax(Alertness alertness) {
+    monitor.set(alertness);
     send(Frame.newBuilder().setRelease(Release.newBuilder().setIdle(true)));
-    setIdle(true);
   }
 
   /** A sync is about to start. */
   void wake() {
-    setIdle(false);
-  }
-
-  private void setIdle(boolean now) {
-    idle = now;
-    if (link != null) {
-      silentChecks = 0;
-      checkLater();
-    }
+    monitor.set(Alertness.SYNCING);
   }
 
   long bytesSent() {
@@ -149,20 +149,15 @@ final class Connector implements Link.Listener {
   }
 
   long roundTripMillis() {
-    return roundTripMillis;
+    return monitor.roundTripMillis();
   }
 
   void send(Frame.Builder frame) {
-    if (link != null) {
-      Frame built = frame.build();
-      sentOnceDrained = Math.max(sentOnceDrained, link.bytesSent()) + built.getSerializedSize();
-      link.send(built);
-    }
+    monitor.send(frame);
   }
 
-  /** A little less than what waits in the link, which adds bytes of its own. */
   long unsentBytes() {
-    return link == null ? 0 : Math.max(0, sentOnceDrained - link.bytesSent());
+    return monitor.unsentBytes();
   }
 
   /** Gives up on this gateway, and moves to the next. */
@@ -170,15 +165,52 @@ final class Connector implements Link.Listener {
     drop(reason, false, 0);
   }
 
-  /** The same for a link that no longer carries what it should. */
-  void dropStalled(String reason) {
-    dialling.symptoms.stalled(gateway);
-    drop(reason);
+  private void fellSilent() {
+    long heard = bytesReceivedOnLink();
+    doubt("it has gone silent", () -> bytesReceivedOnLink() == heard);
+  }
+
+  private long bytesReceivedOnLink() {
+    return link == null ? 0 : link.bytesReceived();
+  }
+
+  /**
+   * Dials another gateway, and gives this one up only if the doubt still stands when that has
+   * opened. A handshake goes twice through whatever queue holds this link up, so a slow link wins.
+   */
+  void doubt(String reason, BooleanSupplier stands) {
+    if (doubt != null && !doubt.stands.getAsBoolean()) {
+      settleDoubt();
+    }
+    if (link != null && doubt == null) {
+      doubt = new Doubt(reason, stands, loop.after(MAX_DOUBT_MILLIS, this::settleDoubt));
+      failedRivals = 0;
+      dialling.start();
+    }
+  }
+
+  private void settleDoubt() {
+    if (doubt != null && doubt.stands.getAsBoolean()) {
+      dialling.symptoms.stalled(gateway);
+      drop(doubt.reason);
+    } else if (doubt != null) {
+      endDoubt();
+      dialling.stop();
+      dialling.symptoms.forget();
+    }
+  }
+
+  private void endDoubt() {
+    if (doubt != null) {
+      doubt.limit.cancel();
+      doubt = null;
+    }
   }
 
   private void drop(String reason, boolean notEnrolled, long retryMillis) {
     if (link != null) {
-      cancelTimer();
+      endDoubt();
+      monitor.stop();
       link.abort();
       retire(link);
       link = null;
@@ -197,7 +229,8 @@ final class Connector implements Link.Listener {
   }
 
   void stop() {
-    cancelTimer();
+    endDoubt();
+    monitor.stop();
     dialling.stop();
     if (link != null) {
       link.finish();
@@ -208,16 +241,15 @@ final class Connector implements Link.Listener {
 
   @Override
   public void opened(Link opened, Hash tlsPin) {
+    if (dialling.isAttempt(opened)) {
+      settleDoubt();
+    }
     Dialling.Attempt attempt = dialling.opened(opened);
     if (attempt != null) {
       link = opened;
-      sentOnceDrained = 0;
       gateway = attempt.node();
       news.connected();
-      roundTripMillis = (loop.nowMillis() - attempt.startedAt()) / ROUND_TRIPS_TO_OPEN;
-      silentChecks = 0;
-      promisedPulseMillis = 0;
-      checkLater();
+      monitor.start(opened, (loop.nowMillis() - attempt.startedAt()) / ROUND_TRIPS_TO_OPEN);
       requireNonNull(events).connected();
     }
   }
@@ -227,7 +259,10 @@ final class Connector implements Link.Listener {
     if (!from.equals(link)) {
       return;
     }
-    expectPulseIn(Math.min(frame.getPulse().getNextMs(), IDLE_CHECK_MILLIS));
+    monitor.received(frame);
+    if (doubt != null && !doubt.stands.getAsBoolean()) {
+      settleDoubt();
+    }
     if (frame.hasRefusal() && frame.getRefusal().getReason() == Refusal.Reason.UNAUTHENTICATED) {
       host.revocations().turnedAway(frame.getRefusal());
       drop(Wire.detail(frame.getRefusal()), true, 0);
@@ -254,45 +289,14 @@ final class Connector implements Link.Listener {
   @Override
   public void closed(Link closed, String reason) {
     Dialling.Attempt attempt = dialling.closed(closed);
-    if (attempt != null) {
+    if (attempt != null && link != null) {
+      if (++failedRivals == ClusterMap.REPLICAS) {
+        settleDoubt();
+      }
+    } else if (attempt != null) {
       requireNonNull(events).lost("node " + attempt.node() + ": " + reason, false);
     } else if (closed.equals(link)) {
       drop(reason);
-    }
-  }
-
-  /** A gateway speaks less often to a device that has long been in its line. */
-  private void expectPulseIn(int millis) {
-    if (millis != promisedPulseMillis) {
-      promisedPulseMillis = millis;
-      silentChecks = 0;
-      checkLater();
-    }
-  }
-
-  private void checkLater() {
-    long least = idle ? IDLE_CHECK_MILLIS : Math.max(MIN_CHECK_MILLIS, promisedPulseMillis);
-    cancelTimer();
-    timer = loop.after(Math.max(least, roundTripMillis) << patience, this::check);
-  }
-
-  private void check() {
-    if (link == null) {
-      return;
-    }
-    silentChecks = link.bytesReceived() == bytesAtCheck ? silentChecks + 1 : 0;
-    bytesAtCheck = link.bytesReceived();
-    if (silentChecks < MAX_SILENT_CHECKS) {
-      checkLater();
-    } else {
-      patience = Math.min(patience + 1, MAX_PATIENCE);
-      dropStalled("it has gone silent");
-    }
-  }
-
-  private void cancelTimer() {
-    if (timer != null) {
-      timer.cancel();
     }
   }
 }

@@ -1,6 +1,7 @@
 package org.blindrelay.sync;
 
 import java.time.Duration;
+import java.util.function.LongSupplier;
 import org.blindrelay.reconcile.Loop;
 import org.jspecify.annotations.Nullable;
 
@@ -9,23 +10,23 @@ final class Deadline {
   private static final long IDLE_MILLIS = 60_000;
 
   private final Loop loop;
-  private final Tally tally;
+  private final LongSupplier progress;
   private final Runnable expired;
   private Loop.Timer timer;
 
-  Deadline(Loop loop, @Nullable Duration timeout, Tally tally, Runnable expired) {
+  Deadline(Loop loop, @Nullable Duration timeout, LongSupplier progress, Runnable expired) {
     this.loop = loop;
-    this.tally = tally;
+    this.progress = progress;
     this.expired = expired;
     this.timer = timeout == null ? watch() : loop.after(Waits.millis(timeout), expired);
   }
 
   private Loop.Timer watch() {
-    long before = tally.progress;
+    long before = progress.getAsLong();
     return loop.after(
         IDLE_MILLIS,
         () -> {
-          if (tally.progress == before) {
+          if (progress.getAsLong() == before) {
             expired.run();
           } else {
             timer = watch();

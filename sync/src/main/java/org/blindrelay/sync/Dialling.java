@@ -85,6 +85,10 @@ final class Dialling {
     hedges = 0;
   }
 
+  boolean isAttempt(Link link) {
+    return attempts.containsKey(link);
+  }
+
   /** Stops, and returns the attempt that has won, unless that link had been given up. */
   @Nullable Attempt opened(Link link) {
     Attempt attempt = attempts.remove(link);

@@ -165,7 +165,7 @@ public final class LiveSync {
 
   private void ended(Request request, SyncOutcome result) {
     running = null;
-    keptUp = result.upToDate() && !request.options.accessOnly() && !behind;
+    keptUp = result.currentAsOf() != null && !request.options.accessOnly() && !behind;
     pushed.makeDurable();
     request.done.accept(result);
     if (result.upToDate()) {

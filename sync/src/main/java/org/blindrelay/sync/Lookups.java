@@ -42,7 +42,6 @@ public final class Lookups implements AutoCloseable {
   private static final int MAX_LISTED_IDS = 1 << 20;
   private static final int QUORUM = 2;
   private static final int STALL_MILLIS = 2000;
-  private static final int DEFAULT_TIMEOUT_MILLIS = 60_000;
 
   private final Hash space;
   private final Loop loop;
@@ -56,6 +55,8 @@ public final class Lookups implements AutoCloseable {
 
   private Runnable resend = () -> {};
   private String trouble = "no replica answered";
+  private final Deadline deadline;
+  private long replies;
   private boolean timedOut;
 
   /** {@code runUntil} runs the loop on the calling thread, until a condition holds. */
@@ -72,8 +73,7 @@ public final class Lookups implements AutoCloseable {
     replicas.addAll(host.map().partitionOf(space).replicas());
     this.connector = new Connector(host, loop, dialer);
     this.open = connector.calls.group(connector::send);
-    loop.after(
-        timeout == null ? DEFAULT_TIMEOUT_MILLIS : Waits.millis(timeout), () -> timedOut = true);
+    this.deadline = new Deadline(loop, timeout, () -> replies, () -> timedOut = true);
     connector.onMapChange(() -> follow(host.map().partitionOf(space).replicas()));
     connector.start(new Events());
   }
@@ -179,6 +179,7 @@ public final class Lookups implements AutoCloseable {
 
   @Override
   public void close() {
+    deadline.cancel();
     connector.stop();
   }
 
@@ -220,14 +221,16 @@ public final class Lookups implements AutoCloseable {
   /** Gives up on frozen replicas. The gateway's pulses stay under a byte a millisecond. */
   private final class Stall {
     private long bytes = connector.bytesReceived();
+    private boolean delivered;
     private Loop.Timer timer = loop.after(STALL_MILLIS, this::check);
 
     private void check() {
       long now = connector.bytesReceived();
-      if (now > bytes && now - bytes < STALL_MILLIS) {
+      if (delivered && now > bytes && now - bytes < STALL_MILLIS) {
         awaited.clear();
       }
       bytes = now;
+      delivered = connector.monitor.isAllDelivered();
       timer = loop.after(STALL_MILLIS, this::check);
     }
   }
@@ -242,7 +245,7 @@ public final class Lookups implements AutoCloseable {
     @Override
     public void received(Frame frame) {
       frame.getPulse().getUnreachableList().forEach(awaited::remove);
-      connector.calls.deliver(frame);
+      replies += connector.calls.deliver(frame) && !frame.hasRefusal() ? 1 : 0;
     }
 
     @Override

@@ -21,6 +21,7 @@ final class Pacing {
 
   private int failedRounds;
   private int lateRounds;
+  private boolean lastRoundWasPastCap;
   private int stalls;
 
   int leaseMillis(Round round, int spaces) {
@@ -34,8 +35,19 @@ final class Pacing {
     return elapsedMillis <= (long) (leaseMillis * LEASE_USABLE_SHARE) - LEASE_MARGIN_MILLIS;
   }
 
-  void leaseRanOut() {
-    lateRounds++;
+  /**
+   * Counts a round that outlasted its lease, and returns whether a longer lease may do. None will
+   * if the link has now twice in a row taken more than the longest, its handshake included.
+   */
+  boolean leaseRanOut(Round round) {
+    boolean before =
+        lateRounds++ == 0
+            ? !stands(Vouching.LEASE_CAP_MILLIS, round.roundTripMillis)
+            : lastRoundWasPastCap;
+    lastRoundWasPastCap =
+        !round.waitedAtGateway
+            && !stands(Vouching.LEASE_CAP_MILLIS, round.nowMillis() - round.startedAt);
+    return !(before && lastRoundWasPastCap);
   }
 
   /** From the last body stored to its receipts, which may wait for another reader's lease. */

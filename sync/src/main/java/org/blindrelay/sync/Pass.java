@@ -33,7 +33,7 @@ final class Pass implements Download.Events {
     void completed();
 
     /** All that the answers named is here, but the leases may have run out. */
-    void late();
+    void late(Round round);
 
     /** Another round is needed. */
     void unfinished(Round round);
@@ -179,8 +179,7 @@ final class Pass implements Download.Events {
     } else if (inTime) {
       events.completed();
     } else {
-      rounds.pacing.leaseRanOut();
-      events.late();
+      events.late(round);
     }
   }
 

@@ -81,7 +81,9 @@ public final class PeerSync implements Link.Listener {
     this.loop = loop;
     this.events = events;
     this.tally = new Tally(holdings.store().engine(), options.listener());
-    this.deadline = new Deadline(loop, options.timeout(), tally, () -> fail("it ran out of time"));
+    this.deadline =
+        new Deadline(
+            loop, options.timeout(), () -> tally.progress, () -> fail("it ran out of time"));
     watchForSilence(0);
   }
 

@@ -30,12 +30,16 @@ final class Round {
   final Forecheck forecheck;
   final int gateway;
   final long roundTripMillis;
+  final long startedAt;
 
   /** Why this round falls short, in words for the user. */
   final Set<String> troubles = new LinkedHashSet<>();
 
   /** Whether the gateway could not reach enough replicas, so that another might do better. */
   boolean gatewayCutOff;
+
+  /** Whether a reply came after a pulse that had every request in hand: no fault of the link. */
+  boolean waitedAtGateway;
 
   long retryAfterMillis;
 
@@ -56,6 +60,7 @@ final class Round {
     this.calls = connector.calls.group(connector::send);
     this.forecheck = connector.forecheck;
     this.gateway = connector.gateway();
+    this.startedAt = loop.nowMillis();
     this.roundTripMillis = connector.roundTripMillis();
   }
 

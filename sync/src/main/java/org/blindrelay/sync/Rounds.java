@@ -12,6 +12,9 @@ import org.jspecify.annotations.Nullable;
 final class Rounds implements Connector.Events {
   private static final int MIN_PROGRESS_BYTES = 4096;
 
+  /** A round that fails again and again is over sooner. One frame on a thin link is not. */
+  private static final int LONG_ROUND_MILLIS = 20_000;
+
   interface Events {
     void connected();
 
@@ -30,7 +33,9 @@ final class Rounds implements Connector.Events {
   private @Nullable Round current;
   private boolean fetchedAny;
   private boolean droppedSinceFetch;
-  private long usefulFrames;
+  private long answeredAt;
+  private long lastLongTransferAt;
+  private boolean gatewayWaits;
   private int links;
 
   Rounds(SyncHost host, Loop loop, Tally tally, Connector connector, Events events) {
@@ -39,6 +44,7 @@ final class Rounds implements Connector.Events {
     this.tally = tally;
     this.connector = connector;
     this.events = events;
+    this.answeredAt = loop.nowMillis();
     connector.onMapChange(this::mapChanged);
   }
 
@@ -67,6 +73,7 @@ final class Rounds implements Connector.Events {
     end();
     Round next = new Round(host, loop, tally, connector);
     current = next;
+    gatewayWaits = false;
     return next;
   }
 
@@ -92,10 +99,12 @@ final class Rounds implements Connector.Events {
     long progress = tally.progress;
     try {
       if (frame.hasPulse()) {
-        usefulFrames += frame.getPulse().getHolding() ? 1 : 0;
+        answeredAt = frame.getPulse().getHolding() ? loop.nowMillis() : answeredAt;
+        gatewayWaits = frame.getPulse().getHolding() || connector.monitor.isAllDelivered();
         frame.getPulse().getUnreachableList().forEach(round::unreachable);
       } else if (connector.calls.deliver(frame)) {
-        usefulFrames++;
+        answeredAt = loop.nowMillis();
+        round.waitedAtGateway |= gatewayWaits;
         fetchedAny |= frame.hasObjects();
         // Parts count too, or a long attachment would look like no progress.
         tally.progress +=
@@ -117,23 +126,29 @@ final class Rounds implements Connector.Events {
     events.lost(reason, notEnrolled);
   }
 
-  /** Drops a gateway that keeps pulsing while a request goes unanswered. */
+  /** Rises whenever the sync gets anywhere, if only part of the way through a frame. */
+  long progress() {
+    Round round = current;
+    if (round != null && connector.monitor.movedAt() - round.startedAt > LONG_ROUND_MILLIS) {
+      lastLongTransferAt = connector.monitor.movedAt();
+    }
+    return tally.progress + lastLongTransferAt;
+  }
+
+  /** Doubts a gateway that keeps pulsing while nothing moves and a request goes unanswered. */
   void watchForStall(Round round, Upload upload) {
-    long frames = usefulFrames;
-    long bytes = connector.bytesReceived();
-    long millis = pacing.stallMillis(upload.bytesInFlight());
-    round.after(
-        millis,
-        () -> {
-          // Pulses alone stay under a byte a millisecond.
-          if (usefulFrames != frames
-              || upload.awaitsOnlyReceipts()
-              || connector.bytesReceived() - bytes > millis) {
-            watchForStall(round, upload);
-          } else {
-            pacing.stalled();
-            connector.dropStalled("requests go unanswered");
-          }
-        });
+    long seen = activeAt();
+    long quiet = loop.nowMillis() - Math.max(seen, round.startedAt);
+    long limit = pacing.stallMillis(upload.bytesInFlight());
+    boolean stalled = quiet >= limit && !upload.awaitsOnlyReceipts();
+    round.after(quiet < limit ? limit - quiet : limit, () -> watchForStall(round, upload));
+    if (stalled) {
+      pacing.stalled();
+      connector.doubt("requests go unanswered", () -> activeAt() == seen);
+    }
+  }
+
+  private long activeAt() {
+    return Math.max(answeredAt, connector.monitor.movedAt());
   }
 }

@@ -1,5 +1,6 @@
 package org.blindrelay.sync;
 
+import java.time.Instant;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -7,17 +8,19 @@ import org.jspecify.annotations.Nullable;
  * How a sync with the cluster ended.
  *
  * @param completed the moment as of which the device is up to date, or null
+ * @param currentAsOf if set, all is saved, and all that was acked before this moment is here
  * @param problems why it is not up to date
  */
 public record SyncOutcome(
     ClusterSync.@Nullable Moment completed,
+    @Nullable Instant currentAsOf,
     Moved moved,
     List<String> problems,
     List<String> warnings,
     List<LostItem> losses) {
   /** For a sync that never began. */
   static SyncOutcome failed(List<String> problems) {
-    return new SyncOutcome(null, new Moved(0, 0, 0, 0), problems, List.of(), List.of());
+    return new SyncOutcome(null, null, new Moved(0, 0, 0, 0), problems, List.of(), List.of());
   }
 
   public boolean upToDate() {

@@ -10,6 +10,7 @@ import org.blindrelay.app.http.HttpError;
 import org.blindrelay.app.http.HttpError.Code;
 import org.blindrelay.app.http.Routes;
 import org.blindrelay.client.Document;
+import org.blindrelay.client.SyncOptions;
 import org.blindrelay.merge.Attachments;
 
 /** Attachments, streamed both ways. Whatever one holds, it is served as bytes and never a page. */
@@ -28,11 +29,22 @@ final class AttachmentRoutes {
     routes.addStream("GET", PATH, this::download);
     routes.add("PUT", PATH, this::upload);
     routes.add("DELETE", PATH, this::detach);
+    routes.add("POST", PATH + "/fetch", this::fetch);
     routes.add("GET", PATH + "/history", this::history);
   }
 
   private Object history(Call call) {
     return Map.of("changes", targets.document(call).attachmentHistory(call.name("attachment")));
+  }
+
+  /** Downloads one that a metered link left on the cluster. */
+  private Object fetch(Call call) {
+    String document = holder(call).name();
+    targets
+        .device()
+        .fetchAttachment(
+            call.name("space"), document, call.name("attachment"), SyncOptions.defaults());
+    return Map.of();
   }
 
   private void download(Call call) throws IOException {

@@ -2,6 +2,7 @@ package org.blindrelay.app.api;
 
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import org.blindrelay.app.http.Routes;
 import org.blindrelay.client.BackgroundOptions;
 import org.blindrelay.client.BackgroundSync;
@@ -13,8 +14,12 @@ public final class LocalApi implements AutoCloseable {
   private final EventStreams events;
   private final BackgroundSync sync;
 
-  /** The status shows the notices, as they are then, beside the device's own. */
-  public LocalApi(Device device, boolean online, List<String> notices) {
+  /**
+   * The status shows the notices, as they are then, beside the device's own. {@code keepMetered}
+   * remembers that choice for the next run.
+   */
+  public LocalApi(
+      Device device, boolean online, List<String> notices, Consumer<Boolean> keepMetered) {
     events = new EventStreams(device);
     SyncWatcher watcher = new SyncWatcher(this::sync);
     sync =
@@ -24,7 +29,13 @@ public final class LocalApi implements AutoCloseable {
                 .withListener(watcher)
                 .withStateListener(state -> events.statusChanged()));
     Targets targets = new Targets(device);
-    SyncRoutes syncRoutes = new SyncRoutes(device, sync, watcher, notices);
+    SyncRoutes syncRoutes =
+        new SyncRoutes(
+            device,
+            sync,
+            watcher,
+            notices,
+            keepMetered.andThen(device::setMetered).andThen(unused -> events.statusChanged()));
     syncRoutes.addTo(routes);
     new DocumentRoutes(targets).addTo(routes);
     new HistoryRoutes(targets).addTo(routes);

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.blindrelay.access.Role;
 import org.blindrelay.app.http.Call;
@@ -33,11 +34,13 @@ final class SyncRoutes {
       List<String> notices,
       List<String> warnings,
       SyncState sync,
+      boolean metered,
       List<IndexProgress> indexing) {}
 
   private record Outcome(
       boolean upToDate,
       @Nullable Instant asOf,
+      @Nullable Instant currentAsOf,
       long changesSent,
       long changesReceived,
       List<String> problems,
@@ -47,8 +50,15 @@ final class SyncRoutes {
   private final BackgroundSync sync;
   private final SyncWatcher watcher;
   private final List<String> notices;
+  private final Consumer<Boolean> setMetered;
 
-  SyncRoutes(Device device, BackgroundSync sync, SyncWatcher watcher, List<String> notices) {
+  SyncRoutes(
+      Device device,
+      BackgroundSync sync,
+      SyncWatcher watcher,
+      List<String> notices,
+      Consumer<Boolean> setMetered) {
+    this.setMetered = setMetered;
     this.notices = notices;
     this.watcher = watcher;
     this.device = device;
@@ -58,6 +68,7 @@ final class SyncRoutes {
   void addTo(Routes routes) {
     routes.add("GET", "/v1/status", call -> status());
     routes.add("PUT", "/v1/online", this::setOnline);
+    routes.add("PUT", "/v1/metered", this::setMetered);
     routes.add("POST", "/v1/sync", this::syncAndWait);
   }
 
@@ -71,11 +82,19 @@ final class SyncRoutes {
         Stream.concat(status.notices().stream(), notices.stream()).toList(),
         watcher.warnings(),
         sync.state(),
+        device.isMetered(),
         device.indexing());
   }
 
   private Status setOnline(Call call) throws IOException {
     sync.setOnline(call.fields("online").requiredFlag("online"));
+    return status();
+  }
+
+  /** The sync that follows fetches what a metered link left behind. */
+  private Status setMetered(Call call) throws IOException {
+    setMetered.accept(call.fields("metered").requiredFlag("metered"));
+    sync.syncNow();
     return status();
   }
 
@@ -89,6 +108,7 @@ final class SyncRoutes {
     return new Outcome(
         result.upToDate(),
         result.asOf(),
+        result.currentAsOf(),
         result.changesSent(),
         result.changesReceived(),
         result.problems(),

@@ -1,14 +1,24 @@
 package org.blindrelay.cli.port;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.io.ByteArrayOutputStream;
 import java.nio.file.Path;
+import java.time.Instant;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.blindrelay.app.App;
 import org.blindrelay.app.Browser;
 import org.blindrelay.client.Device;
 import org.blindrelay.client.Document;
 import org.blindrelay.client.DocumentStatus;
+import org.blindrelay.client.SyncState;
+import org.blindrelay.fleet.net.DeviceNetwork;
+import org.blindrelay.fleet.net.Line;
+import org.blindrelay.fleet.net.Traffic;
+import org.blindrelay.fleet.workload.Workload;
+import org.blindrelay.format.ClusterMap;
 import org.blindrelay.format.Hash;
 import org.blindrelay.store.Cursor;
 import org.blindrelay.store.SpaceStore;
@@ -16,6 +26,7 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.openqa.selenium.By;
 
 /** What the app tells an inspector of states that only a real cluster can bring about. */
 class AppStatusTest {
@@ -59,6 +70,68 @@ class AppStatusTest {
       browser.press("Up to date · see notice");
       browser.awaitText(".sync-details", "The host lacks data");
       browser.screenshot("held-and-lost");
+    }
+  }
+
+  @Test
+  void aLinkTooSlowForLeasesSavesEverythingAndSaysAsOfWhen(@TempDir Path dir) {
+    Device office = port.writer("bloated");
+    Device ashore = port.writer("bloated");
+    office.space("bloated").document("orders").put("{}");
+    Port.sync(office);
+    List<String> nodes =
+        ashore.core().map().nodes().stream().map(ClusterMap.Node::address).toList();
+    DeviceNetwork slow =
+        new DeviceNetwork(new Traffic(nodes), new Line(new Workload.Link(1, 1, 3700, false)));
+    ashore.close();
+    Device tablet = port.open(ashore.name(), options -> options.withSocketFactory(slow));
+    Instant start = Instant.now();
+
+    try (App app = new App(tablet, dir.resolve("app"), App.Options.defaults());
+        Browser browser = new Browser(dir)) {
+      browser.driver.get(app.folder().openingPage().toUri().toString());
+      browser.awaitText(".sync", "Current as of");
+
+      SyncState state = app.sync().state();
+      assertThat(state.phase()).isEqualTo(SyncState.Phase.SLOW_LINK);
+      assertThat(state.upToDateAsOf()).isNull();
+      assertThat(state.currentAsOf()).isBetween(start, Instant.now().minusMillis(3700));
+      assertThat(tablet.space("bloated").documents()).containsExactly("orders");
+    }
+  }
+
+  @Test
+  void aLinkStaysMarkedAsMeteredAndPhotosComeOnlyWhenAskedFor(@TempDir Path dir) {
+    Device office = port.writer("metered");
+    Device tablet = port.writer("metered");
+    try (Browser browser = new Browser(dir)) {
+      browser.resize(1180, 820);
+      try (App app = new App(tablet, dir.resolve("app"), App.Options.defaults())) {
+        browser.driver.get(app.folder().openingPage().toUri().toString());
+        browser.press("Up to date");
+        browser.press("Mark link as metered");
+        browser.awaitText(".sync-details", "Mark link as unmetered");
+      }
+      Document survey = office.space("metered").document("survey");
+      survey.put("{\"title\": \"Annual survey\"}");
+      survey.attach("weld.jpg", new byte[100_000]);
+      Port.sync(office);
+      tablet = port.restart(tablet);
+
+      try (App app = new App(tablet, dir.resolve("app"), App.Options.defaults())) {
+        browser.driver.get(app.folder().openingPage().toUri().toString());
+        browser.awaitText(".sync", "Up to date · metered · see notice");
+        ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+        Document here = tablet.space("metered").document("survey");
+        assertThatThrownBy(() -> here.attachment("weld.jpg", bytes))
+            .hasMessageContaining("not on this device");
+        browser.press("Annual survey");
+        browser.press("weld.jpg");
+        browser.press("Download");
+        Browser.eventually(() -> browser.driver.findElement(By.cssSelector(".photo img[src]")));
+        here.attachment("weld.jpg", bytes);
+        assertThat(bytes.size()).isEqualTo(100_000);
+      }
     }
   }
 

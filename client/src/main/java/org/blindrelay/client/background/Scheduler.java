@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import java.security.SecureRandom;
 import java.time.Instant;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -88,10 +89,11 @@ public final class Scheduler implements BackgroundSync {
       nothingToDo = false; // The device is closed or its disk has failed. The last count stands.
     }
     long unacked = unackedChanges;
-    Phase phase = phase(status.state(), nothingToDo && unacked == 0);
+    Phase phase = phase(status, nothingToDo && unacked == 0);
     return new SyncState(
         phase,
         status.asOf(),
+        status.currentAsOf(),
         unacked,
         background.changesSent(),
         background.changesReceived(),
@@ -101,13 +103,15 @@ public final class Scheduler implements BackgroundSync {
   }
 
   /** What the caller has just done counts already, though the control thread has yet to hear. */
-  private Phase phase(Background.State state, boolean nothingToDo) {
+  private Phase phase(Background.Status status, boolean nothingToDo) {
     if (closed || !online) {
       return closed ? Phase.CLOSED : Phase.OFFLINE;
     }
-    return switch (state) {
+    boolean proved = Objects.equals(status.asOf(), status.currentAsOf());
+    Phase settled = proved ? Phase.UP_TO_DATE : Phase.SLOW_LINK;
+    return switch (status.state()) {
       case OFFLINE, SYNCING -> Phase.SYNCING;
-      case UP_TO_DATE, RENEWING -> nothingToDo ? Phase.UP_TO_DATE : Phase.SYNCING;
+      case UP_TO_DATE, RENEWING -> nothingToDo ? settled : Phase.SYNCING;
       case WAITING -> Phase.WAITING;
     };
   }
@@ -215,12 +219,12 @@ public final class Scheduler implements BackgroundSync {
     private void await(Background.Ending ending) {
       try {
         SyncResult result = sync.apply(link, SyncOptions.defaults());
-        if (result.upToDate()) {
+        if (result.currentAsOf() != null) {
           leftOut = result.leftOut();
         }
-        ending.ended(result.asOf(), result.problems());
+        ending.ended(result.asOf(), result.currentAsOf(), result.problems());
       } catch (RuntimeException | Error e) { // A listener's. Syncing must go on.
-        ending.ended(null, List.of(Online.describe(e)));
+        ending.ended(null, null, List.of(Online.describe(e)));
       }
     }
 

@@ -76,7 +76,7 @@ public final class Housekeeper implements AutoCloseable {
       ended.countDown();
       documents.firstBundleListeners.remove(preview);
     }
-    if (!result.upToDate()) {
+    if (result.currentAsOf() == null) {
       wasUpToDate = false;
     } else if (!options.accessOnly()) {
       wasUpToDate = true;
@@ -174,7 +174,7 @@ public final class Housekeeper implements AutoCloseable {
     SyncResult access =
         syncer.syncBeside(
             options.withAccessOnly(true).withTimeout(NETWORK_TIMEOUT), () -> ended.getCount() == 0);
-    if (access == null || !access.upToDate()) {
+    if (access == null || access.currentAsOf() == null) {
       return;
     }
     try (Lookups cluster = syncer.lookUp(space, NETWORK_TIMEOUT)) {
@@ -193,7 +193,7 @@ public final class Housekeeper implements AutoCloseable {
   }
 
   private static SyncResult completed(SyncResult result) {
-    if (!result.upToDate()) {
+    if (result.currentAsOf() == null) {
       throw new BlindrelayException(
           "could not fetch from the cluster: " + String.join("; ", result.problems()));
     }

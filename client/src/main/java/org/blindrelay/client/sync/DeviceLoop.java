@@ -1,5 +1,6 @@
 package org.blindrelay.client.sync;
 
+import java.time.Instant;
 import java.util.Comparator;
 import java.util.PriorityQueue;
 import java.util.concurrent.BlockingQueue;
@@ -88,7 +89,7 @@ final class DeviceLoop implements Loop {
   }
 
   ClusterSync.Environment environment(Dialer dialer) {
-    return new ClusterSync.Environment(this, dialer, clock::lastReading);
+    return new ClusterSync.Environment(this, dialer, clock::lastReading, Instant::now);
   }
 
   @Override

@@ -26,6 +26,7 @@ public final class SyncTypes {
     return new SyncResult(
         completed == null ? null : completed.time(),
         completed == null ? 0 : completed.nanos(),
+        outcome.currentAsOf(),
         moved.changesSent(),
         moved.changesReceived(),
         moved.bytesSent(),

@@ -29,6 +29,8 @@ public final class Network {
   private final Map<String, List<Service>> services = new HashMap<>();
   private final Map<String, Long> distances = new HashMap<>();
 
+  private final Map<String, Line> uplinks = new HashMap<>();
+  private final Map<String, Line> downlinks = new HashMap<>();
   private final Map<String, Supplier<String>> aliases = new HashMap<>();
 
   public Network(Scheduler scheduler) {
@@ -38,6 +40,16 @@ public final class Network {
   /** Says how long a frame takes between a host and the middle of the network. */
   public void place(String host, long micros) {
     distances.put(host, micros);
+  }
+
+  /** Puts a host's new links behind two lines, which other hosts may share. */
+  public void throttle(String host, Line up, Line down) {
+    uplinks.put(host, up);
+    downlinks.put(host, down);
+  }
+
+  @Nullable Line line(Program from, Program to) {
+    return uplinks.getOrDefault(from.host(), downlinks.get(to.host()));
   }
 
   /** While two programs serve one host's address, each new link reaches either. */

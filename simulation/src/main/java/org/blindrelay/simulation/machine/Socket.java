@@ -5,6 +5,7 @@ import static org.blindrelay.simulation.machine.Scheduler.MILLI;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntConsumer;
 import org.blindrelay.reconcile.Link;
 import org.blindrelay.wire.Frame;
 import org.jspecify.annotations.Nullable;
@@ -16,18 +17,23 @@ public final class Socket implements Link {
   /** Each way of TCP, TLS and the HTTP/2 settings. */
   private static final int HANDSHAKE_TRIPS = 3;
 
+  /** What the kernel takes at once, and then sends over a line at its own pace. */
+  private static final int SEND_BUFFER_BYTES = 128 * 1024;
+
   private final Network network;
   private final Scheduler scheduler;
   private final Program program;
   private final Listener listener;
   private final List<Frame> early = new ArrayList<>();
   private @Nullable Socket other;
+  private Line.@Nullable Flow flow;
   private boolean open;
   private boolean closed;
   private long lastArrival;
   private long drainedAt;
   private long bytesSent;
   private long bytesReceived;
+  private long partlyReceived;
 
   Socket(Network network, Program program, Listener listener) {
     this.network = network;
@@ -62,10 +68,17 @@ public final class Socket implements Link {
       other = accepted;
       accepted.other = this;
       accepted.open = true;
+      accepted.joinLine();
+      joinLine();
       long time = accepted.arrival(program, HANDSHAKE_TRIPS);
       scheduler.at(time, () -> program.networkLoop().execute(() -> opened(service)));
       accepted.listener.opened(accepted, service.tlsPin());
     }
+  }
+
+  private void joinLine() {
+    Line line = network.line(program, other().program);
+    flow = line == null ? null : line.new Flow();
   }
 
   private void opened(Network.Service service) {
@@ -96,14 +109,21 @@ public final class Socket implements Link {
       frames.forEach(each -> passed.addAll(tap.pass(this, each)));
       frames = passed;
     }
-    frames.forEach(this::transmit);
+    frames.forEach(flow == null ? this::transmit : this::queue);
+  }
+
+  private void queue(Frame frame) {
+    Socket to = other();
+    IntConsumer partly =
+        bytes -> scheduler.at(arrival(to.program, 1), () -> to.partlyReceived += bytes);
+    requireNonNull(flow).send(frame.getSerializedSize(), partly, () -> transmit(frame));
   }
 
   /** Puts a frame on the wire, past the taps. */
   public void transmit(Frame frame) {
     Socket to = other();
-    lastArrival =
-        Math.max(lastArrival, scheduler.now()) + frame.getSerializedSize() / BYTES_PER_MICRO;
+    long sending = flow == null ? frame.getSerializedSize() / BYTES_PER_MICRO : 0;
+    lastArrival = Math.max(lastArrival, scheduler.now()) + sending;
     long time = arrival(to.program, 1);
     for (Weather weather : network.weather) {
       if (weather.route().test(program, to.program)
@@ -131,7 +151,9 @@ public final class Socket implements Link {
 
   /** When something sent now arrives, in order. */
   private long arrival(Program to, int trips) {
-    lastArrival = Math.max(lastArrival, scheduler.now() + trips * network.latency(program, to));
+    Line line = trips == HANDSHAKE_TRIPS ? network.line(program, to) : null;
+    long trip = network.latency(program, to) + (line == null ? 0 : line.queuedMicros());
+    lastArrival = Math.max(lastArrival, scheduler.now() + trips * trip);
     for (Weather weather : network.weather) {
       if (weather.effect() == Weather.Effect.STALL && weather.route().test(program, to)) {
         lastArrival = Math.max(lastArrival, weather.until());
@@ -149,6 +171,7 @@ public final class Socket implements Link {
 
   private void deliver(Frame frame) {
     if (open && !closed) {
+      partlyReceived = 0;
       bytesReceived += frame.getSerializedSize() + 1;
       scheduler.log(() -> "  " + other().describe(frame));
       listener.received(this, frame);
@@ -161,18 +184,26 @@ public final class Socket implements Link {
 
   @Override
   public void finish() {
-    abort(); // What has been sent is already on its way, ahead of the close.
+    Socket to = other;
+    if (!closed && to != null) {
+      Runnable closeOther =
+          () -> to.program.networkLoop().execute(() -> to.close("closed by the other side"));
+      Runnable send = () -> scheduler.at(arrival(to.program, 1), closeOther);
+      if (flow == null) {
+        send.run(); // What has been sent is already on its way, ahead of the close.
+      } else {
+        flow.send(0, bytes -> {}, send);
+      }
+    }
+    close("closed by this side");
   }
 
   @Override
   public void abort() {
-    Socket to = other;
-    if (!closed && to != null) {
-      scheduler.at(
-          arrival(to.program, 1),
-          () -> to.program.networkLoop().execute(() -> to.close("closed by the other side")));
+    if (!closed && flow != null) {
+      flow.discard();
     }
-    close("closed by this side");
+    finish();
   }
 
   private void close(String reason) {
@@ -185,11 +216,14 @@ public final class Socket implements Link {
 
   @Override
   public long bytesSent() {
+    if (flow != null) {
+      return bytesSent - Math.max(0, flow.waitingBytes() - SEND_BUFFER_BYTES);
+    }
     return bytesSent - Math.max(0, drainedAt - scheduler.now()) * BYTES_PER_MICRO;
   }
 
   @Override
   public long bytesReceived() {
-    return bytesReceived;
+    return bytesReceived + partlyReceived;
   }
 }

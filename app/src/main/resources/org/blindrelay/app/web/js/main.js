@@ -126,7 +126,7 @@ function showStatus(latest) {
 
 /** A status that changes and changes back makes no event, but the page may have read it between. */
 function recheck() {
-  if (status?.sync.phase !== 'up_to_date' || document.hidden) return;
+  if (!['up_to_date', 'slow_link'].includes(status?.sync.phase) || document.hidden) return;
   if (view?.editor.status === 'on_device') view.editor.refresh();
   if (list.showsUnsaved()) list.refresh();
 }

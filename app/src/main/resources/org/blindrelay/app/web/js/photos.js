@@ -1,6 +1,6 @@
 // A report's attachments. They are only ever shown in an <img>, or saved as files.
 
-import { download } from './api.js';
+import { call, download } from './api.js';
 import { button, count, h, icon, keyed, saveAs, sentence, sheet } from './dom.js';
 import { captionOf } from './layout.js';
 
@@ -83,11 +83,16 @@ function tile(editor, name) {
 
   function open() {
     const problem = h('p.problem', { role: 'alert' });
-    const save = () =>
-      download(target).then(
-        (bytes) => saveAs(caption, bytes),
-        (error) => (problem.textContent = sentence(error.message)),
-      );
+    const fail = (error) => (problem.textContent = sentence(error.message));
+    // A metered link may have left it on the cluster.
+    const obtain = () =>
+      download(target).catch(() => call('POST', `${target}/fetch`).then(() => download(target)));
+    const save = () => obtain().then((bytes) => saveAs(caption, bytes), fail);
+    const show = () =>
+      obtain().then((bytes) => {
+        image.src = URL.createObjectURL(bytes);
+        dialog.close();
+      }, fail);
     const remove = () => {
       editor.detach(name);
       dialog.close();
@@ -99,6 +104,7 @@ function tile(editor, name) {
       h(
         'div.actions',
         {},
+        !image.src && PICTURE.test(name) && button('primary', 'Download', show),
         button('plain', 'Save a copy', save),
         button('danger', 'Remove from report', remove, 'trash'),
       ),

@@ -28,13 +28,17 @@ export function syncStatus() {
     redraw(pill, title, () => [h('i'), h('span', {}, title)]);
     const notes = status ? [...status.sync.problems, ...noticesOf(status)] : [];
     const last = status?.sync.up_to_date_as_of;
+    const current = status?.sync.current_as_of;
     const paused = status?.sync.phase === 'offline';
-    redraw(details, [title, detail, notes, last], () => [
+    redraw(details, [title, detail, notes, last, current, status?.metered], () => [
       h('h3', {}, title),
       h('p', {}, detail),
       last && h('p.muted', {}, `Last up to date: ${new Date(last).toLocaleString()}`),
+      current !== last &&
+        h('p.muted', {}, `Has everything saved before ${new Date(current).toLocaleString()}`),
       ...notes.map((note) => h('p.note', {}, sentence(note))),
       status && h('div.actions', {}, controls(paused)),
+      ...(status ? meteredControls(status.metered) : []),
     ]);
   };
   return { element: pill, update };
@@ -56,6 +60,14 @@ function controls(paused) {
       ];
 }
 
+function meteredControls(metered) {
+  const toggle = () => call('PUT', '/v1/metered', { metered: !metered }).catch(() => {});
+  return [
+    h('div.actions', {}, button('plain', `Mark link as ${metered ? 'un' : ''}metered`, toggle)),
+    h('p.muted', {}, 'On a metered link, others’ photos are downloaded only when you ask.'),
+  ];
+}
+
 function summarize(status, unsent) {
   if (!status) {
     return {
@@ -69,6 +81,7 @@ function summarize(status, unsent) {
   const waiting = status.unacked_changes;
   const facts = [
     unsent ? 'storing…' : waiting > 0 && `${waiting.toLocaleString()} to send`,
+    status.metered && 'metered',
     noticesOf(status).length > 0 && 'see notice',
   ];
   const titled = (title) => [title, ...facts.filter(Boolean)].join(' · ');
@@ -80,6 +93,10 @@ function summarize(status, unsent) {
   const { phase } = status.sync;
   if (phase === 'offline') return { tone: 'idle', title: titled('Working offline'), detail };
   if (phase === 'waiting') return { tone: 'idle', title: titled('Not synced'), detail };
+  if (phase === 'slow_link' && waiting === 0 && !unsent) {
+    const time = new Date(status.sync.current_as_of).toLocaleTimeString();
+    return { tone: 'idle', title: titled(`Current as of ${time}`), detail };
+  }
   if (phase !== 'up_to_date' || waiting > 0 || unsent)
     return { tone: 'busy', title: 'Syncing…', detail };
   if (facts.some(Boolean)) return { tone: 'idle', title: titled('Up to date'), detail };

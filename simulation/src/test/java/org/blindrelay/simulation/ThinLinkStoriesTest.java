@@ -1,0 +1,130 @@
+package org.blindrelay.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.blindrelay.simulation.Quay.core;
+import static org.blindrelay.simulation.Quay.sends;
+import static org.blindrelay.simulation.Scenario.Host.HONEST;
+import static org.blindrelay.simulation.machine.Scheduler.MILLI;
+import static org.blindrelay.simulation.machine.Scheduler.SECOND;
+
+import java.util.List;
+import org.blindrelay.client.SyncResult;
+import org.blindrelay.format.Hash;
+import org.blindrelay.simulation.machine.Line;
+import org.blindrelay.simulation.machine.Weather;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Links that are thin, or whose queue is seconds long. All times are simulated. */
+class ThinLinkStoriesTest {
+  private final Quay quay = new Quay(HONEST, 3, 700 * MILLI);
+  private final Hash space = quay.found(quay.anna, quay.ben);
+  private int links;
+
+  @BeforeEach
+  void countLinks() {
+    quay.world.tablets.forEach(quay::upToDate);
+    quay.loses = (from, frame) -> frame.hasHello() && sends(quay.anna, from) && ++links < 0;
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1000000, 64", "300000, 20", "150000, 4"})
+  void anUploadOverAThinLinkTakesOneSyncAndLittleMoreThanItsBytes(int bytes, int kilobits) {
+    Line up = new Line(quay.scheduler, kilobits, 10 * SECOND);
+    quay.throttle(quay.anna, up, new Line(quay.scheduler, 512, 10 * SECOND));
+    quay.attach(quay.anna, space, bytes);
+
+    assertThat(quay.syncPatiently(quay.anna).problems()).isEmpty();
+    assertThat(up.carriedBytes()).isBetween((long) bytes, bytes * 11L / 10);
+  }
+
+  @Test
+  void aDownloadWhoseEveryFrameTakesTwoMinutesIsNotGivenUp() {
+    Line down = new Line(quay.scheduler, 4, 10 * SECOND);
+    quay.throttle(quay.anna, new Line(quay.scheduler, 64, SECOND), down);
+    quay.attach(quay.ben, space, 150_000);
+    quay.upToDate(quay.ben);
+
+    assertThat(quay.syncPatiently(quay.anna).currentAsOf()).isNotNull();
+    assertThat(down.carriedBytes()).isBetween(150_000L, 195_000L);
+  }
+
+  @Test
+  void aLinkWhoseQueueSuddenlyGrowsIsKept() {
+    quay.throttle(
+        quay.anna, new Line(quay.scheduler, 256, SECOND), new Line(quay.scheduler, 512, SECOND));
+    quay.attach(quay.anna, space, 1_000_000);
+    quay.scheduler.after(8 * SECOND, () -> setRoundTrip(14 * SECOND));
+    quay.scheduler.after(24 * SECOND, () -> setRoundTrip(700 * MILLI));
+
+    assertThat(quay.syncPatiently(quay.anna).problems()).isEmpty();
+    assertThat(links).isEqualTo(1);
+  }
+
+  @Test
+  void pastTheLeaseCapASyncMovesEverythingAndEndsAfterOneRound() {
+    quay.edit(quay.anna, space, 2);
+    quay.edit(quay.ben, space, 3);
+    quay.upToDate(quay.ben);
+    setRoundTrip(4500 * MILLI);
+    int[] leasedReads = {0};
+    quay.loses =
+        (from, frame) ->
+            sends(quay.anna, from) && frame.getRead().getLeaseMs() > 0 && ++leasedReads[0] < 0;
+
+    SyncResult result = quay.syncPatiently(quay.anna);
+
+    assertThat(result.upToDate()).isFalse();
+    assertThat(result.currentAsOf()).isNotNull();
+    assertThat(result.changesSent()).isEqualTo(2);
+    assertThat(result.changesReceived()).isEqualTo(3);
+    assertThat(core(quay.anna).outbox().awaitsCluster(space)).isFalse();
+    assertThat(leasedReads[0]).isEqualTo(1);
+  }
+
+  @Test
+  void aSyncThatWaitsForSlowServersGoesOnUntilItIsUpToDate() {
+    long until = quay.scheduler.now() + 20 * SECOND;
+    quay.loses =
+        (from, frame) -> {
+          boolean held =
+              frame.hasAnswer() && sends(quay.anna, from.other()) && quay.scheduler.now() < until;
+          if (held) {
+            quay.scheduler.after(3200 * MILLI, () -> from.transmit(frame));
+          }
+          return held;
+        };
+
+    assertThat(quay.syncPatiently(quay.anna).upToDate()).isTrue();
+  }
+
+  @Test
+  void aLinkThatGoesDeadIsGivenUpAndNothingIsClaimed() {
+    quay.throttle(
+        quay.anna, new Line(quay.scheduler, 64, SECOND), new Line(quay.scheduler, 512, SECOND));
+    quay.attach(quay.anna, space, 1_000_000);
+    long start = quay.scheduler.now();
+    quay.scheduler.after(
+        30 * SECOND,
+        () ->
+            quay.world.network.add(
+                new Weather(
+                    Weather.Effect.STALL,
+                    (from, to) -> List.of(from, to).contains(quay.anna.run().program),
+                    frame -> true,
+                    1,
+                    start + 3600 * SECOND)));
+
+    SyncResult result = quay.syncPatiently(quay.anna);
+
+    assertThat(result.currentAsOf()).isNull();
+    assertThat(result.problems()).anyMatch(problem -> problem.startsWith("no link"));
+    assertThat(quay.scheduler.now() - start).isLessThan(125 * SECOND);
+  }
+
+  private void setRoundTrip(long micros) {
+    quay.world.network.place(quay.anna.run().program.host(), micros / 2);
+  }
+}

@@ -1,0 +1,181 @@
+package org.blindrelay.sync;
+
+import org.blindrelay.reconcile.Link;
+import org.blindrelay.reconcile.Loop;
+import org.blindrelay.wire.Frame;
+import org.blindrelay.wire.Release;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Watches a device's open link: how far bytes have got each way, and whether the gateway has fallen
+ * silent. It decides nothing, since a long queue is as silent as a frozen gateway.
+ */
+final class LinkMonitor {
+  private static final int MIN_CHECK_MILLIS = 100;
+  private static final int RESTING_CHECK_MILLIS = 1000;
+  private static final int DOZING_PULSE_MILLIS = 30_000;
+  private static final int MAX_PATIENCE = 5;
+  private static final int PATIENCE_FALLS_MILLIS = 30_000;
+
+  /** Counted in checks rather than time, so that a pause of this device blames no gateway. */
+  private static final int MAX_SILENT_CHECKS = 5;
+
+  /** More than a pulse that the link has read and the loop has yet to see. */
+  private static final int MIN_PARTIAL_FRAME_BYTES = 256;
+
+  /** A frame that may be on its way for longer than a resting gateway's pulses allow. */
+  private static final int LONG_FRAME_BYTES = 8 * 1024;
+
+  /** How soon a frozen gateway must be noticed, which the link pays for in pulses. */
+  enum Alertness {
+    SYNCING,
+    RESTING,
+    DOZING
+  }
+
+  private final Loop loop;
+  private final Runnable onSilence;
+  private @Nullable Link link;
+  private Loop.@Nullable Timer timer;
+  private Alertness alertness = Alertness.SYNCING;
+  private long roundTripMillis;
+  private int promisedPulseMillis;
+  private int patience;
+  private long patienceSince;
+  private int silentChecks;
+  private long bytesAtCheck;
+  private long bytesAccountedFor;
+  private long sentOnceDrained;
+  private long deliveredBytes;
+  private long movedAt;
+  private boolean gatewayRests;
+
+  LinkMonitor(Loop loop, Runnable onSilence) {
+    this.loop = loop;
+    this.onSilence = onSilence;
+    this.movedAt = loop.nowMillis();
+  }
+
+  void start(Link opened, long roundTrip) {
+    link = opened;
+    roundTripMillis = roundTrip;
+    promisedPulseMillis = 0;
+    bytesAccountedFor = opened.bytesReceived();
+    sentOnceDrained = 0;
+    deliveredBytes = 0;
+    gatewayRests = true;
+    checkAfresh();
+  }
+
+  void stop() {
+    link = null;
+    checkAfresh();
+  }
+
+  /** As the handshake showed it. */
+  long roundTripMillis() {
+    return roundTripMillis;
+  }
+
+  void set(Alertness now) {
+    alertness = now;
+    checkAfresh();
+  }
+
+  /** Sends a frame, which says how often the gateway is to pulse. */
+  void send(Frame.Builder frame) {
+    if (link == null) {
+      return;
+    }
+    Frame built = frame.setPulseMs(pulseMillis()).build();
+    if (gatewayRests && built.getSerializedSize() > LONG_FRAME_BYTES) {
+      Frame.Builder ahead = Frame.newBuilder().setRelease(Release.newBuilder().setIdle(true));
+      link.send(ahead.setPulseMs(Math.max(MIN_CHECK_MILLIS, pulseMillis())).build());
+    }
+    gatewayRests = built.getRelease().getIdle();
+    sentOnceDrained = Math.max(sentOnceDrained, link.bytesSent()) + built.getSerializedSize();
+    link.send(built);
+  }
+
+  /** Ten pulses a second, with TCP's replies, would take a fifth of a link of 20 kbit/s. */
+  private int pulseMillis() {
+    if (alertness == Alertness.DOZING) {
+      return DOZING_PULSE_MILLIS;
+    }
+    return alertness == Alertness.SYNCING && roundTripMillis > MIN_CHECK_MILLIS
+        ? (int) Math.min(roundTripMillis, RESTING_CHECK_MILLIS)
+        : 0;
+  }
+
+  /** A little less than what has yet to be handed to the socket, which adds bytes of its own. */
+  long unsentBytes() {
+    return link == null ? 0 : Math.max(0, sentOnceDrained - link.bytesSent());
+  }
+
+  void received(Frame frame) {
+    if (link == null) {
+      return;
+    }
+    bytesAccountedFor = link.bytesReceived();
+    long delivered = Math.min(frame.getPulse().getReceivedBytes(), link.bytesSent());
+    if (delivered > deliveredBytes) {
+      deliveredBytes = delivered;
+      movedAt = loop.nowMillis();
+    }
+    // A gateway speaks less often to a device that has long been in its line.
+    int promised = Math.min(frame.getPulse().getNextMs(), RESTING_CHECK_MILLIS);
+    if (promised != promisedPulseMillis) {
+      promisedPulseMillis = promised;
+      checkAfresh();
+    }
+  }
+
+  /** Whether the last pulse said that the gateway has had all that was sent. */
+  boolean isAllDelivered() {
+    return link != null && deliveredBytes >= Math.max(sentOnceDrained, link.bytesSent());
+  }
+
+  /** When bytes were last seen to reach the gateway, or part of a long frame to come from it. */
+  long movedAt() {
+    if (link != null && link.bytesReceived() - bytesAccountedFor > MIN_PARTIAL_FRAME_BYTES) {
+      bytesAccountedFor = link.bytesReceived();
+      movedAt = loop.nowMillis();
+    }
+    return movedAt;
+  }
+
+  private void checkAfresh() {
+    silentChecks = 0;
+    checkLater();
+  }
+
+  private void checkLater() {
+    if (timer != null) {
+      timer.cancel();
+    }
+    long least =
+        alertness == Alertness.SYNCING
+            ? Math.max(MIN_CHECK_MILLIS, promisedPulseMillis)
+            : RESTING_CHECK_MILLIS;
+    long millis = Math.max(Math.max(least, roundTripMillis) << patience, pulseMillis() / 2);
+    Link watched = link;
+    timer = watched == null ? null : loop.after(millis, () -> check(watched));
+  }
+
+  private void check(Link watched) {
+    silentChecks = watched.bytesReceived() == bytesAtCheck ? silentChecks + 1 : 0;
+    bytesAtCheck = watched.bytesReceived();
+    long now = loop.nowMillis();
+    if (silentChecks == MAX_SILENT_CHECKS) {
+      patience = Math.min(patience + 1, MAX_PATIENCE);
+      patienceSince = now;
+      checkAfresh();
+      onSilence.run();
+      return;
+    } else if (silentChecks == 0 && patience > 0 && now - patienceSince >= PATIENCE_FALLS_MILLIS) {
+      patience--;
+      patienceSince = now;
+    }
+    checkLater();
+  }
+}
