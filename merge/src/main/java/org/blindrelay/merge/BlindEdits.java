@@ -13,6 +13,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
 import org.blindrelay.format.PublicKey;
+import org.blindrelay.merge.Recall.Step;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -88,7 +89,7 @@ final class BlindEdits {
   }
 
   /** In the same order on every device. */
-  List<Cover> covers(History history, Past past) {
+  List<Cover> covers(History history, Steps past) {
     if (covers == null) {
       runsByEdit.clear();
       files.clear();
@@ -99,15 +100,15 @@ final class BlindEdits {
   }
 
   /** Where the changes wrote that were held and no longer are, and all that encloses it. */
-  private Set<Path> admittedPlaces(History history, Past past) {
+  private Set<Path> admittedPlaces(History history, Steps past) {
     Set<Path> places = new HashSet<>();
     past.forEach(
+        operation -> true,
         change -> {
-          int node = nodeInEffect(change, history);
-          if (node != ChangeIds.ABSENT && wasHeld(node, history)) {
-            places.add(Path.ROOT);
-            for (Operation operation : operations(change, node, history)) {
-              Path target = new Recall.Step(operation, node, false).target();
+          for (Step step : change) {
+            if (!step.held() && wasHeld(step.node(), history)) {
+              places.add(Path.ROOT);
+              Path target = step.target();
               for (int length = 1; length <= target.length; length++) {
                 places.add(target.prefix(length));
               }
@@ -117,16 +118,19 @@ final class BlindEdits {
     return places;
   }
 
-  private List<Cover> read(Set<Path> admitted, History history, Past past) {
+  private List<Cover> read(Set<Path> admitted, History history, Steps past) {
     Map<Integer, List<Cover>> byEdit = new TreeMap<>(history::compare);
     Map<String, Map<Integer, Operation>> fileWrites = new TreeMap<>();
     past.forEach(
+        operation -> operation.kind().writesFile(), // As a mark does.
         change -> {
-          int node = nodeInEffect(change, history);
-          List<Operation> operations =
-              node == ChangeIds.ABSENT ? List.of() : operations(change, node, history);
+          int node = change.get(0).node();
+          List<Operation> operations = new ArrayList<>();
+          change.stream()
+              .filter(step -> !step.held())
+              .forEach(step -> operations.add(step.operation()));
           for (Operation operation : operations) {
-            if (isFileWrite(operation) && admitted.contains(operation.path())) {
+            if (operation.kind().writesFile() && admitted.contains(operation.path())) {
               fileWrites
                   .computeIfAbsent(
                       String.valueOf(operation.path().key), key -> new TreeMap<>(history::compare))
@@ -151,10 +155,6 @@ final class BlindEdits {
     return new ArrayList<>(chosen.values());
   }
 
-  private static boolean isFileWrite(Operation operation) {
-    return operation.kind() == Operation.Kind.ATTACH || operation.kind() == Operation.Kind.DETACH;
-  }
-
   private static List<Cover> coversOf(int node, List<Operation> operations, Set<Path> admitted) {
     List<Cover> covers = new ArrayList<>();
     Set<Path> covered = new HashSet<>();
@@ -173,16 +173,5 @@ final class BlindEdits {
       }
     }
     return covers;
-  }
-
-  private static int nodeInEffect(Change change, History history) {
-    return change.held()
-        ? ChangeIds.ABSENT
-        : history.ids.find(change.id(), OperationReader.pageHint(change.plaintext()));
-  }
-
-  private static List<Operation> operations(Change change, int node, History history) {
-    return OperationReader.read(
-        change.plaintext(), node, (distance, rank) -> history.resolve(node, distance, rank));
   }
 }

@@ -24,7 +24,7 @@ public final class ChangeSummary {
         continue;
       }
       Path path = operation.path();
-      boolean isAttachment = operation.kind() == Kind.ATTACH || operation.kind() == Kind.DETACH;
+      boolean isAttachment = operation.kind().writesFile();
       String object = Json.abbreviate(isAttachment ? String.valueOf(path.key) : path.toString());
       distinct.add((operation.kind().verb + " " + object).trim());
     }

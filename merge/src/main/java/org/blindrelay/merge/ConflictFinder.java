@@ -1,15 +1,21 @@
 package org.blindrelay.merge;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.gson.JsonArray;
 import com.google.gson.JsonElement;
 import com.google.gson.JsonNull;
 import com.google.gson.JsonPrimitive;
+import java.util.AbstractMap.SimpleEntry;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.blindrelay.format.Domain;
 import org.blindrelay.format.Encoder;
 import org.blindrelay.merge.BlindEdits.Cover;
@@ -28,7 +34,11 @@ final class ConflictFinder {
   private static final int ID_DIGITS = 16;
 
   /** A conflict, its place, and the file that it offers if that is not listed. */
-  record Finding(Conflict conflict, Path path, Attachments.@Nullable File file) {}
+  record Finding(Conflict conflict, Path path, Attachments.@Nullable File file) {
+    boolean isOfFile() {
+      return file != null || conflict.kind() == Kind.ATTACHMENT;
+    }
+  }
 
   private final History history;
   private final List<Finding> found = new ArrayList<>();
@@ -43,10 +53,29 @@ final class ConflictFinder {
   /** Without a past, it leaves out the conflicts and values that only the history can tell. */
   static List<Finding> find(State state, History history, @Nullable Past past) {
     ConflictFinder finder = new ConflictFinder(history);
-    if (past != null && state.isDeleted()) {
-      finder.examineDeletion(state, past);
+    if (past == null) {
+      finder.examineContent(state, null);
       return finder.found;
     }
+    Steps steps = Steps.of(past, history);
+    if (state.isDeleted()) {
+      finder.examineDeletion(state, steps);
+    } else {
+      finder.examineContent(state, steps);
+    }
+    finder.examineReopened(state, past);
+    return finder.found;
+  }
+
+  /** Those of a document's deletion and of its content, but none that are {@link Reopened}. */
+  static List<Finding> findEvenIfDeleted(Document document, Steps steps) {
+    ConflictFinder finder = new ConflictFinder(document.history);
+    finder.examineContent(document.state(), steps);
+    finder.examineDeletion(document.state(), steps);
+    return finder.found;
+  }
+
+  private void examineContent(State state, @Nullable Steps past) {
     List<Suspect> suspects = Suspects.in(state.wholeValue(), history);
     List<Path> places = new ArrayList<>();
     for (Suspect suspect : suspects) {
@@ -60,19 +89,80 @@ final class ConflictFinder {
       covers.put(cover, site);
       places.addAll(List.of(cover.place(), site.path()));
     }
-    Recall recall = past == null ? null : state.recall(places, history, past);
-    suspects.forEach(suspect -> finder.examine(suspect, recall));
+    Recall recall = past == null ? null : state.recall(places, past);
+    suspects.forEach(suspect -> examine(suspect, recall));
     if (recall != null) {
-      covers.forEach((cover, site) -> finder.examine(cover, site, state.blind, recall));
+      covers.forEach((cover, site) -> examine(cover, site, state.blind, recall));
     }
-    Attachments.contested(state).forEach(finder::examine);
+    Attachments.contested(state).forEach(this::examine);
     if (past != null) {
-      state.blind.files().forEach(covered -> finder.examine(covered, state));
+      List<Finding> files = new ArrayList<>();
+      state.blind.files().forEach(covered -> files.add(finding(covered)));
+      addUnlisted(files, state);
     }
-    return finder.found;
   }
 
-  private void examineDeletion(State state, Past past) {
+  private void examineReopened(State state, Past past) {
+    List<Finding> files = new ArrayList<>();
+    List<Map.Entry<Site, Conflict>> sites = new ArrayList<>();
+    for (Finding finding : state.reopened.findings(history, past)) {
+      if (state.isDeleted() || finding.path().length == 0) {
+        if (state.isDeleted() && finding.path().length == 0 && found.isEmpty()) {
+          found.add(finding);
+        }
+      } else if (finding.file() != null) {
+        files.add(finding);
+      } else {
+        Site site = Site.of(finding.path(), state.value);
+        if (site.path().equals(finding.path())) {
+          sites.add(new SimpleEntry<>(site, finding.conflict()));
+        }
+      }
+    }
+    sites.sort(
+        Comparator.comparing(
+            at -> at.getKey().pointer() + id(Kind.VALUE, at.getKey().path(), List.of())));
+    sites.forEach(at -> examine(at.getKey(), at.getValue()));
+    addUnlisted(files, state);
+  }
+
+  /** What shows there comes first, which until an undo is completed may not be what is intended. */
+  private void examine(Site site, Conflict intended) {
+    Slot slot = site.slot();
+    Conflict.Value first = intended.values().get(0);
+    List<Conflict.Value> values = new ArrayList<>();
+    values.add(
+        new Conflict.Value(
+            slot == null ? JsonNull.INSTANCE : slot.toJson(),
+            slot == null,
+            first.author(),
+            first.change()));
+    Kind kind = slot == null ? Kind.REMOVED : intended.kind();
+    Conflict other = take(site.path(), conflict -> true);
+    if (other != null) {
+      values = new ArrayList<>(other.values());
+      kind = other.kind() == Kind.TEXT ? kind : other.kind();
+    }
+    values.addAll(intended.values());
+    int index =
+        site.index() < 0 || intended.index() < 0
+            ? site.index()
+            : Math.min(intended.index(), site.length());
+    report(kind, site.path(), site.pointer(), index, values);
+  }
+
+  /** Takes back such a report of a place, for the caller to add to. */
+  private @Nullable Conflict take(Path path, Predicate<Conflict> fits) {
+    for (Finding other : found) {
+      if (other.path().equals(path) && !other.isOfFile() && fits.test(other.conflict())) {
+        found.remove(other);
+        return other.conflict();
+      }
+    }
+    return null;
+  }
+
+  private void examineDeletion(State state, Steps past) {
     int edit = Deletion.unseenEdit(state, history, past);
     if (edit >= 0) {
       Conflict.Value whole = candidate(state.wholeValue().toJson(), edit);
@@ -90,12 +180,10 @@ final class ConflictFinder {
     Slot slot = site.slot();
     Kind kind = slot == null ? Kind.REMOVED : Kind.VALUE;
     List<Conflict.Value> values = new ArrayList<>();
-    for (Finding other : List.copyOf(found)) {
-      if (other.path().equals(site.path()) && other.conflict().kind() != Kind.TEXT) {
-        found.remove(other);
-        kind = other.conflict().kind();
-        values.addAll(other.conflict().values());
-      }
+    Conflict other = take(site.path(), conflict -> conflict.kind() != Kind.TEXT);
+    if (other != null) {
+      kind = other.kind();
+      values.addAll(other.values());
     }
     if (values.isEmpty()) {
       values.add(slot == null ? removal(cover.node()) : candidate(slot.toJson(), cover.node()));
@@ -107,17 +195,33 @@ final class ConflictFinder {
     report(kind, site.path(), site.pointer(), site.index(), values);
   }
 
-  private void examine(CoveredFile covered, State state) {
+  private Finding finding(CoveredFile covered) {
     Attachments.File file = covered.file();
-    if (Attachments.list(state).values().stream().noneMatch(f -> f.value().equals(file.value()))) {
-      Path path = Path.ROOT.key(file.key());
-      List<Conflict.Value> values =
-          List.of(
-              removal(covered.remover()), candidate(new JsonPrimitive(file.name()), file.node()));
-      String id = id(Kind.REMOVED, path, values);
-      Conflict conflict = new Conflict(id, Kind.REMOVED, "attachment:" + file.name(), -1, values);
-      found.add(new Finding(conflict, path, file));
+    Path path = Path.ROOT.key(file.key());
+    List<Conflict.Value> values =
+        List.of(removal(covered.remover()), candidate(new JsonPrimitive(file.name()), file.node()));
+    String id = id(Kind.REMOVED, path, values);
+    return new Finding(new Conflict(id, Kind.REMOVED, pointerTo(file), -1, values), path, file);
+  }
+
+  /** Adds the findings of those covered files that are neither listed nor offered yet. */
+  private void addUnlisted(List<Finding> files, State state) {
+    if (files.isEmpty()) {
+      return;
     }
+    Set<Value> known = new HashSet<>();
+    Attachments.list(state).values().forEach(file -> known.add(file.value()));
+    found.stream()
+        .map(Finding::file)
+        .filter(Objects::nonNull)
+        .forEach(file -> known.add(file.value()));
+    files.stream()
+        .filter(each -> known.add(requireNonNull(each.file()).value()))
+        .forEach(found::add);
+  }
+
+  private static String pointerTo(Attachments.File file) {
+    return "attachment:" + file.name();
   }
 
   private void examine(List<Attachments.File> files) {
@@ -128,8 +232,8 @@ final class ConflictFinder {
       all.add(file.listedName());
     }
     values.add(candidate(all, files.get(0).node()));
-    String name = files.get(0).name();
-    report(Kind.ATTACHMENT, Path.ROOT.key(name), "attachment:" + name, -1, values);
+    report(
+        Kind.ATTACHMENT, Path.ROOT.key(files.get(0).name()), pointerTo(files.get(0)), -1, values);
   }
 
   private void examine(Suspect suspect, @Nullable Recall recall) {

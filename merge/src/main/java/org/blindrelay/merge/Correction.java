@@ -7,7 +7,9 @@ import com.google.gson.JsonElement;
 import com.google.gson.JsonObject;
 import java.math.BigDecimal;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import org.blindrelay.merge.Operation.Kind;
@@ -19,6 +21,9 @@ final class Correction {
 
   /** What the edit's characters and items are copies of, for its {@link UndoMark}. */
   final List<Long> originals = new ArrayList<>();
+
+  /** The ids of the items that it inserts, by those of their originals. */
+  final Map<Long, Long> inserted = new HashMap<>();
 
   final Rivals rivals;
   private final boolean isOwn;

@@ -24,8 +24,9 @@ record CoveredWork(JsonElement value, @Nullable JsonElement meant, int editor) {
    *
    * @param slot null if nothing shows there
    * @param index as {@link Conflict#index}
+   * @param length of the list that the index is in
    */
-  record Site(Path path, String pointer, int index, @Nullable Slot slot) {
+  record Site(Path path, String pointer, int index, int length, @Nullable Slot slot) {
     static Site of(Path place, SharedMap root) {
       Site site = inMap(root, "", place.prefix(1));
       while (site.slot != null && site.path.length < place.length) {
@@ -43,19 +44,19 @@ record CoveredWork(JsonElement value, @Nullable JsonElement meant, int editor) {
 
     private static Site inMap(SharedMap map, String pointer, Path path) {
       String key = String.valueOf(path.key);
-      return new Site(path, Pointer.child(pointer, key), -1, map.get(key));
+      return new Site(path, Pointer.child(pointer, key), -1, 0, map.get(key));
     }
 
     private static Site inList(SharedList list, String pointer, Path path) {
       List<Slot> slots = new ArrayList<>(list.slots());
       for (int i = 0; i < slots.size(); i++) {
         if (list.itemAt(i).id == path.item) {
-          return new Site(path, pointer + "/" + i, -1, slots.get(i));
+          return new Site(path, pointer + "/" + i, -1, 0, slots.get(i));
         }
       }
       Sequence positions = list.sequence();
       int index = positions.contains(path.item) ? positions.indexOf(path.item) : 0;
-      return new Site(path, pointer + "/-", index, null);
+      return new Site(path, pointer + "/-", index, slots.size(), null);
     }
   }
 

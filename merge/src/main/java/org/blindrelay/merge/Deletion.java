@@ -8,7 +8,7 @@ final class Deletion {
   private Deletion() {}
 
   /** The latest such edit, or -1. The past is read only if a deletion may have missed one. */
-  static int unseenEdit(State state, History history, Past past) {
+  static int unseenEdit(State state, History history, Steps past) {
     List<Integer> deleters = state.deleters();
     if (deleters.isEmpty()
         || (state.blind.isEmpty()
@@ -19,12 +19,10 @@ final class Deletion {
     state.blind.covers(history, past);
     List<Integer> latest = new ArrayList<>();
     past.forEach(
+        Deletion::isEdit,
         change -> {
-          int node =
-              isEdit(change)
-                  ? history.ids.find(change.id(), OperationReader.pageHint(change.plaintext()))
-                  : ChangeIds.ABSENT;
-          if (node != ChangeIds.ABSENT
+          int node = change.get(0).node();
+          if (change.stream().anyMatch(step -> !step.held() && isEdit(step.operation()))
               && (latest.isEmpty() || history.compare(node, latest.get(0)) > 0)
               && deleters.stream()
                   .noneMatch(
@@ -38,9 +36,7 @@ final class Deletion {
     return latest.isEmpty() ? -1 : latest.get(0);
   }
 
-  private static boolean isEdit(Change change) {
-    return !change.held()
-        && ChangeSummary.operations(change.plaintext()).stream()
-            .anyMatch(operation -> operation.kind().hasPath() && !operation.isMark());
+  private static boolean isEdit(Operation operation) {
+    return operation.kind().hasPath() && !operation.isMark();
   }
 }

@@ -176,6 +176,15 @@ final class History {
     return questions;
   }
 
+  /** An element's id in another copy of the document, which numbers its changes in its own way. */
+  long renumber(long id, History other) {
+    if (id == Ids.START) {
+      return id;
+    }
+    int node = Ids.node(id);
+    return Ids.of(node == size() ? other.size() : other.ids.find(ids.id(node), 0), Ids.code(id));
+  }
+
   /** Whether the newest node has all others in its past. */
   boolean hasOneHead() {
     return heads.size() == 1;

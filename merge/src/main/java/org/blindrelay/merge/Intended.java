@@ -8,8 +8,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.PrimitiveIterator;
 import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.blindrelay.format.Hash;
 import org.blindrelay.merge.Operation.Kind;
+import org.blindrelay.merge.Recall.Step;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,10 +29,20 @@ final class Intended {
   /** How many changes came with the start. */
   final int covered;
 
+  private final UndoHistory history;
+  private final Set<Hash> undone;
+  private final @Nullable Predicate<Operation> concerns;
+  private final Map<Integer, List<Step>> steps = new HashMap<>();
+  private long stepBytes;
   private final Translation translation;
   private final BuiltOn builtOn = new BuiltOn();
   private final List<BuiltOn.Write> spared;
   private final BitSet cancelled = new BitSet();
+
+  /** The places that a cancelled change acted at or below, and those that one cleared. */
+  private final Set<Path> reached = new HashSet<>();
+
+  private final Set<Path> cleared = new HashSet<>();
 
   /** For each reversal, the edits that it undoes or redoes. */
   private final Map<Integer, Set<Integer>> edits = new HashMap<>();
@@ -39,22 +52,44 @@ final class Intended {
 
   /** Merges the history, with these changes undone as well. */
   static Intended of(UndoHistory history, Set<Hash> undone) {
-    Set<Hash> cancelled = history.cancelledWith(undone);
-    Intended intended = new Intended(history, cancelled, List.of());
+    return of(history, undone, null);
+  }
+
+  /** As {@link #of}, but merges only some operations, and keeps them as its {@link #steps}. */
+  static Intended withSteps(UndoHistory history, Set<Hash> undone, Predicate<Operation> concerns) {
+    return of(history, undone, concerns);
+  }
+
+  /** The same again {@link #withSteps}. It numbers its changes and elements as this one does. */
+  Intended withSteps(Predicate<Operation> concerns) {
+    return of(history, undone, concerns);
+  }
+
+  private static Intended of(
+      UndoHistory history, Set<Hash> undone, @Nullable Predicate<Operation> concerns) {
+    Intended intended = new Intended(history, undone, concerns, List.of());
     List<BuiltOn.Write> needed = intended.builtOn.neededIn(intended.wanted.state());
     if (!needed.isEmpty()) {
       intended = null; // A tablet has no room for both.
-      intended = new Intended(history, cancelled, needed);
+      intended = new Intended(history, undone, concerns, needed);
     }
     return intended;
   }
 
-  private Intended(UndoHistory history, Set<Hash> held, List<BuiltOn.Write> spared) {
+  private Intended(
+      UndoHistory history,
+      Set<Hash> undone,
+      @Nullable Predicate<Operation> concerns,
+      List<BuiltOn.Write> spared) {
+    this.history = history;
+    this.undone = undone;
+    this.concerns = concerns;
     this.spared = spared;
     now = history.start.get();
     wanted = history.start.get();
     covered = now.changeCount();
-    translation = new Translation(now, wanted);
+    translation = new Translation(now, wanted, this::applyToWanted);
+    Set<Hash> held = history.cancelledWith(undone);
     for (Change change : history.changes) {
       Change bare = Change.of(change.id(), change.author(), change.dependencies(), new byte[0]);
       int node = now.changeCount();
@@ -70,6 +105,37 @@ final class Intended {
     return cancelled.get(node);
   }
 
+  /** Whether a reversal or an undone edit is part of the history of a place of the wanted one. */
+  boolean isAffected(Path place) {
+    return reached.contains(place)
+        || IntStream.range(1, place.length).mapToObj(place::prefix).anyMatch(cleared::contains);
+  }
+
+  private void noteReach(Operation operation) {
+    Path place = copies.at(operation.path()).path;
+    if (Recall.isClearing(operation)) {
+      cleared.add(place);
+    }
+    while (place.length > 0 && reached.add(place)) {
+      place = place.prefix(place.length - 1);
+    }
+  }
+
+  /** The operations that made the wanted document, as they acted there. */
+  Steps steps() {
+    return (unused, change) -> steps.values().forEach(change);
+  }
+
+  private void applyToWanted(Operation operation, Context context) {
+    wanted.apply(operation, context);
+    if (concerns != null) {
+      Step step = new Step(operation, context.node, context.held);
+      steps.computeIfAbsent(context.node, unused -> new ArrayList<>(1)).add(step);
+      stepBytes += Recall.footprint(step);
+      Recall.checkSize(stepBytes);
+    }
+  }
+
   private void apply(Change change, UndoHistory.@Nullable Marked marked) {
     History graph = now.history;
     Context real = Context.ofNewest(graph, change.held());
@@ -77,7 +143,18 @@ final class Intended {
     if (marked != null) {
       noteSwitch(real.node, marked.targets());
     }
-    for (Operation operation : OperationReader.readNewest(change.plaintext(), graph)) {
+    List<Operation> operations = OperationReader.readNewest(change.plaintext(), graph);
+    Set<String> seen = SeenMark.read(operations);
+    if (seen != null && !change.held() && !isCancelled(real.node)) {
+      wanted.state().blind.add(seen);
+    }
+    if (concerns != null && marked == null) {
+      operations.removeIf(concerns.negate());
+    }
+    for (Operation operation : operations) {
+      if (isCancelled(real.node) && operation.kind().isInValue()) {
+        noteReach(operation);
+      }
       if (originals != null) {
         noteCopies(operation, originals);
       } else {
@@ -90,7 +167,7 @@ final class Intended {
   private void edit(Operation operation, boolean isHeld) {
     Context context = Context.ofNewest(wanted.history, isHeld);
     Kind kind = operation.kind();
-    boolean isInValue = kind.hasPath() && kind != Kind.ATTACH && kind != Kind.DETACH;
+    boolean isInValue = kind.isInValue();
     Copies here = copies.at(operation.path());
     int node = context.node;
     if (isCancelled(node)) {
@@ -101,7 +178,9 @@ final class Intended {
       Context author = context;
       builtOn.standing(operation, copies, edit -> showed(edit, author));
     }
-    if (!removesItem(operation) || noteRemoval(operation, context)) {
+    if (kind.editsText() && here.path.equals(operation.path()) && !isAffected(here.path)) {
+      applyToWanted(operation, context); // Even what it erases tells whether texts clash.
+    } else if (!removesItem(operation) || noteRemoval(operation, context)) {
       translation.apply(operation, here, context);
     }
   }

@@ -31,7 +31,9 @@ final class ListCorrection {
         item ->
             !standIns.containsKey(item.id)
                 && here.withdrawn.contains(item.id)
-                && correction.intended.isCancelled(Ids.node(item.id)));
+                && correction.intended.isCancelled(Ids.node(item.id))
+                && here.family(item.id).stream()
+                    .anyMatch(list.slot().list().lostEdits()::containsKey));
     Set<Long> inPlace = inPlace(wanted);
     int index = -1;
     for (Item item : wanted) {
@@ -39,6 +41,7 @@ final class ListCorrection {
       if (standIn == null) {
         editor.insert(list, ++index, Correction.shallow(item.slot));
         correction.originals.addAll(List.of(item.id, item.position));
+        correction.inserted.put(item.id, list.item(index).path.item);
       } else if (inPlace.contains(standIn.id)) {
         index = indexOf(standIn);
       } else {

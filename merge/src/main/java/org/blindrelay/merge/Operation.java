@@ -37,6 +37,15 @@ record Operation(Kind kind, Path path, Place place, long subject, Value value, l
       return this != NAME && this != DELETE && this != UNDELETE;
     }
 
+    boolean writesFile() {
+      return this == ATTACH || this == DETACH;
+    }
+
+    /** Whether it acts on the JSON value, and not on a file, the name or the deletion mark. */
+    boolean isInValue() {
+      return hasPath() && !writesFile();
+    }
+
     boolean hasPlace() {
       return editsText() || editsList();
     }

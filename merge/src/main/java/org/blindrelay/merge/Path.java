@@ -1,6 +1,7 @@
 package org.blindrelay.merge;
 
 import java.util.Objects;
+import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** An immutable route from a document's root: map keys, and list items named by id. */
@@ -39,6 +40,14 @@ final class Path {
       path = path.parent;
     }
     return path;
+  }
+
+  /** The same keys, with other ids for the items. */
+  Path withItems(LongUnaryOperator other) {
+    if (parent == null) {
+      return this;
+    }
+    return new Path(parent.withItems(other), key, key == null ? other.applyAsLong(item) : item);
   }
 
   /** The number of steps that two paths share from the root. */

@@ -32,7 +32,6 @@ final class Recall {
     }
   }
 
-  private final History history;
   private final Map<Path, List<Step>> steps = new HashMap<>();
 
   /** For each place that holds some of those above, their lists. */
@@ -40,8 +39,7 @@ final class Recall {
 
   private long bytes;
 
-  Recall(History history, Collection<Path> places, Past past) {
-    this.history = history;
+  Recall(Collection<Path> places, Steps past) {
     Set<Path> topKeys = new HashSet<>();
     for (Path place : new HashSet<>(places)) {
       List<Step> list = new ArrayList<>();
@@ -53,38 +51,26 @@ final class Recall {
     }
     Map<Integer, List<Step>> byNode = new TreeMap<>();
     past.forEach(
-        change -> {
-          if (ChangeSummary.operations(change.plaintext()).stream()
-              .anyMatch(operation -> topKeys.contains(operation.path().prefix(1)))) {
-            read(change, byNode);
-          }
-        });
+        operation -> topKeys.contains(operation.path().prefix(1)), change -> read(change, byNode));
     for (List<Step> change : byNode.values()) {
       for (Step step : change) {
         add(step);
-        checkSize();
+        checkSize(bytes);
       }
     }
   }
 
-  private void read(Change change, Map<Integer, List<Step>> byNode) {
-    int node = history.ids.find(change.id(), OperationReader.pageHint(change.plaintext()));
-    if (node == ChangeIds.ABSENT) {
-      return;
-    }
+  private void read(List<Step> change, Map<Integer, List<Step>> byNode) {
     List<Step> wanted = new ArrayList<>(1);
-    for (Operation operation :
-        OperationReader.read(
-            change.plaintext(), node, (distance, rank) -> history.resolve(node, distance, rank))) {
-      Step step = new Step(operation, node, change.held());
+    for (Step step : change) {
       if (!listsFor(step).isEmpty()) {
         wanted.add(step);
         bytes += footprint(step);
-        checkSize();
+        checkSize(bytes);
       }
     }
     if (!wanted.isEmpty()) {
-      byNode.merge(node, wanted, (a, b) -> a.get(0).held() ? b : a);
+      byNode.merge(wanted.get(0).node(), wanted, (a, b) -> a.get(0).held() ? b : a);
     }
   }
 
@@ -107,8 +93,8 @@ final class Recall {
     return bytes > Footprint.LIMIT;
   }
 
-  private void checkSize() {
-    if (isTooLarge()) {
+  static void checkSize(long bytes) {
+    if (bytes > Footprint.LIMIT) {
       throw new TooLargeException("the history of a conflict", "write to the place to settle it");
     }
   }
@@ -116,7 +102,7 @@ final class Recall {
   private List<List<Step>> listsFor(Step step) {
     Kind kind = step.operation().kind();
     List<List<Step>> lists = new ArrayList<>();
-    if (kind.hasPath() && kind != Kind.ATTACH && kind != Kind.DETACH) {
+    if (kind.isInValue()) {
       for (Path path = step.target(); path.length > 0; path = path.prefix(path.length - 1)) {
         if (steps.containsKey(path)) {
           lists.add(steps.get(path));
@@ -146,7 +132,7 @@ final class Recall {
     return bytes;
   }
 
-  private static long footprint(Step step) {
+  static long footprint(Step step) {
     return 256 + Footprint.of(step.operation().value().text());
   }
 }

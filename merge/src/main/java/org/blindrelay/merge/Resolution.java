@@ -64,7 +64,8 @@ public final class Resolution implements Consumer<Transaction> {
       editor.emit(chosen.removed() ? Kind.DELETE : Kind.UNDELETE, path, Value.NULL);
       return;
     }
-    if (conflict.kind() == Conflict.Kind.TEXT) {
+    // A reopened conflict has no clashes in the real text, so only overwriting it can settle it.
+    if (conflict.kind() == Conflict.Kind.TEXT && !editor.state().reopened.places().contains(path)) {
       settleText(editor, editor.root().require(conflict.pointer()), chosen.value().getAsString());
       return;
     }

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.function.LongUnaryOperator;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.PublicKey;
 import org.jspecify.annotations.Nullable;
@@ -37,6 +38,7 @@ public final class Reversal {
   private final Set<Hash> undone;
   private final boolean isMarked;
   private final List<Operation> operations = new ArrayList<>();
+  private final List<Path> reopened = new ArrayList<>();
   private @Nullable Correction correction;
   private final int bytes;
 
@@ -50,14 +52,18 @@ public final class Reversal {
   /**
    * Takes back some changes of one author.
    *
-   * @param maxBytes the most that a change can hold. A reversal goes without a mark if it must.
+   * @param maxBytes the most that a change can hold. A reversal goes without a mark if it must, and
+   *     loses no conflict by that.
    */
   public static Reversal of(UndoHistory history, Set<Hash> reversed, int maxBytes) {
     Set<Hash> undone = history.withUnmarked(reversed);
     Intended intended = Intended.of(history, undone);
     // A document that goes keeps its value, on which a later put builds. So that is an edit.
     Reversal reversal = new Reversal(intended, undone, intended.wanted.exists());
-    return reversal.bytes <= maxBytes ? reversal : new Reversal(intended, undone, false);
+    boolean needsMark = !reversal.reopened.isEmpty() || !reversal.forks().isEmpty();
+    return reversal.bytes <= maxBytes || needsMark
+        ? reversal
+        : new Reversal(intended, undone, false);
   }
 
   /**
@@ -69,7 +75,10 @@ public final class Reversal {
       return null;
     }
     Reversal reversal = new Reversal(Intended.of(history, Set.of()), Set.of(), true);
-    boolean isEmpty = reversal.operations.isEmpty() && reversal.forks().isEmpty();
+    boolean isEmpty =
+        reversal.operations.isEmpty()
+            && reversal.forks().isEmpty()
+            && reversal.intended.now.state().reopened.places().containsAll(reversal.reopened);
     return isEmpty || reversal.bytes > maxBytes ? null : reversal;
   }
 
@@ -81,7 +90,8 @@ public final class Reversal {
     }
     operations.addAll(trial.editor.operations());
     if (isMarked) {
-      UndoMark.write(trial.editor, intended.covered, requireNonNull(correction).originals, undone);
+      reopened.addAll(MissingConflicts.places(requireNonNull(correction)));
+      UndoMark.write(trial.editor, intended.covered, correction.originals, reopened, undone);
     }
   }
 
@@ -92,51 +102,38 @@ public final class Reversal {
   /** Makes its changes, and returns the one that does the taking back. */
   public Hash commit(Sink sink) {
     if (correction != null && correction.rivals.hasLosers) {
-      sink.commit(null, edit(List.of(), List.of(), Set.of())); // Makes the next one the deepest.
+      // Makes the next one the deepest.
+      sink.commit(null, edit(List.of(), List.of(), List.of(), Set.of()));
     }
     List<Long> originals = correction == null ? List.of() : correction.originals;
-    Hash reversal = sink.commit(null, edit(operations, originals, undone));
+    Hash reversal = sink.commit(null, edit(operations, originals, reopened, undone));
     for (Rivals.Fork fork : forks()) {
       Set<Hash> base = new TreeSet<>();
       fork.base().forEach(node -> base.add(intended.now.history.ids.id(node)));
-      sink.commit(List.copyOf(base), edit(List.of(fork.write()), fork.originals(), Set.of()));
+      sink.commit(
+          List.copyOf(base), edit(List.of(fork.write()), fork.originals(), List.of(), Set.of()));
     }
     return reversal;
   }
 
-  private Consumer<Transaction> edit(List<Operation> steps, List<Long> originals, Set<Hash> named) {
+  private Consumer<Transaction> edit(
+      List<Operation> steps, List<Long> originals, List<Path> places, Set<Hash> named) {
     return transaction -> {
       Editor editor = transaction.editor;
+      LongUnaryOperator there = id -> intended.now.history.renumber(id, editor.history());
       for (Operation step : steps) {
-        Place place = new Place(renumber(step.place().element(), editor), step.place().before());
-        Path path = renumber(step.path(), editor);
-        long subject = renumber(step.subject(), editor);
+        Place place = new Place(there.applyAsLong(step.place().element()), step.place().before());
+        Path path = step.path().withItems(there);
+        long subject = there.applyAsLong(step.subject());
         editor.repeat(new Operation(step.kind(), path, place, subject, step.value(), Ids.START));
       }
       if (isMarked) {
         List<Long> ids = new ArrayList<>(originals);
-        ids.replaceAll(id -> renumber(id, editor));
-        UndoMark.write(editor, intended.covered, ids, named);
+        ids.replaceAll(there::applyAsLong);
+        List<Path> paths = new ArrayList<>(places);
+        paths.replaceAll(path -> path.withItems(there));
+        UndoMark.write(editor, intended.covered, ids, paths, named);
       }
     };
-  }
-
-  private Path renumber(Path path, Editor to) {
-    if (path.length == 0) {
-      return path;
-    }
-    Path parent = renumber(path.prefix(path.length - 1), to);
-    return path.key == null ? parent.item(renumber(path.item, to)) : parent.key(path.key);
-  }
-
-  /** Each copy of a document numbers its changes in its own way. */
-  private long renumber(long id, Editor to) {
-    if (id == Ids.START) {
-      return id;
-    }
-    History from = intended.now.history;
-    int node = Ids.node(id);
-    int there = node == from.size() ? to.node() : to.history().ids.find(from.ids.id(node), 0);
-    return Ids.of(there, Ids.code(id));
   }
 }

@@ -84,7 +84,7 @@ final class Rivals {
     return true;
   }
 
-  /** Overwrites only what should go, if every rival is still there and the write would win. */
+  /** Overwrites only what should go, if every rival is still there, would stay, and would lose. */
   private boolean writeAround(Kind kind, Path path, Slot now, Slot wanted) {
     Set<String> rivals = print(wanted, losers(wanted));
     boolean keepsContent =
@@ -102,9 +102,11 @@ final class Rivals {
       return false;
     }
     List<Integer> base = new ArrayList<>(List.of(wanted.winner().node()));
+    List<Integer> spared = new ArrayList<>();
     int deepestRival = -1;
     for (Write write : now.writes()) {
       if (rivals.contains(print(now, write))) {
+        spared.add(write.node());
         deepestRival = Math.max(deepestRival, history.graph.depth(write.node()));
       } else {
         base.add(write.node());
@@ -114,6 +116,8 @@ final class Rivals {
       Container content = now.visible(type);
       if (content != null && wanted.visible(type) == null) {
         content.forEachWriter(base::add);
+      } else if (content != null && type != wanted.type()) {
+        content.forEachWriter(spared::add);
       }
     }
     if (!hasLostEdits(wanted)) {
@@ -121,6 +125,8 @@ final class Rivals {
     }
     int rivalDepth = deepestRival;
     return !base.contains(history.size())
+        && base.stream()
+            .noneMatch(node -> spared.stream().anyMatch(kept -> history.saw(node, kept)))
         && base.stream().anyMatch(node -> history.graph.depth(node) >= rivalDepth)
         && fork(base, kind, path, wanted, wanted.winner());
   }

@@ -13,10 +13,12 @@ import org.jspecify.annotations.Nullable;
 final class State {
   private static final int EXISTS = 1;
   private static final int HAS_BLIND_EDITS = 2;
+  private static final int HAS_REOPENED = 4;
 
   final SharedMap value;
   final SharedMap attachments;
   final BlindEdits blind = new BlindEdits();
+  final Reopened reopened = new Reopened();
   private final Slot deletions;
   private final Predicate<String> isName;
   private @Nullable String name;
@@ -35,10 +37,13 @@ final class State {
 
   State(Predicate<String> isName, StateReader in) {
     this.isName = isName;
-    int flags = in.root.varint(EXISTS | HAS_BLIND_EDITS);
+    int flags = in.root.varint(EXISTS | HAS_BLIND_EDITS | HAS_REOPENED);
     this.exists = (flags & EXISTS) != 0;
     if ((flags & HAS_BLIND_EDITS) != 0) {
       blind.decode(in.root.string());
+    }
+    if ((flags & HAS_REOPENED) != 0) {
+      reopened.readFrom(in);
     }
     String claimed = in.root.string();
     this.name = !claimed.isEmpty() && isName.test(claimed) ? claimed : null;
@@ -48,9 +53,15 @@ final class State {
   }
 
   void write(StateWriter out) {
-    out.root.varint((exists ? EXISTS : 0) | (blind.isEmpty() ? 0 : HAS_BLIND_EDITS));
+    out.root.varint(
+        (exists ? EXISTS : 0)
+            | (blind.isEmpty() ? 0 : HAS_BLIND_EDITS)
+            | (reopened.isEmpty() ? 0 : HAS_REOPENED));
     if (!blind.isEmpty()) {
       out.root.string(blind.encode());
+    }
+    if (!reopened.isEmpty()) {
+      reopened.write(out);
     }
     out.root.string(name == null ? "" : name);
     deletions.write(out);
@@ -60,6 +71,7 @@ final class State {
 
   void apply(Operation operation, Context context) {
     exists |= !context.held && !context.isTrial();
+    reopened.apply(operation, context);
     switch (operation.kind()) {
       case NAME -> offerName(operation.value().text(), context);
       case DELETE, UNDELETE -> deletions.apply(operation, 0, context);
@@ -80,17 +92,19 @@ final class State {
   }
 
   /** The operations at these places, or null if there are no places. It is kept for next time. */
-  @Nullable Recall recall(List<Path> places, History history, Past past) {
+  @Nullable Recall recall(List<Path> places, Steps past) {
     if (places.isEmpty()) {
       recall = null;
     } else if (recall == null || !recall.covers(places)) {
-      recall = new Recall(history, places, past);
+      recall = new Recall(places, past);
     }
     return recall;
   }
 
   long recallFootprint() {
-    return blind.recallFootprint() + (recall == null ? 0 : recall.footprint());
+    return blind.recallFootprint()
+        + reopened.recallFootprint()
+        + (recall == null ? 0 : recall.footprint());
   }
 
   /** The value, unless this is an outline. */
@@ -103,7 +117,7 @@ final class State {
 
   /** The deletion mark is left out, so that deleting never makes a document grow. */
   long footprint() {
-    return value.footprint() + attachments.footprint() + blind.footprint();
+    return value.footprint() + attachments.footprint() + blind.footprint() + reopened.footprint();
   }
 
   @Nullable String name() {

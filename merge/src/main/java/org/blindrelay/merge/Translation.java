@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.BiConsumer;
 import org.blindrelay.merge.Operation.Kind;
 import org.jspecify.annotations.Nullable;
 
@@ -13,9 +14,15 @@ import org.jspecify.annotations.Nullable;
 final class Translation {
   private final Document now;
   private final Document intended;
+  private final BiConsumer<Operation, Context> sink;
 
-  /** Both documents have all before the operation, and number it alike. */
-  Translation(Document now, Document intended) {
+  /**
+   * Both documents have all before the operation, and number it alike.
+   *
+   * @param sink applies an operation to the intended one
+   */
+  Translation(Document now, Document intended, BiConsumer<Operation, Context> sink) {
+    this.sink = sink;
     this.now = now;
     this.intended = intended;
   }
@@ -30,7 +37,7 @@ final class Translation {
     if (kind == Kind.REMOVE && operation.path().length > 1 && !context.held) {
       keep(operation.path().prefix(operation.path().length - 1), here, context);
     }
-    if (here.isEmpty() || !kind.hasPlace()) {
+    if (here.isEmpty() || !kind.hasPlace() || erasesUncopiedString(operation, here)) {
       apply(operation, here.path, place, operation.subject(), context);
     } else if (kind == Kind.ADOPT) {
       long first = place.element();
@@ -40,7 +47,7 @@ final class Translation {
     } else if (kind == Kind.ERASE || kind == Kind.ERASE_ONE) {
       for (long id : erased(operation, here, context)) {
         Place original = Place.after(id);
-        intended.apply(
+        sink.accept(
             new Operation(Kind.ERASE_ONE, here.path, original, id, Value.NULL, Ids.START), context);
       }
     } else {
@@ -52,8 +59,18 @@ final class Translation {
     }
   }
 
+  private static boolean erasesUncopiedString(Operation operation, Copies here) {
+    long first = operation.place().element();
+    long last = operation.subject();
+    return (operation.kind() == Kind.ERASE || operation.kind() == Kind.ERASE_ONE)
+        && Ids.seedNode(first) >= 0
+        && Ids.seedNode(first) == Ids.seedNode(last)
+        && first <= last
+        && here.related(first, last).isEmpty();
+  }
+
   private void apply(Operation operation, Path path, Place place, long subject, Context context) {
-    intended.apply(
+    sink.accept(
         new Operation(operation.kind(), path, place, subject, operation.value(), operation.id()),
         context);
   }
@@ -68,7 +85,7 @@ final class Translation {
     }
     Slot.Write written = real.winner();
     if (written.value().type() == slot.type() && context.saw(written.node())) {
-      intended.apply(
+      sink.accept(
           new Operation(Kind.KEEP, original, Place.START, Ids.START, written.value(), Ids.START),
           context);
     }
@@ -81,7 +98,7 @@ final class Translation {
     seeds.remove(-1);
     for (int seed : seeds) {
       Place first = Place.after(Ids.seed(seed));
-      intended.apply(
+      sink.accept(
           new Operation(Kind.ADOPT, here.path, first, Ids.START, Value.NULL, Ids.START), context);
     }
   }
@@ -102,7 +119,7 @@ final class Translation {
           && slot.text().sequence().contains(seed)
           && !isSpliced(loser, splice, here)) {
         long last = seed + Ids.SEED_LENGTH - 1;
-        intended.apply(
+        sink.accept(
             new Operation(Kind.ERASE, here.path, Place.after(seed), last, Value.NULL, Ids.START),
             context);
       }

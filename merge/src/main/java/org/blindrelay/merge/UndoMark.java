@@ -6,8 +6,10 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Base64;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.List;
 import java.util.PrimitiveIterator;
+import java.util.Set;
 import java.util.StringJoiner;
 import java.util.regex.Pattern;
 import org.blindrelay.format.Hash;
@@ -15,7 +17,8 @@ import org.blindrelay.merge.Operation.Kind;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Tells other devices what a reversal takes back, and what it makes copies of.
+ * Tells other devices what a reversal takes back, what it makes copies of, and where it brings back
+ * a conflict.
  *
  * <p>It is written as the removal of an attachment that cannot exist. So it has no part in the
  * merge, and a device that does not know of marks shows the same document.
@@ -34,11 +37,11 @@ public final class UndoMark {
   /** The {@link #tag}s of the changes that it takes back. */
   final List<String> tags;
 
-  private final String originals;
+  private final String references;
 
   private UndoMark(List<String> words) {
     covered = words.get(0);
-    originals = words.get(1);
+    references = words.get(1);
     tags = words.subList(2, words.size());
   }
 
@@ -64,8 +67,14 @@ public final class UndoMark {
    *
    * @param originals the ids that the edit's operations copy, in order: for an inserted item its id
    *     and its position, for a move the position, and then each character of a string
+   * @param reopened all the places that are to be {@link Reopened} after it
    */
-  static void write(Editor editor, int covered, List<Long> originals, Collection<Hash> changes) {
+  static void write(
+      Editor editor,
+      int covered,
+      List<Long> originals,
+      List<Path> reopened,
+      Collection<Hash> changes) {
     // As ranges to erase, since an operation can name an element the same on every device.
     List<Operation> ranges = new ArrayList<>();
     for (int from = 0, to = 0; from < originals.size(); from = ++to) {
@@ -80,6 +89,9 @@ public final class UndoMark {
           new Operation(
               kind, UNUSED, Place.after(first), originals.get(to), Value.NULL, Ids.START));
     }
+    for (Path place : reopened) {
+      ranges.add(new Operation(Kind.REMOVE, place, Place.START, Ids.START, Value.NULL, Ids.START));
+    }
     byte[] encoded = new Draft(ranges, editor.history()).plaintext();
     StringJoiner name = new StringJoiner(" ", PREFIX, "").add(String.valueOf(covered));
     name.add(Base64.getEncoder().withoutPadding().encodeToString(encoded));
@@ -91,10 +103,11 @@ public final class UndoMark {
   static @Nullable UndoMark read(byte[] plaintext) {
     List<Operation> operations = ChangeSummary.operations(plaintext);
     Operation last = operations.isEmpty() ? null : operations.get(operations.size() - 1);
-    if (last == null || !is(last)) {
-      return null;
-    }
-    String name = String.valueOf(last.path().key).substring(PREFIX.length());
+    return last == null || !is(last) ? null : read(last);
+  }
+
+  private static @Nullable UndoMark read(Operation mark) {
+    String name = String.valueOf(mark.path().key).substring(PREFIX.length());
     List<String> words = Arrays.asList(name.split(" ", -1));
     boolean fits =
         words.size() >= 2
@@ -103,10 +116,26 @@ public final class UndoMark {
     return fits ? new UndoMark(words) : null;
   }
 
+  /** The places that were given to {@link #write}. The change must be the history's newest. */
+  static Set<Path> reopened(Operation operation, History history) {
+    UndoMark mark = read(operation);
+    Set<Path> places = new HashSet<>();
+    for (Operation named : mark == null ? List.<Operation>of() : mark.references(history)) {
+      if (named.kind() == Kind.REMOVE) {
+        places.add(named.path());
+      }
+    }
+    return places;
+  }
+
+  private List<Operation> references(History history) {
+    return OperationReader.readNewest(
+        Base64.getDecoder().decode(references.getBytes(UTF_8)), history);
+  }
+
   /** The ids that were given to {@link #write}. The change must be the history's newest. */
   PrimitiveIterator.OfLong originals(History history) {
-    byte[] encoded = Base64.getDecoder().decode(originals.getBytes(UTF_8));
-    List<Operation> ranges = OperationReader.readNewest(encoded, history);
+    List<Operation> ranges = references(history);
     ranges.removeIf(range -> range.place().element() == Ids.START);
     return new PrimitiveIterator.OfLong() {
       private int index;

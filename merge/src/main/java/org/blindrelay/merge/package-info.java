@@ -12,7 +12,8 @@
  *   <li>The merge rules: {@code State}, {@code Slot} and the four kinds of {@code Container}, over
  *       {@code Sequence} and {@code Fugue}.
  *   <li>Conflicts: {@code Suspects} and {@code ConflictFinder}, over {@code TextReview} for text
- *       and {@code Recall} for what was removed.
+ *       and {@code Recall} for what was removed. {@code Reopened} has those that an undo brought
+ *       back.
  *   <li>Editing: {@code Editor}, {@code Differ} with {@code RowPairing}, and {@code JsonPatch}.
  *   <li>Snapshots: {@code Numbering}, {@code Sections}, {@code StateWriter} and {@code
  *       StateReader}.

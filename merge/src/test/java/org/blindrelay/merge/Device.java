@@ -1,11 +1,15 @@
 package org.blindrelay.merge;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import org.blindrelay.format.Domain;
 import org.blindrelay.format.Hash;
@@ -98,6 +102,28 @@ final class Device {
 
   Change resolve(Conflict conflict, int choice) {
     return edit(new Resolution(conflict.id(), choice, log.values()::forEach));
+  }
+
+  /** Settles the first conflict, after showing that an undo of that brings all of them back. */
+  void resolveUndoAndResolve(int choice) {
+    List<Conflict> before = conflicts();
+    Set<Hash> settled = Set.of(resolve(before.get(0), choice).id());
+    Reversal.of(new UndoHistory(Document::new, List.copyOf(log.values()), Map.of()), settled, 9999)
+        .commit((base, undo) -> edit(undo).id());
+    document = reload(document);
+    assertThat(offers(conflicts())).isEqualTo(offers(before));
+    resolve(conflicts().get(0), choice);
+  }
+
+  /** Each outcome of each conflict, with its place. */
+  static Set<String> offers(List<Conflict> conflicts) {
+    Set<String> offers = new TreeSet<>();
+    for (Conflict conflict : conflicts) {
+      for (Conflict.Value value : conflict.values()) {
+        offers.add(conflict.pointer() + " " + (value.removed() ? "removed" : value.value()));
+      }
+    }
+    return offers;
   }
 
   String string(String pointer) {

@@ -2,9 +2,11 @@ package org.blindrelay.merge;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.blindrelay.merge.Device.offers;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
@@ -27,10 +29,13 @@ class ReversalTest {
   private final Map<Device, Deque<Hash>> done = new HashMap<>();
   private final Map<Device, Deque<Hash>> undone = new HashMap<>();
   private boolean lies;
+  private boolean settles;
+  private boolean undoes = true;
   private int made;
 
   static IntStream seeds() {
-    IntStream onceFailed = IntStream.of(321, 1432, 2561, 3300, 3513, 3957, 5497);
+    IntStream onceFailed =
+        IntStream.of(150, 321, 463, 931, 1062, 1432, 1438, 2561, 3300, 3513, 3957, 5497);
     return IntStream.concat(
         IntStream.range(0, 150 * Integer.getInteger("merge.seeds", 1)), onceFailed);
   }
@@ -79,6 +84,72 @@ class ReversalTest {
     assertThat(devices.stream().map(Device::json).distinct()).hasSize(1);
   }
 
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void undoingWhatSettledConflictsOffersAllTheirValuesAgain(int seed) {
+    Random random = new Random(seed);
+    undoes = false;
+    settles = true;
+    mix(random);
+    syncAll();
+    Device device = any(random);
+    Deque<Set<String>> offers = new ArrayDeque<>();
+    for (int left = 200; left > 0 && !device.conflicts().isEmpty(); left--) {
+      offers.push(offers(device.conflicts()));
+      settle(device, random);
+    }
+    assertThat(device.conflicts()).isEmpty();
+    for (Set<String> offered : offers) {
+      flip(device, done, undone);
+      assertThat(offers(device.conflicts())).isEqualTo(offered);
+    }
+    offers.forEach(unused -> flip(device, undone, done));
+    assertThat(device.conflicts()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void conflictsAreTheSameInAnyOrderAndThroughASnapshot(int seed) {
+    Random random = new Random(seed);
+    settles = true;
+    mix(random);
+    Device office = new Device("office");
+    devices.forEach(office::pull);
+    for (Device device : List.of(any(random), office)) {
+      List<Change> changes = new ArrayList<>(device.log.values());
+      Collections.shuffle(changes, random);
+      Document other = Device.reload(Device.replay(changes.subList(0, changes.size() * 9 / 10)));
+      changes.forEach(other::apply);
+      assertThat(other.snapshot().root()).isEqualTo(device.document.snapshot().root());
+      assertThat(other.conflicts(changes::forEach)).isEqualTo(device.conflicts());
+      assertThat(Device.reload(other).conflicts(changes::forEach)).isEqualTo(device.conflicts());
+    }
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void undosHideNothingThatTheOtherEditsAloneWouldOffer(int seed) {
+    Random random = new Random(seed);
+    settles = true;
+    mix(random);
+    mix(random);
+    syncAll();
+    Device device = any(random);
+    Intended intended = Intended.withSteps(history(device), Set.of(), operation -> true);
+    List<Conflict> wanted =
+        IntendedConflicts.in(intended).stream().map(ConflictFinder.Finding::conflict).toList();
+    assertThat(offers(device.conflicts())).containsAll(offers(wanted));
+  }
+
+  private void settle(Device device, Random random) {
+    List<Conflict> conflicts = device.conflicts();
+    Conflict conflict = conflicts.get(random.nextInt(conflicts.size()));
+    int choice = random.nextInt(conflict.values().size());
+    Resolution resolution = new Resolution(conflict.id(), choice, device.log.values()::forEach);
+    done.get(device).push(commit(device, null, resolution));
+    undone.get(device).clear();
+  }
+
   /** Claims that whatever the edit made are copies of any elements at all. */
   private static void markFalsely(Transaction edit, Random random) {
     List<Long> originals = new ArrayList<>();
@@ -86,7 +157,7 @@ class ReversalTest {
       long id = Ids.of(random.nextInt(edit.editor.node() + 1), random.nextInt(6));
       originals.add(random.nextInt(6) == 0 ? Ids.START : id);
     }
-    UndoMark.write(edit.editor, 0, originals, Set.of());
+    UndoMark.write(edit.editor, 0, originals, List.of(), Set.of());
   }
 
   private void mix(Random random) {
@@ -96,7 +167,7 @@ class ReversalTest {
     }
     for (int step = 0; step < 40; step++) {
       Device device = any(random);
-      switch (random.nextInt(10)) {
+      switch (undoes ? random.nextInt(10) : 6 * random.nextInt(2)) {
         case 0, 1, 2 -> pull(device, any(random));
         case 3, 4 -> flip(device, done, undone);
         case 5 -> flip(device, undone, done);
@@ -110,6 +181,10 @@ class ReversalTest {
   }
 
   private void edit(Device device, Random random) {
+    if (settles && !device.conflicts().isEmpty() && random.nextBoolean()) {
+      settle(device, random);
+      return;
+    }
     RandomEdits edits = new RandomEdits(random);
     Consumer<Transaction> edit =
         transaction ->

@@ -89,7 +89,7 @@ class SeenMarkTest {
       assertThat(office.json()).isEqualTo(blind);
       assertThat(office.conflicts()).extracting(Conflict::pointer).containsExactly(pointer);
       assertThat(office.conflicts().get(0).values().get(1).author()).isEqualTo(scene.inspector.key);
-      office.resolve(office.conflicts().get(0), choice);
+      office.resolveUndoAndResolve(choice);
       assertThat(office.json()).isEqualTo(choice == 0 ? blind : held);
       assertThat(office.conflicts()).isEmpty();
     }
@@ -145,7 +145,7 @@ class SeenMarkTest {
     assertThat(scene.shipmate.conflicts()).isEmpty();
     Device office = scene.admit();
     assertThat(office.conflicts()).singleElement().asString().contains("CRACKED");
-    office.resolve(office.conflicts().get(0), 0);
+    office.resolveUndoAndResolve(0);
     assertThat(office.conflicts()).isEmpty();
   }
 
@@ -181,7 +181,7 @@ class SeenMarkTest {
     office.pull(shipmate);
     office.document = Device.reload(office.document);
     assertThat(office.conflicts()).extracting(Conflict::pointer).containsExactly("attachment:keel");
-    office.resolve(office.conflicts().get(0), choice);
+    office.resolveUndoAndResolve(choice);
     assertThat(office.conflicts()).isEmpty();
     assertThat(office.document.attachments()).hasSize(1 + left);
     assertThat(office.document.attachments().values().stream().anyMatch(file -> file[0] == 2))

@@ -15,7 +15,6 @@ import java.util.Random;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
-import org.blindrelay.client.Conflict;
 import org.blindrelay.client.Document;
 import org.blindrelay.client.Revision;
 import org.blindrelay.client.documents.UndoModel.Fact;
@@ -47,13 +46,15 @@ class UndoModelTest {
   private final List<Inspector> crew = List.of(inspector("anna"), inspector("bo"), inspector("cy"));
   private final List<String> story = new ArrayList<>();
   private int made;
+  private boolean writesContainers;
 
   private Inspector inspector(String name) {
     return new Inspector(name, Tablet.join(office, name), new ArrayDeque<>(), new ArrayDeque<>());
   }
 
   static IntStream seeds() {
-    return IntStream.range(0, Integer.getInteger("undo.seeds", 100));
+    IntStream onceFailed = IntStream.of(254, 273);
+    return IntStream.concat(IntStream.range(0, Integer.getInteger("undo.seeds", 100)), onceFailed);
   }
 
   @ParameterizedTest
@@ -66,6 +67,13 @@ class UndoModelTest {
   @MethodSource("seeds")
   void soAreTheCharactersOfATextAndTheItemsOfAList(int seed) {
     run(new Random(seed), List.of(SEQUENCES.get(seed % 2)));
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void soAreConflictsOverObjectsListsTextsAndIncrements(int seed) {
+    writesContainers = true;
+    run(new Random(seed), FIELDS.subList(0, 1));
   }
 
   private void run(Random random, List<String> places) {
@@ -125,10 +133,29 @@ class UndoModelTest {
       commit(one, Kind.INCREMENT, place, "" + made, edit -> edit.increment(place, made));
     } else if (choice == 2 && present != null) {
       commit(one, Kind.REMOVE, place, "", edit -> edit.remove(place));
+    } else if (writesContainers && choice != 3) {
+      writeContainer(one, place, random);
     } else {
       String value = choice == 3 ? "\"note " + made + "\"" : "" + made * 1000;
       commit(one, Kind.WRITE, place, value, edit -> edit.set(place, Json.parse(value)));
     }
+  }
+
+  private void writeContainer(Inspector one, String place, Random random) {
+    String value =
+        List.of("{\"key#\":true}", "[\"item#\"]", "text# ", "#000")
+            .get(random.nextInt(4))
+            .replace("#", "" + made);
+    Consumer<Transaction> write =
+        edit -> {
+          if (value.startsWith("text")) {
+            edit.set(place, "");
+            edit.splice(place, 0, 0, value);
+          } else {
+            edit.set(place, Json.parse(value));
+          }
+        };
+    commit(one, Kind.WRITE, place, value, write);
   }
 
   private void editSequence(Inspector one, String place, Random random) {
@@ -167,13 +194,21 @@ class UndoModelTest {
     Set<Hash> known = depths(one).keySet();
     String how = String.join("\n", story);
     for (String field : FIELDS) {
-      assertThat(one.report().get(field).map(Json::print).orElse("none"))
+      assertThat(one.report().get(field).map(UndoModelTest::plain).orElse("none"))
           .as("%s on %s after%n%s%n", field, one.name, how)
           .isEqualTo(model.field(field, known));
+      List<String> offered = new ArrayList<>();
+      one.report().conflicts().stream()
+          .filter(conflict -> conflict.pointer().equals(field))
+          .forEach(conflict -> conflict.values().forEach(each -> offered.add(plain(each.value()))));
+      var offers = assertThat(offered).as("conflict on %s after%n%s%n", one.name, how);
       if (!model.isContested(field, known)) {
-        assertThat(one.report().conflicts().stream().map(Conflict::pointer))
-            .as("conflicts on %s after%n%s%n", one.name, how)
-            .doesNotContain(field);
+        offers.isEmpty();
+      } else if (model.outcomes(field, known).size() > 1) {
+        offers.containsAll(model.outcomes(field, known));
+      }
+      if (model.hidesIncrement(field, known)) {
+        offers.anyMatch(UndoModel::isNumber);
       }
     }
     for (String place : SEQUENCES) {
@@ -181,6 +216,10 @@ class UndoModelTest {
           .as("%s on %s after%n%s%n", place, one.name, how)
           .containsExactlyInAnyOrderElementsOf(model.elements(place, known));
     }
+  }
+
+  private static String plain(JsonElement value) {
+    return UndoModel.plain(Json.print(value));
   }
 
   private static List<String> elements(Inspector one, String place) {
