@@ -26,6 +26,9 @@ final class Routes {
     if (request.hasPut()) {
       List<Integer> members =
           members(map, request.getPut().getSpace(), request.getPut().getEpoch());
+      check(
+          !request.getPut().getQuery() || (named >= 0 && named < map.nodes().size()),
+          "a query names a node that is not in the map");
       boolean toOne = request.getPut().getQuery() && members.contains(named);
       for (int node : toOne ? List.of(named) : members) {
         routes.put(node, request);
