@@ -226,10 +226,7 @@ public final class Holdings {
   }
 
   public List<Hash> missingNeeds(Item item) {
-    SpaceStore space = store.space(item.space());
-    List<Hash> missing = new ArrayList<>(item.needs());
-    missing.removeIf(space::holds);
-    return missing;
+    return store.space(item.space()).notHeld(item.needs());
   }
 
   public List<Hash> missingParts(Item item) {

@@ -8,36 +8,63 @@ import org.blindrelay.store.Engine;
 /**
  * Waits for the disk on a loop of its own, so that no shard does. All who ask during one fsync
  * share the next. Thread-safe.
+ *
+ * <p>An fsync costs as much CPU as writing 500 KB, and a quick disk would take one for nearly every
+ * write. So after a burst they are spaced out, and each covers more. See journal/paced-fsyncs.md.
  */
 final class DiskSyncer {
+  static final int PERIOD_MILLIS = 10;
+
+  /** So many may follow each other at once. A node that is not busy never waits. */
+  static final int BURST = 20;
+
+  /** Is called on the disk's loop. */
+  interface Waiter {
+    /** The fsync will cover all that is written by now. Returns what to run once it has ended. */
+    Runnable fsyncBegins();
+  }
+
   private final Engine engine;
   private final Loop loop;
-  private final List<Runnable> asked = new ArrayList<>();
+  private final List<Waiter> asked = new ArrayList<>();
+
+  /** When the fsyncs so far would have ended, if each had taken a period. */
+  private long paidUntilMillis = Long.MIN_VALUE;
 
   DiskSyncer(Engine engine, Loop loop) {
     this.engine = engine;
     this.loop = loop;
   }
 
-  /** Calls back, on the disk's loop, once all that was written before this call is fsynced. */
-  void sync(Runnable done) {
+  void sync(Waiter waiter) {
     boolean first;
     synchronized (asked) {
       first = asked.isEmpty();
-      asked.add(done);
+      asked.add(waiter);
     }
     if (first) {
-      loop.execute(this::syncNow);
+      loop.execute(this::syncSoon);
+    }
+  }
+
+  private void syncSoon() {
+    long now = loop.nowMillis();
+    paidUntilMillis = Math.max(paidUntilMillis, now) + PERIOD_MILLIS;
+    long waitMillis = paidUntilMillis - now - BURST * PERIOD_MILLIS;
+    if (waitMillis > 0) {
+      loop.after(waitMillis, this::syncNow);
+    } else {
+      syncNow();
     }
   }
 
   private void syncNow() {
-    List<Runnable> covered;
+    List<Runnable> done = new ArrayList<>();
     synchronized (asked) {
-      covered = List.copyOf(asked);
+      asked.forEach(waiter -> done.add(waiter.fsyncBegins()));
       asked.clear();
     }
     engine.sync();
-    covered.forEach(Runnable::run);
+    done.forEach(Runnable::run);
   }
 }

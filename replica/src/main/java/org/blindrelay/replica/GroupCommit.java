@@ -2,6 +2,8 @@ package org.blindrelay.replica;
 
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import org.blindrelay.reconcile.Loop;
 import org.blindrelay.store.Batch;
 import org.blindrelay.store.Engine;
@@ -31,12 +33,15 @@ final class GroupCommit extends ForwardingEngine {
   private final Loop loop;
   private final Deque<Waiting> waiting = new ArrayDeque<>();
 
-  /** Counts of this shard's writes: those made, those handed to the syncer, and those fsynced. */
-  private long written;
+  /** Counts of this shard's writes: those made, and those fsynced. */
+  private final AtomicLong written = new AtomicLong();
 
-  private long handedOver;
   private volatile long durable;
-  private long handedOverAtMillis;
+
+  /** Whether it waits for an fsync, and since when. */
+  private volatile boolean asked;
+
+  private long askedAtMillis;
 
   /** What {@link #durable} was when the waiting tasks were last looked at. */
   private long released;
@@ -54,9 +59,9 @@ final class GroupCommit extends ForwardingEngine {
 
   /** Runs a task once all that this shard has written is fsynced. Tasks keep their order. */
   void whenDurable(Runnable task) {
-    if (written > released) {
-      waiting.add(new Waiting(written, task));
-      if (handedOver > durable && loop.nowMillis() - handedOverAtMillis > MAX_AHEAD_MILLIS) {
+    if (written.get() > released) {
+      waiting.add(new Waiting(written.get(), task));
+      if (asked && loop.nowMillis() - askedAtMillis > MAX_AHEAD_MILLIS) {
         sync();
       }
     } else {
@@ -70,16 +75,20 @@ final class GroupCommit extends ForwardingEngine {
     while (!waiting.isEmpty() && waiting.element().writes <= released) {
       waiting.remove().task.run();
     }
-    if (handedOver == released && written > handedOver) {
-      long covered = written;
-      handedOver = covered;
-      handedOverAtMillis = loop.nowMillis();
-      syncer.sync(
-          () -> {
-            durable = covered;
-            loop.execute(this::advance);
-          });
+    if (!asked && written.get() > durable) {
+      asked = true;
+      askedAtMillis = loop.nowMillis();
+      syncer.sync(this::fsyncBegins);
     }
+  }
+
+  private Runnable fsyncBegins() {
+    long covered = written.get();
+    return () -> {
+      durable = covered;
+      asked = false;
+      loop.execute(this::advance);
+    };
   }
 
   @Override
@@ -88,9 +97,14 @@ final class GroupCommit extends ForwardingEngine {
   }
 
   @Override
+  public List<byte @Nullable []> indexRows(List<byte[]> keys) {
+    return forwardIndexRows(keys);
+  }
+
+  @Override
   public void write(Batch batch) {
     super.write(batch);
-    if (!batch.isRecomputable() && written++ == released) {
+    if (!batch.isRecomputable() && written.getAndIncrement() == released) {
       loop.execute(this::advance);
     }
   }

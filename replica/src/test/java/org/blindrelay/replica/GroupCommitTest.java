@@ -37,6 +37,15 @@ class GroupCommitTest {
   }
 
   @Test
+  void anFsyncCoversWhatIsWrittenBeforeItBegins() {
+    write(commit, "before");
+    shard.advance(0);
+    write(commit, "once it is asked for");
+    settle();
+    assertThat(events).containsExactly("fsync", "before", "once it is asked for");
+  }
+
+  @Test
   void whatAWaitingTaskShowsWaitsForLaterWritesToo() {
     write(commit, "before");
     commit.whenDurable(() -> commit.whenDurable(() -> events.add("shown")));
@@ -65,6 +74,30 @@ class GroupCommitTest {
     assertThat(events).as("the shard itself waits for the disk").containsExactly("fsync");
     settle();
     assertThat(events).containsSubsequence("first", "soon", "late");
+  }
+
+  @Test
+  void aBusyNodeSharesFsyncsAndAQuietOneNeverWaits() {
+    int writes = 1000;
+    for (int i = 0; i < writes; i++) {
+      write(commit, "ack");
+      settle();
+      disk.advance(1);
+    }
+    disk.advance(DiskSyncer.PERIOD_MILLIS);
+    settle();
+    assertThat(events).filteredOn("ack"::equals).hasSize(writes);
+    assertThat(events)
+        .filteredOn("fsync"::equals)
+        .hasSizeLessThanOrEqualTo(DiskSyncer.BURST + writes / DiskSyncer.PERIOD_MILLIS + 1);
+
+    disk.advance(1000);
+    events.clear();
+    for (int i = 0; i < DiskSyncer.BURST; i++) {
+      write(commit, "ack");
+      settle();
+    }
+    assertThat(events).filteredOn("ack"::equals).hasSize(DiskSyncer.BURST);
   }
 
   private void write(GroupCommit through, String reply) {

@@ -54,7 +54,7 @@ class LanesTest {
 
     runOne();
     runOne();
-    assertThat(replies).containsExactly("live");
+    assertThat(replies).as("the first shared its fsync").containsExactly("live", "first");
     runAll();
     assertThat(replies).containsExactly("live", "first", "second");
   }
