@@ -6,6 +6,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
@@ -53,6 +54,7 @@ public final class RocksEngine implements Engine {
   private final long lostRows;
   private final Object writeLock = new Object();
   private final AtomicLong deletedBodies = new AtomicLong();
+  private final AtomicLong bytesWritten = new AtomicLong();
   private volatile boolean unusable;
 
   RocksEngine(Path dir, Surroundings surroundings) {
@@ -77,6 +79,7 @@ public final class RocksEngine implements Engine {
       int next = Math.max(indexed.segment(), segments.lastNumber()) + 1;
       log = own(new SegmentLog(segments, mark, next, replay.rows()));
       index.follow(log);
+      own(new Compactions(index, bytesWritten::get)).start();
       upkeep = own(new Upkeep(index, segments, indexed.segment(), surroundings.freeBytes));
       if (segments.between(indexed.segment(), next).size() > MAX_REPLAYED_SEGMENTS) {
         upkeep.retireBefore(next);
@@ -85,6 +88,11 @@ public final class RocksEngine implements Engine {
       close();
       throw failure(e);
     }
+  }
+
+  /** Does early what the first opening would do. */
+  public static void loadLibrary() {
+    RocksIndex.loadLibrary();
   }
 
   /** Opens the directory, or creates it. */
@@ -120,6 +128,16 @@ public final class RocksEngine implements Engine {
     } catch (RocksDBException e) {
       throw table == Table.PRIVATE && isDamage(e) ? damaged(e) : failure(e);
     } catch (IOException e) {
+      throw failure(e);
+    }
+  }
+
+  @Override
+  public List<byte @Nullable []> indexRows(List<byte[]> keys) {
+    checkUsable();
+    try {
+      return keys.size() > 1 ? index.getAll(Family.INDEX, keys) : Engine.super.indexRows(keys);
+    } catch (RocksDBException e) {
       throw failure(e);
     }
   }
@@ -190,6 +208,7 @@ public final class RocksEngine implements Engine {
       int family = index.id(family(write.table()));
       boolean isBody = write.table() == Table.BODIES;
       byte[] value = write.value();
+      bytesWritten.addAndGet(write.bytes());
       if (value != null) {
         rows.put(family, write.key(), isBody ? log.appendBody(value).encode() : value);
       } else {

@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
@@ -19,6 +20,7 @@ import org.rocksdb.Checkpoint;
 import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.FlushJobInfo;
 import org.rocksdb.FlushOptions;
+import org.rocksdb.MutableColumnFamilyOptions;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
@@ -123,6 +125,18 @@ final class RocksIndex implements Closeable {
     return db.get(handle(family), key);
   }
 
+  /** Visits each table once for all the keys. */
+  List<byte @Nullable []> getAll(Family family, List<byte[]> keys) throws RocksDBException {
+    List<byte @Nullable []> rows =
+        new ArrayList<>(db.multiGetAsList(Collections.nCopies(keys.size(), handle(family)), keys));
+    for (int i = 0; i < rows.size(); i++) {
+      if (rows.get(i) == null) {
+        rows.set(i, get(family, keys.get(i))); // That call gives null for a failure too.
+      }
+    }
+    return rows;
+  }
+
   void scan(Family family, byte[] from, byte @Nullable [] to, Engine.Visitor visitor)
       throws RocksDBException {
     try (Slice end = to == null ? null : new Slice(to);
@@ -179,6 +193,25 @@ final class RocksIndex implements Closeable {
   void flush() throws RocksDBException {
     try (FlushOptions waiting = new FlushOptions()) {
       db.flush(waiting.setWaitForFlush(true).setAllowWriteStall(true), families);
+    }
+  }
+
+  /** How many flushes have left tables that no compaction has merged yet. */
+  int flushedTables() throws RocksDBException {
+    return Integer.parseInt(db.getProperty(handle(Family.INDEX), "rocksdb.num-files-at-level0"));
+  }
+
+  boolean needsCompaction() throws RocksDBException {
+    return db.getAggregatedLongProperty("rocksdb.compaction-pending") > 0
+        || db.getLongProperty("rocksdb.num-running-compactions") > 0;
+  }
+
+  /** One that has begun goes on. */
+  void allowCompactions(boolean allowed) throws RocksDBException {
+    for (Family family : RocksSettings.GROWING) {
+      db.setOptions(
+          handle(family),
+          MutableColumnFamilyOptions.builder().setDisableAutoCompactions(!allowed).build());
     }
   }
 

@@ -31,8 +31,11 @@ final class RocksSettings implements AutoCloseable {
   private static final int MAX_OPEN_FILES = 1024;
   private static final long MIN_BLOB_BYTES = 128;
 
-  /** A storm flushes small tables every few seconds, and each compaction rewrites a level. */
-  private static final int FLUSHES_PER_COMPACTION = 12;
+  /** Far more than {@link Compactions} lets wait. At twice as many, writes stop. */
+  private static final int TABLES_THAT_SLOW_WRITES = 2 * Compactions.MAX_WAITING_TABLES;
+
+  /** The families whose compactions are costly, and run only when {@link Compactions} says. */
+  static final List<Family> GROWING = List.of(Family.INDEX, Family.ADDRESSES);
 
   private final Deque<AbstractNativeReference> owned = new ArrayDeque<>();
   private final Cache cache = own(new LRUCache(BLOCK_CACHE_BYTES, 3, false, FILTER_SHARE));
@@ -63,7 +66,11 @@ final class RocksSettings implements AutoCloseable {
 
   List<ColumnFamilyDescriptor> families(List<Family> families) {
     return families.stream()
-        .map(family -> new ColumnFamilyDescriptor(family.storedName(), options(family)))
+        .map(
+            family ->
+                new ColumnFamilyDescriptor(
+                    family.storedName(),
+                    options(family).setDisableAutoCompactions(GROWING.contains(family))))
         .toList();
   }
 
@@ -89,9 +96,8 @@ final class RocksSettings implements AutoCloseable {
         .setTableFormatConfig(tables)
         .setWriteBufferSize(MEMTABLE_BYTES)
         .setMaxWriteBufferNumber(MAX_MEMTABLES)
-        .setLevel0FileNumCompactionTrigger(FLUSHES_PER_COMPACTION)
-        .setLevel0SlowdownWritesTrigger(4 * FLUSHES_PER_COMPACTION)
-        .setLevel0StopWritesTrigger(6 * FLUSHES_PER_COMPACTION)
+        .setLevel0SlowdownWritesTrigger(TABLES_THAT_SLOW_WRITES)
+        .setLevel0StopWritesTrigger(2 * TABLES_THAT_SLOW_WRITES)
         // Hashes and ciphertext do not compress.
         .setCompressionType(CompressionType.NO_COMPRESSION);
   }

@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.ThreadFactory;
 import java.util.function.Consumer;
 import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
@@ -25,7 +26,7 @@ final class Upkeep implements Closeable {
   private final Segments segments;
   private final LongSupplier freeBytes;
   private final Packer packer;
-  private final ExecutorService thread = Executors.newSingleThreadExecutor(Upkeep::newThread);
+  private final ExecutorService thread = Executors.newSingleThreadExecutor(daemons("segments"));
   private volatile boolean stopped;
 
   /** Earlier segments have had their turn. One that missed it waits for {@link #releaseRoom}. */
@@ -40,10 +41,12 @@ final class Upkeep implements Closeable {
     this.nextToRetire = firstReplayed;
   }
 
-  private static Thread newThread(Runnable task) {
-    Thread thread = new Thread(task, "segments");
-    thread.setDaemon(true);
-    return thread;
+  static ThreadFactory daemons(String name) {
+    return task -> {
+      Thread thread = new Thread(task, name);
+      thread.setDaemon(true);
+      return thread;
+    };
   }
 
   /** Soon makes the segments before this one needless for a replay, and drops their rows. */
