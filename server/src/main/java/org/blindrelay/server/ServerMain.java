@@ -46,7 +46,16 @@ public final class ServerMain {
    * cannot start, or has been superseded.
    */
   public static void run(Path path) {
-    NodeDirectory directory = new NodeDirectory(path);
+    CompletableFuture<Void> libraries = Libraries.load();
+    try {
+      run(new NodeDirectory(path));
+    } finally {
+      libraries.exceptionally(unused -> null).join(); // Or an unpacked file would stay behind.
+    }
+  }
+
+  private static void run(NodeDirectory directory) {
+    Path path = directory.path();
     SupersededException.throwIfRecorded(directory);
     for (boolean again = true; again; ) {
       Charter charter = CharterFile.read(path);
