@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.function.Consumer;
 import org.blindrelay.format.ClusterMap;
 import org.blindrelay.format.FormatException;
+import org.blindrelay.format.Invariant;
 import org.blindrelay.format.LruMap;
 import org.blindrelay.format.MapCodec;
 import org.blindrelay.reconcile.Wire;
@@ -87,6 +88,7 @@ public final class Maps {
   }
 
   private void publish(ClusterMap map, Consumer<ClusterMap> adopted) {
+    Invariant.hold(isNewer(map, current), "a node's map never goes back");
     current = map;
     adopted.accept(map);
   }

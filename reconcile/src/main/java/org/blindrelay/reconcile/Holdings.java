@@ -174,7 +174,7 @@ public final class Holdings {
     Item item = verified.item();
     SpaceStore space = store.space(item.space());
     if (!space.holds(item.id()) && isAccessDamaged(item.space())) {
-      space.add(item, alsoWrite);
+      space.add(verified, alsoWrite);
       if (item instanceof Statement record && record.isAccessRecord()) {
         accessVersion++;
         rights.remove(item.space());
@@ -198,14 +198,14 @@ public final class Holdings {
     }
     if (item instanceof Notice) {
       accessVersion++;
-      space.add(item, alsoWrite);
+      space.add(verified, alsoWrite);
     } else {
       SpaceAccess access = access(item.space());
       access.check(item, verifier);
       requireNoCache(
           space, item instanceof Bundle bundle ? bundle.header().earlierBundles() : item.needs());
       boolean mends = space.knows(item.id());
-      space.add(item, alsoWrite);
+      space.add(verified, alsoWrite);
       if (item instanceof Statement record && record.isAccessRecord()) {
         accessVersion++;
         if (mends) {

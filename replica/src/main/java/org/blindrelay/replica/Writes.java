@@ -9,6 +9,7 @@ import java.util.function.Consumer;
 import org.blindrelay.access.Rights;
 import org.blindrelay.format.FormatException;
 import org.blindrelay.format.Hash;
+import org.blindrelay.format.Invariant;
 import org.blindrelay.format.Item;
 import org.blindrelay.format.Part;
 import org.blindrelay.format.PublicKey;
@@ -244,6 +245,8 @@ final class Writes {
 
   private void sendReceipt(boolean withStored) {
     replica.requireVoting(put.getEpoch());
+    Invariant.hold(
+        replica.shard.leases.isClear(space.id(), lastPosition), "a receipt waits for read leases");
     NodeConfig config = replica.shard.host.config();
     Receipt.Builder receipt =
         Receipt.newBuilder().setSpace(put.getSpace()).setEpoch(put.getEpoch());

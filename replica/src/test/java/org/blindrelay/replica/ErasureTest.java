@@ -11,6 +11,7 @@ import org.blindrelay.format.Hash;
 import org.blindrelay.format.Notice;
 import org.blindrelay.format.Part;
 import org.blindrelay.format.PublicKey;
+import org.blindrelay.format.Verifier;
 import org.blindrelay.reconcile.ManualLoop;
 import org.blindrelay.store.Batch;
 import org.blindrelay.store.DamagedException;
@@ -25,11 +26,12 @@ class ErasureTest {
   @Test
   void aPartitionGoesWholeEvenIfItsBodiesCannotBeRead() {
     Engine disk = new MemoryEngine();
+    PublicKey owner = PublicKey.fromBytes(new byte[32]);
     for (int partition = 1; partition <= 2; partition++) {
-      SpaceStore space = new Store(disk, partition).space(Hash.ZERO);
+      SpaceStore space = new Store(disk, partition).space(Notice.inboxOf(owner));
       for (int i = 0; i < 400; i++) {
         Hash id = Domain.PART.begin().varint(i).hash();
-        space.add(new Notice(PublicKey.fromBytes(new byte[32]), id, id), new Batch());
+        space.add(new Verifier().verify(new Notice(owner, id, id)), new Batch());
         space.addPart(Part.of(List.of(), new Encoder().varint(i).toBytes()));
       }
     }

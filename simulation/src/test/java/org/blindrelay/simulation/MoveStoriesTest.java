@@ -17,6 +17,7 @@ import org.blindrelay.format.Hash;
 import org.blindrelay.format.MapEdit;
 import org.blindrelay.format.Notice;
 import org.blindrelay.format.Signer;
+import org.blindrelay.format.Verifier;
 import org.blindrelay.replica.PartitionReport;
 import org.blindrelay.replica.PartitionReport.Phase;
 import org.blindrelay.simulation.machine.Network;
@@ -290,7 +291,8 @@ class MoveStoriesTest {
       server.kill(quay.scheduler.now() + SECOND);
       Engine engine = server.disk().open(new Program(quay.scheduler, "bench", 1));
       Store store = new Store(engine, 0);
-      notices.forEach(notice -> store.space(notice.space()).add(notice, new Batch()));
+      notices.forEach(
+          notice -> store.space(notice.space()).add(new Verifier().verify(notice), new Batch()));
       engine.sync();
     }
     await(() -> world.servers.stream().allMatch(Server::isVoting));

@@ -11,9 +11,11 @@ import org.blindrelay.format.Decoder;
 import org.blindrelay.format.Encoder;
 import org.blindrelay.format.FixedBytes;
 import org.blindrelay.format.Hash;
+import org.blindrelay.format.Invariant;
 import org.blindrelay.format.Item;
 import org.blindrelay.format.Part;
 import org.blindrelay.format.Topic;
+import org.blindrelay.format.Verified;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,7 +23,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>The arrival log only grows, and an item's body and index rows are written in one batch. An
  * item whose body is damaged keeps its place in the log: it is still <em>known</em>, but no longer
- * <em>held</em>, until it is added again. Nothing is checked here; callers verify before adding.
+ * <em>held</em>, until it is added again. It takes only what a verifier has passed, and parts,
+ * whose ids are computed from their bytes. The author's rights are for the caller to check.
  */
 public final class SpaceStore {
   private static final byte[] EMPTY = {};
@@ -245,7 +248,9 @@ public final class SpaceStore {
   }
 
   /** Appends an item, or mends a damaged one, in one write with the rest of the batch. */
-  public void add(Item item, Batch batch) {
+  public void add(Verified verified, Batch batch) {
+    Item item = verified.item();
+    Invariant.hold(item.space().equals(id), "an item is stored in its own space");
     long position = position(item.id());
     boolean mends = position != 0 && isDamaged(item.id());
     if (position == 0) {

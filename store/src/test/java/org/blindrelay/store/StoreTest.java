@@ -1,6 +1,7 @@
 package org.blindrelay.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -16,11 +17,15 @@ import org.blindrelay.format.PublicKey;
 import org.blindrelay.format.Signer;
 import org.blindrelay.format.Statement;
 import org.blindrelay.format.Topic;
+import org.blindrelay.format.Verified;
+import org.blindrelay.format.Verifier;
 import org.junit.jupiter.api.Test;
 
 class StoreTest {
   private static final PublicKey OWNER = PublicKey.fromBytes(new byte[32]);
   private static final Hash SPACE = Notice.inboxOf(OWNER);
+  private static final PublicKey OTHER_OWNER = PublicKey.fromHex("01".repeat(32));
+  private static final Hash OTHER_SPACE = Notice.inboxOf(OTHER_OWNER);
 
   private final MemoryEngine engine = new MemoryEngine();
   private final Store store = new Store(engine, 7);
@@ -30,15 +35,23 @@ class StoreTest {
   }
 
   private static List<Item> items(int count) {
+    return items(OWNER, count);
+  }
+
+  private static List<Item> items(PublicKey owner, int count) {
     List<Item> items = new ArrayList<>();
     for (int i = 0; i < count; i++) {
-      items.add(new Notice(OWNER, hash(i), hash(i)));
+      items.add(new Notice(owner, hash(i), hash(i)));
     }
     return items;
   }
 
+  private static Verified verified(Item item) {
+    return new Verifier().verify(item);
+  }
+
   private void add(Hash space, Item item) {
-    store.space(space).add(item, new Batch());
+    store.space(space).add(verified(item), new Batch());
   }
 
   @Test
@@ -57,13 +70,14 @@ class StoreTest {
 
   @Test
   void aStoreThatKeepsTailsAnswersAsOneThatKeepsNone() {
-    List<Item> items = items(3000);
+    List<List<Item>> bySpace = List.of(items(3000), items(OTHER_OWNER, 3000));
     for (int memory : new int[] {100, 30_000, 1_000_000}) {
       Store keeping = new Store(new MemoryEngine(), 0, new LogTails(memory));
       Store plain = new Store(new MemoryEngine(), 0);
       Random random = new Random(memory);
       for (int i = 0; i < 12_000; i++) {
-        Hash id = hash(random.nextInt(4) == 0 ? 1 : 0);
+        List<Item> items = bySpace.get(random.nextInt(4) == 0 ? 1 : 0);
+        Hash id = items.get(0).space();
         SpaceStore actual = keeping.space(id);
         SpaceStore expected = plain.space(id);
         Item item = items.get(random.nextInt(1 + i / 4));
@@ -75,8 +89,8 @@ class StoreTest {
           assertThat(actual.holds(item.id())).isFalse();
         }
         if (!expected.holds(item.id())) {
-          actual.add(item, new Batch());
-          expected.add(item, new Batch());
+          actual.add(verified(item), new Batch());
+          expected.add(verified(item), new Batch());
         }
         long end = expected.end().position();
         long after = Math.max(0, end - random.nextInt(random.nextInt(50) == 0 ? 1500 : 30));
@@ -135,14 +149,14 @@ class StoreTest {
     for (int size : new int[] {0, 1, 32, 33, 700, 9000}) {
       List<Item> items = items(size);
       SpaceStore atOnce = new Store(new MemoryEngine(), 0).space(SPACE);
-      items.forEach(item -> atOnce.add(item, new Batch()));
+      items.forEach(item -> atOnce.add(verified(item), new Batch()));
       Collections.shuffle(items, random);
       SpaceStore inSteps = new Store(new MemoryEngine(), 0).space(SPACE);
       for (Item item : items) {
         if (random.nextInt(20) == 0) {
           assertThat(inSteps.tree().root()).isNotEqualTo(atOnce.tree().root());
         }
-        inSteps.add(item, new Batch());
+        inSteps.add(verified(item), new Batch());
       }
       assertThat(inSteps.tree().root()).isEqualTo(atOnce.tree().root());
       assertThat(inSteps.tree().members(TreePath.ROOT)).hasSize(size);
@@ -152,16 +166,22 @@ class StoreTest {
   @Test
   void theFeedNamesEachGrownSpaceOnceAndMissesNoGrowthAfterARead() {
     List<Item> items = items(4);
-    add(hash(1), items.get(0));
-    add(hash(2), items.get(1));
-    add(hash(1), items.get(2));
+    add(SPACE, items.get(0));
+    add(OTHER_SPACE, items(OTHER_OWNER, 1).get(0));
+    add(SPACE, items.get(2));
     assertThat(store.feed(0, 10))
         .extracting(Store.FeedEntry::space)
-        .containsExactly(hash(2), hash(1));
+        .containsExactly(OTHER_SPACE, SPACE);
     long seen = store.feedEnd();
     assertThat(store.feed(seen, 10)).isEmpty();
-    add(hash(1), items.get(3));
-    assertThat(store.feed(seen, 10)).extracting(Store.FeedEntry::space).containsExactly(hash(1));
+    add(SPACE, items.get(3));
+    assertThat(store.feed(seen, 10)).extracting(Store.FeedEntry::space).containsExactly(SPACE);
+  }
+
+  @Test
+  void anItemIsNeverStoredInAnotherSpace() {
+    assertThatIllegalStateException().isThrownBy(() -> add(OTHER_SPACE, items(1).get(0)));
+    assertThat(store.space(OTHER_SPACE).end()).isEqualTo(Cursor.START);
   }
 
   @Test

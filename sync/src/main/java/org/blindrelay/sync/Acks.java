@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.blindrelay.format.Hash;
+import org.blindrelay.format.Invariant;
 import org.blindrelay.format.Item;
 import org.blindrelay.store.Batch;
 import org.blindrelay.store.Cursor;
@@ -85,6 +86,7 @@ final class Acks {
   }
 
   void acked(List<Entry> entries, Map<Integer, Receipt> pair) {
+    Invariant.hold(pair.size() >= 2, "an ack has two receipts");
     Batch batch = new Batch();
     List<Hash> ids = new ArrayList<>();
     for (Entry entry : entries) {

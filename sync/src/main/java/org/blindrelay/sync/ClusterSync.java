@@ -10,6 +10,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.blindrelay.format.Hash;
+import org.blindrelay.format.Invariant;
 import org.blindrelay.format.Topic;
 import org.blindrelay.reconcile.Dialer;
 import org.blindrelay.reconcile.Loop;
@@ -61,7 +62,7 @@ public final class ClusterSync {
   private @Nullable Moment completed;
   private @Nullable Instant currentAsOf;
   private int notEnrolledReplies;
-  private boolean finished;
+  private Stage stage = Stage.CONNECTING;
   private boolean onlyCaches;
 
   /** Seals the device's changes, and connects. {@code done} is called once. */
@@ -140,7 +141,7 @@ public final class ClusterSync {
 
   /** Ends the sync with no result, and without touching the store. */
   public void abandon() {
-    finished = true;
+    stage = Stage.ENDED;
     host.syncActivity().ended(this, tally.progress > 0);
     rounds.end();
     deadline.cancel();
@@ -189,11 +190,20 @@ public final class ClusterSync {
         finish();
       } else if (notEnrolled && ++notEnrolledReplies == 2) {
         giveUp(List.of("the cluster does not accept this device: " + reason));
+      } else {
+        enter(Stage.CONNECTING);
       }
     }
   }
 
+  private void enter(Stage next) {
+    Invariant.hold(stage != Stage.ENDED, "a sync that has ended does nothing more");
+    Invariant.hold(completed == null || next == Stage.CACHES, "only caches follow completion");
+    stage = next;
+  }
+
   private void startPass() {
+    enter(Stage.PASSES);
     Topic topic = options.accessOnly() ? Topic.ACCESS : null;
     new Pass(rounds, findings, topic, new PassEvents()).start(staysOnline);
   }
@@ -203,6 +213,8 @@ public final class ClusterSync {
 
     @Override
     public void completing() {
+      Invariant.hold(stage == Stage.PASSES, "only a pass completes a sync");
+      Invariant.hold(tally.isDurable(), "a sync completes with all that it stored fsynced");
       completed = environment.lastReading.get();
     }
 
@@ -250,6 +262,7 @@ public final class ClusterSync {
       startPass();
       return;
     }
+    enter(Stage.BULK);
     Round round = rounds.next();
     Set<Hash> spaces = options.accessOnly() ? new LinkedHashSet<>() : host.following().spaces();
     Set<Hash> written = new LinkedHashSet<>(spaces);
@@ -282,6 +295,7 @@ public final class ClusterSync {
    * Snapshots and reminders go up after completion, since nobody waits for them. One try is enough.
    */
   private void sendCaches() {
+    enter(Stage.CACHES);
     List<Entry> entries = acks.pending(true);
     if (completed != null) {
       entries.addAll(new Reminders(host).takeDue(completed.time));
@@ -323,7 +337,7 @@ public final class ClusterSync {
   }
 
   private void finish(List<String> problems) {
-    if (finished) {
+    if (stage == Stage.ENDED) {
       return;
     }
     abandon();

@@ -34,6 +34,10 @@ final class Tally {
     }
   }
 
+  boolean isDurable() {
+    return unreported.isEmpty();
+  }
+
   void makeDurable() {
     engine.sync();
     unreported.forEach(listener::stored);

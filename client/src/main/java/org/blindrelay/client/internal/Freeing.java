@@ -11,6 +11,7 @@ import org.blindrelay.format.Hash;
 import org.blindrelay.format.Item;
 import org.blindrelay.format.Part;
 import org.blindrelay.format.Topic;
+import org.blindrelay.format.Verified;
 import org.blindrelay.store.Batch;
 import org.blindrelay.store.Engine;
 import org.blindrelay.store.LogEntry;
@@ -94,12 +95,12 @@ public final class Freeing {
   }
 
   private void keepOnlyAccessRecords(SpaceState state) {
-    List<Item> records = new ArrayList<>();
+    List<Verified> records = new ArrayList<>();
     List<Part> sheets = new ArrayList<>();
     for (long position : stored().positions(Topic.ACCESS, 0, Integer.MAX_VALUE)) {
       Item record = workspace.holdings.item(space, position);
       if (record != null) {
-        records.add(record);
+        records.add(workspace.holdings.verifier().verify(record));
         for (Hash id : workspace.holdings.reachableParts(record)) {
           byte[] sheet = stored().part(id);
           if (sheet != null) {

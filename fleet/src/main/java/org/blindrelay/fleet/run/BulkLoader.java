@@ -23,6 +23,8 @@ import org.blindrelay.format.Decoder;
 import org.blindrelay.format.Encoder;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.Item;
+import org.blindrelay.format.Verified;
+import org.blindrelay.format.Verifier;
 import org.blindrelay.server.Disk;
 import org.blindrelay.server.LocalCluster;
 import org.blindrelay.store.Batch;
@@ -151,6 +153,7 @@ final class BulkLoader {
   private final class Stores implements AutoCloseable {
     private record Replica(int node, int partition) {}
 
+    private final Verifier verifier = new Verifier();
     private final Map<Integer, Engine> engines = new ConcurrentHashMap<>();
     private final Map<Replica, Store> stores = new ConcurrentHashMap<>();
 
@@ -163,7 +166,8 @@ final class BulkLoader {
     }
 
     void add(Item item) {
-      write(item.space(), store -> store.add(item, new Batch()));
+      Verified verified = verifier.verify(item);
+      write(item.space(), store -> store.add(verified, new Batch()));
     }
 
     private void write(Hash space, Consumer<SpaceStore> write) {

@@ -19,6 +19,7 @@ import org.blindrelay.format.Part;
 import org.blindrelay.format.Signer;
 import org.blindrelay.format.Statement;
 import org.blindrelay.format.Topic;
+import org.blindrelay.format.Verifier;
 import org.blindrelay.host.Measure;
 import org.blindrelay.host.NodeEvents;
 import org.blindrelay.reconcile.Holdings;
@@ -95,7 +96,7 @@ class ScrubTest {
   }
 
   private Item add(Item item) {
-    space().add(item, new Batch());
+    space().add(new Verifier().verify(item), new Batch());
     return item;
   }
 

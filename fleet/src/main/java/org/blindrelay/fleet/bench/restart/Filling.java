@@ -8,6 +8,7 @@ import java.util.stream.IntStream;
 import org.blindrelay.format.ClusterMap;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.Item;
+import org.blindrelay.format.Verifier;
 import org.blindrelay.server.LocalCluster;
 import org.blindrelay.store.Batch;
 import org.blindrelay.store.Engine;
@@ -52,7 +53,8 @@ final class Filling implements AutoCloseable {
 
   static void add(Store store, Hash space, List<? extends Item> items) {
     SpaceStore stored = store.space(space);
-    items.forEach(item -> stored.add(item, new Batch()));
+    Verifier verifier = new Verifier();
+    items.forEach(item -> stored.add(verifier.verify(item), new Batch()));
     store.tidy();
   }
 
