@@ -262,6 +262,7 @@ final class DeviceSession implements Link.Listener, Admission.Waiter {
     }
     Map<Integer, Frame> routes = Routes.of(map, request, named);
     if (named != gateway.self
+        && routes.containsKey(named)
         && (request.getList().getOptional() || request.getPut().getQuery())
         && gateway.spares(named)) {
       return () -> send(Wire.busy("it is slow", 0).setRequest(request.getRequest()).setNode(named));
