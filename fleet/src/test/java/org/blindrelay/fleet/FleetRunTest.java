@@ -3,6 +3,8 @@ package org.blindrelay.fleet;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.gson.JsonArray;
+import com.google.gson.JsonElement;
 import com.google.gson.JsonObject;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -31,6 +33,8 @@ class FleetRunTest {
     assertThat(count(json, "returning_core_wait")).isEqualTo(12);
     assertThat(count(json.getAsJsonObject("live"), "acked")).isPositive();
     assertThat(json.getAsJsonArray("faults")).hasSize(4);
+    JsonArray completions = json.getAsJsonObject("throughput").getAsJsonArray("first_syncs");
+    assertThat(completions.asList().stream().mapToInt(JsonElement::getAsInt).sum()).isEqualTo(12);
     assertThat(json.get("server_cpu_ms_per_device").getAsDouble()).isPositive();
     for (String measure : List.of("cpu_ms", "frames_received", "links_accepted", "fsync")) {
       JsonObject work = json.getAsJsonObject("server_work").getAsJsonObject(measure);

@@ -268,6 +268,11 @@ public final class LocalCluster {
     process(node).signal("CONT");
   }
 
+  /** Has an effect only on a node that was started with {@link SlowDisk#JVM_OPTION}. */
+  public void setSlowDisk(int node, boolean slow) {
+    SlowDisk.set(directory(node), slow);
+  }
+
   /** Kills a node and deletes its data, and what it holds as a voter. It stays down. */
   public void wipe(int node) {
     kill(node);

@@ -176,7 +176,14 @@ final class Supervisor implements Runnable, NodeEvents {
         Chores unusedChores = new Chores(engine, directory)) {
       reportLoss(engine.lostRows());
       NodeRun run =
-          new NodeRun(config, meters.timing(engine), mark, dialer, newLoop, this, ended::complete);
+          new NodeRun(
+              config,
+              meters.timing(SlowDisk.ifAllowed(engine, directory)),
+              mark,
+              dialer,
+              newLoop,
+              this,
+              ended::complete);
       try {
         run.start();
         Optional.ofNullable(settings.scrub()).ifPresent(run.node()::scrub);

@@ -1,13 +1,19 @@
 package org.blindrelay.fleet.report;
 
+import static java.util.stream.Collectors.counting;
+import static java.util.stream.Collectors.groupingBy;
+
 import com.google.gson.JsonArray;
 import com.google.gson.JsonObject;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.blindrelay.fleet.record.DeviceRecord;
 import org.blindrelay.fleet.record.DeviceRecord.Purpose;
 import org.blindrelay.fleet.record.DeviceRecord.Sync;
@@ -48,6 +54,23 @@ final class ArrivalResults {
             times.returned() > fault.began() && times.due() <= fault.began() + FAULT_WAKE_NANOS);
   }
 
+  /**
+   * For first and second syncs that ran at any time from a fault's start until soon after its end.
+   */
+  JsonObject during(WorkerRecord.Fault fault) {
+    Samples samples = new Samples();
+    Stream.of(Purpose.FIRST, Purpose.SECOND)
+        .flatMap(this::times)
+        .filter(times -> times.returned() > fault.began())
+        .filter(times -> times.due() <= fault.ended() + FAULT_WAKE_NANOS)
+        .forEach(times -> samples.add(times.returned() - times.due()));
+    return samples.times();
+  }
+
+  private Stream<Times> times(Purpose purpose) {
+    return arrivals.stream().flatMap(one -> syncs(one.device, purpose).stream()).map(Sync::times);
+  }
+
   /** A device that has nothing to upload has it all acked on arrival. */
   JsonObject acked() {
     return samples(arrival -> Math.max(0, arrival.times.lastAck() - arrival.times.due())).times();
@@ -86,10 +109,7 @@ final class ArrivalResults {
 
   JsonObject secondSync() {
     Samples samples = new Samples();
-    for (Arrival arrival : arrivals) {
-      syncs(arrival.device, Purpose.SECOND)
-          .forEach(sync -> samples.add(sync.times().returned() - sync.times().due()));
-    }
+    times(Purpose.SECOND).forEach(times -> samples.add(times.returned() - times.due()));
     return samples.times();
   }
 
@@ -108,7 +128,7 @@ final class ArrivalResults {
 
   /** The wait for "up to date" by time of arrival, in whole seconds. */
   JsonArray timeline(long zero, double windowSeconds) {
-    long slotSeconds = Math.max(1, (long) Math.ceil(windowSeconds / TIMELINE_SLOTS));
+    long slotSeconds = slotSeconds(windowSeconds);
     Map<Long, Samples> slots = new TreeMap<>();
     for (Arrival arrival : arrivals) {
       long slot = (arrival.times.due() - zero) / Workload.nanos((double) slotSeconds);
@@ -125,6 +145,45 @@ final class ArrivalResults {
           timeline.add(slot);
         });
     return timeline;
+  }
+
+  /**
+   * How many devices arrived, and how many syncs ended, in each of the timeline's slots and after.
+   */
+  JsonObject throughput(long zero, double windowSeconds) {
+    long slotSeconds = slotSeconds(windowSeconds);
+    long slot = Workload.nanos((double) slotSeconds);
+    JsonObject json = new JsonObject();
+    json.addProperty("slot_s", slotSeconds);
+    json.add("arrived", counts(times(Purpose.FIRST).map(Times::due), zero, slot));
+    json.add("first_syncs", counts(times(Purpose.FIRST).map(Times::returned), zero, slot));
+    json.add("second_syncs", counts(times(Purpose.SECOND).map(Times::returned), zero, slot));
+    return json;
+  }
+
+  private static JsonArray counts(Stream<Long> moments, long zero, long slotNanos) {
+    Map<Long, Long> bySlot = moments.collect(groupingBy(at -> (at - zero) / slotNanos, counting()));
+    long last = bySlot.keySet().stream().max(Long::compare).orElse(-1L);
+    JsonArray counts = new JsonArray();
+    LongStream.rangeClosed(0, last).forEach(slot -> counts.add(bySlot.getOrDefault(slot, 0L)));
+    return counts;
+  }
+
+  /** The longest that a device went on waiting after one that arrived later had finished. */
+  double overtakenMillis() {
+    List<Times> latestFirst =
+        times(Purpose.FIRST).sorted(Comparator.comparingLong(Times::due).reversed()).toList();
+    long soonest = Long.MAX_VALUE;
+    long longest = 0;
+    for (Times times : latestFirst) {
+      soonest = Math.min(soonest, times.returned());
+      longest = Math.max(longest, times.returned() - soonest);
+    }
+    return Samples.millis(longest);
+  }
+
+  private static long slotSeconds(double windowSeconds) {
+    return Math.max(1, (long) Math.ceil(windowSeconds / TIMELINE_SLOTS));
   }
 
   private JsonObject upToDate(Predicate<Times> filter) {

@@ -23,6 +23,7 @@ public final class FleetReport {
       new GsonBuilder().setPrettyPrinting().serializeNulls().disableHtmlEscaping().create();
 
   private final Violations violations;
+  private final List<String> restarts;
   private final JsonObject json = new JsonObject();
 
   /** Checks all of a run's records, and computes its results. */
@@ -42,6 +43,7 @@ public final class FleetReport {
     ArrivalResults fresh = new ArrivalResults(devices(fleet, records, Role.NEW));
     int arrivals = returning.count() + fresh.count();
     ServerResults servers = new ServerResults(records);
+    restarts = servers.restarts();
     long zero = records.get(0).zero();
     json.add("returning", returning.upToDate());
     json.addProperty("server_cpu_ms_per_device", perDevice(servers.cpuMillis(), arrivals));
@@ -55,7 +57,10 @@ public final class FleetReport {
     json.add("server_starts_to_voting", servers.starts(WorkerRecord.Start::voting));
     json.add("servers", servers.each());
     addMachines(records, arrivals);
-    json.add("timeline", returning.timeline(zero, fleet.workload().storm().windowSeconds()));
+    double window = fleet.workload().storm().windowSeconds();
+    json.add("timeline", returning.timeline(zero, window));
+    json.add("throughput", returning.throughput(zero, window));
+    json.addProperty("longest_overtaken_ms", returning.overtakenMillis());
   }
 
   public int violations() {
@@ -87,6 +92,7 @@ public final class FleetReport {
       String name = fault.get("kind").getAsString() + " of server " + fault.get("server");
       text.append(line("  caught by the " + name, fault.get("returning")));
     }
+    restarts.forEach(line -> text.append(line + "\n"));
     return text
         + "server CPU for each arriving device: "
         + json.get("server_cpu_ms_per_device")
@@ -147,6 +153,7 @@ public final class FleetReport {
               json.addProperty("began_s", Samples.rounded((fault.began() - zero) / 1e9));
               json.addProperty("ended_s", Samples.rounded((fault.ended() - zero) / 1e9));
               json.add("returning", returning.caughtBy(fault));
+              json.add("syncs_during", returning.during(fault));
               faults.add(json);
             });
     return faults;

@@ -2,9 +2,11 @@ package org.blindrelay.fleet.report;
 
 import com.google.gson.JsonArray;
 import com.google.gson.JsonObject;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.ToLongFunction;
@@ -12,11 +14,13 @@ import org.blindrelay.fleet.record.WorkerRecord;
 import org.blindrelay.fleet.record.WorkerRecord.Server;
 import org.blindrelay.fleet.record.WorkerRecord.Start;
 import org.blindrelay.fleet.record.WorkerRecord.Work;
+import org.blindrelay.fleet.workload.Workload.Fault.Kind;
 import org.jspecify.annotations.Nullable;
 
 /** What the servers used, and how long they took to start. */
 final class ServerResults {
   private static final double BYTES_PER_MB = 1e6;
+  private static final Set<String> AFTER_FAULTS = Set.of(Kind.KILL.key(), Kind.WIPE.key());
 
   private final List<Server> servers;
 
@@ -73,6 +77,25 @@ final class ServerResults {
       period.apply(server).amounts().forEach((name, amount) -> sums.merge(name, amount, Long::sum));
     }
     return sums;
+  }
+
+  /** A line for each start after a fault. */
+  List<String> restarts() {
+    List<String> lines = new ArrayList<>();
+    for (Server server : servers) {
+      for (Start start : server.starts()) {
+        if (start.caughtUp() != 0 && AFTER_FAULTS.contains(start.reason())) {
+          lines.add(
+              "server %d after the %s: voted %s ms after it listened, and had caught up after %s ms"
+                  .formatted(
+                      server.server(),
+                      start.reason(),
+                      Samples.millis(start.voting() - start.listening()),
+                      Samples.millis(start.caughtUp() - start.listening())));
+        }
+      }
+    }
+    return lines;
   }
 
   JsonArray each() {

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.blindrelay.fleet.host.Clock;
+import org.blindrelay.fleet.host.HalfSpeed;
 import org.blindrelay.fleet.host.Progress;
 import org.blindrelay.fleet.host.Tasks;
 import org.blindrelay.fleet.net.Traffic;
@@ -100,22 +101,27 @@ final class Faults {
     }
     Clock.sleepUntil(due);
     long began = Clock.now();
+    // Choosing among many servers may have made it late, which must not make it shorter.
+    long end = began + Workload.nanos(fault.forSeconds());
     progress.say(
         "  " + fault.kind().key() + " server " + node + " for " + fault.forSeconds() + " s");
     switch (fault.kind()) {
       case KILL, WIPE -> servers.kill(node);
       case PAUSE -> servers.cluster().pause(node);
       case ISOLATE -> servers.cluster().isolate(node);
+      case SLOW_CPU -> HalfSpeed.until(servers.cluster().pid(node), end);
+      case SLOW_DISK -> servers.cluster().setSlowDisk(node, true);
     }
     if (fault.kind() == Fault.Kind.WIPE) {
       servers.cluster().wipe(node);
     }
-    // Choosing among many servers may have made it late, which must not make it shorter.
-    Clock.sleepUntil(began + Workload.nanos(fault.forSeconds()));
+    Clock.sleepUntil(end);
     switch (fault.kind()) {
       case KILL, WIPE -> background.start(() -> servers.start(node, fault.kind().key()));
       case PAUSE -> servers.cluster().resume(node);
       case ISOLATE -> servers.cluster().rejoin(node);
+      case SLOW_CPU -> {}
+      case SLOW_DISK -> servers.cluster().setSlowDisk(node, false);
     }
     if (servers.owns(node)) {
       servers.countFault(node, -1);

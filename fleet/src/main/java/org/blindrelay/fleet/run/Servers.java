@@ -22,6 +22,7 @@ import org.blindrelay.fleet.workload.Workload;
 import org.blindrelay.fleet.workload.Workload.Fault;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.server.LocalCluster;
+import org.blindrelay.server.SlowDisk;
 
 /** This worker's server processes from the restart before time 0 on, and what they use. */
 final class Servers implements AutoCloseable {
@@ -51,13 +52,13 @@ final class Servers implements AutoCloseable {
   private final Map<Integer, State> states = new TreeMap<>();
 
   Servers(Path dir, Workload workload, List<Integer> own, Cores cores) {
-
     LocalCluster.Options options =
         LocalCluster.Options.defaults()
             .withOwned(true)
             .withMemoryMib(MEMORY_MIB_PER_CORE * Math.max(1, workload.serverCores()))
-            .withIsolatable(
-                workload.faults().stream().anyMatch(f -> f.kind() == Fault.Kind.ISOLATE));
+            .withIsolatable(has(workload, Fault.Kind.ISOLATE))
+            .withJvmOptions(
+                has(workload, Fault.Kind.SLOW_DISK) ? List.of(SlowDisk.JVM_OPTION) : List.of());
     if (!own.isEmpty() && !cores.ofServer(0).isEmpty()) {
       options =
           options.withCpuSets(
@@ -69,6 +70,10 @@ final class Servers implements AutoCloseable {
     }
     cluster = LocalCluster.open(dir, options);
     own.forEach(node -> states.put(node, new State(new WorkMeter(cluster, node))));
+  }
+
+  private static boolean has(Workload workload, Fault.Kind kind) {
+    return workload.faults().stream().anyMatch(fault -> fault.kind() == kind);
   }
 
   LocalCluster cluster() {

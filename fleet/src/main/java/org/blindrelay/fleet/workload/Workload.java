@@ -86,7 +86,9 @@ public record Workload(
       KILL,
       PAUSE,
       ISOLATE,
-      WIPE;
+      WIPE,
+      SLOW_CPU,
+      SLOW_DISK;
 
       /** The name in workload files and reports. */
       public String key() {

@@ -198,7 +198,9 @@ final class WorkloadParser {
     Setting kind = fault.object("at_s", "kind", "server", "for_s").get("kind");
     List<Fault.Kind> named =
         Arrays.stream(Fault.Kind.values()).filter(known -> kind.is(known.key())).toList();
-    kind.require(!named.isEmpty(), "\"kill\", \"pause\", \"isolate\" or \"wipe\"");
+    kind.require(
+        !named.isEmpty(),
+        "\"kill\", \"pause\", \"isolate\", \"wipe\", \"slow_cpu\" or \"slow_disk\"");
     Setting server = fault.get("server");
     return new Fault(
         fault.get("at_s").number(),
