@@ -218,7 +218,9 @@ final class Follower {
     if (++unanswered > MAX_OPEN_POLLS) {
       forgetPolls();
     }
-    if (replica.incarnations.isEstablished()) {
+    if (replica.isResumed() && !confirmed) {
+      greet();
+    } else if (replica.incarnations.isEstablished()) {
       follow();
     } else if (replica.incarnations.awaits(slot)) {
       pollAfter(RETRY_MILLIS);
@@ -226,6 +228,22 @@ final class Follower {
       replica.sendToPeer(
           node, Frame.newBuilder().setFollow(Follow.newBuilder().setNoEntries(true)));
     }
+  }
+
+  /** The vote waits only for this, so it does not queue behind any partition's feed. */
+  private void greet() {
+    pollAfter(RETRY_MILLIS);
+    calls.ask(
+        Frame.newBuilder().setFollow(Follow.newBuilder().setNoEntries(true)),
+        reply -> {
+          if (reply.hasFeed()) {
+            forgetPolls();
+            peerProcess = reply.getReplica().getProcess();
+            confirmed = true;
+            replica.progressed();
+            poll();
+          }
+        });
   }
 
   private void follow() {
