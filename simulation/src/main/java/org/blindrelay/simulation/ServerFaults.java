@@ -30,6 +30,15 @@ final class ServerFaults {
   }
 
   List<Runnable> all() {
+    List<Runnable> all = new ArrayList<>(onServers());
+    Predicate<Frame> leases = frame -> frame.getRead().getLeaseMs() > 0;
+    all.addAll(
+        new Ambushes<>(world, world.tablets, tablet -> tablet.run().program, List.of(leases))
+            .arm(List.of(this::restartUnderLease, this::restartUnderLease)));
+    return all;
+  }
+
+  private List<Runnable> onServers() {
     return new Ambushes<>(world, world.servers, Server::program, MOMENTS)
         .arm(
             List.of(
@@ -42,7 +51,6 @@ final class ServerFaults {
                 this::loseDisk,
                 this::loseDiskWhileAnotherLags,
                 this::rollBackBesideALaggard,
-                unused -> restartUnderLeases(),
                 this::leaveGhost,
                 this::leaveGhost,
                 this::moveAwayAndBack,
@@ -173,21 +181,25 @@ final class ServerFaults {
   }
 
   /** Every replica forgets its leases while their answers are on the way, and writers rush in. */
-  private void restartUnderLeases() {
-    long until = world.endOfFault(150 * MILLI, 500 * MILLI);
-    BiPredicate<Program, Program> toDevices = (from, to) -> world.tabletOf(to) != null;
-    world.network.add(new Weather(Weather.Effect.HOLD, toDevices, Frame::hasAnswer, 1, until));
+  private void restartUnderLease(Tablet reader) {
+    long until = world.endOfFault(200 * MILLI, 500 * MILLI);
+    BiPredicate<Program, Program> toReader = (from, to) -> reader.equals(world.tabletOf(to));
+    world.network.add(new Weather(Weather.Effect.HOLD, toReader, Frame::hasAnswer, 1, until));
     Runnable restart =
         () -> {
           world.note("whole cluster restarts under leases", "");
-          if (dice.chance(0.5)) {
-            world.servers.forEach(server -> server.kill(dice.now()));
-          } else {
-            world.servers.forEach(server -> server.cutPower(dice.now()));
+          boolean marksStay = dice.chance(0.5);
+          for (Server server : world.servers) {
+            if (marksStay) {
+              server.program().kill(); // So that the reader hears of no broken link.
+              server.kill(dice.now());
+            } else {
+              server.cutPower(dice.now());
+            }
           }
           dice.after(dice.span(20 * MILLI, 100 * MILLI), world.ifStormy(workload::rush));
         };
-    dice.after(dice.span(5 * MILLI, 50 * MILLI), world.ifStormy(restart));
+    dice.after(dice.span(10 * MILLI, 70 * MILLI), world.ifStormy(restart));
   }
 
   private BiPredicate<Program, Program> toAnother(Server server) {
