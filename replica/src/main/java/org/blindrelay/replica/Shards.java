@@ -148,7 +148,7 @@ public final class Shards {
     Consumer<Frame.Builder> stamped =
         builder -> {
           builder.setRequest(frame.getRequest()).setSession(frame.getSession());
-          builder.setBehind(standing.isBehind());
+          builder.setBehind(!standing.isCaughtUp());
           back.accept(builder.setMapVersion(maps.current().version()).build());
         };
     Consumer<Frame.Builder> reply =

@@ -1,11 +1,11 @@
 package org.blindrelay.replica;
 
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.concurrent.ConcurrentHashMap;
 import org.blindrelay.format.ClusterMap;
 import org.blindrelay.host.NodeEvents;
 import org.blindrelay.replica.PartitionReport.Phase;
@@ -21,8 +21,9 @@ public final class Standing {
   private List<Integer> seats = List.of();
 
   /** The partitions whose replicas have resumed, and are still fetching what they missed. */
-  private final Set<Integer> behind = ConcurrentHashMap.newKeySet();
+  private final Set<Integer> behind = new HashSet<>();
 
+  private volatile boolean caughtUp;
   private boolean announcedVote;
   private boolean announced;
 
@@ -38,52 +39,43 @@ public final class Standing {
         seats.add(partition);
       }
     }
+    update();
   }
 
   synchronized void put(PartitionReport report) {
     reports.put(report.partition(), report);
-    if (report.phase() == Phase.VOTING) {
-      announce();
-    }
+    update();
   }
 
   synchronized void setBehind(int partition, boolean isBehind) {
-    if (isBehind) {
-      behind.add(partition);
-    } else if (behind.remove(partition)) {
-      announce();
+    if (isBehind ? behind.add(partition) : behind.remove(partition)) {
+      update();
     }
   }
 
-  private void announce() {
-    if (announced || seats.isEmpty() || !votesEverywhere() || (announcedVote && isBehind())) {
-      return;
+  private void update() {
+    boolean votes = seats.stream().allMatch(this::votesIn);
+    caughtUp = votes && behind.isEmpty();
+    if (votes && !seats.isEmpty() && !(caughtUp ? announced : announcedVote)) {
+      announcedVote = true;
+      announced = caughtUp;
+      String how = caughtUp ? "caught up" : "resumed";
+      events.log(how + ", and voting in all " + seats.size() + " partitions");
     }
-    announcedVote = true;
-    announced = !isBehind();
-    String how = announced ? "caught up" : "resumed";
-    events.log(how + ", and voting in all " + seats.size() + " partitions");
-  }
-
-  boolean isBehind() {
-    return !behind.isEmpty();
   }
 
   /** Whether it votes everywhere, and holds all that was acked before it started. */
-  public synchronized boolean isCaughtUp() {
-    return votesEverywhere() && !isBehind();
+  public boolean isCaughtUp() {
+    return caughtUp;
   }
 
   synchronized void forget(int partition) {
     reports.remove(partition);
+    update();
   }
 
   public synchronized List<PartitionReport> reports() {
     return List.copyOf(reports.values());
-  }
-
-  private boolean votesEverywhere() {
-    return seats.stream().allMatch(this::votesIn);
   }
 
   /** {@code asked} names the partitions to list, if this node votes in them. */
@@ -91,7 +83,7 @@ public final class Standing {
     return NodeStatus.newBuilder()
         .setPartitions(seats.size())
         .setVoting((int) seats.stream().filter(this::votesIn).count())
-        .setBehind(isBehind())
+        .setBehind(!behind.isEmpty())
         .addAllVotesIn(asked.stream().filter(this::votesIn).toList())
         .build();
   }
