@@ -10,6 +10,7 @@ import org.blindrelay.format.ClusterMap;
 import org.blindrelay.membership.Trouble;
 import org.blindrelay.server.ClusterStatus;
 import org.blindrelay.server.ClusterStatus.Member;
+import org.blindrelay.server.LocalCluster.State;
 
 /** A cluster's status, for people. */
 final class ClusterStatusText {
@@ -20,7 +21,16 @@ final class ClusterStatusText {
   static List<String> lines(ClusterStatus status, Path dir) {
     Table table =
         new Table(
-            "NODE", "ADDRESS", "ZONE", "STATE", "PID", "VOTES IN", "LAG", "DISK FREE", "ROLE");
+            "NODE",
+            "ADDRESS",
+            "ZONE",
+            "STATE",
+            "VERSION",
+            "PID",
+            "VOTES IN",
+            "LAG",
+            "DISK FREE",
+            "ROLE");
     for (Member node : status.nodes()) {
       if (!node.standing().isGone() || node.partitions() > 0) {
         table.row(
@@ -28,6 +38,7 @@ final class ClusterStatusText {
             node.address(),
             node.zone().isEmpty() ? "-" : node.zone(),
             words(node.state()),
+            node.version().isEmpty() ? "-" : node.version(),
             node.pid() == 0 ? "-" : node.pid(),
             node.voting() + " of " + Output.count(node.partitions(), "partition"),
             node.answers() ? format("%.1f s", node.lagMs() / 1e3) : "-",
@@ -56,6 +67,7 @@ final class ClusterStatusText {
     List<Integer> away =
         status.voters().stream()
             .filter(node -> !status.node(node).answers() && !status.node(node).standing().isGone())
+            .filter(node -> status.node(node).state() != State.INCOMPATIBLE)
             .toList();
     if (2 * status.votersReady() <= status.voters().size() && !away.isEmpty()) {
       lines.add(

@@ -9,6 +9,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import org.blindrelay.format.Build;
 import org.blindrelay.server.LocalCluster;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
@@ -83,6 +84,13 @@ class ShipNetworkTest {
 
   private String exportProxy(String login) {
     return "export https_proxy=http://" + login + "@127.0.0.1:" + proxy.port();
+  }
+
+  @Test
+  void theStatusShowsEachNodesVersion() {
+    String status = shell.ok(HOSTS.formatted("ashore") + "blindrelay cluster status --dir c");
+
+    assertThat(status.lines().filter(line -> line.contains(" " + Build.VERSION + " "))).hasSize(3);
   }
 
   @Test

@@ -8,6 +8,6 @@ public final class NewerFormatException extends FormatException {
   private static final long serialVersionUID = 1;
 
   public NewerFormatException(String what) {
-    super(what + " is in a format that this version of blindrelay does not know; upgrade it");
+    super(what + " is in a format that blindrelay " + Build.VERSION + " does not know; upgrade it");
   }
 }

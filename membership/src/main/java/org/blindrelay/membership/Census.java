@@ -14,6 +14,7 @@ public final class Census {
   private final Map<Integer, Map<Integer, PartitionReport>> reports = new HashMap<>();
   private final Map<Integer, Long> silentSince = new HashMap<>();
   private final Set<Integer> restored = new HashSet<>();
+  private final Set<Integer> incompatible = new HashSet<>();
 
   public void heard(int node, List<PartitionReport> report) {
     Map<Integer, PartitionReport> byPartition = new HashMap<>();
@@ -33,6 +34,19 @@ public final class Census {
   /** Whether the node answers that it came from a backup, and nobody has vouched for it yet. */
   boolean isRestored(int node) {
     return answers(node) && restored.contains(node);
+  }
+
+  public void setIncompatible(int node, boolean speaksAnotherProtocol) {
+    if (speaksAnotherProtocol) {
+      incompatible.add(node);
+    } else {
+      incompatible.remove(node);
+    }
+  }
+
+  /** Whether the node runs, and yet does not answer, since its protocol is another. */
+  public boolean isIncompatible(int node) {
+    return incompatible.contains(node);
   }
 
   /** The node did not answer a question asked at that time, or cannot open its store. */

@@ -7,6 +7,7 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.blindrelay.format.Build;
 import org.blindrelay.format.ClusterMap;
 
 /**
@@ -59,6 +60,7 @@ public record Trouble(
     private final List<Integer> silent = new ArrayList<>();
     private final List<Integer> behind = new ArrayList<>();
     private final List<Integer> restored = new ArrayList<>();
+    private final List<Integer> incompatible = new ArrayList<>();
     private int voting;
 
     Standing(Charter charter, Census census, int partition) {
@@ -70,6 +72,8 @@ public record Trouble(
           voting++;
         } else if (!map.isGone(node) && census.isRestored(node)) {
           restored.add(node);
+        } else if (!map.isGone(node) && census.isIncompatible(node)) {
+          incompatible.add(node);
         } else {
           (map.isGone(node) ? lost : census.answers(node) ? behind : silent).add(node);
         }
@@ -77,6 +81,19 @@ public record Trouble(
     }
 
     Trouble explain(Plan plan, boolean outage) {
+      if (!incompatible.isEmpty()) {
+        return of(
+            "another protocol than that of blindrelay "
+                + Build.VERSION
+                + " at "
+                + name(incompatible),
+            "upgrade "
+                + name(incompatible)
+                + " to "
+                + Build.VERSION
+                + ", keeping the data. Nothing is lost",
+            "");
+      }
       if (!restored.isEmpty()) {
         return of(
             name(restored)

@@ -3,8 +3,10 @@ package org.blindrelay.reconcile;
 import static org.blindrelay.format.FormatException.check;
 
 import org.blindrelay.access.Organization;
+import org.blindrelay.format.Build;
 import org.blindrelay.format.ClusterMap;
 import org.blindrelay.format.Domain;
+import org.blindrelay.format.FormatException;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.PublicKey;
 import org.blindrelay.format.Signer;
@@ -32,6 +34,7 @@ public final class Hellos {
   /** Returns the node that said hello, or throws {@code FormatException}. */
   public static int node(Hello hello, ClusterMap map, Hash tlsPin, Verifier verifier) {
     int node = hello.getNode();
+    checkProtocol(hello);
     check(hello.hasNode() && node >= 0 && node < map.nodes().size(), "no such node is in the map");
     verify(hello, map.nodes().get(node).key(), tlsPin, verifier);
     return node;
@@ -41,19 +44,31 @@ public final class Hellos {
   public static PublicKey device(
       Hello hello, Organization organization, Hash tlsPin, Verifier verifier) {
     check(hello.hasDeviceCredential(), "the connection did not start with a device's hello");
+    checkProtocol(hello);
     PublicKey device =
         organization.authenticate(hello.getDeviceCredential().toByteArray(), verifier);
     verify(hello, device, tlsPin, verifier);
     return device;
   }
 
+  /** Comes before anything else is read, which another protocol may write otherwise. */
+  static void checkProtocol(Hello hello) {
+    if (hello.getVersion() != VERSION) {
+      String own = "blindrelay " + Build.VERSION;
+      String other = "blindrelay " + Build.claimed(hello.getRelease());
+      throw new FormatException(
+          (own + " and " + other + " speak different protocols; upgrade the side that has ")
+              + (hello.getVersion() > VERSION ? own : other));
+    }
+  }
+
   private static Frame sign(Hello.Builder hello, Signer signer, Hash tlsPin) {
-    hello.setVersion(VERSION).setSignature(Wire.bytes(signer.sign(digest(tlsPin))));
+    hello.setVersion(VERSION).setRelease(Build.VERSION);
+    hello.setSignature(Wire.bytes(signer.sign(digest(tlsPin))));
     return Frame.newBuilder().setHello(hello).build();
   }
 
   private static void verify(Hello hello, PublicKey key, Hash tlsPin, Verifier verifier) {
-    check(hello.getVersion() == VERSION, "the two sides speak different protocol versions");
     check(
         verifier.signed(key, digest(tlsPin), hello.getSignature().toByteArray()),
         "the hello is not signed by its sender for this connection");

@@ -1,5 +1,6 @@
 package org.blindrelay.reconcile;
 
+import org.blindrelay.format.Build;
 import org.blindrelay.format.Hash;
 import org.blindrelay.wire.Frame;
 
@@ -9,6 +10,12 @@ public interface Link {
 
   /** A link closes itself rather than queue more than this for a reader that does not keep up. */
   int MAX_QUEUED_BYTES = 64 * 1024 * 1024;
+
+  /** Ends the reason for a close, if the other side showed its certificate but no frame of ours. */
+  String OTHER_PROTOCOL =
+      "one side has blindrelay "
+          + Build.VERSION
+          + " and the other another protocol; upgrade the older to the same version";
 
   /** Hears about one link, one call at a time, on any thread. It must not block for long. */
   interface Listener {

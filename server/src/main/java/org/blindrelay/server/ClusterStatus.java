@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
+import org.blindrelay.format.Build;
 import org.blindrelay.format.ClusterMap;
 import org.blindrelay.membership.Census;
 import org.blindrelay.membership.Charter;
@@ -43,6 +44,7 @@ public record ClusterStatus(
   /**
    * One node.
    *
+   * @param version of blindrelay, or empty if it has not said
    * @param standing what the map expects of it
    * @param absent whether it is draining because it stayed silent
    * @param pid 0 unless it runs in the background on this machine
@@ -56,6 +58,7 @@ public record ClusterStatus(
       String address,
       String zone,
       State state,
+      String version,
       ClusterMap.State standing,
       boolean absent,
       long pid,
@@ -97,6 +100,8 @@ public record ClusterStatus(
       State state = pid == 0 && !reply.hasCondition() ? State.DOWN : State.SILENT;
       if (census.answers(node)) {
         state = voting[node] == held[node] ? State.SERVING : State.CATCHING_UP;
+      } else if (census.isIncompatible(node)) {
+        state = State.INCOMPATIBLE;
       }
       ready += condition.getSeatValue() >= Condition.Seat.READY_VALUE ? 1 : 0;
       members.add(
@@ -105,6 +110,7 @@ public record ClusterStatus(
               entry.address(),
               entry.zone(),
               state,
+              reply.hasCondition() ? Build.claimed(condition.getRelease()) : "",
               entry.state(),
               charter.absent().contains(node),
               pid,

@@ -7,6 +7,7 @@ import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
+import org.blindrelay.format.Build;
 import org.blindrelay.replica.Health;
 
 /** The metrics that are read when they are asked for, and so cost nothing in between. */
@@ -49,6 +50,8 @@ final class Gauges {
   }
 
   static void ofProcess(Exposition out) {
+    out.family("blindrelay_build_info", "gauge", "Always 1. Its label is the node's version.");
+    out.sample("blindrelay_build_info{version=\"" + Build.VERSION + "\"}", 1);
     Runtime heap = Runtime.getRuntime();
     out.gauge("jvm_heap_used_bytes", "Heap in use.", heap.totalMemory() - heap.freeMemory());
     out.gauge("jvm_heap_max_bytes", "The most that the heap can grow to.", heap.maxMemory());

@@ -74,6 +74,8 @@ public final class LocalCluster {
     DOWN,
     /** Its process runs but does not answer: it is starting, frozen or cannot open its store. */
     SILENT,
+    /** It shows its certificate, but does not speak this version's protocol. */
+    INCOMPATIBLE,
     CATCHING_UP,
     /** It counts toward the quorums of all its partitions. */
     SERVING

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.blindrelay.format.BlindrelayException;
+import org.blindrelay.format.Build;
 import org.blindrelay.format.ClusterMap;
 import org.blindrelay.host.NodeConfig;
 import org.blindrelay.membership.Charter;
@@ -109,6 +110,7 @@ final class Membership implements Steward.Host, AutoCloseable {
         .map(node -> Watch.describe(node.report()))
         .orElseGet(Condition::newBuilder)
         .setLagMillis(withLag ? supervisor.node().map(Membership::lagMillis).orElse(0L) : 0)
+        .setRelease(Build.VERSION)
         .setDiskFreeBytes(disk.getUsableSpace())
         .setDiskTotalBytes(disk.getTotalSpace());
   }

@@ -21,9 +21,11 @@ import org.blindrelay.reconcile.Dialer;
 import org.blindrelay.reconcile.Link;
 import org.blindrelay.reconcile.Loop;
 import org.blindrelay.transport.Acceptor;
+import org.blindrelay.transport.Http2Farewell;
 import org.blindrelay.transport.PinnedTrust;
 import org.blindrelay.transport.Tls;
 import org.blindrelay.transport.TlsIdentity;
+import org.conscrypt.Conscrypt;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -154,7 +156,9 @@ final class Network implements Dialer, AutoCloseable {
           if (accepted == null) {
             return;
           }
-          ChannelLink.accept(reactor, accepted, Tls.engine(tls, false), tlsPin, acceptor, pace);
+          SSLEngine engine = Tls.engine(tls, false);
+          Conscrypt.setApplicationProtocols(engine, new String[] {Http2Farewell.ALPN});
+          ChannelLink.accept(reactor, accepted, engine, tlsPin, acceptor, pace);
         }
       } catch (IOException e) {
         watch(0); // Out of file descriptors for now.

@@ -13,7 +13,7 @@ final class OpenLinks {
       new Link.Listener() {
         @Override
         public void opened(Link link, Hash tlsPin) {
-          link.abort();
+          link.finish(); // With a goodbye, or it would seem to speak another protocol.
         }
 
         @Override

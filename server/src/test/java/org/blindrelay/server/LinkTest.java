@@ -275,7 +275,7 @@ class LinkTest {
     assertThat(verdict(record(1, frame(1, 70_000).toByteArray()))).contains("64 KiB");
     assertThat(verdict(record(1, new byte[0]), record(1, large))).contains("1 MiB");
     assertThat(verdict(record(2, new byte[1000]))).contains("same version");
-    assertThat(verdict("PRI * HTTP/2.0\r\n\r\n".getBytes(US_ASCII))).contains("same version");
+    assertThat(verdict("GET / HTTP/1.1\r\n\r\n".getBytes(US_ASCII))).contains("same version");
     accepted.clear();
     dial(pair);
     assertThat(next(next(accepted).frames)).isEqualTo(frame(0, 10));

@@ -31,7 +31,7 @@ import org.junit.jupiter.api.io.TempDir;
 /** Real server processes, with no devices. */
 class LocalClusterTest {
   private static final Duration PATIENCE = Duration.ofSeconds(Heard.PATIENCE_SECONDS);
-  private static final String ORGANIZATION =
+  static final String ORGANIZATION =
       new Organization(
               "Tidewater",
               new DeviceKeys(Signer.generate(new Random(1)).publicKey(), Hash.ZERO),

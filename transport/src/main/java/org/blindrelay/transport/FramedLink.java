@@ -34,6 +34,9 @@ public abstract class FramedLink implements Link {
   private boolean spoken;
   private volatile boolean closed;
 
+  /** This side dialled, and the other has said nothing since the handshake. */
+  private volatile boolean unanswered;
+
   /** Guards the fields below. Nothing outside this class is called while it is held. */
   private final Queue<Frame> queue = new ArrayDeque<>();
 
@@ -84,6 +87,7 @@ public abstract class FramedLink implements Link {
 
   /** The handshake is over. */
   protected final void open(Hash tlsPin) {
+    unanswered = acceptor == null;
     synchronized (calls) {
       if (!closed) {
         try {
@@ -100,6 +104,9 @@ public abstract class FramedLink implements Link {
 
   /** Takes the next bytes that the other side sent. Once closed, the link ignores them. */
   protected final void take(ByteBuffer plain) {
+    if (unanswered && plain.hasRemaining()) {
+      unanswered = false;
+    }
     try {
       if (!closed) {
         reader.read(plain);
@@ -200,7 +207,9 @@ public abstract class FramedLink implements Link {
 
   /** Ends the link because its socket has failed or, given null, has reached its end. */
   protected final void fail(@Nullable Exception failure) {
-    drop(reasonOf(failure));
+    drop(
+        reasonOf(failure)
+            + (unanswered ? " before any answer. If that goes on, " + OTHER_PROTOCOL : ""));
   }
 
   /** The words of the deepest cause that has any. */

@@ -65,6 +65,7 @@ final class RecordReader {
   private int checkedLength() {
     int length = header & ((1 << Records.LENGTH_BITS) - 1);
     check(!ended, "bytes follow the end of the link");
+    check(!stranger || header != Http2Farewell.PREFACE, Http2Farewell.WORDS);
     if (kind() == Records.FRAME) {
       check(
           !stranger || length <= MAX_FIRST_FRAME_BYTES,
@@ -75,7 +76,7 @@ final class RecordReader {
           kind() == Records.GOODBYE
               ? length <= Records.MAX_REASON_BYTES
               : kind() == Records.ALIVE && length == 0,
-          "that is not blindrelay's protocol; check that both sides run the same version");
+          Link.OTHER_PROTOCOL);
     }
     return length;
   }

@@ -1,5 +1,6 @@
 package org.blindrelay.transport;
 
+import static java.nio.ByteOrder.LITTLE_ENDIAN;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import com.google.protobuf.CodedOutputStream;
@@ -53,8 +54,14 @@ public final class Records {
   }
 
   void addGoodbye(String reason) {
-    goodbye = reason.getBytes(US_ASCII);
-    size += HEADER_BYTES + goodbye.length;
+    goodbye = reason.equals(Http2Farewell.WORDS) ? Http2Farewell.bytes() : record(reason);
+    size += goodbye.length;
+  }
+
+  private static byte[] record(String reason) {
+    byte[] words = reason.getBytes(US_ASCII);
+    ByteBuffer record = ByteBuffer.allocate(HEADER_BYTES + words.length).order(LITTLE_ENDIAN);
+    return record.putInt(GOODBYE << LENGTH_BITS | words.length).put(words).array();
   }
 
   /** With nothing else to say, the records are one sign of life. */
@@ -70,7 +77,6 @@ public final class Records {
       frame.writeTo(out);
     }
     if (goodbye != null) {
-      out.writeFixed32NoTag(GOODBYE << LENGTH_BITS | goodbye.length);
       out.writeRawBytes(goodbye);
     } else if (size == 0) {
       out.writeFixed32NoTag(ALIVE << LENGTH_BITS);

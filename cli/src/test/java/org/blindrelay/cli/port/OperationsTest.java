@@ -24,6 +24,7 @@ import org.blindrelay.client.Device;
 import org.blindrelay.client.Document;
 import org.blindrelay.client.SyncListener;
 import org.blindrelay.client.SyncResult;
+import org.blindrelay.format.Build;
 import org.blindrelay.format.Hash;
 import org.blindrelay.server.Backups;
 import org.blindrelay.server.Disk;
@@ -133,6 +134,8 @@ class OperationsTest {
       assertThat(CONSOLE.get(node, "/healthz").statusCode()).isEqualTo(200);
       assertThat(CONSOLE.get(node, "/other").statusCode()).isEqualTo(404);
       assertThat(CONSOLE.get(node, "/metrics").body().lines())
+          .contains("blindrelay_build_info{version=\"" + Build.VERSION + "\"} 1")
+          .filteredOn(line -> !line.startsWith("blindrelay_build_info{"))
           .allMatch(line -> line.matches("# .*|[a-z_]+(\\{le=\"[^\"]+\"})? [0-9.E-]+"));
     }
   }

@@ -11,6 +11,7 @@ import org.blindrelay.format.ClusterMap;
 import org.blindrelay.membership.Census;
 import org.blindrelay.membership.link.Calls;
 import org.blindrelay.membership.link.Knowledge;
+import org.blindrelay.reconcile.Link;
 import org.blindrelay.reconcile.Loop;
 import org.blindrelay.replica.PartitionReport;
 import org.blindrelay.replica.PartitionReport.Phase;
@@ -94,6 +95,7 @@ public final class Watch {
   private void heard(int node, long askedMillis, Note reply) {
     asking.remove(node);
     replies.put(node, reply);
+    census.setIncompatible(node, reply.getFailure().contains(Link.OTHER_PROTOCOL));
     if (reply.getCondition().getStoreOpen()) {
       census.heard(node, reply.getCondition().getSharesList().stream().map(Watch::read).toList());
       census.setRestored(node, reply.getCondition().getRestored());
