@@ -1,15 +1,23 @@
 package org.blindrelay.cli;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.io.IOException;
+import java.net.DatagramPacket;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.MulticastSocket;
+import java.net.NetworkInterface;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import org.blindrelay.access.Role;
 import org.blindrelay.client.Device;
 import org.blindrelay.client.DeviceOptions;
 import org.blindrelay.client.Unlock;
+import org.blindrelay.discovery.Shipmates;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -18,6 +26,9 @@ import org.junit.jupiter.api.io.TempDir;
 class NearbyTest {
   private static final String ISOLATED = "unshare --net --map-root-user ";
 
+  private static final Unlock LOCK =
+      Unlock.passphrase("correct horse battery staple".toCharArray());
+
   @TempDir Path dir;
   private Shell shell;
 
@@ -25,10 +36,9 @@ class NearbyTest {
   void enrol() {
     shell = new Shell(dir);
     assumeTrue(shell.run(ISOLATED + "ip link set lo up").status() == 0, "no network namespaces");
-    Unlock lock = Unlock.passphrase("correct horse battery staple".toCharArray());
     DeviceOptions options = DeviceOptions.defaults().withoutFsync();
-    try (Device admin = Device.createOrganization(dir.resolve("admin"), lock, "o", options);
-        Device tablet = Device.request(dir.resolve("tablet"), lock, "tablet", options)) {
+    try (Device admin = Device.createOrganization(dir.resolve("admin"), LOCK, "o", options);
+        Device tablet = Device.request(dir.resolve("tablet"), LOCK, "tablet", options)) {
       tablet.join(admin.enroll(tablet.enrolmentRequest()));
       admin.createSpace("aurora").add("tablet", Role.WRITER);
       admin.space("aurora").document("survey").put("{}");
@@ -52,6 +62,47 @@ class NearbyTest {
         until api admin | grep straight; do sleep 0.2; done
         """);
     assertThat(shell.ok(ISOLATED + "bash -eu ship")).contains("\"status\":\"on_device\"");
+  }
+
+  /** A shipmate who comes into range has long since announced, and is found only by asking. */
+  @Test
+  void everySearchAsksTheNetwork() {
+    String java = "\"$JAVA_HOME/bin/java\" -cp \"$1\" \"$2\"";
+    String script = "ip link set lo up multicast on; " + java;
+    String arguments =
+        "'%s' '%s'".formatted(System.getProperty("java.class.path"), TwoSearches.class.getName());
+
+    assertThat(shell.ok(ISOLATED + "bash -ec '" + script + "' - " + arguments).lines())
+        .containsExactly("asked", "asked");
+  }
+
+  /** Searches twice, and says for each search whether a question went out. */
+  static final class TwoSearches {
+    public static void main(String[] args) throws IOException {
+      InetAddress own = InetAddress.getLoopbackAddress();
+      try (Device tablet = Device.open(Path.of("tablet"), LOCK, DeviceOptions.defaults());
+          Shipmates nearby = Shipmates.on(own, tablet)) {
+        for (int search = 0; search < 2; search++) {
+          try (MulticastSocket ear = new MulticastSocket(5353)) {
+            ear.joinGroup(
+                new InetSocketAddress("224.0.0.251", 0), NetworkInterface.getByInetAddress(own));
+            ear.setSoTimeout(20_000);
+            nearby.find(Duration.ofSeconds(1));
+            awaitQuestion(ear);
+            System.out.println("asked");
+          }
+        }
+      }
+    }
+
+    private static void awaitQuestion(MulticastSocket ear) throws IOException {
+      DatagramPacket packet = new DatagramPacket(new byte[9000], 9000);
+      do {
+        ear.receive(packet);
+      } while (!new String(packet.getData(), ISO_8859_1).contains("_blindrelay"));
+    }
+
+    private TwoSearches() {}
   }
 
   @Test

@@ -11,7 +11,9 @@ import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import javax.jmdns.JmDNS;
+import javax.jmdns.ServiceEvent;
 import javax.jmdns.ServiceInfo;
+import javax.jmdns.ServiceListener;
 import org.blindrelay.client.Device;
 import org.blindrelay.format.BlindrelayException;
 
@@ -86,12 +88,16 @@ public final class Shipmates implements AutoCloseable {
 
   /** Listens for that long, and returns the others' addresses, for {@link Device#syncWithPeer}. */
   public List<String> find(Duration wait) {
-    dns.list(SERVICE, 1); // Starts asking. It returns at the first answer, not the last.
+    dns.list(SERVICE, 1); // Starts collecting. It returns at the first answer, not the last.
+    ServiceListener asker = new Asker();
+    dns.addServiceListener(SERVICE, asker);
     try {
       Thread.sleep(wait.toMillis());
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
       throw new BlindrelayException("the search for shipmates was interrupted", e);
+    } finally {
+      dns.removeServiceListener(SERVICE, asker);
     }
     Set<String> found = new TreeSet<>();
     for (ServiceInfo service : dns.list(SERVICE, 1)) {
@@ -104,6 +110,18 @@ public final class Shipmates implements AutoCloseable {
       }
     }
     return new ArrayList<>(found);
+  }
+
+  /** The library asks the network only when a listener is added. */
+  private static final class Asker implements ServiceListener {
+    @Override
+    public void serviceAdded(ServiceEvent event) {}
+
+    @Override
+    public void serviceRemoved(ServiceEvent event) {}
+
+    @Override
+    public void serviceResolved(ServiceEvent event) {}
   }
 
   /** Withdraws the announcement, and leaves the network. */
