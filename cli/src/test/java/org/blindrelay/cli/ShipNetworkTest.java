@@ -43,7 +43,6 @@ class ShipNetworkTest {
         blindrelay cluster init --dir c --org org.json --host=shore.test:{%d,%d,%d}
         sed -i s/0.0.0.0/127.0.0.1/ c/node-*/node.json
         blindrelay --home t org connect c/cluster.json
-        blindrelay --home t space create aurora
         """
             .formatted(port, port + 1, port + 2));
     // An owned node stops at the end of its input.

@@ -1,0 +1,4 @@
+# Protobuf's lite runtime finds a message's fields by their names.
+-keepclassmembers class org.blindrelay.wire.** extends com.google.protobuf.GeneratedMessageLite {
+  <fields>;
+}

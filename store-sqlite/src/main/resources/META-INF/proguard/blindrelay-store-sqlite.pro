@@ -1,0 +1,4 @@
+# SQLite's native library calls back by name, and is found by its Java package.
+-keep class org.sqlite.** { *; }
+# The driver logs through this only if the app has it.
+-dontwarn org.slf4j.**
