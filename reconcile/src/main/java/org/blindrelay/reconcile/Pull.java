@@ -166,23 +166,21 @@ public final class Pull {
   }
 
   public void start() {
-    start(target.mark(intake.holdings().store()));
+    start(target.mark(intake.holdings().store()), intake.streamBytes());
   }
 
   /**
    * Reads on from a mark, and fails if the source's log does not pass through it. So the source
    * need not be trusted: a false listing leaves a cursor that no true log passes through.
    */
-  public void followLog(@Nullable ReadMark from) {
+  public void followLog(@Nullable ReadMark from, boolean streams) {
     logOnly = true;
-    start(from);
+    start(from, streams ? intake.streamBytes() : 0);
   }
 
-  private void start(@Nullable ReadMark from) {
+  private void start(@Nullable ReadMark from, int streamBytes) {
     reached = from == null ? reached : from;
-    list(
-        target.stream(target.ask().setOptional(logOnly), from, intake, intake.streamBytes()),
-        place(from));
+    list(target.stream(target.ask().setOptional(logOnly), from, intake, streamBytes), place(from));
   }
 
   /** Takes bodies that the source sent behind the first listing. */

@@ -53,6 +53,7 @@ final class Shard {
   final LogTails tails = new LogTails(LOG_TAIL_BYTES);
   final Leases leases;
   final Watchers watchers;
+  final Reservations reservations;
   final Calls calls = new Calls();
   final PullQueue pulls;
   final SlowLane slowLane;
@@ -66,6 +67,7 @@ final class Shard {
     this.disk = new GroupCommit(engine, syncer, loop);
     this.leases = new Leases(loop, host.events);
     this.watchers = new Watchers(loop, disk);
+    this.reservations = new Reservations(loop);
     this.slowLane = new SlowLane(loop);
     this.pulls = new PullQueue(loop, slowLane::isEmpty);
     this.seats = new Seats(this, host.config.map());

@@ -6,6 +6,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.blindrelay.access.Rights;
 import org.blindrelay.format.FormatException;
 import org.blindrelay.format.Hash;
@@ -88,6 +89,7 @@ final class Writes {
     stored.setMissingItems(reported(missingItems)).setMissingParts(reported(missingParts));
     Shard shard = replica.shard;
     Hash id = space.id();
+    shard.reservations.tell(id);
     boolean together = refused == null && !held.isEmpty() && shard.leases.isClear(id, lastPosition);
     if (!together) {
       reply.accept(refused != null ? refused.frame() : Frame.newBuilder().setStored(stored));
@@ -100,6 +102,11 @@ final class Writes {
 
   private void answerQuery() {
     answerOffers();
+    if (put.getReserve() && isMember()) {
+      Predicate<Hash> isMissing = id -> missingItems.contains(id) || missingParts.contains(id);
+      stored.addAllReservedByOthers(
+          replica.shard.reservations.reserve(space.id(), uploader, put, isMissing, reply));
+    }
     stored.setMissingItems(reported(missingItems)).setMissingParts(reported(missingParts));
     reply.accept(Frame.newBuilder().setStored(stored));
   }
@@ -187,10 +194,12 @@ final class Writes {
       require(isOrWasMember());
       store(part.encoded(), () -> space.addPart(part));
     }
+    replica.shard.reservations.arrived(space.id(), part.id(), part.encoded().length);
   }
 
   private void takeItem(Item item, int index) {
     if (space.holds(item.id())) {
+      noteArrival(item);
       if (!noteHeld(item.id())) {
         missingItems.add(item.id());
       }
@@ -210,10 +219,15 @@ final class Writes {
       return;
     }
     store(item.encoded(), () -> holdings.admit(verified, new Batch()));
+    noteArrival(item);
     stored.addAdded(index);
     if (!addToReceipt(item.id(), space.position(item.id()))) {
       missingItems.add(item.id());
     }
+  }
+
+  private void noteArrival(Item item) {
+    replica.shard.reservations.arrived(space.id(), item.id(), item.encoded().length);
   }
 
   private boolean isMember() {

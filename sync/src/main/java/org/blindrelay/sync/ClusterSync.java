@@ -270,9 +270,8 @@ public final class ClusterSync {
     ClusterIntake intake = new ClusterIntake(round, findings, rounds.linkHasDropped());
     Prefetch prefetch =
         new Prefetch(round, intake, written, () -> round.soon(() -> bulkMoved(round)));
-    // The offers go first, so that their replies wait behind no stream.
-    send(round, pending, () -> round.soon(prefetch::stop));
-    prefetch.start(keptUp.getAsBoolean() ? Set.of() : spaces);
+    Upload upload = send(round, pending, () -> round.soon(prefetch::stop));
+    prefetch.start(keptUp.getAsBoolean() ? Set.of() : spaces, upload);
   }
 
   private void bulkMoved(Round round) {
@@ -285,10 +284,11 @@ public final class ClusterSync {
     }
   }
 
-  private void send(Round round, List<Entry> entries, Runnable next) {
+  private Upload send(Round round, List<Entry> entries, Runnable next) {
     Upload upload = new Upload(round, acks, entries, rounds.manner(round, !findings.asksAll), next);
     upload.start();
     rounds.watchForStall(round, upload);
+    return upload;
   }
 
   /**

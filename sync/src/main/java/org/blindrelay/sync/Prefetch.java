@@ -6,20 +6,28 @@ import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 import org.blindrelay.format.Hash;
 import org.blindrelay.reconcile.Pull;
 import org.blindrelay.reconcile.Source;
+import org.blindrelay.store.ReadMark;
 
 /**
  * The bulk of a download, beside the upload: one replica of each space streams its log from the
  * device's cursor. Nothing is signed and nothing is decided. Whatever it misses, or cannot get, is
  * left to the leased round.
  *
- * <p>While the upload waits for a slow link it reads again. Shipmates are then uploading too, and
- * the link's other direction would stand idle.
+ * <p>While the upload is held up it reads again. Shipmates are then uploading too, and the link's
+ * other direction would stand idle.
  */
 final class Prefetch {
   private static final int MIN_GAP_MILLIS = 250;
+
+  /** Of a round trip, for an offer that may go to a further replica than the streams come from. */
+  private static final int HEAD_START_FRACTION = 10;
+
+  /** A request for a stream names what to leave out, on the uplink that is already the limit. */
+  private static final int MAX_NAMED_AGAIN = 64;
 
   private final Round round;
   private final ClusterIntake intake;
@@ -27,6 +35,8 @@ final class Prefetch {
   private final Runnable done;
   private final Deque<Hash> waiting = new ArrayDeque<>();
   private final Map<Pull, Integer> running = new LinkedHashMap<>();
+  private BooleanSupplier uploadIsHeldUp = () -> false;
+  private boolean readsAgain;
   private boolean stopped;
   private boolean finished;
 
@@ -39,7 +49,17 @@ final class Prefetch {
     round.onUnreachable(this::unreachable);
   }
 
-  void start(Collection<Hash> spaces) {
+  /** Call it once the upload has started, so that replies to its offers wait behind no stream. */
+  void start(Collection<Hash> spaces, Upload upload) {
+    uploadIsHeldUp = upload::isHeldUp;
+    if (upload.reserves()) {
+      round.after(round.roundTripMillis / HEAD_START_FRACTION, () -> readUnlessStopped(spaces));
+    } else {
+      read(spaces);
+    }
+  }
+
+  private void read(Collection<Hash> spaces) {
     waiting.addAll(spaces);
     intake.shareWindow(Math.min(spaces.size(), Download.MAX_SPACES_FETCHING));
     advance();
@@ -66,8 +86,13 @@ final class Prefetch {
   }
 
   private void readAgain() {
+    readsAgain = true;
+    readUnlessStopped(uploadIsHeldUp.getAsBoolean() ? written : List.of());
+  }
+
+  private void readUnlessStopped(Collection<Hash> spaces) {
     if (!stopped) {
-      start(round.unsentBytes() > 0 ? written : List.of());
+      read(spaces);
     }
   }
 
@@ -78,11 +103,14 @@ final class Prefetch {
     Marks marks = new Marks(round, space, null);
     int slot = marks.source();
     int node = round.replicas(space).get(slot);
-    if (marks.mark(slot) != null) {
+    ReadMark mark = marks.mark(slot);
+    if (mark != null) {
+      long unlisted =
+          intake.holdings().store().space(space).end().position() - mark.listed().size();
       Source source = (request, replies) -> round.calls.ask(request.setNode(node), replies);
       Pull pull = new Pull(intake, marks.target(slot), source, this::ended);
       running.put(pull, node);
-      pull.followLog(marks.mark(slot));
+      pull.followLog(mark, !readsAgain || unlisted <= MAX_NAMED_AGAIN);
     }
   }
 

@@ -1,12 +1,12 @@
 package org.blindrelay.sync;
 
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.Item;
 import org.blindrelay.format.Statement;
@@ -15,7 +15,10 @@ import org.blindrelay.reconcile.Wire;
 import org.blindrelay.store.SpaceStore;
 import org.blindrelay.wire.Put;
 
-/** The order in which one space's bodies go up: each after its needs, and attachments last. */
+/**
+ * The order in which one space's bodies go up: each after its needs, and attachments last. What a
+ * shipmate is sending is left out, and whatever needs it is held back until it has arrived.
+ */
 final class PutPlan {
   /** A link that drops loses the frame that it was sending. */
   static final int SMALL_FRAME_BYTES = 64 * 1024;
@@ -25,12 +28,18 @@ final class PutPlan {
 
   private record Step(Hash id, boolean isPart, boolean isRecord) {}
 
+  /** An item, with those of its parts that are neither on the cluster nor in line. */
+  private record Job(Step step, List<Hash> needs, List<Hash> parts) {}
+
   private final Holdings holdings;
   private final Hash space;
   private final int frameBytes;
   private final Deque<Step> plain = new ArrayDeque<>();
   private final Deque<Step> withAttachments = new ArrayDeque<>();
   private final Set<Hash> behindAttachments = new HashSet<>();
+  private final Set<Hash> awaited = new HashSet<>();
+  private final Set<Hash> arrived = new HashSet<>();
+  private List<Job> heldBack = new ArrayList<>();
 
   PutPlan(Holdings holdings, Hash space, int frameBytes) {
     this.frameBytes = frameBytes;
@@ -40,32 +49,69 @@ final class PutPlan {
 
   /** Adds an item, after any that it needs, with those of its parts that must be sent. */
   void add(Item item, List<Hash> parts) {
-    boolean waits = !parts.isEmpty() || item.needs().stream().anyMatch(behindAttachments::contains);
-    Deque<Step> steps = waits ? withAttachments : plain;
-    if (waits) {
-      behindAttachments.add(item.id());
+    heldBack.add(
+        new Job(new Step(item.id(), false, item instanceof Statement), item.needs(), parts));
+  }
+
+  /** A shipmate is sending these. */
+  void await(List<Hash> ids) {
+    awaited.addAll(ids);
+  }
+
+  /** Those that have not arrived are this device's to send. Returns whether any was awaited. */
+  boolean stopAwaiting(List<Hash> ids, boolean haveArrived) {
+    int before = awaited.size();
+    for (Hash id : ids) {
+      if (awaited.remove(id) && haveArrived) {
+        arrived.add(id);
+      }
     }
-    parts.forEach(part -> steps.add(new Step(part, true, false)));
-    steps.add(new Step(item.id(), false, item instanceof Statement));
+    return awaited.size() < before;
+  }
+
+  List<Hash> awaited() {
+    return new ArrayList<>(awaited);
+  }
+
+  boolean awaitsShipmates() {
+    return !awaited.isEmpty();
+  }
+
+  /** Puts in line all that can go now, and returns the items that shipmates have sent instead. */
+  List<Hash> release() {
+    List<Hash> sentByOthers = new ArrayList<>();
+    List<Job> left = new ArrayList<>();
+    Set<Hash> blocked = new HashSet<>();
+    for (Job job : heldBack) {
+      Hash id = job.step.id;
+      for (Hash part : job.parts) {
+        if (!awaited.contains(part) && !arrived.contains(part)) {
+          withAttachments.add(new Step(part, true, false));
+          behindAttachments.add(id);
+        }
+      }
+      job.parts.removeIf(part -> !awaited.contains(part));
+      if (arrived.contains(id)) {
+        sentByOthers.add(id);
+      } else if (awaited.contains(id)
+          || !job.parts.isEmpty()
+          || !Collections.disjoint(blocked, job.needs)) {
+        blocked.add(id);
+        left.add(job);
+      } else if (behindAttachments.contains(id)
+          || !Collections.disjoint(behindAttachments, job.needs)) {
+        behindAttachments.add(id);
+        withAttachments.add(job.step);
+      } else {
+        plain.add(job.step);
+      }
+    }
+    heldBack = left;
+    return sentByOthers;
   }
 
   boolean isEmpty() {
-    return plain.isEmpty() && withAttachments.isEmpty();
-  }
-
-  /** The first ids of the parts, or of the items, that are yet to be sent. */
-  List<Hash> upcoming(boolean parts, int limit) {
-    return Stream.concat(plain.stream(), withAttachments.stream())
-        .filter(step -> step.isPart == parts)
-        .limit(limit)
-        .map(Step::id)
-        .collect(Collectors.toList());
-  }
-
-  /** Leaves these out, and returns whether any was yet to be sent. */
-  boolean drop(Set<Hash> ids) {
-    boolean any = plain.removeIf(step -> ids.contains(step.id));
-    return withAttachments.removeIf(step -> ids.contains(step.id)) || any;
+    return plain.isEmpty() && withAttachments.isEmpty() && heldBack.isEmpty();
   }
 
   /**

@@ -18,6 +18,7 @@ import org.blindrelay.format.FormatException;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.Item;
 import org.blindrelay.reconcile.Holdings;
+import org.blindrelay.reconcile.Loop;
 import org.blindrelay.reconcile.Quorums;
 import org.blindrelay.reconcile.ReceiptCount;
 import org.blindrelay.reconcile.Vouching.Vote;
@@ -29,16 +30,19 @@ import org.blindrelay.wire.Put;
 import org.blindrelay.wire.Receipt;
 import org.blindrelay.wire.Refusal;
 import org.blindrelay.wire.Stored;
-import org.jspecify.annotations.Nullable;
 
 /**
  * One pass over one space's outbox: offer ids, send what the replicas lack, and collect receipts.
- * The first try asks just one replica what it lacks, and sends the other ids with the bodies. An
- * item is acked only by signed receipts that form a quorum. Whatever goes wrong ends the pass, and
- * the next round offers again.
+ * The first try asks just one replica what it lacks, and sends the other ids with the bodies. On a
+ * slow link it also asks what shipmates are sending, and waits for that. An item is acked only by
+ * signed receipts that form a quorum. Whatever goes wrong ends the pass, and the next round offers
+ * again.
  */
 final class SpaceUpload {
   private static final int MAX_IDS_PER_OFFER = 2048;
+
+  /** A replica hands a quiet shipmate's share over sooner than this. */
+  private static final int MAX_SHIPMATE_WAIT_MILLIS = 50_000;
 
   private final Upload upload;
   private final Round round;
@@ -56,8 +60,8 @@ final class SpaceUpload {
   private final Set<Integer> rejectingNodes = new HashSet<>();
   private final Set<String> refusals = new LinkedHashSet<>();
   private final PutPlan plan;
-  private final boolean othersMayHave;
-  private @Nullable Recheck recheck;
+  private final List<Hash> sentByShipmates = new ArrayList<>();
+  private Loop.Timer shipmateWait = () -> {};
 
   /** The ids that are to be acked without their bodies, once a query has been answered. */
   private final Deque<List<Hash>> claims = new ArrayDeque<>();
@@ -65,8 +69,14 @@ final class SpaceUpload {
   /** The one node that is asked what it lacks, or -1 if all are. */
   private int queried = -1;
 
+  /** The node that was asked before it, and could not say; or -1. */
+  private int passedOver = -1;
+
   private boolean offering;
-  private boolean sentBodies;
+
+  /** Whether its next Put may need one that is still on its way, its own or a shipmate's. */
+  private boolean followsOthers;
+
   private boolean leftOut;
 
   private boolean withheld;
@@ -98,15 +108,21 @@ final class SpaceUpload {
             Comparator.comparing(Entry::kind)
                 .thenComparing(e -> positions.getOrDefault(e.id(), 0L)))
         .forEach(entry -> unacked.put(entry.id(), entry));
-    othersMayHave = offering;
     if (offering) {
       // A loss takes a quorum's word, which must come before the bodies wipe out its traces.
       boolean queries = upload.manner.queries() && entries.stream().noneMatch(this::wasSaved);
-      queried = queries ? replicas.get(new Marks(round, space, null).source()) : -1;
+      queried = queries ? replicas.get(slotToQuery()) : -1;
       prepareOffers();
     } else {
       planBodies(true);
     }
+  }
+
+  /** Shipmates must all reserve at the same replica. Otherwise the nearest will do. */
+  private int slotToQuery() {
+    return upload.reserves()
+        ? Math.floorMod(space.longAt(Long.BYTES), replicas.size())
+        : new Marks(round, space, null).source();
   }
 
   private boolean wasSaved(Entry entry) {
@@ -161,7 +177,31 @@ final class SpaceUpload {
       }
     }
     lacked.clear();
+    release();
+  }
+
+  /** What shipmates have sent is claimed at the end, since each claim costs three signatures. */
+  private void release() {
+    sentByShipmates.addAll(plan.release());
+    shipmateWait.cancel();
+    if (plan.awaitsShipmates()) {
+      followsOthers = true;
+      shipmateWait = round.after(MAX_SHIPMATE_WAIT_MILLIS, this::stopAwaitingShipmates);
+    } else {
+      claims.addAll(Chunks.of(List.copyOf(sentByShipmates), MAX_IDS_PER_OFFER));
+      sentByShipmates.clear();
+    }
+    upload.pumpSoon();
     awaitReceiptsIfAllSent();
+  }
+
+  private void stopAwaitingShipmates() {
+    plan.stopAwaiting(plan.awaited(), false);
+    release();
+  }
+
+  boolean awaitsShipmates() {
+    return plan.awaitsShipmates();
   }
 
   private Put.Builder newPut() {
@@ -177,7 +217,8 @@ final class SpaceUpload {
     if (finished || offers.isEmpty()) {
       return false;
     }
-    send(offers.remove().setQuery(queried >= 0), List.of());
+    boolean query = queried >= 0;
+    send(offers.remove().setQuery(query).setReserve(query && upload.reserves()), List.of());
     return true;
   }
 
@@ -193,14 +234,14 @@ final class SpaceUpload {
     if (!plan.next(put, items, attachmentsToo) && put.getOfferedItems().isEmpty()) {
       return false;
     }
-    send(put.setAlone(!sentBodies), items);
-    sentBodies = true;
+    send(put.setAlone(!followsOthers), items);
+    followsOthers = true;
     return true;
   }
 
   private void send(Put.Builder put, List<Hash> items) {
     Put built = put.build();
-    Sent sent = new Sent(built.getSerializedSize(), offering, items);
+    Sent sent = new Sent(built.getSerializedSize(), offering, offering ? offered(built) : items);
     open.add(sent);
     upload.inFlight(sent.bytes);
     round.calls.ask(
@@ -208,24 +249,8 @@ final class SpaceUpload {
         reply -> replied(reply, stored -> sent.stored(reply.getNode(), stored)));
   }
 
-  /** Asks whether a shipmate has meanwhile sent what is next in line. */
-  void recheck() {
-    if (finished || !othersMayHave || plan.isEmpty() || (recheck != null && !recheck.isOver())) {
-      return;
-    }
-    Put.Builder offer = newPut();
-    Recheck asked = new Recheck(plan, offer, this::areQuorum);
-    recheck = asked;
-    round.calls.ask(
-        Frame.newBuilder().setPut(offer),
-        reply ->
-            replied(
-                reply,
-                stored -> {
-                  if (asked.replied(reply.getNode(), stored)) {
-                    awaitReceiptsIfAllSent();
-                  }
-                }));
+  private static List<Hash> offered(Put offer) {
+    return Wire.hashes(offer.getOfferedItems().concat(offer.getOfferedParts()));
   }
 
   private void replied(Frame reply, Consumer<Stored> onStored) {
@@ -235,7 +260,7 @@ final class SpaceUpload {
     }
     Receipt receipt = reply.getReceipt();
     if (reply.hasRefusal() && offering && queried >= 0) {
-      offerToAll();
+      queryFailed(node);
     } else if (reply.hasRefusal()) {
       refused(node, reply.getRefusal());
     } else if (reply.hasStored() || receipt.hasStored()) {
@@ -246,14 +271,21 @@ final class SpaceUpload {
     }
   }
 
-  /** The one replica that was asked cannot say. */
-  private void offerToAll() {
-    queried = -1;
+  /** The one replica that was asked cannot say. A crew moves on to the same next one. */
+  private void queryFailed(int node) {
+    if (node == passedOver) {
+      return;
+    }
+    boolean triesNext = upload.reserves() && passedOver < 0;
+    passedOver = queried;
+    queried = triesNext ? replicas.get((replicas.indexOf(queried) + 1) % replicas.size()) : -1;
+    plan.stopAwaiting(plan.awaited(), false);
     open.forEach(sent -> upload.inFlight(-sent.bytes));
     open.clear();
     offers.clear();
     lacked.clear();
     prepareOffers();
+    upload.pumpSoon();
   }
 
   /** One Put, until a quorum has said what they stored. */
@@ -261,6 +293,8 @@ final class SpaceUpload {
     final int bytes;
     final boolean isOffer;
     final Set<Integer> replied = new HashSet<>();
+
+    /** The ids that a reply's indexes refer to. */
     final List<Hash> items;
 
     /** What each replica has said that it did not have. */
@@ -273,15 +307,20 @@ final class SpaceUpload {
     }
 
     void stored(int node, Stored stored) {
-      if ((isOffer && !open.contains(this)) || !replied.add(node)) {
+      if (stored.getArrivedCount() + stored.getHandedOverCount() > 0) {
+        heardOfShipmates(stored);
+        return;
+      } else if ((isOffer && !open.contains(this)) || !replied.add(node)) {
         return;
       }
       Vote vote = new Vote(replicas.indexOf(node), stored.getIncarnationsList());
       withheld |= stored.getWithheld();
       List<Hash> missing = Wire.hashes(stored.getMissingItems());
       boolean isQuery = isOffer && queried >= 0;
-      if (!isQuery) {
-        noteAbsent(vote, isOffer ? missing : added(stored));
+      if (isQuery) {
+        plan.await(at(stored.getReservedByOthersList()));
+      } else {
+        noteAbsent(vote, isOffer ? missing : at(stored.getAddedList()));
       }
       missing.addAll(Wire.hashes(stored.getMissingParts()));
       lacked.addAll(missing);
@@ -296,13 +335,22 @@ final class SpaceUpload {
       }
     }
 
-    private List<Hash> added(Stored stored) {
-      List<Hash> added = new ArrayList<>();
-      for (int index : stored.getAddedList()) {
-        FormatException.check(index >= 0 && index < items.size(), "it added what was not sent");
-        added.add(items.get(index));
+    private void heardOfShipmates(Stored news) {
+      boolean awaited = plan.stopAwaiting(at(news.getArrivedList()), true);
+      awaited |= plan.stopAwaiting(at(news.getHandedOverList()), false);
+      if (awaited && !offering) {
+        round.tally.progress++;
+        release();
       }
-      return added;
+    }
+
+    private List<Hash> at(List<Integer> indexes) {
+      List<Hash> ids = new ArrayList<>();
+      for (int index : indexes) {
+        FormatException.check(index >= 0 && index < items.size(), "it names what was not sent");
+        ids.add(items.get(index));
+      }
+      return ids;
     }
 
     /** It takes a quorum: one of two others may be a replaced process, whose word says nothing. */
@@ -369,7 +417,9 @@ final class SpaceUpload {
 
   void unreachable(int node) {
     if (offering && node == queried) {
-      offerToAll();
+      queryFailed(node);
+    } else if (!finished && node == queried && plan.awaitsShipmates()) {
+      stopAwaitingShipmates();
     }
     if (replicas.contains(node)) {
       failed(node);
@@ -401,6 +451,7 @@ final class SpaceUpload {
 
   private void finish(boolean acked) {
     finished = true;
+    shipmateWait.cancel();
     open.forEach(sent -> upload.inFlight(-sent.bytes));
     open.clear();
     upload.finished(this, inbox, acked);

@@ -14,8 +14,7 @@ import org.blindrelay.sync.Outbox.Entry;
  * One round's attempt to get outbox entries acked, across spaces, within one window of bytes.
  * Notices go first and alone: a grant that was acked before its notice could be missed by a sync.
  *
- * <p>Little is left waiting in the link. So the download's requests are not held up, and a body
- * that a shipmate sends meanwhile can still be left out.
+ * <p>Little is left waiting in the link, so the download's requests are not held up.
  */
 final class Upload {
   /** Enough to go on sending while the replies wait behind a download. */
@@ -28,7 +27,6 @@ final class Upload {
   private static final int FAST_ROUND_TRIP_MILLIS = 20;
   private static final int MIN_POLL_MILLIS = 10;
   private static final int POLLS_PER_ROUND_TRIP = 8;
-  private static final int RECHECK_MILLIS = 200;
   private static final int MAX_SPACES_AT_ONCE = 128;
 
   /**
@@ -49,7 +47,6 @@ final class Upload {
   private int inboxesLeft;
   private long bytesInFlight;
   private int queueBytes;
-  private long recheckAt;
   private boolean polling;
   private boolean allAcked = true;
   private boolean pumpQueued;
@@ -69,7 +66,6 @@ final class Upload {
     }
     inboxesLeft = inboxes.size();
     queueBytes = isFast() ? FAST_QUEUE_BYTES : SLOW_QUEUE_BYTES;
-    recheckAt = round.nowMillis() + round.roundTripMillis + RECHECK_MILLIS;
   }
 
   private static boolean isInbox(List<Entry> group) {
@@ -78,6 +74,16 @@ final class Upload {
 
   boolean isFast() {
     return manner.linkHolds && round.roundTripMillis < FAST_ROUND_TRIP_MILLIS;
+  }
+
+  /** Whether to leave to shipmates what they are sending. On a fast link that saves no time. */
+  boolean reserves() {
+    return round.roundTripMillis >= FAST_ROUND_TRIP_MILLIS;
+  }
+
+  /** Whether it waits for the link or for shipmates, who are then uploading too. */
+  boolean isHeldUp() {
+    return round.unsentBytes() > 0 || active.stream().anyMatch(SpaceUpload::awaitsShipmates);
   }
 
   boolean allAcked() {
@@ -139,9 +145,6 @@ final class Upload {
     polling = false;
     if (round.unsentBytes() == 0) {
       queueBytes = Math.min(2 * queueBytes, WINDOW_BYTES);
-    } else if (round.nowMillis() >= recheckAt) {
-      recheckAt = round.nowMillis() + RECHECK_MILLIS;
-      active.forEach(SpaceUpload::recheck);
     }
     pump();
   }
@@ -166,7 +169,7 @@ final class Upload {
     pumpSoon();
   }
 
-  private void pumpSoon() {
+  void pumpSoon() {
     if (!pumpQueued) {
       pumpQueued = true;
       round.soon(this::pump);
