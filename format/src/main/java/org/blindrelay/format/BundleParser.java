@@ -34,9 +34,12 @@ final class BundleParser {
   private final byte[] encoded;
   private final Decoder in;
   final BundleHeader header;
-  private final List<Strand> strands = new ArrayList<>();
+  private final ArrayList<Strand> strands = new ArrayList<>();
   private final Set<Topic> seen = new HashSet<>();
   private final Scratch scratch = new Scratch();
+
+  /** The document that was hashed last. Edits come in bursts, so the next likely starts alike. */
+  private @Nullable Strand inScratch;
 
   /** The changes' ids, end to end. */
   private final byte[] ids;
@@ -125,9 +128,11 @@ final class BundleParser {
   }
 
   private void readDocument(int place) {
-    check(place <= strands.size(), "a change names an unknown document");
-    if (place == strands.size()) {
+    int known = strands.size();
+    check(place <= known, "a change names an unknown document");
+    if (place == known) {
       Topic document = in.topic();
+      Change.checkDocument(document);
       check(seen.add(document), "a document is spelled out twice");
       strands.add(new Strand(document));
     }
@@ -162,8 +167,12 @@ final class BundleParser {
 
   /** Checks the current change, and adds its id to the others. */
   private void identify() {
-    Change.checkLimits(strand.document, dependencyCount, ciphertextBytes);
-    Encoder out = Change.start(scratch.begin(), header.context(), strand.document, dependencyCount);
+    Change.checkLimits(dependencyCount, ciphertextBytes);
+    if (strand != inScratch) {
+      Change.start(scratch.begin(), header.context(), strand.document);
+      inScratch = strand;
+    }
+    Encoder out = scratch.keep(Change.START_BYTES).varint(dependencyCount);
     if (dependenciesAt == NONE) {
       out.raw(ids, previousIdAt, Hash.BYTES);
     } else {

@@ -12,6 +12,9 @@ public final class Change {
   /** Leaves room in a bundle for its header and for the ids of an attachment's parts. */
   public static final int MAX_CIPHERTEXT_BYTES = 192 * 1024;
 
+  /** What {@link #start} writes. */
+  static final int START_BYTES = 1 + Hash.BYTES + Topic.BYTES;
+
   static final String OUT_OF_ORDER = "a change's dependencies are not in order";
 
   private final ChangeContext context;
@@ -38,7 +41,8 @@ public final class Change {
             .raw(nonce)
             .raw(ciphertext)
             .hash());
-    checkLimits(document, dependencies.size(), ciphertext.length);
+    checkDocument(document);
+    checkLimits(dependencies.size(), ciphertext.length);
     for (int i = 1; i < dependencies.size(); i++) {
       check(dependencies.get(i - 1).compareTo(dependencies.get(i)) < 0, OUT_OF_ORDER);
     }
@@ -61,8 +65,11 @@ public final class Change {
     this.id = id;
   }
 
-  static void checkLimits(Topic document, int dependencyCount, int ciphertextBytes) {
+  static void checkDocument(Topic document) {
     check(!document.equals(Topic.ACCESS), "a change names a reserved document id");
+  }
+
+  static void checkLimits(int dependencyCount, int ciphertextBytes) {
     check(dependencyCount <= MAX_DEPENDENCIES, "a change has more than 64 dependencies");
     check(ciphertextBytes <= MAX_CIPHERTEXT_BYTES, "a change is larger than 192 KiB");
   }
@@ -75,7 +82,7 @@ public final class Change {
 
   private static Encoder header(
       Encoder out, ChangeContext context, Topic document, List<Hash> dependencies) {
-    start(out, context, document, dependencies.size());
+    start(out, context, document).varint(dependencies.size());
     for (int i = 0; i < dependencies.size(); i++) {
       out.id(dependencies.get(i));
     }
@@ -83,8 +90,8 @@ public final class Change {
   }
 
   /** Writes what an id covers before the dependencies, the nonce and the ciphertext. */
-  static Encoder start(Encoder out, ChangeContext context, Topic document, int dependencyCount) {
-    return out.u8(Domain.CHANGE.tag).id(context.digest()).id(document).varint(dependencyCount);
+  static Encoder start(Encoder out, ChangeContext context, Topic document) {
+    return out.u8(Domain.CHANGE.tag).id(context.digest()).id(document);
   }
 
   public Hash id() {

@@ -38,6 +38,10 @@ public final class Decoder {
 
   /** Reads an unsigned number of up to 64 bits. */
   public long varint() {
+    return position < end && buffer[position] >= 0 ? buffer[position++] : longVarint();
+  }
+
+  private long longVarint() {
     long value = 0;
     for (int shift = 0; ; shift += 7) {
       int next = u8();

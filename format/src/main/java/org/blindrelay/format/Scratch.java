@@ -13,6 +13,11 @@ final class Scratch {
     return buffer.truncate(0);
   }
 
+  /** The same, where the next value starts with so many bytes of the last. */
+  Encoder keep(int bytes) {
+    return buffer.truncate(bytes);
+  }
+
   void hashInto(byte[] hashes, int at) {
     buffer.feed(digest);
     try {
