@@ -43,3 +43,18 @@ as can happen when an input breaks two rules.
 
 A node's profile in a storm of 320 devices, before the change of compiler: parsing and hashing bundles 9%, signatures 6%, protobuf 6%, the collector 2%, and compiling 15%.
 We had expected something to gain in `SpaceAccess`, `Decoder` and `LogTail`. They were 0.8, 0.6 and 0.3%, and were left alone.
+
+## A second pass
+
+With a real history, parsing was 8% of a node and signatures 8%. Four processes shared each of three busy cores, parsing a bundle of 700
+changes in bursts of 12 and checking its signature. Thread CPU, in µs:
+
+| | A change | A signature check | A key's validation |
+| --- | --- | --- | --- |
+| Before | 0.56, 0.80, 1.01 | 125, 195, 229 | 105, 158, 176 |
+| **A burst keeps the start of what is hashed; one-byte numbers skip the loop** | 0.52, 0.71, 0.93 | 123, 188, 232 | 106, 161, 177 |
+| **And the optimizing compiler for doubling and adding points, and for reducing scalars** | 0.52, 0.71, 0.93 | 110, 171, 214 | 92, 139, 155 |
+| Before, with that compiler for the field's additions and for reducing scalars | 0.56, 0.81, 1.01 | 112, 177, 214 | 95, 143, 159 |
+
+Each kept step takes off about a tenth. The second adds 4 to 22% to the time spent compiling. In another set, that compiler for all of `format` and
+the curve took off 15 to 18%, but compiled five times as long. Half of what is left of parsing is SHA-256's own instructions.
