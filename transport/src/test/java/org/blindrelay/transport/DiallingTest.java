@@ -30,7 +30,7 @@ class DiallingTest {
 
   private final List<AutoCloseable> resources = new ArrayList<>();
 
-  /** Sends each frame back, or only keeps the last one that it wants. */
+  /** Sends each frame back, or keeps the first that is not {@link #SMALL}. */
   private static final class End implements Link.Listener {
     final CompletableFuture<Hash> pin = new CompletableFuture<>();
     final CompletableFuture<Frame> reply = new CompletableFuture<>();
@@ -136,7 +136,7 @@ class DiallingTest {
     assertThat(open(port, null, "127.0.0.1", "::1")).isEqualTo(open(port, null, "::1"));
   }
 
-  /** This module's tests have the Conscrypt of Android 10. */
+  /** This module's tests have a Conscrypt as old as Android 10's. */
   @Test
   void androidTensTlsCarriesFramesAndItsBytesAreCounted() throws Exception {
     assumeTrue(Conscrypt.isAvailable(), "that version was built only for x86");
