@@ -26,8 +26,8 @@ import org.jspecify.annotations.Nullable;
  * device has one replica push to each of its two links, so losing one of them delays nobody.
  */
 final class Watchers {
-  /** Devices renew far sooner. This only clears away those whose gateway died. */
-  private static final int EXPIRY_MILLIS = 120_000;
+  /** Devices renew within six minutes. This only clears away those whose gateway died. */
+  private static final int EXPIRY_MILLIS = 15 * 60_000;
 
   private static final int MAX_PUSHED_BYTES = 16 * 1024;
   private static final int MAX_BATCH = 32;

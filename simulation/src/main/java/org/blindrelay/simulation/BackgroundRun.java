@@ -52,6 +52,14 @@ final class BackgroundRun implements Background.Host {
     return background.status();
   }
 
+  long changesSent() {
+    return background.changesSent();
+  }
+
+  long changesReceived() {
+    return background.changesReceived();
+  }
+
   /** Whether it has done all that it will until something happens. */
   boolean isAtRest() {
     return !online || (status().state() == Background.State.UP_TO_DATE && !hasUnsent());
@@ -106,6 +114,11 @@ final class BackgroundRun implements Background.Host {
             interrupt = () -> {};
             ending.ended(result.asOf(), result.currentAsOf(), result.problems());
           });
+    }
+
+    @Override
+    public void edited() {
+      uplink.edited();
     }
 
     @Override

@@ -1,5 +1,7 @@
 package org.blindrelay.simulation;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.function.Consumer;
 import org.blindrelay.client.SyncOptions;
 import org.blindrelay.client.SyncResult;
@@ -55,6 +57,10 @@ final class Uplink {
     run.syncing = true;
     uplink.loop.execute(
         () -> uplink.start(options, outcome -> uplink.finished(SyncTypes.result(outcome), done)));
+  }
+
+  void edited() {
+    loop.execute(() -> requireNonNull(live).edited());
   }
 
   private void start(SyncOptions options, Consumer<SyncOutcome> done) {

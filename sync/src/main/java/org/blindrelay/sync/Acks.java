@@ -50,12 +50,15 @@ final class Acks {
     this.listener = listener;
   }
 
-  /** Seals, and remembers which bundles nobody else can have. Sync before sending any. */
-  void seal() {
+  /** Seals, and returns the new bundles, which nobody else can have. Sync before sending any. */
+  Set<Hash> seal() {
     List<Entry> before = host.outbox().entries();
     host.seal();
-    host.outbox().entries().forEach(entry -> neverSent.add(entry.id()));
-    before.forEach(entry -> neverSent.remove(entry.id()));
+    Set<Hash> sealed = new HashSet<>();
+    host.outbox().entries().forEach(entry -> sealed.add(entry.id()));
+    before.forEach(entry -> sealed.remove(entry.id()));
+    neverSent.addAll(sealed);
+    return sealed;
   }
 
   /** Whether an item can go without an offer. It is true once at most. */
@@ -95,7 +98,8 @@ final class Acks {
         continue; // The listener needs a sound copy. The next round repairs it, and offers again.
       }
       confirmed.put(entry.id(), entry);
-      if (!entry.saved()) {
+      // Another upload of this device may have had it acked meanwhile.
+      if (!entry.saved() && !host.outbox().isSaved(entry)) {
         ids.add(entry.id());
         host.outbox().put(batch, entry.withSaved(true));
         tally.changesSent += entry.changes();

@@ -15,7 +15,10 @@ import org.jspecify.annotations.Nullable;
  * from its loop, unless a method says otherwise. The loop need not hold the device's lock.
  */
 public final class Background {
-  /** Under the half minute after which a connection syncs by itself, with no result to show. */
+  /**
+   * At first. It is under the time after which a connection syncs by itself, with no result to
+   * show.
+   */
   private static final int RENEW_MILLIS = 25_000;
 
   /** Lets a burst of edits share a bundle, and a burst of arrivals a report. */
@@ -70,6 +73,9 @@ public final class Background {
     /** Starts a whole sync, and tells the ending how it went. */
     void sync(Ending ending);
 
+    /** See {@link LiveSync#edited}. */
+    void edited();
+
     boolean isOpen();
 
     void close();
@@ -84,6 +90,7 @@ public final class Background {
   private final Host host;
   private final Loop loop;
   private final BackOff backOff;
+  private final Renewals renewals = new Renewals(RENEW_MILLIS);
   private final SyncObserver listener;
   private final AtomicLong changesSent = new AtomicLong();
   private final AtomicLong changesReceived = new AtomicLong();
@@ -159,6 +166,9 @@ public final class Background {
 
   private void review() {
     reviewDue.set(false);
+    if (session != null && status.state != State.UP_TO_DATE) {
+      session.connection.edited(); // It may be waiting only for attachments, over another link.
+    }
     if ((status.state == State.UP_TO_DATE || status.state == State.RENEWING) && host.hasUnsent()) {
       fellBehind();
     }
@@ -215,7 +225,7 @@ public final class Background {
     if (more) {
       sync(requireNonNull(session), State.SYNCING);
     } else {
-      startAfter(RENEW_MILLIS);
+      startAfter(renewals.nextMillis(moved()));
     }
   }
 

@@ -27,6 +27,7 @@ public final class ClusterSync {
   static final String LATE = "the sync ran out of time";
   private static final String SLOW_LINK =
       "the link's round trip is too long to prove that nothing newer has been saved";
+  private static final int MIN_BULK_BYTES = 32 * 1024;
   private static final String CUT_OFF = "it cannot reach the other replicas";
 
   /** A moment by both of the device's clocks. */
@@ -128,6 +129,16 @@ public final class ClusterSync {
 
   boolean isMoving() {
     return tally.progress > 0 && connector.isConnected();
+  }
+
+  /** Whether its present round has moved more than a live edit's would. */
+  boolean isMovingBulk() {
+    Round round = rounds.current();
+    return round != null && round.bytes() > MIN_BULK_BYTES;
+  }
+
+  Tally tally() {
+    return tally;
   }
 
   Connector.Events events() {

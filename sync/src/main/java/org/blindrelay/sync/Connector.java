@@ -11,7 +11,6 @@ import org.blindrelay.reconcile.Dialer;
 import org.blindrelay.reconcile.Link;
 import org.blindrelay.reconcile.Loop;
 import org.blindrelay.reconcile.Wire;
-import org.blindrelay.sync.LinkMonitor.Alertness;
 import org.blindrelay.wire.Frame;
 import org.blindrelay.wire.Refusal;
 import org.blindrelay.wire.Release;
@@ -113,22 +112,13 @@ final class Connector implements Link.Listener {
 
   /** Tells the gateway that the sync is over. It then pulses less, and is checked less often. */
   void rest() {
-    relax(Alertness.RESTING);
-  }
-
-  /** The same, for a link on which nothing is likely to happen soon. */
-  void doze() {
-    relax(Alertness.DOZING);
-  }
-
-  private void relax(Alertness alertness) {
-    monitor.set(alertness);
+    monitor.setResting(true);
     send(Frame.newBuilder().setRelease(Release.newBuilder().setIdle(true)));
   }
 
   /** A sync is about to start. */
   void wake() {
-    monitor.set(Alertness.SYNCING);
+    monitor.setResting(false);
   }
 
   long bytesSent() {

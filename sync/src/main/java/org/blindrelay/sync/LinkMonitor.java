@@ -12,8 +12,11 @@ import org.jspecify.annotations.Nullable;
  */
 final class LinkMonitor {
   private static final int MIN_CHECK_MILLIS = 100;
-  private static final int RESTING_CHECK_MILLIS = 1000;
-  private static final int DOZING_PULSE_MILLIS = 30_000;
+  private static final int MAX_SYNCING_PULSE_MILLIS = 1000;
+
+  /** One a second, with TCP's reply, comes to 11 MB a day. */
+  private static final int RESTING_PULSE_MILLIS = 30_000;
+
   private static final int MAX_PATIENCE = 5;
   private static final int PATIENCE_FALLS_MILLIS = 30_000;
 
@@ -26,18 +29,11 @@ final class LinkMonitor {
   /** A frame that may be on its way for longer than a resting gateway's pulses allow. */
   private static final int LONG_FRAME_BYTES = 8 * 1024;
 
-  /** How soon a frozen gateway must be noticed, which the link pays for in pulses. */
-  enum Alertness {
-    SYNCING,
-    RESTING,
-    DOZING
-  }
-
   private final Loop loop;
   private final Runnable onSilence;
   private @Nullable Link link;
   private Loop.@Nullable Timer timer;
-  private Alertness alertness = Alertness.SYNCING;
+  private boolean resting;
   private long roundTripMillis;
   private int promisedPulseMillis;
   private int patience;
@@ -77,8 +73,8 @@ final class LinkMonitor {
     return roundTripMillis;
   }
 
-  void set(Alertness now) {
-    alertness = now;
+  void setResting(boolean now) {
+    resting = now;
     checkAfresh();
   }
 
@@ -99,11 +95,11 @@ final class LinkMonitor {
 
   /** Ten pulses a second, with TCP's replies, would take a fifth of a link of 20 kbit/s. */
   private int pulseMillis() {
-    if (alertness == Alertness.DOZING) {
-      return DOZING_PULSE_MILLIS;
+    if (resting) {
+      return RESTING_PULSE_MILLIS;
     }
-    return alertness == Alertness.SYNCING && roundTripMillis > MIN_CHECK_MILLIS
-        ? (int) Math.min(roundTripMillis, RESTING_CHECK_MILLIS)
+    return roundTripMillis > MIN_CHECK_MILLIS
+        ? (int) Math.min(roundTripMillis, MAX_SYNCING_PULSE_MILLIS)
         : 0;
   }
 
@@ -123,7 +119,7 @@ final class LinkMonitor {
       movedAt = loop.nowMillis();
     }
     // A gateway speaks less often to a device that has long been in its line.
-    int promised = Math.min(frame.getPulse().getNextMs(), RESTING_CHECK_MILLIS);
+    int promised = Math.min(frame.getPulse().getNextMs(), MAX_SYNCING_PULSE_MILLIS);
     if (promised != promisedPulseMillis) {
       promisedPulseMillis = promised;
       checkAfresh();
@@ -153,10 +149,7 @@ final class LinkMonitor {
     if (timer != null) {
       timer.cancel();
     }
-    long least =
-        alertness == Alertness.SYNCING
-            ? Math.max(MIN_CHECK_MILLIS, promisedPulseMillis)
-            : RESTING_CHECK_MILLIS;
+    long least = Math.max(MIN_CHECK_MILLIS, promisedPulseMillis);
     long millis = Math.max(Math.max(least, roundTripMillis) << patience, pulseMillis() / 2);
     Link watched = link;
     timer = watched == null ? null : loop.after(millis, () -> check(watched));

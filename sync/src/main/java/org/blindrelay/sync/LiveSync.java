@@ -21,8 +21,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * A device that stays online. It runs its syncs one at a time over one connection, keeps a {@link
  * Standby}, and stores what the replicas push over either. A push that it cannot use as it is
- * starts a sync, and so does a new connection or a quiet half minute. Only a sync ever says "up to
- * date".
+ * starts a sync, and so does a new connection or a quiet while. Only a sync ever says "up to date".
  *
  * <p>Every call and every task of the loop must run inside {@link SyncHost#transact}.
  */
@@ -60,11 +59,14 @@ public final class LiveSync {
   private final SyncObserver listener;
   private final Standby standby;
   private final Tally pushed;
+  private final Renewals renewals = new Renewals(RENEW_MILLIS);
   private final Deque<Request> requests = new ArrayDeque<>();
   private Connector connector;
   private @Nullable ClusterSync running;
+  private @Nullable Overtaking overtaking;
   private Loop.@Nullable Timer next;
   private long startedAt;
+  private long changesSynced;
   private boolean runningUnasked;
   private boolean behind;
 
@@ -102,6 +104,13 @@ public final class LiveSync {
     }
   }
 
+  /** Saves the device's edits soon. A sync that is running sees to that, if it takes long. */
+  public void edited() {
+    if (running == null && requests.isEmpty() && host.hasUnsealed()) {
+      startNext();
+    }
+  }
+
   private void expire(Request waiting) {
     if (requests.remove(waiting)) {
       List<String> problems = running == null ? List.of(ClusterSync.LATE) : running.lateness();
@@ -119,6 +128,7 @@ public final class LiveSync {
     if (running != null) {
       running.abandon();
     }
+    stopOvertaking();
     connector.stop();
     standby.stop();
   }
@@ -135,6 +145,7 @@ public final class LiveSync {
   private void run(Request request) {
     behind = false;
     cancelNext();
+    stopOvertaking();
     connector.wake();
     startedAt = environment.loop().nowMillis();
     long sent = connector.bytesSent();
@@ -144,6 +155,8 @@ public final class LiveSync {
     running =
         ClusterSync.over(
             connector, () -> keptUp, host, environment, options, r -> ended(request, r));
+    overtaking =
+        new Overtaking(host, environment.loop(), running, connector, standby, options.listener());
     next =
         environment
             .loop()
@@ -165,10 +178,12 @@ public final class LiveSync {
 
   private void ended(Request request, SyncOutcome result) {
     running = null;
+    stopOvertaking();
+    changesSynced += result.moved().changesSent() + result.moved().changesReceived();
     keptUp = result.currentAsOf() != null && !request.options.accessOnly() && !behind;
     pushed.makeDurable();
     request.done.accept(result);
-    if (result.upToDate()) {
+    if (result.currentAsOf() != null) {
       standby.tend(connector.gateway(), environment.loop().nowMillis() - startedAt);
     }
     if (!requests.isEmpty()) {
@@ -176,7 +191,15 @@ public final class LiveSync {
       return;
     }
     connector.rest();
-    startAfter(behind ? GATHER_MILLIS : RENEW_MILLIS);
+    startAfter(
+        behind ? GATHER_MILLIS : renewals.nextMillis(changesSynced + pushed.changesReceived));
+  }
+
+  private void stopOvertaking() {
+    if (overtaking != null) {
+      overtaking.stop();
+      overtaking = null;
+    }
   }
 
   private void fellBehind() {
@@ -214,6 +237,7 @@ public final class LiveSync {
     public void connected() {
       if (isStandby()) {
         standby.connected(source, running != null);
+        tellOvertaking(Connector.Events::connected);
         return;
       }
       listener.connected();
@@ -231,7 +255,7 @@ public final class LiveSync {
         pushed(frame.getPush());
         frame.getPush().getMoreList().forEach(LiveSync.this::pushed);
       } else if (isStandby()) {
-        return;
+        tellOvertaking(events -> events.received(frame));
       } else if (running != null) {
         running.events().received(frame);
       } else if (frame.getPulse().getUnreachableCount() > 0) {
@@ -242,6 +266,7 @@ public final class LiveSync {
     @Override
     public void lost(String reason, boolean notEnrolled) {
       if (isStandby()) {
+        tellOvertaking(events -> events.lost(reason, notEnrolled));
         standby.lost();
         return;
       }
@@ -249,6 +274,13 @@ public final class LiveSync {
       if (running != null) {
         running.events().lost(reason, notEnrolled);
       }
+    }
+  }
+
+  private void tellOvertaking(Consumer<Connector.Events> event) {
+    Connector.Events events = overtaking == null ? null : overtaking.events();
+    if (events != null) {
+      event.accept(events);
     }
   }
 

@@ -126,6 +126,11 @@ public final class Outbox {
     return null;
   }
 
+  /** Whether the entry has been marked as saved, by now. */
+  boolean isSaved(Entry entry) {
+    return scan(key(entry.space, entry.id)).stream().anyMatch(Entry::saved);
+  }
+
   boolean contains(Hash space, Hash id) {
     return engine().get(PRIVATE, key(space, id)) != null;
   }

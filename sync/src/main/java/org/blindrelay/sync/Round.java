@@ -31,6 +31,7 @@ final class Round {
   final int gateway;
   final long roundTripMillis;
   final long startedAt;
+  private final long bytesBefore;
 
   /** Why this round falls short, in words for the user. */
   final Set<String> troubles = new LinkedHashSet<>();
@@ -61,6 +62,7 @@ final class Round {
     this.forecheck = connector.forecheck;
     this.gateway = connector.gateway();
     this.startedAt = loop.nowMillis();
+    this.bytesBefore = bytesOnLink();
     this.roundTripMillis = connector.roundTripMillis();
   }
 
@@ -79,6 +81,15 @@ final class Round {
 
   long nowMillis() {
     return loop.nowMillis();
+  }
+
+  /** What the link has carried either way since the round began, or has yet to. */
+  long bytes() {
+    return bytesOnLink() - bytesBefore;
+  }
+
+  private long bytesOnLink() {
+    return connector.bytesSent() + connector.unsentBytes() + connector.bytesReceived();
   }
 
   /** About how much is waiting for the link to carry it. */

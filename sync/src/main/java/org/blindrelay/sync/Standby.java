@@ -20,7 +20,8 @@ import org.jspecify.annotations.Nullable;
  * An online device's second link, to another gateway. It brings the same pushes, so a frozen
  * gateway delays none, and it can change places with the first. Nothing rests on it: its answers
  * are not read, and if it cannot be had the device does without for a while. A metered link does
- * without too, since every push would cost twice.
+ * without too, since every push would cost twice. During a long sync it is lent to {@link
+ * Overtaking}.
  */
 final class Standby {
   private static final int RENEW_MILLIS = 30_000;
@@ -77,6 +78,14 @@ final class Standby {
     } else if (due || !watched.equals(followed())) {
       watch(connector);
     }
+  }
+
+  /** Its connector, which it starts if there is none, unless that has failed too often. */
+  @Nullable Connector borrow(int gateway) {
+    if (connector == null && losses <= MAX_LOSSES) {
+      connector = connect.apply(gateway);
+    }
+    return connector;
   }
 
   /** While a sync runs, the cursors are about to move, so the watch waits for {@link #tend}. */

@@ -44,6 +44,8 @@ public interface SyncHost {
   /** Puts every unsealed change in a bundle, and so in the outbox. */
   void seal();
 
+  boolean hasUnsealed();
+
   /** Called when downloads have paused. It may publish key repairs. */
   void afterDownload();
 

@@ -229,6 +229,11 @@ public final class Scheduler implements BackgroundSync {
     }
 
     @Override
+    public void edited() {
+      link.edited();
+    }
+
+    @Override
     public boolean isOpen() {
       return link.isOpen();
     }

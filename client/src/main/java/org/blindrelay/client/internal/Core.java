@@ -304,6 +304,11 @@ public final class Core implements LoopHost {
   }
 
   @Override
+  public boolean hasUnsealed() {
+    return with(parts -> parts.documents.unsealedChanges() > 0);
+  }
+
+  @Override
   public void seal() {
     run(
         () -> {

@@ -76,6 +76,11 @@ public final class Online implements Subscription {
     }
   }
 
+  /** See {@link LiveSync#edited}. */
+  public void edited() {
+    loop.execute(live::edited);
+  }
+
   /** Our own exceptions are worded for the user. A listener's may have no message. */
   public static String describe(Throwable failure) {
     return failure instanceof BlindrelayException
