@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param losses what any of its syncs said that the host had lost
  * @param readsDone when it finished the reads that follow its first sync, or 0
+ * @param firstUsage the part of {@code usage} up to the end of its first sync
  * @param cpuNanos spent in the timed phase, on the thread that called the client
  * @param coreWaitNanos how long that thread waited for a core, from its arrival to up to date
  */
@@ -23,6 +24,7 @@ public record DeviceRecord(
     List<String> losses,
     long readsDone,
     DeviceNetwork.Usage usage,
+    DeviceNetwork.Usage firstUsage,
     long cpuNanos,
     long coreWaitNanos) {
 

@@ -50,6 +50,7 @@ public final class FleetReport {
     json.add("server_work", servers.work(Math.max(1, arrivals)));
     json.add("faults", faults(records, returning, zero));
     addSteps("returning", returning);
+    json.add("returning_link_alone", LinkAlone.of(fleet, devices(fleet, records, Role.RETURNING)));
     json.add("new", fresh.upToDate());
     addSteps("new", fresh);
     json.add("live", LiveResults.of(fleet, records));

@@ -64,6 +64,7 @@ final class Tablet implements AutoCloseable {
   private long cpuNanos;
   private long coreWaitNanos;
   private DeviceNetwork.Usage usage = new DeviceNetwork.Usage(0, 0, 0);
+  private DeviceNetwork.Usage firstUsage = usage;
 
   Tablet(Kit kit, int number, Path home, DeviceNetwork network) {
     this.kit = kit;
@@ -144,6 +145,7 @@ final class Tablet implements AutoCloseable {
     Duration timeout = Duration.ofNanos(Math.max(1_000_000, left));
     SyncResult result = syncNotingLosses(SyncOptions.defaults().withTimeout(timeout), watcher);
     long returned = Clock.now();
+    firstUsage = purpose == Purpose.FIRST ? network.usage() : firstUsage;
     mark();
     long completed = result.upToDate() ? Clock.fromNanoTime(result.completedNanos()) : 0;
     syncs.add(
@@ -224,6 +226,7 @@ final class Tablet implements AutoCloseable {
         List.copyOf(losses),
         readsDone,
         usage,
+        firstUsage,
         cpuNanos,
         coreWaitNanos);
   }

@@ -82,7 +82,7 @@ final class Tablet {
     store.forEach(parcel -> audit.bundle(parcel.author, parcel.id, List.of(parcel.id)));
     DeviceNetwork.Usage usage = new DeviceNetwork.Usage(0, 0, 0);
     return new DeviceRecord(
-        number, List.of(audit.finish()), syncs, meetings, reads, losses, 1, usage, 0, 0);
+        number, List.of(audit.finish()), syncs, meetings, reads, losses, 1, usage, usage, 0, 0);
   }
 
   private int mark() {
