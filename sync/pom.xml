@@ -17,5 +17,12 @@
       <artifactId>blindrelay-reconcile</artifactId>
       <version>${project.version}</version>
     </dependency>
+    <dependency>
+      <groupId>org.blindrelay</groupId>
+      <artifactId>blindrelay-reconcile</artifactId>
+      <version>${project.version}</version>
+      <type>test-jar</type>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

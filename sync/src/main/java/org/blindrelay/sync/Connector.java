@@ -87,7 +87,8 @@ final class Connector implements Link.Listener {
 
     @Override
     public void mapChanged() {
-      if (dialling.rotation.goOnAfter(gateway)) {
+      ClusterMap map = host.map();
+      if (gateway < map.nodes().size() && !map.isGone(gateway)) {
         onMapChange.run();
       } else {
         drop("it has left the cluster");

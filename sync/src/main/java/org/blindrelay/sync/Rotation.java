@@ -58,13 +58,6 @@ final class Rotation {
     forgetReferrer();
   }
 
-  /** Returns whether the node is still in the cluster. */
-  boolean goOnAfter(int node) {
-    followMap();
-    place = nodes.indexOf(node) + 1;
-    return place > 0;
-  }
-
   void avoid(int node) {
     avoided = node;
   }

@@ -1,0 +1,190 @@
+package org.blindrelay.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.blindrelay.simulation.Quay.sends;
+import static org.blindrelay.simulation.Scenario.Host.HONEST;
+import static org.blindrelay.simulation.machine.Scheduler.MILLI;
+import static org.blindrelay.simulation.machine.Scheduler.SECOND;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Predicate;
+import org.blindrelay.format.Hash;
+import org.blindrelay.reconcile.Wire;
+import org.blindrelay.simulation.machine.Socket;
+import org.blindrelay.simulation.machine.Weather;
+import org.blindrelay.wire.Frame;
+import org.blindrelay.wire.Hello;
+import org.blindrelay.wire.Refusal;
+import org.junit.jupiter.api.Test;
+
+/** Whom a device dials, how soon, and what it says if that gets nowhere. Times are simulated. */
+class DiallingStoriesTest {
+  /** One of Anna's links, as it opened. */
+  private record Opened(Socket socket, Hello hello, long at) {
+    String host() {
+      return socket.other().program().host();
+    }
+  }
+
+  private final List<Opened> links = new ArrayList<>();
+  private Predicate<Opened> sendsOn = link -> false;
+  private Quay quay;
+  private Hash space;
+
+  private void setOut(int nodes) {
+    quay = new Quay(HONEST, nodes, 3, 2 * MILLI);
+    space = quay.found(quay.anna);
+    quay.world.tablets.forEach(quay::upToDate);
+    quay.loses = (from, frame) -> frame.hasHello() && sends(quay.anna, from) && greet(from, frame);
+  }
+
+  private boolean greet(Socket from, Frame frame) {
+    Opened link = new Opened(from, frame.getHello(), quay.scheduler.now());
+    links.add(link);
+    boolean refused = sendsOn.test(link);
+    if (refused) {
+      from.other().transmit(Wire.refusal(Refusal.Reason.GO_ELSEWHERE, "it is busy").build());
+    }
+    return refused;
+  }
+
+  /** Nothing passes between Anna and those hosts, nor is anything refused. */
+  private void silence(Predicate<String> hosts, long micros) {
+    String anna = quay.anna.run().program.host();
+    quay.world.network.add(
+        new Weather(
+            Weather.Effect.STALL,
+            (from, to) ->
+                (from.host().equals(anna) && hosts.test(to.host()))
+                    || (to.host().equals(anna) && hosts.test(from.host())),
+            frame -> true,
+            1,
+            quay.scheduler.now() + micros));
+  }
+
+  private Opened last() {
+    return links.get(links.size() - 1);
+  }
+
+  /** With one link, since a metered one keeps no standby. */
+  private void subscribe() {
+    Quay.core(quay.anna).following().coverage().setMetered(true);
+    Uplink.subscribe(quay.anna.run());
+    quay.scheduler.sleep(SECOND);
+  }
+
+  @Test
+  void aDeviceThatEveryNodeSendsOnGoesBackToTheFirstAndInsists() {
+    setOut(3);
+    sendsOn = link -> !link.hello.getInsist();
+
+    quay.upToDate(quay.anna);
+
+    assertThat(links)
+        .map(link -> link.hello.getInsist())
+        .containsExactly(false, false, false, true);
+    assertThat(last().host()).isEqualTo(links.get(0).host());
+  }
+
+  @Test
+  void insistingInVainDoesNotKeepItFromTheOtherNodes() {
+    setOut(4);
+    sendsOn = link -> !link.host().equals(Server.host(3));
+
+    quay.upToDate(quay.anna);
+  }
+
+  @Test
+  void theOneNodeThatCanBeReachedIsDialledAsSoonAsItIsFound() {
+    setOut(12);
+    silence(host -> !host.equals(Server.host(11)), 60 * SECOND);
+    long start = quay.scheduler.now();
+
+    quay.upToDate(quay.anna);
+
+    assertThat(last().at - start).isLessThan(13 * SECOND);
+  }
+
+  @Test
+  void aLinkThatBreaksAgainAndAgainIsReplacedAtOnceAndKeepsItsPlaceInLine() {
+    setOut(3);
+    sendsOn = link -> links.size() == 1;
+    subscribe();
+    assertThat(last().hello.getResumes()).isFalse();
+
+    for (int drop = 0; drop < 8; drop++) {
+      quay.edit(quay.anna, space, 1);
+      quay.upToDate(quay.anna);
+      long start = quay.scheduler.now();
+      last().socket.abort();
+      quay.scheduler.sleep(SECOND);
+
+      assertThat(last().at - start).isBetween(0L, 20 * MILLI);
+      assertThat(last().hello.getResumes()).isTrue();
+      assertThat(last().hello.getInsist()).isFalse();
+    }
+  }
+
+  @Test
+  void aStandbyLinkNeverDialsTheFirstLinksGateway() {
+    setOut(3);
+    Uplink.subscribe(quay.anna.run());
+    quay.scheduler.sleep(SECOND);
+    for (int drop = 0; drop < 3; drop++) {
+      last().socket.abort();
+      quay.scheduler.sleep(SECOND);
+    }
+
+    assertThat(links).hasSize(5).map(Opened::host).containsOnlyOnce(links.get(0).host());
+  }
+
+  @Test
+  void afterALongOutageItWaitsInLineLikeAnyOther() {
+    setOut(3);
+    subscribe();
+    silence(host -> true, 60 * SECOND);
+    last().socket.abort();
+    links.clear();
+
+    quay.scheduler.sleep(80 * SECOND);
+
+    assertThat(last().hello.getResumes()).isFalse();
+  }
+
+  @Test
+  void aShortOutageIsNoticedToBeOverWithinATenthOfItsLength() {
+    setOut(3);
+    for (long outage = SECOND; outage < 1500 * MILLI; outage += 170 * MILLI) {
+      long over = quay.scheduler.now() + outage;
+      for (Server server : quay.world.servers) {
+        String host = Server.host(server.node());
+        quay.world.network.alias(host, () -> quay.scheduler.now() < over ? "nowhere" : host);
+      }
+      quay.upToDate(quay.anna);
+
+      assertThat(last().at - over).isBetween(0L, outage / 10);
+    }
+  }
+
+  @Test
+  void linksThatCarryOnlySmallFramesAreNamedAsTheCause() {
+    setOut(3);
+    quay.attach(quay.anna, space, 20_000);
+    quay.loses = (from, frame) -> sends(quay.anna, from) && frame.getSerializedSize() > 1400;
+
+    assertThat(quay.syncPatiently(quay.anna).problems())
+        .anyMatch(problem -> problem.contains("MTU"))
+        .noneMatch(problem -> problem.contains("org connect"));
+  }
+
+  @Test
+  void aSilentNetworkIsNotBlamedOnItsPackets() {
+    setOut(3);
+    silence(host -> true, 60 * SECOND);
+
+    assertThat(quay.sync(quay.anna).problems())
+        .anyMatch(problem -> problem.startsWith("no node can be reached"))
+        .noneMatch(problem -> problem.contains("MTU"));
+  }
+}
