@@ -3,6 +3,7 @@ package org.blindrelay.transport;
 import java.io.IOException;
 import java.net.Socket;
 import java.nio.ByteBuffer;
+import java.util.function.Supplier;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLEngine;
 import org.blindrelay.format.Hash;
@@ -13,12 +14,11 @@ import org.jspecify.annotations.Nullable;
  * Another writes, while there is something to write.
  */
 final class SocketLink extends FramedLink {
-  private record Secured(TlsStream stream, Hash tlsPin) {}
-
   private final OwnedSockets sockets = new OwnedSockets();
   private final Object state = new Object();
   private @Nullable TlsStream out;
   private boolean writeWaits;
+  private @Nullable Connection chosen;
 
   private SocketLink(Listener listener) {
     super(listener);
@@ -41,7 +41,7 @@ final class SocketLink extends FramedLink {
     SocketLink link = new SocketLink(acceptor);
     link.sockets.add(socket);
     if (link.begin()) {
-      link.run(() -> link.serve(new Secured(link.secure(socket, Tls.engine(tls, false)), tlsPin)));
+      link.run(() -> link.serve(link.new Connection(socket, Tls.engine(tls, false), () -> tlsPin)));
     }
   }
 
@@ -60,23 +60,56 @@ final class SocketLink extends FramedLink {
         });
   }
 
-  private Secured greet(Socket socket, @Nullable Hash tlsPin) throws IOException {
+  private Connection greet(Socket socket, @Nullable Hash tlsPin) throws IOException {
     PinnedTrust trust = new PinnedTrust(tlsPin);
-    TlsStream stream = secure(socket, Tls.engine(Tls.dialling(Tls.installed(), trust), true));
-    return new Secured(stream, trust.pin());
+    SSLEngine engine = Tls.engine(Tls.dialling(Tls.installed(), trust), true);
+    return new Connection(socket, engine, trust::pin);
   }
 
-  private TlsStream secure(Socket socket, SSLEngine engine) throws IOException {
-    TlsStream stream = new TlsStream(socket, engine, this::countSent, this::countReceived);
-    stream.shakeHands();
-    return stream;
+  /**
+   * A socket after its handshake. Several may race, and the link counts the bytes of all until one
+   * is chosen. From then on it counts that one's alone, as the other side does.
+   */
+  private final class Connection {
+    final TlsStream stream;
+    final Hash tlsPin;
+    private int handshakeSent;
+    private int handshakeReceived;
+
+    Connection(Socket socket, SSLEngine engine, Supplier<Hash> pin) throws IOException {
+      stream = new TlsStream(socket, engine, bytes -> count(bytes, 0), bytes -> count(0, bytes));
+      stream.shakeHands();
+      tlsPin = pin.get();
+    }
+
+    private void count(int sent, int received) {
+      synchronized (state) {
+        if (chosen == null) {
+          handshakeSent += sent;
+          handshakeReceived += received;
+        }
+        if (chosen == null || equals(chosen)) {
+          countSent(sent);
+          countReceived(received);
+        }
+      }
+    }
+
+    void choose() {
+      synchronized (state) {
+        chosen = this;
+        countSent(handshakeSent - (int) bytesSent());
+        countReceived(handshakeReceived - (int) bytesReceived());
+      }
+      sockets.keepOnly(stream.socket);
+    }
   }
 
-  private void serve(Secured secured) throws IOException {
-    TlsStream stream = secured.stream;
-    sockets.keepOnly(stream.socket);
+  private void serve(Connection connection) throws IOException {
+    TlsStream stream = connection.stream;
+    connection.choose();
     try {
-      open(secured.tlsPin);
+      open(connection.tlsPin);
       synchronized (state) {
         out = stream;
         if (writeWaits) {

@@ -29,11 +29,13 @@ class DiallingTest {
   private static final Frame SMALL = Frame.newBuilder().setRequest(1).build();
 
   private final List<AutoCloseable> resources = new ArrayList<>();
+  private final End accepted = End.echoing();
 
   /** Sends each frame back, or keeps the first that is not {@link #SMALL}. */
   private static final class End implements Link.Listener {
     final CompletableFuture<Hash> pin = new CompletableFuture<>();
     final CompletableFuture<Frame> reply = new CompletableFuture<>();
+    final CompletableFuture<Link> link = new CompletableFuture<>();
     boolean echoes;
 
     static End echoing() {
@@ -43,21 +45,22 @@ class DiallingTest {
     }
 
     @Override
-    public void opened(Link link, Hash tlsPin) {
+    public void opened(Link opened, Hash tlsPin) {
+      link.complete(opened);
       pin.complete(tlsPin);
     }
 
     @Override
-    public void received(Link link, Frame frame) {
+    public void received(Link from, Frame frame) {
       if (echoes) {
-        link.send(frame);
+        from.send(frame);
       } else if (!frame.equals(SMALL)) {
         reply.complete(frame);
       }
     }
 
     @Override
-    public void closed(Link link, String reason) {
+    public void closed(Link from, String reason) {
       pin.completeExceptionally(new IOException(reason));
       reply.completeExceptionally(new IOException(reason));
     }
@@ -72,7 +75,8 @@ class DiallingTest {
   }
 
   private int listen(String address, int port) {
-    PeerListener listener = PeerListener.start(new InetSocketAddress(address, port), End::echoing);
+    PeerListener listener =
+        PeerListener.start(new InetSocketAddress(address, port), () -> accepted);
     resources.add(listener);
     return listener.port();
   }
@@ -114,6 +118,20 @@ class DiallingTest {
         assertThat(loser.getInputStream().readAllBytes()).as("a hello, and the end").isNotEmpty();
       }
     }
+  }
+
+  /** A device compares its count with its gateway's, to know whether all has arrived. */
+  @Test
+  void anOpenLinkCountsOnlyTheBytesOfTheAddressThatWon() throws Exception {
+    assumeLocal("127.0.0.2");
+    int port = listen("127.0.0.1", 0);
+    resources.add(new ServerSocket(port, 1, InetAddress.getByName("127.0.0.2")));
+    End end = new End();
+    Link link = dial(end, port, null, "127.0.0.2", "127.0.0.1");
+    end.pin.get(PATIENCE_SECONDS, SECONDS);
+
+    assertThat(accepted.link.get(PATIENCE_SECONDS, SECONDS).bytesReceived())
+        .isEqualTo(link.bytesSent());
   }
 
   @Test
