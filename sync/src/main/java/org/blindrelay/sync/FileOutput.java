@@ -130,6 +130,7 @@ public final class FileOutput {
         changes += item.changeCount();
       }
     }
+    plan.release();
     return plan;
   }
 
