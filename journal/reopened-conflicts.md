@@ -46,8 +46,13 @@ and shared texts, and demands every outcome that its model has. That found an ol
 histories, and one of them had only plain values. The write that goes around a conflict's rivals had to
 follow an undone increment, which had seen those rivals, so it overwrote them.
 
-## Left open
+## A text that is settled by typing
 
-A text's place stays named if its conflict is settled by typing over the word, until the text is
-overwritten or someone undoes anything. That costs a read of the history whenever the document is
-loaded and its conflicts are listed, or a concurrent edit of that text arrives. We did not measure it.
+Typing over the word settles the conflict but overwrites nothing, so the place would stay named, and
+each later keystroke would cost a merge of the history. We first kept an empty result for as long as
+each new change had seen all others. On rereading, that is not safe: a space typed into a settled word
+may bare the part that clashed, and a device with the kept result would then disagree with one
+without. Now the next splice carries a mark that clears the places.
+
+While such a conflict is open, each edit under its key does read the history again. We did not
+measure that.

@@ -72,7 +72,7 @@ record Operation(Kind kind, Path path, Place place, long subject, Value value, l
 
   /** Whether it only says something about its change. */
   boolean isMark() {
-    return UndoMark.is(this) || SeenMark.is(this);
+    return UndoMark.is(this) || SeenMark.is(this) || SettledMark.is(this);
   }
 
   /** Makes an operation, taking the ids that it needs. Writer and reader both come through here. */

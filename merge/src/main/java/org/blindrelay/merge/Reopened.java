@@ -19,7 +19,8 @@ import org.jspecify.annotations.Nullable;
  * keeps only where they are, as {@link UndoMark}s name them. {@link IntendedConflicts} has the
  * rest.
  *
- * <p>A place stays until a change that saw its mark overwrites it, or has a mark of its own.
+ * <p>A place stays until a change that saw its mark overwrites it, or has such a mark or a {@link
+ * SettledMark} of its own.
  */
 final class Reopened {
   /** Stands for whether the document is deleted. */
@@ -66,19 +67,16 @@ final class Reopened {
   }
 
   void apply(Operation operation, Context context) {
-    if (UndoMark.is(operation) && !context.isTrial() && !context.held) {
+    if ((UndoMark.is(operation) || SettledMark.is(operation))
+        && !context.isTrial()
+        && !context.held) {
       List<Entry> next = new ArrayList<>(entries);
       next.removeIf(entry -> context.saw(entry.reversal));
       UndoMark.reopened(operation, context.history)
           .forEach(place -> next.add(new Entry(context.node, place)));
       entries = next;
-      read = null;
     }
-    // An edit that has seen everything starts no conflict.
-    if (read != null
-        && !context.isTrial()
-        && !(read.findings.isEmpty() && context.sawEverything())
-        && read.concerns.test(operation)) {
+    if (read != null && !context.isTrial() && read.concerns.test(operation)) {
       read = null;
     }
     boolean overwrites = Recall.isClearing(operation) || !operation.kind().isInValue();

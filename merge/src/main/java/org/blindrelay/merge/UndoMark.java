@@ -118,7 +118,7 @@ public final class UndoMark {
 
   /** The places that were given to {@link #write}. The change must be the history's newest. */
   static Set<Path> reopened(Operation operation, History history) {
-    UndoMark mark = read(operation);
+    UndoMark mark = is(operation) ? read(operation) : null;
     Set<Path> places = new HashSet<>();
     for (Operation named : mark == null ? List.<Operation>of() : mark.references(history)) {
       if (named.kind() == Kind.REMOVE) {

@@ -104,12 +104,17 @@ final class Device {
     return edit(new Resolution(conflict.id(), choice, log.values()::forEach));
   }
 
+  /** For an undo that needs no change at an earlier version. */
+  void undo(Change change) {
+    UndoHistory history = new UndoHistory(Document::new, List.copyOf(log.values()), Map.of());
+    Reversal.of(history, Set.of(change.id()), Change.MAX_PLAINTEXT_BYTES)
+        .commit((base, undo) -> edit(undo).id());
+  }
+
   /** Settles the first conflict, after showing that an undo of that brings all of them back. */
   void resolveUndoAndResolve(int choice) {
     List<Conflict> before = conflicts();
-    Set<Hash> settled = Set.of(resolve(before.get(0), choice).id());
-    Reversal.of(new UndoHistory(Document::new, List.copyOf(log.values()), Map.of()), settled, 9999)
-        .commit((base, undo) -> edit(undo).id());
+    undo(resolve(before.get(0), choice));
     document = reload(document);
     assertThat(offers(conflicts())).isEqualTo(offers(before));
     resolve(conflicts().get(0), choice);

@@ -1,8 +1,10 @@
 package org.blindrelay.merge;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.fail;
 
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -36,6 +38,33 @@ class ReopenedTest {
       assertThat(devices.get(0).conflicts()).isEmpty();
       assertThat(devices.get(0).document.state().reopened.places()).isEmpty();
     }
+  }
+
+  @Test
+  void typingElsewhereKeepsItAndTypingOverTheWordEndsIt() {
+    List<Device> devices = Device.sharing(2, START);
+    Device device = devices.get(0);
+    device.edit(edit -> edit.splice("/t", 6, 2, "9"));
+    devices.get(1).edit(edit -> edit.splice("/t", 6, 2, "8"));
+    Device.syncAll(devices);
+    device.undo(splice(device, 6, 1, ""));
+
+    splice(device, 0, 5, "Sheet");
+    assertThat(Device.offers(device.conflicts()))
+        .contains("/t \"Sheet 8 mm.\"", "/t \"Sheet 9 mm.\"");
+    splice(device, 6, 2, "7");
+    assertThat(device.conflicts()).isEmpty();
+    splice(device, 0, 0, "A");
+    assertThat(device.document.conflicts(action -> fail("it reads the history"))).isEmpty();
+    assertThat(device.string("/t")).isEqualTo("ASheet 7 mm.");
+  }
+
+  private static Change splice(Device device, int at, int delete, String insert) {
+    return device.edit(
+        edit -> {
+          edit.splice("/t", at, delete, insert);
+          SettledMark.add(edit, device.log.values()::forEach);
+        });
   }
 
   @ParameterizedTest

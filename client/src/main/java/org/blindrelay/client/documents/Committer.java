@@ -11,6 +11,7 @@ import org.blindrelay.format.ChangeContext;
 import org.blindrelay.format.Hash;
 import org.blindrelay.merge.Draft;
 import org.blindrelay.merge.SeenMark;
+import org.blindrelay.merge.SettledMark;
 import org.blindrelay.merge.SnapshotException;
 import org.blindrelay.merge.TooLargeException;
 import org.blindrelay.merge.Transaction;
@@ -82,7 +83,9 @@ final class Committer {
     Set<Hash> held = document.replay().held();
     Consumer<Transaction> steps =
         held.isEmpty() ? request.edit() : request.edit().andThen(edit -> SeenMark.add(edit, held));
-    Draft draft = (seen == null ? document.replay().merged() : seen.merged).edit(steps);
+    Draft draft =
+        (seen == null ? document.replay().merged() : seen.merged)
+            .edit(steps.andThen(edit -> markSettled(edit, document)));
     if (seen != null && base != null && base.repeated()) {
       Optional<Hash> made = seen.made(draft, context.author());
       if (made.isPresent()) {
@@ -117,6 +120,14 @@ final class Committer {
       }
     }
     return edit.id();
+  }
+
+  private static void markSettled(Transaction edit, LoadedDocument document) {
+    try {
+      SettledMark.add(edit, new StoredPast(document.source, false));
+    } catch (StoredPast.Unavailable | TooLargeException e) {
+      // The mark only saves time, so the edit goes without it.
+    }
   }
 
   private boolean append(
