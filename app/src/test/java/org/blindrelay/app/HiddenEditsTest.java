@@ -67,21 +67,15 @@ class HiddenEditsTest {
 
   @Test
   void anAdmittedEditThatWasBuiltOnAndThenOverwrittenUnseenIsAConflict() {
-    try (Device third = ship.enrol("tablet-2")) {
-      ship.meet();
+    try (Device third = enrolThird()) {
       ship.ours("survey").put("{\"weld\": \"CRACKED\", \"keel\": \"bent\"}");
-      Document survey = third.space(Ship.SPACE).document("survey");
-      ship.meet(third, ship.tablet);
-      survey.edit(edit -> edit.set("/rudder", "fine"));
-      space.remove("tablet-1");
-      ship.meet(third, ship.shipmate);
+      Document survey = heldAfterBuildingOn(third, "survey");
       assertThat(survey.json()).contains("sound");
       survey.edit(edit -> edit.set("/weld", "worn"));
       survey.edit(edit -> edit.set("/weld", "painted"));
       assertThat(survey.conflicts()).isEmpty();
 
-      space.admit(space.held().stream().map(HeldEdits::bundle).toList());
-      ship.meet(third, ship.shipmate);
+      admitAndTell(third);
       assertThat(survey.json()).contains("painted", "bent");
       assertThat(survey.conflicts()).hasSize(1).isEqualTo(ship.theirs("survey").conflicts());
       assertThat(survey.conflicts().get(0).values())
@@ -111,20 +105,14 @@ class HiddenEditsTest {
 
   @Test
   void anAdmittedListThatWasBuiltOnAndThenWrittenAnewUnseenIsAConflict() {
-    try (Device third = ship.enrol("tablet-2")) {
-      ship.meet();
+    try (Device third = enrolThird()) {
       ship.ours("hull").put("{\"findings\": [\"CRACKED\"]}");
-      Document hull = third.space(Ship.SPACE).document("hull");
-      ship.meet(third, ship.tablet);
-      hull.attach("photo", new byte[1]);
-      space.remove("tablet-1");
-      ship.meet(third, ship.shipmate);
+      Document hull = heldAfterBuildingOn(third, "hull");
       assertThat(hull.read().keySet()).isEmpty();
       hull.put("{\"findings\": [\"rust\"]}");
       assertThat(hull.conflicts()).isEmpty();
 
-      space.admit(space.held().stream().map(HeldEdits::bundle).toList());
-      ship.meet(third, ship.shipmate);
+      admitAndTell(third);
       assertThat(hull.conflicts()).hasSize(1).isEqualTo(ship.theirs("hull").conflicts());
       assertThat(hull.conflicts().get(0).values())
           .extracting(value -> value.value() + " by " + value.author())
@@ -137,21 +125,15 @@ class HiddenEditsTest {
 
   @Test
   void anAdmittedPhotoWhoseNameWasRemovedUnseenCanBeBroughtBack() {
-    try (Device third = ship.enrol("tablet-2")) {
-      ship.meet();
+    try (Device third = enrolThird()) {
       ship.ours("hull").attach("keel", new byte[] {1});
       ship.meet();
       ship.ours("hull").attach("keel", new byte[] {2});
-      Document hull = third.space(Ship.SPACE).document("hull");
-      ship.meet(third, ship.tablet);
-      hull.attach("bow", new byte[1]);
-      space.remove("tablet-1");
-      ship.meet(third, ship.shipmate);
+      Document hull = heldAfterBuildingOn(third, "hull");
       hull.edit(edit -> edit.detach("keel"));
       assertThat(hull.conflicts()).isEmpty();
 
-      space.admit(space.held().stream().map(HeldEdits::bundle).toList());
-      ship.meet(third, ship.shipmate);
+      admitAndTell(third);
       Document office = ship.theirs("hull");
       assertThat(office.conflicts()).hasSize(1).isEqualTo(hull.conflicts());
       office.resolve(office.conflicts().get(0).id(), 1);
@@ -170,6 +152,27 @@ class HiddenEditsTest {
     ship.ours("survey").put("{\"weld\": \"CRACKED\"}");
     ship.meet();
     assertThat(export().warnings()).singleElement().asString().contains("'survey' has conflicts");
+  }
+
+  private Device enrolThird() {
+    Device third = ship.enrol("tablet-2");
+    ship.meet();
+    return third;
+  }
+
+  /** The third device builds on the tablet's unsent edits, and then hears that they are held. */
+  private Document heldAfterBuildingOn(Device third, String name) {
+    Document document = third.space(Ship.SPACE).document(name);
+    ship.meet(third, ship.tablet);
+    document.attach("bow", new byte[1]);
+    space.remove("tablet-1");
+    ship.meet(third, ship.shipmate);
+    return document;
+  }
+
+  private void admitAndTell(Device third) {
+    space.admit(space.held().stream().map(HeldEdits::bundle).toList());
+    ship.meet(third, ship.shipmate);
   }
 
   private void assertAllWarn(String words) {

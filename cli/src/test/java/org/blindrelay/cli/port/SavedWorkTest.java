@@ -31,10 +31,8 @@ class SavedWorkTest extends WithPort {
   @Test
   void anAckedEditStaysWhenTheRemoversUploadBreaksOff() {
     String space = "broken-off";
-    Device author = port.writer(space);
     Device member = port.writer(space);
-    save(member, space, SOUND);
-    save(author, space, CRACKED);
+    Device author = authorWhoOverwrites(member, space);
     byte[] photo = new byte[3 << 20];
     new Random(1).nextBytes(photo);
     report(author, space).attach("photo.jpg", photo);
@@ -54,10 +52,8 @@ class SavedWorkTest extends WithPort {
   @Test
   void anAckedEditStaysWhenOnlyTheRemovalIsRead() {
     String space = "access-only";
-    Device author = port.writer(space);
     Device member = port.writer(space);
-    save(member, space, SOUND);
-    save(author, space, CRACKED);
+    Device author = authorWhoOverwrites(member, space);
     sync(member);
     save(author, space, REPAIRED);
     sync(port.admin);
@@ -134,8 +130,7 @@ class SavedWorkTest extends WithPort {
     assertThat(shown.warnings()).singleElement().asString().contains("held", inspector.name());
     assertThat(reader.status().heldChanges()).isEqualTo(2);
 
-    sync(port.admin);
-    office.admit(office.held().stream().map(HeldEdits::bundle).toList());
+    admitAll(office);
     Port.meet(port.admin, reader);
     assertThat(shown.json()).isEqualTo(CRACKED);
     assertThat(shown.attachments()).containsExactly("photo.jpg");
@@ -158,13 +153,25 @@ class SavedWorkTest extends WithPort {
     mate.space(space).document("new").put("{\"deck\":\"dry\"}");
     save(mate, space, REPAIRED);
 
-    sync(port.admin);
-    office.admit(office.held().stream().map(HeldEdits::bundle).toList());
+    admitAll(office);
     assertThat(office.document("new").read().keySet()).containsExactly("deck", "frame");
     assertThat(office.document("report").conflicts())
         .flatExtracting(Conflict::values)
         .extracting(value -> value.value().getAsString())
         .containsExactlyInAnyOrder("CRACKED", "repaired");
+  }
+
+  /** The member saves "sound", and then a new writer saves "CRACKED". */
+  private Device authorWhoOverwrites(Device member, String space) {
+    Device author = port.writer(space);
+    save(member, space, SOUND);
+    save(author, space, CRACKED);
+    return author;
+  }
+
+  private void admitAll(Space office) {
+    sync(port.admin);
+    office.admit(office.held().stream().map(HeldEdits::bundle).toList());
   }
 
   private static void syncUntilAnAccessRecordIsAcked(Device device) {
