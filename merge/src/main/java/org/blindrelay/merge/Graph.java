@@ -9,6 +9,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class Graph {
   final int covered;
+
+  /** Those of the uncovered nodes. Merging asks so often that a search of the lines shows. */
+  private final IntList depths = new IntList();
+
   private Lines lines;
   private @Nullable Supplier<Lines> unread;
   private int newestLineStart;
@@ -25,12 +29,13 @@ final class Graph {
   }
 
   long footprint() {
-    return lines.footprint();
+    return lines.footprint() + 6L * depths.size();
   }
 
   void add(int[] dependencies, int depth) {
     int count = lines.count();
     lines.add(dependencies, depth, 1);
+    depths.add(depth);
     if (lines.count() > count || size() == covered + 1) {
       newestLineStart = size() - 1;
       newestLineFollows = -1;
@@ -51,7 +56,10 @@ final class Graph {
   }
 
   int depth(int node) {
-    return (node < covered ? allLines() : lines).depth(node);
+    if (node < covered) {
+      return allLines().depth(node);
+    }
+    return node < size() ? depths.get(node - covered) : lines.depth(node);
   }
 
   /** The first covered node at this depth or deeper, or {@link #covered} if there is none. */
