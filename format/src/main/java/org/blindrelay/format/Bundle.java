@@ -15,6 +15,7 @@ public final class Bundle implements Item {
   private final BundleHeader header;
   private final byte[] changeIds;
   private final List<Topic> documents;
+  private final List<Topic> sampled;
   private final byte[] encoded;
   private final Hash id;
   final boolean signedHere;
@@ -24,6 +25,7 @@ public final class Bundle implements Item {
       BundleHeader header,
       byte[] changeIds,
       List<Topic> documents,
+      List<Topic> sampled,
       byte[] encoded,
       Hash id,
       boolean signedHere) {
@@ -33,6 +35,7 @@ public final class Bundle implements Item {
     this.header = header;
     this.changeIds = changeIds;
     this.documents = Collections.unmodifiableList(documents);
+    this.sampled = Collections.unmodifiableList(sampled);
     this.encoded = encoded;
     this.id = id;
     this.signedHere = signedHere;
@@ -78,12 +81,7 @@ public final class Bundle implements Item {
 
   /** The document of each change whose id starts with a zero byte: one in 256, by chance. */
   public List<Topic> sampledDocuments() {
-    for (int at = 0; at < changeIds.length; at += Hash.BYTES) {
-      if (changeIds[at] == 0) {
-        return new BundleParser(space(), encoded, changeIds).sampledDocuments();
-      }
-    }
-    return List.of();
+    return sampled;
   }
 
   /** Each change with the proof that lets it be verified alone, in order. */

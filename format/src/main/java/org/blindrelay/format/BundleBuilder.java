@@ -1,5 +1,6 @@
 package org.blindrelay.format;
 
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.SortedSet;
@@ -17,6 +18,7 @@ public final class BundleBuilder {
   private final ChangeContext context;
   private final @Nullable Hash previous;
   private final Encoder changeIds = new Encoder();
+  private final List<Topic> sampled = new ArrayList<>();
   private final SortedSet<Hash> sources = new TreeSet<>();
   private final SortedSet<Hash> parts = new TreeSet<>();
   private final BundleCodec.Writer body = new BundleCodec.Writer();
@@ -44,6 +46,9 @@ public final class BundleBuilder {
       return false;
     }
     changeIds.id(change.id());
+    if (change.id().byteAt(0) == 0) {
+      sampled.add(change.document());
+    }
     body.write(change);
     sources.addAll(itsSources);
     parts.addAll(itsParts);
@@ -73,6 +78,7 @@ public final class BundleBuilder {
             .raw(body.out.toBytes())
             .raw(author.sign(id))
             .toBytes();
-    return new Bundle(header, ids, body.documents(), encoded, id, /* signedHere= */ true);
+    return new Bundle(
+        header, ids, body.documents(), List.copyOf(sampled), encoded, id, /* signedHere= */ true);
   }
 }

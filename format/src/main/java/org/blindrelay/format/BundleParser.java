@@ -68,15 +68,19 @@ final class BundleParser {
 
   /** Checks everything but the signature. */
   Bundle bundle() {
+    List<Topic> sampled = new ArrayList<>();
     while (next()) {
       identify();
+      if (ids[strand.latestIdAt] == 0) {
+        sampled.add(strand.document);
+      }
     }
     in.skip(PublicKey.SIGNATURE_BYTES);
     in.finish();
     List<Topic> documents = new ArrayList<>(strands.size());
     strands.forEach(each -> documents.add(each.document));
     Hash id = header.id(ChangeTree.root(ids));
-    return new Bundle(header, ids, documents, encoded, id, /* signedHere= */ false);
+    return new Bundle(header, ids, documents, sampled, encoded, id, /* signedHere= */ false);
   }
 
   /** All the changes, whose ids must have been given. */
@@ -86,17 +90,6 @@ final class BundleParser {
       changes.add(change());
     }
     return Collections.unmodifiableList(changes);
-  }
-
-  /** See {@link Bundle#sampledDocuments}. The changes' ids must have been given. */
-  List<Topic> sampledDocuments() {
-    List<Topic> sampled = new ArrayList<>();
-    while (next()) {
-      if (ids[strand.latestIdAt] == 0) {
-        sampled.add(strand.document);
-      }
-    }
-    return sampled;
   }
 
   /** One document's changes. The others are not hashed. */

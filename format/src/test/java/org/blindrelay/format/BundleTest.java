@@ -68,8 +68,10 @@ class BundleTest {
   @Test
   void theSampleIsOfTheChangesWhoseIdsStartWithZero() {
     List<Change> changes = changes(2000, 7, 30);
-    assertThat(((Bundle) Item.parseStored(space, seal(changes).encoded())).sampledDocuments())
+    Bundle sealed = seal(changes);
+    assertThat(((Bundle) Item.parseStored(space, sealed.encoded())).sampledDocuments())
         .isNotEmpty()
+        .isEqualTo(sealed.sampledDocuments())
         .isEqualTo(
             changes.stream().filter(c -> c.id().byteAt(0) == 0).map(Change::document).toList());
   }
