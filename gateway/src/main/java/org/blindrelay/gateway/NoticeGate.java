@@ -16,6 +16,7 @@ import org.blindrelay.format.Hash;
 import org.blindrelay.format.Item;
 import org.blindrelay.format.Notice;
 import org.blindrelay.format.Statement;
+import org.blindrelay.format.Verifier;
 import org.blindrelay.reconcile.Link;
 import org.blindrelay.reconcile.Quorums;
 import org.blindrelay.reconcile.ReceiptCount;
@@ -113,7 +114,7 @@ final class NoticeGate implements Link.Listener {
     ClusterMap map = maps.get();
     Hash inbox = notice.space();
     Quorums quorums = new Quorums(map, map.partitionNumber(inbox));
-    ReceiptCount receipts = new ReceiptCount(map.cluster(), quorums, inbox);
+    ReceiptCount receipts = new ReceiptCount(map.cluster(), quorums, inbox, new Verifier());
     open.put(--lastRequest, new Sent(notice.id(), quorums, receipts, new HashSet<>()));
     Put.Builder put = Put.newBuilder().setSpace(Wire.bytes(inbox)).setEpoch(quorums.epoch());
     put.addItems(Wire.bytes(notice.encoded()));

@@ -12,6 +12,7 @@ import org.blindrelay.format.ClusterMap;
 import org.blindrelay.format.FormatException;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.PublicKey;
+import org.blindrelay.format.Verifier;
 import org.blindrelay.reconcile.Vouching.Vote;
 import org.blindrelay.wire.Receipt;
 
@@ -25,13 +26,15 @@ public final class ReceiptCount {
   private final PublicKey cluster;
   private final Hash space;
   private final Quorums quorums;
+  private final Verifier verifier;
   private final Map<Hash, List<Signed>> signers = new HashMap<>();
 
   public ReceiptCount(ClusterMap map, Hash space) {
-    this(map.cluster(), new Quorums(map, map.partitionNumber(space)), space);
+    this(map.cluster(), new Quorums(map, map.partitionNumber(space)), space, new Verifier());
   }
 
-  public ReceiptCount(PublicKey cluster, Quorums quorums, Hash space) {
+  public ReceiptCount(PublicKey cluster, Quorums quorums, Hash space, Verifier verifier) {
+    this.verifier = verifier;
     this.cluster = cluster;
     this.space = space;
     this.quorums = quorums;
@@ -44,12 +47,13 @@ public final class ReceiptCount {
   public List<Ack> add(int node, Receipt receipt, Predicate<Hash> awaited) {
     int slot = quorums.members().indexOf(node);
     Hash digest = Vouching.receiptDigest(cluster, receipt);
+    byte[] signature = receipt.getSignature().toByteArray();
     FormatException.check(
         slot >= 0
             && receipt.getSpace().equals(Wire.bytes(space))
             && receipt.getEpoch() == quorums.epoch()
             && receipt.getPlacementList().equals(quorums.signedPlacement())
-            && quorums.node(slot).key().signed(digest, receipt.getSignature().toByteArray()),
+            && verifier.signed(quorums.node(slot).key(), digest, signature),
         "its receipt is wrongly signed");
     Signed signed = new Signed(node, new Vote(slot, receipt.getIncarnationsList()), receipt);
     Map<List<Signed>, List<Hash>> matches = new LinkedHashMap<>();

@@ -140,7 +140,8 @@ final class Download {
     }
     SpaceDownload first = batch.get(answer.getListings(0).getIndex());
     PublicKey key = first.quorums().node(first.slotOf(node)).key();
-    return key.signed(signed.hash(), answer.getSignature().toByteArray());
+    byte[] signature = answer.getSignature().toByteArray();
+    return round.host.holdings().verifier().signed(key, signed.hash(), signature);
   }
 
   /** A space has heard all that it will wait for. */

@@ -89,7 +89,8 @@ final class SpaceUpload {
     this.space = entries.get(0).space();
     this.inbox = inbox;
     this.quorums = round.quorums(space);
-    this.receipts = new ReceiptCount(round.host.map().cluster(), quorums, space);
+    this.receipts =
+        new ReceiptCount(round.host.map().cluster(), quorums, space, holdings.verifier());
     this.replicas = quorums.members();
     this.plan =
         new PutPlan(
