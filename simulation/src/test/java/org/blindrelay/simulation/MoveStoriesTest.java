@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.blindrelay.simulation.machine.Scheduler.MILLI;
 import static org.blindrelay.simulation.machine.Scheduler.SECOND;
 
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -77,6 +78,18 @@ class MoveStoriesTest {
     world.network.alias(Server.host(1), () -> Server.host(5));
 
     quay.upToDate(quay.anna);
+    assertThat(Quay.core(quay.anna).map()).isEqualTo(world.map);
+  }
+
+  @Test
+  void aTabletThatSyncsOnlyInTheBackgroundFindsThatNodeToo() {
+    List.of(0, 1, 2).forEach(this::replaceAndSwitchOff);
+    world.network.alias(Server.host(1), () -> Server.host(5));
+
+    Duration wait = Duration.ofSeconds(1);
+    BackgroundRun anna = BackgroundRun.start(quay.anna.run(), wait, wait);
+
+    await(() -> anna.status().asOf() != null);
     assertThat(Quay.core(quay.anna).map()).isEqualTo(world.map);
   }
 

@@ -27,6 +27,14 @@ public final class Background {
   /** Twice round a space's replicas. */
   private static final int MAX_FAILED_DIALS = 6;
 
+  /**
+   * The search for a newer map begins only with the last of those dials. So each attempt that finds
+   * no link lets the next go on for longer.
+   */
+  private static final int FIRST_SEARCH_MILLIS = 1000;
+
+  private static final int MAX_SEARCH_MILLIS = 16_000;
+
   /** What it is doing. */
   public enum State {
     /** No connection and no timer. */
@@ -103,6 +111,7 @@ public final class Background {
   private boolean again;
 
   private long movedBeforeSync;
+  private long searchMillis;
 
   /** It does nothing before {@link #syncNow}. */
   public Background(Host host, Loop loop, BackOff backOff, SyncObserver listener) {
@@ -219,6 +228,7 @@ public final class Background {
       return;
     }
     backOff.reset();
+    searchMillis = 0;
     boolean more = again || host.hasUnsent();
     State next = more ? State.SYNCING : State.UP_TO_DATE;
     status = new Status(next, asOf != null ? asOf : status.asOf, currentAsOf, null, problems);
@@ -253,6 +263,7 @@ public final class Background {
   private final class Session implements SyncObserver {
     final Connection connection = host.connect(this);
     private int failedDials;
+    private long giveUpAt;
 
     /** What a connection says after it has been hung up on counts for nothing. */
     void decide(Runnable decision) {
@@ -284,18 +295,26 @@ public final class Background {
 
     @Override
     public void connected() {
-      failedDials = 0;
+      decide(() -> failedDials = 0);
       listener.connected();
     }
 
     @Override
     public void disconnected(String reason) {
-      if (++failedDials >= MAX_FAILED_DIALS) {
-        decide(() -> failed(List.of("no link to the cluster; last tried " + reason)));
-      } else {
-        decide(Background.this::linkLost);
-      }
+      decide(() -> dialFailed(reason));
       listener.disconnected(reason);
+    }
+
+    private void dialFailed(String reason) {
+      if (++failedDials == MAX_FAILED_DIALS) {
+        giveUpAt = loop.nowMillis() + searchMillis;
+      }
+      if (failedDials < MAX_FAILED_DIALS || loop.nowMillis() < giveUpAt) {
+        linkLost();
+      } else {
+        searchMillis = Math.min(Math.max(FIRST_SEARCH_MILLIS, 2 * searchMillis), MAX_SEARCH_MILLIS);
+        failed(List.of("no link to the cluster; last tried " + reason));
+      }
     }
   }
 }
