@@ -37,12 +37,26 @@ In `SeenMarkTest`, 12 of the 14 scripted cases fail without the new marks. The o
 5,000 random histories gave the same value with and without marks, and the same conflicts in another
 order and through a snapshot. Random choices settled all of them.
 
-## The simulation still avoids the case
+## In the simulation
 
-With attachments that follow no marked edit, seeds 1 to 2,000 passed. So did 1 to 3,000 with about half
-of all edits being attachments. That shows only that they do not reach the case: the check reads values,
-and the admitted work is now in a conflict, so it would still fail there. The workload stays as it is
-until the check reads conflicts.
+At first its check read only values, so it would have called such work lost, and its workload made each
+attachment follow a marked edit to keep the case out. Now an edit also counts as shown if a conflict
+offers its mark at the mark's own place, in a space that has had a removal. Its entry in a list must
+be shown or offered too, which is new, and members must end with the same offers.
+
+Dropping the workaround reached nothing. Each further step is 800 seeds:
+
+| Workload | Admissions | Reads in which an edit was only in a conflict |
+| --- | --: | --: |
+| Attachments on their own, and marks in seven groups that an edit can cover | 33 | 0 |
+| Also removals just after a shipmate has built on an edit | 42 | 45 |
+| Also admitting all held work in the calm | 168 | 71 |
+
+We also tried making that removal's two edits use one group. In 600 seeds it gave 44 such reads against
+86, which is mostly chance, since a few seeds give them all. We left it out.
+
+Seeds 1 to 4,000, and 400 with moves, passed, with 298 such reads. The product had no fault to mend.
+With the conflict left out (`covered-work-not-offered.patch`), seed 247 failed.
 
 ## Left open
 

@@ -2,7 +2,6 @@ package org.blindrelay.simulation;
 
 import static org.blindrelay.simulation.machine.Scheduler.SECOND;
 
-import com.google.gson.JsonObject;
 import com.google.protobuf.ByteString;
 import java.io.OutputStream;
 import java.time.Duration;
@@ -20,10 +19,12 @@ import org.blindrelay.client.Document;
 import org.blindrelay.client.SyncOptions;
 import org.blindrelay.client.SyncResult;
 import org.blindrelay.format.BlindrelayException;
+import org.blindrelay.format.Hash;
 import org.blindrelay.format.Notice;
 import org.blindrelay.simulation.check.Edits;
 import org.blindrelay.simulation.check.Freshness;
 import org.blindrelay.simulation.check.Ledger;
+import org.blindrelay.simulation.check.Shown;
 import org.blindrelay.simulation.machine.Disk;
 import org.blindrelay.simulation.machine.Violation;
 import org.jspecify.annotations.Nullable;
@@ -44,7 +45,8 @@ final class Calm {
   private final World world;
   private final Set<Ledger.Entry> lostNotices = new LinkedHashSet<>();
   private final List<String> troubles = new ArrayList<>();
-  private final Map<Edits.Place, JsonObject> values = new HashMap<>();
+  private final Map<Edits.Place, Shown> values = new HashMap<>();
+  private boolean hasAdmitted;
 
   Calm(World world) {
     this.world = world;
@@ -74,6 +76,13 @@ final class Calm {
       noteLostNotices();
     }
     onEveryTablet(this::editOnce);
+    List<Ledger.Entry> survivors = converge();
+    onEveryTablet(this::admitAll);
+    demandThreeCopies(hasAdmitted ? converge() : survivors);
+  }
+
+  /** Returns the {@link #survivors}. */
+  private List<Ledger.Entry> converge() {
     int passes = 0;
     List<Ledger.Entry> survivors;
     do {
@@ -83,7 +92,7 @@ final class Calm {
       syncEveryone();
       survivors = survivors();
     } while (!isSettled(survivors));
-    demandThreeCopies(survivors);
+    return survivors;
   }
 
   /** With no help from its user, it must save everything or have a reason that a sync may have. */
@@ -202,6 +211,16 @@ final class Calm {
     done.run();
   }
 
+  /** The edits just made could not see the held work, and may have covered it. */
+  private void admitAll(Tablet.Run run, Runnable done) {
+    if (run.tablet().equals(world.tablets.get(0)) && !run.image.disk().hasRot()) {
+      for (Hash space : world.spaces) {
+        hasAdmitted |= Reader.isMember(run, space) && new CrewChanges(world).admitAll(run, space);
+      }
+    }
+    done.run();
+  }
+
   private boolean isSettled(List<Ledger.Entry> survivors) {
     values.clear();
     survivors.stream()
@@ -228,7 +247,7 @@ final class Calm {
   private void compare(Tablet.Run run, Set<Edits.Edit> due, Runnable done) {
     for (Edits.Place place : Reader.places(world)) {
       if (Reader.isMember(run, place.space())) {
-        JsonObject value = Reader.read(run, place);
+        Shown value = Reader.read(run, place);
         Set<String> unshown = world.edits.unshown(due, place, value, Reader.held(run, place));
         if (!unshown.isEmpty()) {
           troubles.add(run.tablet() + " does not show " + unshown);

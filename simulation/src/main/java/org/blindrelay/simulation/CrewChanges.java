@@ -25,7 +25,7 @@ final class CrewChanges {
     Set<String> shown = new HashSet<>();
     for (Edits.Place place : Reader.places(world)) {
       if (place.space().equals(space)) {
-        shown.addAll(Edits.marksOf(Reader.read(admin, place)));
+        shown.addAll(Reader.read(admin, place).marks());
       }
     }
     world.edits.removed(space, member.id, shown);
@@ -44,8 +44,9 @@ final class CrewChanges {
     world.note("demotion", member + " in " + space.brief());
   }
 
-  void admitAll(Tablet.Run admin, Hash space) {
-    admin.core.run(
+  /** Returns whether anything was held. */
+  boolean admitAll(Tablet.Run admin, Hash space) {
+    return admin.core.transact(
         () -> {
           Membership membership = admin.core.workspace().membership(space);
           List<Hash> held = membership.held().stream().map(HeldEdits::bundle).toList();
@@ -53,6 +54,7 @@ final class CrewChanges {
             membership.admit(held);
             world.note("admission", held.size() + " bundles in " + space.brief());
           }
+          return !held.isEmpty();
         });
   }
 

@@ -1,16 +1,17 @@
 package org.blindrelay.simulation;
 
-import com.google.gson.JsonObject;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import org.blindrelay.access.Role;
+import org.blindrelay.client.Conflict;
 import org.blindrelay.client.Document;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.Hash;
 import org.blindrelay.simulation.check.Edits;
 import org.blindrelay.simulation.check.Ledger;
+import org.blindrelay.simulation.check.Shown;
 import org.blindrelay.simulation.machine.Violation;
 import org.blindrelay.store.StoreException;
 
@@ -40,8 +41,8 @@ final class Reader {
   static void readAll(Tablet.Run run, Set<Edits.Edit> due) {
     World world = run.tablet().world;
     for (Edits.Place place : places(world)) {
-      JsonObject value = read(run, place);
-      Set<String> unshown = world.edits.unshown(due, place, value, held(run, place));
+      Shown shown = read(run, place);
+      Set<String> unshown = world.edits.unshown(due, place, shown, held(run, place));
       boolean justRemoved =
           world.edits.wasRemoved(place.space(), run.tablet().id) && !isMember(run, place.space());
       if (!unshown.isEmpty() && !run.image.disk().hasRot() && !justRemoved) {
@@ -51,19 +52,35 @@ final class Reader {
   }
 
   /** A document that the device does not have, or cannot read yet, shows nothing. */
-  static JsonObject read(Tablet.Run run, Edits.Place place) {
-    JsonObject value = new JsonObject();
+  static Shown read(Tablet.Run run, Edits.Place place) {
+    Shown shown = Shown.nothing();
     try {
       if (isMember(run, place.space()) && open(run, place).exists()) {
-        value = open(run, place).read();
+        shown = new Shown(open(run, place).read(), offers(run, place));
       }
     } catch (StoreException e) {
       throw e;
     } catch (BlindrelayException e) {
       run.tablet().world.note("read refused", run.tablet() + " " + e.getMessage());
     }
-    run.tablet().world.edits.shown(run.tablet().toString(), place, value);
-    return value;
+    if (shown.offersMarks()) {
+      run.tablet().world.note("covered work is offered", run.tablet());
+    }
+    run.tablet().world.edits.shown(run.tablet().toString(), place, shown);
+    return shown;
+  }
+
+  /** Only work that was once held may need a conflict to be seen. */
+  private static List<Shown.Offer> offers(Tablet.Run run, Edits.Place place) {
+    List<Shown.Offer> offers = new ArrayList<>();
+    if (run.tablet().world.edits.hadRemoval(place.space())) {
+      for (Conflict conflict : open(run, place).conflicts()) {
+        conflict.values().stream()
+            .filter(outcome -> !outcome.removed())
+            .forEach(outcome -> offers.add(new Shown.Offer(conflict.pointer(), outcome.value())));
+      }
+    }
+    return offers;
   }
 
   /** The edits that the device reports as held in a document. */

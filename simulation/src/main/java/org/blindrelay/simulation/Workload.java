@@ -20,6 +20,7 @@ import org.blindrelay.store.StoreException;
 final class Workload {
   private static final int MAX_SPACES = 3;
   private static final int BURST_BUNDLES = 70;
+  private static final long STEP = SECOND / 3;
 
   private final World world;
   private final Scheduler dice;
@@ -73,9 +74,10 @@ final class Workload {
     places.removeIf(place -> !Reader.isMember(run, place.space()));
     for (int left = places.isEmpty() ? 0 : dice.between(0, 3); left > 0; left--) {
       Edits.Place place = dice.pick(places);
-      attempt(run, () -> Writer.edit(run, place));
       if (dice.chance(attachmentShare)) {
         attempt(run, () -> Writer.attach(run, place));
+      } else {
+        attempt(run, () -> Writer.edit(run, place));
       }
     }
     if (!places.isEmpty() && bursts > 0 && dice.chance(0.2)) {
@@ -123,9 +125,10 @@ final class Workload {
         world.note("grant", other + " in " + space.brief());
       }
     } else if (dice.chance(removalShare)) {
-      switch (dice.between(0, 2)) {
+      switch (dice.between(0, 3)) {
         case 0 -> crewChanges.remove(run, space, other);
         case 1 -> removeAfterMeeting(run.tablet(), space, other);
+        case 2 -> removeAfterHandover(run.tablet(), space, other);
         default -> crewChanges.demote(run, space, other);
       }
     }
@@ -146,6 +149,38 @@ final class Workload {
             });
     Consumer<Tablet.Run> remove = run -> attempt(run, () -> crewChanges.remove(run, space, member));
     dice.after(dice.span(SECOND / 2, 2 * SECOND), world.ifStormy(() -> admin.run().act(remove)));
+  }
+
+  /**
+   * A shipmate builds on an edit that the removal then holds, edits while it cannot see that one,
+   * and so may cover it. Then it is admitted.
+   */
+  private void removeAfterHandover(Tablet admin, Hash space, Tablet member) {
+    Tablet shipmate = dice.pick(inspectors());
+    if (shipmate.id.equals(member.id)) {
+      return;
+    }
+    Edits.Place place =
+        dice.pick(
+            Reader.places(world).stream().filter(each -> each.space().equals(space)).toList());
+    member
+        .run()
+        .act(
+            run -> {
+              attempt(run, () -> Writer.edit(run, place));
+              new Meeting(run).dial(shipmate);
+            });
+    later(1, shipmate, run -> Writer.attach(run, place));
+    later(1, admin, run -> crewChanges.remove(run, space, member));
+    later(2, shipmate, run -> new Meeting(run).dial(admin));
+    later(3, shipmate, run -> Writer.edit(run, place));
+    later(4, admin, run -> crewChanges.admitAll(run, space));
+  }
+
+  private void later(int steps, Tablet tablet, Consumer<Tablet.Run> action) {
+    dice.after(
+        steps * STEP,
+        world.ifStormy(() -> tablet.run().act(run -> attempt(run, () -> action.accept(run)))));
   }
 
   private void foundSpace(Tablet.Run run) {

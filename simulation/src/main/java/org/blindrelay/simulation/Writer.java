@@ -1,19 +1,23 @@
 package org.blindrelay.simulation;
 
-import static org.blindrelay.simulation.check.Edits.MARKS;
-import static org.blindrelay.simulation.check.Edits.TRAIL;
+import static org.blindrelay.simulation.check.Shown.MARKS;
+import static org.blindrelay.simulation.check.Shown.TRAIL;
 
 import com.google.gson.JsonArray;
-import com.google.gson.JsonObject;
 import com.google.gson.JsonPrimitive;
 import org.blindrelay.client.Document;
 import org.blindrelay.merge.Transaction;
 import org.blindrelay.simulation.check.Edits;
+import org.blindrelay.simulation.check.Shown;
 import org.blindrelay.simulation.machine.Scheduler;
 
 /** Makes marked edits whose result depends on how concurrent ones are merged. */
 final class Writer {
   private static final int MAX_ATTACHMENT_BYTES = 150_000;
+
+  /** An edit creates a group that it does not see, and so covers one that has only held work. */
+  private static final int GROUPS = 7;
+
   static final String ATTACHMENT = "photo";
 
   private Writer() {}
@@ -21,7 +25,7 @@ final class Writer {
   /** Throws {@code BlindrelayException} if the device refuses. */
   static void edit(Tablet.Run run, Edits.Place place) {
     World world = run.tablet().world;
-    JsonObject before = Reader.read(run, place);
+    Shown before = Reader.read(run, place);
     Edits.Edit edit = world.edits.begin(place, run.tablet().id, before);
     int where = world.scheduler.random.nextInt(Integer.MAX_VALUE);
     Document document = Reader.open(run, place);
@@ -39,14 +43,14 @@ final class Writer {
   }
 
   private static void write(Transaction transaction, String mark, int where) {
-    transaction.set("/" + MARKS + "/" + mark, new JsonPrimitive(true));
+    transaction.set(MARKS + "/group" + where % GROUPS + "/" + mark, new JsonPrimitive(true));
     transaction.set("/field" + where % 2, mark);
-    if (transaction.get("/" + TRAIL).isEmpty()) {
-      transaction.set("/" + TRAIL, new JsonArray());
+    if (transaction.get(TRAIL).isEmpty()) {
+      transaction.set(TRAIL, new JsonArray());
       transaction.set("/notes", "");
     }
-    int index = where % (transaction.length("/" + TRAIL) + 1);
-    transaction.insert("/" + TRAIL, index, new JsonPrimitive(mark));
+    int index = where % (transaction.length(TRAIL) + 1);
+    transaction.insert(TRAIL, index, new JsonPrimitive(mark));
     if (transaction.get("/notes").isPresent()) {
       transaction.splice("/notes", where % (transaction.length("/notes") + 1), 0, mark);
     }

@@ -1,6 +1,5 @@
 package org.blindrelay.simulation.check;
 
-import com.google.gson.JsonElement;
 import com.google.gson.JsonObject;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -14,14 +13,8 @@ import org.blindrelay.format.Hash;
 import org.blindrelay.format.PublicKey;
 import org.blindrelay.simulation.machine.Violation;
 
-/**
- * P2 and P3, judged from what documents show. Each edit leaves a mark of its own under {@link
- * #MARKS} and in the list {@link #TRAIL}, so a document's value tells which edits were applied.
- */
+/** P2 and P3, judged from the marks of the edits that documents have {@link Shown}. */
 public final class Edits {
-  public static final String MARKS = "marks";
-  public static final String TRAIL = "trail";
-
   /** A document. */
   public record Place(Hash space, String name) {}
 
@@ -42,13 +35,9 @@ public final class Edits {
 
   private final Map<Set<String>, JsonObject> states = new HashMap<>();
 
-  public static Set<String> marksOf(JsonObject value) {
-    return value.has(MARKS) ? new TreeSet<>(value.getAsJsonObject(MARKS).keySet()) : Set.of();
-  }
-
   /** Call it before the edit, which may survive even if making it fails. */
-  public Edit begin(Place place, PublicKey author, JsonObject before) {
-    Edit edit = new Edit("e" + byMark.size(), place, author, marksOf(before));
+  public Edit begin(Place place, PublicKey author, Shown before) {
+    Edit edit = new Edit("e" + byMark.size(), place, author, before.marks());
     byMark.put(edit.mark, edit);
     return edit;
   }
@@ -68,6 +57,10 @@ public final class Edits {
     return removals.containsKey(new Removal(space, device));
   }
 
+  public boolean hadRemoval(Hash space) {
+    return removals.keySet().stream().anyMatch(removal -> removal.space.equals(space));
+  }
+
   /** The edits inside those items. */
   public Set<Edit> within(List<Ledger.Entry> items) {
     Set<Edit> edits = new HashSet<>();
@@ -81,9 +74,9 @@ public final class Edits {
     return edits;
   }
 
-  /** Checks a value that a device shows. */
-  public void shown(String device, Place place, JsonObject value) {
-    Set<String> marks = marksOf(value);
+  /** Checks what a device shows. */
+  public void shown(String device, Place place, Shown shown) {
+    Set<String> marks = shown.marks();
     for (String mark : marks) {
       Edit edit = byMark.get(mark);
       if (edit == null || !edit.place.equals(place)) {
@@ -95,10 +88,17 @@ public final class Edits {
         }
       }
     }
-    List<JsonElement> trail = value.has(TRAIL) ? value.getAsJsonArray(TRAIL).asList() : List.of();
-    if (new HashSet<>(trail).size() != trail.size()) {
-      throw new Violation("P3: " + device + " applied an edit twice: " + trail);
+    Set<String> untrailed = new TreeSet<>(marks);
+    for (List<String> trail : shown.trails()) {
+      if (new HashSet<>(trail).size() != trail.size()) {
+        throw new Violation("P3: " + device + " applied an edit twice: " + trail);
+      }
+      trail.forEach(untrailed::remove);
     }
+    if (!untrailed.isEmpty()) {
+      throw new Violation("saved work: " + device + " hides part of " + untrailed);
+    }
+    JsonObject value = shown.value();
     JsonObject other = states.putIfAbsent(marks, value);
     if (other != null && !other.equals(value)) {
       throw new Violation("P3: " + device + " shows " + value + ", and another showed " + other);
@@ -106,15 +106,15 @@ public final class Edits {
   }
 
   /**
-   * The marks, in order, that a value lacks of those edits to its document. An edit is excused if
-   * it may be held, and is among those that the document reports as held.
+   * The marks, in order, that a document lacks of those edits to it. An edit is excused if it may
+   * be held, and is among those that the document reports as held.
    */
-  public Set<String> unshown(Set<Edit> edits, Place place, JsonObject value, Set<Edit> reported) {
+  public Set<String> unshown(Set<Edit> edits, Place place, Shown shown, Set<Edit> reported) {
     Set<String> unshown = new TreeSet<>();
     edits.stream()
         .filter(edit -> edit.place.equals(place) && !(mayBeHeld(edit) && reported.contains(edit)))
         .forEach(edit -> unshown.add(edit.mark));
-    unshown.removeAll(marksOf(value));
+    unshown.removeAll(shown.marks());
     return unshown;
   }
 

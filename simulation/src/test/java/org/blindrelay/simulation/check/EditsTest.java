@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.google.gson.JsonObject;
 import com.google.gson.JsonParser;
+import java.util.List;
 import java.util.Random;
 import java.util.Set;
 import org.blindrelay.format.Hash;
@@ -20,42 +20,51 @@ class EditsTest {
   private final Edits.Place hull = new Edits.Place(Hash.ZERO, "hull");
   private final Edits edits = new Edits();
   private final Edits.Edit first = edits.begin(hull, ana, json("{}"));
-  private final Edits.Edit second = edits.begin(hull, ben, json("{marks: {e0: true}}"));
+  private final Edits.Edit second =
+      edits.begin(hull, ben, json("{marks: {g: {e0: true}}, trail: [e0]}"));
 
   @Test
   void anEditShownWithoutOneThatItFollowsBreaksP2() {
-    assertThatThrownBy(() -> show("{marks: {e1: true}}")).hasMessageContaining("P2");
+    assertThatThrownBy(() -> show("{marks: {g: {e1: true}}, trail: [e1]}"))
+        .hasMessageContaining("P2");
   }
 
   @Test
   void aRemovedAuthorsEditMayBeHeld() {
     edits.removed(Hash.ZERO, ana, Set.of());
 
-    assertThatCode(() -> show("{marks: {e1: true}}")).doesNotThrowAnyException();
+    assertThatCode(() -> show("{marks: {g: {e1: true}}, trail: [e1]}")).doesNotThrowAnyException();
   }
 
   @Test
   void anEditThatNobodyMadeBreaksP2() {
-    assertThatThrownBy(() -> show("{marks: {e7: true}}")).hasMessageContaining("P2");
+    assertThatThrownBy(() -> show("{marks: {g: {e7: true}}, trail: [e7]}"))
+        .hasMessageContaining("P2");
   }
 
   @Test
   void theSameEditsWithDifferentValuesBreakP3() {
-    show("{marks: {e0: true, e1: true}, field0: e1}");
+    show("{marks: {g: {e0: true, e1: true}}, trail: [e0, e1], field0: e1}");
 
-    assertThatThrownBy(() -> show("{marks: {e0: true, e1: true}, field0: e0}"))
+    assertThatThrownBy(
+            () -> show("{marks: {g: {e0: true, e1: true}}, trail: [e0, e1], field0: e0}"))
         .hasMessageContaining("P3");
   }
 
   @Test
   void anEditAppliedTwiceBreaksP3() {
-    assertThatThrownBy(() -> show("{marks: {e0: true}, trail: [e0, e0]}"))
+    assertThatThrownBy(() -> show("{marks: {g: {e0: true}}, trail: [e0, e0]}"))
         .hasMessageContaining("twice");
   }
 
   @Test
   void editsThatAreDueAndNotShownAreNamed() {
-    assertThat(edits.unshown(Set.of(first, second), hull, json("{marks: {e0: true}}"), Set.of()))
+    assertThat(
+            edits.unshown(
+                Set.of(first, second),
+                hull,
+                json("{marks: {g: {e0: true}}, trail: [e0]}"),
+                Set.of()))
         .containsExactly("e1");
   }
 
@@ -69,11 +78,24 @@ class EditsTest {
     assertThat(edits.unshown(both, hull, json("{}"), Set.of())).containsExactly("e0", "e1");
   }
 
-  private void show(String value) {
-    edits.shown("tablet", hull, json(value));
+  @Test
+  void coveredWorkIsVisibleOnlyIfAConflictOffersAllOfItInItsPlace() {
+    String covering = "{marks: {g: {e1: true}}, trail: [e1]}";
+    Shown.Offer mark = new Shown.Offer("/marks/g", JsonParser.parseString("{e0: true}"));
+    Shown.Offer elsewhere = new Shown.Offer("/field0", mark.value());
+    Shown.Offer trail = new Shown.Offer("/trail", JsonParser.parseString("[e0]"));
+
+    assertThat(edits.unshown(Set.of(first), hull, json(covering, mark), Set.of())).isEmpty();
+    assertThatCode(() -> show(covering, mark, trail)).doesNotThrowAnyException();
+    assertThatThrownBy(() -> show(covering, mark)).hasMessageContaining("hides part of [e0]");
+    assertThatThrownBy(() -> show(covering, elsewhere, trail)).hasMessageContaining("without e0");
   }
 
-  private static JsonObject json(String text) {
-    return JsonParser.parseString(text).getAsJsonObject();
+  private void show(String value, Shown.Offer... offers) {
+    edits.shown("tablet", hull, json(value, offers));
+  }
+
+  private static Shown json(String text, Shown.Offer... offers) {
+    return new Shown(JsonParser.parseString(text).getAsJsonObject(), List.of(offers));
   }
 }
