@@ -97,3 +97,35 @@ Smaller pages win for live edits, but not for the port sync, and take [more room
 
 Signatures, keys and hashing are 42 of 133 sampled ms, and the simulator's compiler and collector 20. The rest is flat. The TLS handshake
 (1.3 ms), opening (0.7) and closing (2.5, mostly SQLite's checkpoint) were too small to go after.
+
+## A second look
+
+At 0.70 of 96df573, we profiled a fifth of that workload again. Without the compiler and the collector it came to 132 ms
+a device: signatures 23, keys 8, parsing and hashing 9, the store 27, replaying documents 16, their snapshots 11, and a flat rest.
+Three small costs were plainly needless. The rows are ms a device, from two profiles before and one after, on a busy machine.
+
+| Step | Row | Before | After |
+| --- | --- | --: | --: |
+| Sample a bundle's documents in the pass that checks it (810e990) | Sampling | 1.34, 1.01 | 0.09 |
+| Keep the depths of applied changes in a list (2b203bf) | Finding a change's depth | 1.84, 1.79 | 0.75 |
+| Remember nodes' keys like authors' (f77abf4) | Validating nodes' keys | 0.66, 0.46 | 0.15 |
+| None, to show the noise | Checking signatures | 27.99, 25.38 | 25.08 |
+| | Replaying, without depths | 18.09, 18.56 | 19.50 |
+
+That is about 2.5 ms, or 2%, so **the aim of 0.6 is still missed**. The reports' totals say nothing (308 ms in the first run before,
+353 after): the compiler alone took 87 and 127.
+
+We expected needless commits and flushes, and traced every write of 320 devices. On average each made four commits in two syncs: the seal, one
+at the end of each sync, and one on closing. It appended to its body files twice. Its write buffer was flushed 16 times, mostly by scans,
+but all those writes together took 4.7 ms, and the large ones were of new rows. We left them.
+
+What would reach the aim, and why none of it was built:
+
+| Option | At most, ms | Against it |
+| --- | --: | --- |
+| Drop the test of a key's order | 8 | 96df573 makes it, so while both run there would be two rules for a valid signature. |
+| A native verifier | Not measured | There must be one verifier everywhere, Android included. |
+| Snapshot a document later | 11 | It only puts work off, to the next read. |
+| Review a text's conflicts when asked, not at each snapshot | 3.5 | It changes what a snapshot holds. |
+| Leave a bundle's topics unsorted, as servers do | 4 (estimated) | The first read would sort them. |
+| Trust the outbox's stored items without hashing them | 2 | That is their last check before they leave the device. |
