@@ -1,5 +1,7 @@
 # Resuming after a restart, on the word of a mark in memory
 
+The second and third decisions below were [later reversed](voting-at-once.md).
+
 ## The problem
 
 With one replica dead, restarting a second stopped their partitions until an operator acted (the fault

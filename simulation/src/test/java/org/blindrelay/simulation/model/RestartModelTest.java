@@ -8,12 +8,9 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class RestartModelTest {
-  /** Two restarts take minutes, and a large heap. */
   @Test
   void noOrderOfEventsGivesAWrongAnswer() {
-    int restarts = Integer.getInteger("restarts", 1);
-
-    assertThat(new RestartModel(Flaw.NONE, restarts, 3).search().wrongAnswer()).isFalse();
+    assertThat(new RestartModel(Flaw.NONE, 1, 3).search().wrongAnswer()).isFalse();
   }
 
   @ParameterizedTest
