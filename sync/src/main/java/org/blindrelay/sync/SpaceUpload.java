@@ -122,7 +122,7 @@ final class SpaceUpload {
   /** Shipmates must all reserve at the same replica. Otherwise the nearest will do. */
   private int slotToQuery() {
     return upload.reserves()
-        ? Math.floorMod(space.longAt(Long.BYTES), replicas.size())
+        ? (int) Math.floorMod(space.longAt(Long.BYTES), (long) replicas.size())
         : new Marks(round, space, null).source();
   }
 
