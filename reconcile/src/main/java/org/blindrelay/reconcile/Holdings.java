@@ -226,7 +226,10 @@ public final class Holdings {
   }
 
   public List<Hash> missingNeeds(Item item) {
-    return store.space(item.space()).notHeld(item.needs());
+    SpaceStore space = store.space(item.space());
+    List<Hash> missing = new ArrayList<>(item.needs());
+    missing.removeIf(space::holds);
+    return missing;
   }
 
   public List<Hash> missingParts(Item item) {

@@ -2,7 +2,6 @@ package org.blindrelay.replica;
 
 import java.util.ArrayDeque;
 import java.util.Deque;
-import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import org.blindrelay.reconcile.Loop;
 import org.blindrelay.store.Batch;
@@ -94,11 +93,6 @@ final class GroupCommit extends ForwardingEngine {
   @Override
   public byte @Nullable [] bodyToSend(byte[] key) {
     return rows.bodyToSend(key);
-  }
-
-  @Override
-  public List<byte @Nullable []> indexRows(List<byte[]> keys) {
-    return forwardIndexRows(keys);
   }
 
   @Override

@@ -2,13 +2,11 @@ package org.blindrelay.replica;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import java.util.List;
 import org.blindrelay.format.Decoder;
 import org.blindrelay.format.Encoder;
 import org.blindrelay.store.Batch;
 import org.blindrelay.store.Engine;
 import org.blindrelay.store.ForwardingEngine;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Lets the next process prove that its store has all that this one showed to anybody.
@@ -60,11 +58,6 @@ public final class MarkedEngine extends ForwardingEngine {
   /** Notes a lease for the next run. Any thread may call. */
   void leased(long millis) {
     mark.leased(millis);
-  }
-
-  @Override
-  public List<byte @Nullable []> indexRows(List<byte[]> keys) {
-    return forwardIndexRows(keys);
   }
 
   @Override

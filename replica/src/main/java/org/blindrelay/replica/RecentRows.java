@@ -1,9 +1,6 @@
 package org.blindrelay.replica;
 
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.BitSet;
-import java.util.List;
 import org.blindrelay.store.Batch;
 import org.blindrelay.store.Engine;
 import org.blindrelay.store.ForwardingEngine;
@@ -44,27 +41,6 @@ final class RecentRows extends ForwardingEngine {
     byte[] value = super.get(table, key);
     remember(slot, key, value);
     return value;
-  }
-
-  @Override
-  public List<byte @Nullable []> indexRows(List<byte[]> sought) {
-    List<byte @Nullable []> rows = new ArrayList<>(sought.size());
-    List<byte[]> unknown = new ArrayList<>();
-    BitSet places = new BitSet();
-    for (byte[] key : sought) {
-      int slot = slot(key, SLOT_BITS);
-      if (!Arrays.equals(keys[slot], key)) {
-        places.set(rows.size());
-        unknown.add(key);
-      }
-      rows.add(values[slot]);
-    }
-    List<byte @Nullable []> found = forwardIndexRows(unknown);
-    for (int i = 0, at = places.nextSetBit(0); at >= 0; i++, at = places.nextSetBit(at + 1)) {
-      rows.set(at, found.get(i));
-      remember(slot(unknown.get(i), SLOT_BITS), unknown.get(i), found.get(i));
-    }
-    return rows;
   }
 
   @Override

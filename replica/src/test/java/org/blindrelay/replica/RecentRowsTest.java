@@ -2,7 +2,6 @@ package org.blindrelay.replica;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.List;
 import java.util.Random;
 import org.blindrelay.format.Encoder;
 import org.blindrelay.store.Batch;
@@ -22,14 +21,9 @@ class RecentRowsTest {
       byte[] key = new Encoder().fixed(random.nextInt(2000), 2).toBytes();
       byte[] value = new byte[random.nextInt(4) == 0 ? 0 : random.nextInt(150)];
       random.nextBytes(value);
-      switch (random.nextInt(5)) {
+      switch (random.nextInt(4)) {
         case 0 -> rows.write(new Batch().put(table, key, value));
         case 1 -> rows.write(new Batch().put(table, key, value).delete(table, key));
-        case 2 -> {
-          List<byte[]> keys =
-              random.ints(6, 0, 2000).mapToObj(n -> new Encoder().fixed(n, 2).toBytes()).toList();
-          assertThat(rows.indexRows(keys)).containsExactlyElementsOf(engine.indexRows(keys));
-        }
         default -> assertThat(rows.get(table, key)).isEqualTo(engine.get(table, key));
       }
     }

@@ -1,7 +1,6 @@
 package org.blindrelay.server;
 
 import java.util.HashMap;
-import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicLongArray;
@@ -9,7 +8,6 @@ import java.util.stream.IntStream;
 import org.blindrelay.host.Measure;
 import org.blindrelay.store.Engine;
 import org.blindrelay.store.ForwardingEngine;
-import org.jspecify.annotations.Nullable;
 
 /** The totals of every measure since the process started. Thread-safe, and free of locks. */
 final class Meters {
@@ -52,11 +50,6 @@ final class Meters {
   /** The same engine, with its fsyncs timed. */
   Engine timing(Engine engine) {
     return new ForwardingEngine(engine) {
-      @Override
-      public List<byte @Nullable []> indexRows(List<byte[]> keys) {
-        return forwardIndexRows(keys);
-      }
-
       @Override
       public void sync() {
         long start = System.nanoTime();

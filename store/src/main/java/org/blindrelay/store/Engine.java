@@ -1,7 +1,5 @@
 package org.blindrelay.store;
 
-import java.util.ArrayList;
-import java.util.List;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -31,13 +29,6 @@ public interface Engine extends AutoCloseable {
 
   /** Returns the value, or null. Throws {@link DamagedException} if only this row is unreadable. */
   byte @Nullable [] get(Table table, byte[] key);
-
-  /** As {@link #get} for each key of the index. It may be quicker if most of them are there. */
-  default List<byte @Nullable []> indexRows(List<byte[]> keys) {
-    List<byte @Nullable []> rows = new ArrayList<>(keys.size());
-    keys.forEach(key -> rows.add(get(Table.INDEX, key)));
-    return rows;
-  }
 
   /** As {@link #get}, for a caller to whom a damaged row is the same as none. */
   default byte @Nullable [] getUnlessDamaged(Table table, byte[] key) {

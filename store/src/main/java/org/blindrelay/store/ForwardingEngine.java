@@ -1,6 +1,5 @@
 package org.blindrelay.store;
 
-import java.util.List;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -15,11 +14,6 @@ public abstract class ForwardingEngine implements Engine {
   @Override
   public byte @Nullable [] get(Table table, byte[] key) {
     return engine.get(table, key);
-  }
-
-  /** {@link #indexRows}, for a subclass that leaves the rows as they are to pass on whole. */
-  protected final List<byte @Nullable []> forwardIndexRows(List<byte[]> keys) {
-    return engine.indexRows(keys);
   }
 
   @Override

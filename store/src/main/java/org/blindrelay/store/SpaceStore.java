@@ -165,33 +165,10 @@ public final class SpaceStore {
     return heldPosition(item) != 0;
   }
 
-  /** Those of the items that are not held, in their order. */
-  public List<Hash> notHeld(List<Hash> items) {
-    List<Hash> sought = new ArrayList<>(items);
-    if (end.position() == 0) {
-      return sought;
-    } else if (store.damageCount() == 0) {
-      sought.removeIf(item -> tail.find(item) >= 0);
-    }
-    List<byte[]> keys = new ArrayList<>(sought.size());
-    sought.forEach(item -> keys.add(key(Row.ID, item)));
-    List<byte @Nullable []> rows = engine.indexRows(keys);
-    List<Hash> missing = new ArrayList<>();
-    for (int i = 0; i < sought.size(); i++) {
-      if (heldPosition(idRow(rows.get(i))) == 0) {
-        missing.add(sought.get(i));
-      }
-    }
-    return missing;
-  }
-
   /** An item's position in the log, or 0 if it is not held. */
   public long heldPosition(Hash item) {
-    return heldPosition(idRow(item));
-  }
-
-  private static long heldPosition(long idRow) {
-    return (idRow & 1) == 0 ? idRow >> 1 : 0;
+    long row = idRow(item);
+    return (row & 1) == 0 ? row >> 1 : 0;
   }
 
   /** Whether an item is known, and only a cache. */
@@ -427,10 +404,7 @@ public final class SpaceStore {
     if (back >= 0 && store.damageCount() == 0) {
       return (end.position() - back) << 1;
     }
-    return end.position() == 0 ? 0 : idRow(engine.get(INDEX, key(Row.ID, item)));
-  }
-
-  private static long idRow(byte @Nullable [] row) {
+    byte[] row = end.position() == 0 ? null : engine.get(INDEX, key(Row.ID, item));
     return row == null ? 0 : new Decoder(row).varint();
   }
 

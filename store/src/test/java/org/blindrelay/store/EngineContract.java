@@ -60,8 +60,6 @@ public abstract class EngineContract {
           Table table = List.of(INDEX, BODIES, PRIVATE).get(random.nextInt(3));
           byte[] key = value(random.nextInt(60), 1 + random.nextInt(3));
           assertThat(engine.get(table, key)).isEqualTo(model.get(table, key));
-          List<byte[]> keys = List.of(key, value(step % 60, 1), value(step % 50, 2), key);
-          assertThat(engine.indexRows(keys)).containsExactlyElementsOf(model.indexRows(keys));
           Batch batch = new Batch().put(table, key, value(step, random.nextInt(4) * 150));
           batch.delete(table, value(random.nextInt(60), 1 + random.nextInt(3)));
           engine.write(batch);

@@ -6,7 +6,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.Deque;
-import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
@@ -128,16 +127,6 @@ public final class RocksEngine implements Engine {
     } catch (RocksDBException e) {
       throw table == Table.PRIVATE && isDamage(e) ? damaged(e) : failure(e);
     } catch (IOException e) {
-      throw failure(e);
-    }
-  }
-
-  @Override
-  public List<byte @Nullable []> indexRows(List<byte[]> keys) {
-    checkUsable();
-    try {
-      return keys.size() > 1 ? index.getAll(Family.INDEX, keys) : Engine.super.indexRows(keys);
-    } catch (RocksDBException e) {
       throw failure(e);
     }
   }

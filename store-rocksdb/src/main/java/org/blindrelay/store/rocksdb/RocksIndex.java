@@ -5,7 +5,6 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collections;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
@@ -123,18 +122,6 @@ final class RocksIndex implements Closeable {
 
   byte @Nullable [] get(Family family, byte[] key) throws RocksDBException {
     return db.get(handle(family), key);
-  }
-
-  /** Visits each table once for all the keys. */
-  List<byte @Nullable []> getAll(Family family, List<byte[]> keys) throws RocksDBException {
-    List<byte @Nullable []> rows =
-        new ArrayList<>(db.multiGetAsList(Collections.nCopies(keys.size(), handle(family)), keys));
-    for (int i = 0; i < rows.size(); i++) {
-      if (rows.get(i) == null) {
-        rows.set(i, get(family, keys.get(i))); // That call gives null for a failure too.
-      }
-    }
-    return rows;
   }
 
   void scan(Family family, byte[] from, byte @Nullable [] to, Engine.Visitor visitor)
