@@ -21,7 +21,8 @@ import org.blindrelay.store.ReadMark;
  * other direction would stand idle.
  */
 final class Prefetch {
-  private static final int MIN_GAP_MILLIS = 250;
+  private static final int MIN_GAP_MILLIS = 30;
+  private static final int MAX_GAP_MILLIS = 250;
 
   /** Of a round trip, for an offer that may go to a further replica than the streams come from. */
   private static final int HEAD_START_FRACTION = 10;
@@ -36,6 +37,7 @@ final class Prefetch {
   private final Deque<Hash> waiting = new ArrayDeque<>();
   private final Map<Pull, Integer> running = new LinkedHashMap<>();
   private BooleanSupplier uploadIsHeldUp = () -> false;
+  private long gapMillis = MAX_GAP_MILLIS;
   private boolean readsAgain;
   private boolean stopped;
   private boolean finished;
@@ -53,6 +55,7 @@ final class Prefetch {
   void start(Collection<Hash> spaces, Upload upload) {
     uploadIsHeldUp = upload::isHeldUp;
     if (upload.reserves()) {
+      gapMillis = Math.max(MIN_GAP_MILLIS, Math.min(round.roundTripMillis / 2, MAX_GAP_MILLIS));
       round.after(round.roundTripMillis / HEAD_START_FRACTION, () -> readUnlessStopped(spaces));
     } else {
       read(spaces);
@@ -81,7 +84,7 @@ final class Prefetch {
       finished = true;
       done.run();
     } else {
-      round.after(MIN_GAP_MILLIS, this::readAgain);
+      round.after(gapMillis, this::readAgain);
     }
   }
 
