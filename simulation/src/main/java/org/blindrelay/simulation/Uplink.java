@@ -2,6 +2,7 @@ package org.blindrelay.simulation;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.List;
 import java.util.function.Consumer;
 import org.blindrelay.client.SyncOptions;
 import org.blindrelay.client.SyncResult;
@@ -76,6 +77,9 @@ final class Uplink {
   }
 
   private void finished(SyncResult result, Consumer<SyncResult> done) {
+    if (result.problems().equals(List.of(ClusterSync.SLOW_LINK))) {
+      witness.endedLate();
+    }
     witness.answered();
     run.syncing = false;
     if (live == null) {

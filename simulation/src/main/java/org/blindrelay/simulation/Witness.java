@@ -63,12 +63,20 @@ final class Witness implements SyncListener {
   /** A sync asks for its moment of completion once, as it decides that it is up to date. */
   private ClusterSync.Moment completing() {
     world.note("sync completed", tablet);
-    Set<Edits.Edit> due = world.scenario.host().keepsAcks() ? checkDisk() : Set.of();
+    Set<Edits.Edit> due = world.scenario.host().keepsAcks() ? checkDisk(true) : Set.of();
     if (world.scenario.host() == Scenario.Host.FORGETFUL && run.lastReadAt > world.rolledBackAt) {
       checkNothingIsLost();
     }
     run.act(unused -> Reader.readAll(run, due));
     return new ClusterSync.Moment(world.date, world.scheduler.now() * 1000);
+  }
+
+  /** A sync that ends on a round too slow for its lease must have all that was acked before it. */
+  void endedLate() {
+    world.note("sync ended as of its last round", tablet);
+    if (world.scenario.host().keepsAcks()) {
+      checkDisk(false);
+    }
   }
 
   /** After a rollback, a device that is up to date has put back all that was acked and it has. */
@@ -99,7 +107,7 @@ final class Witness implements SyncListener {
   }
 
   /** Returns the edits that the device must now show. */
-  private Set<Edits.Edit> checkDisk() {
+  private Set<Edits.Edit> checkDisk(boolean leased) {
     List<Ledger.Entry> acked = new ArrayList<>(world.ledger.acked());
     mustBeAcked.removeAll(world.edits.within(acked));
     if (!mustBeAcked.isEmpty()) {
@@ -109,7 +117,7 @@ final class Witness implements SyncListener {
       throw new Violation("P1: " + tablet + " is up to date with edits that were never acked");
     }
     // A gateway that lies can end a lease early, which is no worse than a broken clock.
-    if (tablet.hasBrokenClock || world.scenario.host().lies()) {
+    if (!leased || tablet.hasBrokenClock || world.scenario.host().lies()) {
       acked.subList(run.acksBeforeLastRead, acked.size()).clear();
     }
     Set<ByteString> onDisk = run.image.disk().bodies();

@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ClusterSync {
   static final String LATE = "the sync ran out of time";
-  private static final String SLOW_LINK =
+  public static final String SLOW_LINK =
       "the link's round trip is too long to prove that nothing newer has been saved";
   private static final int MIN_BULK_BYTES = 32 * 1024;
   private static final String CUT_OFF = "it cannot reach the other replicas";
