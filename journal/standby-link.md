@@ -54,3 +54,31 @@ edits that met the frozen gateway took 44 to 51 ms, and the slow ones had mostly
 fault. In the third run each edit over 100 ms fell in a collection of 188 or 237 ms, in the one JVM that
 holds all devices. With `-XX:MaxGCPauseMillis=20` for that JVM the p99 was 68 ms, and with ZGC 147, one run each.
 Neither became the default.
+
+## Does it still earn its place?
+
+The sync path was rebuilt, and each part had to win a measurement again. The standby wins two.
+
+**A frozen gateway.** In the simulation, with a round trip of 2 ms, each of three nodes was frozen for 20 s in
+turn just before an edit. For the two that were not the gateway it made no difference. For the gateway:
+
+| | The author's sync | To the follower's store |
+| --- | --: | --: |
+| Without | 663 ms | 20 s, the whole freeze |
+| With | 72 ms | 61 ms |
+
+The follower's figure is worse than it was, since an idle link now [pulses rarely](thin-links.md#an-idle-app).
+`pause.json` was not run again.
+
+**An edit behind photos.** It waited for the whole sync. On the same connection it could at best go next, behind what
+the sockets already hold: a frame each way at least, and up to a stream of 2.75 MiB. Avoiding that would take
+flow control both ways, and frames that can be split. On the second link it waits only in the link's own queue.
+From `ship-link/trial`, in round trips of 0.6 s after taking off that queue, for eight edits:
+
+| | Before (b3eb6dd) | Over the standby |
+| --- | --- | --- |
+| `edit-up` | 110 for the first, by when the photos were up | 0.9, 1.5, 1.3, 1.1, 1.1, 1.0, **3.1**, 1.2 |
+| `edit-down` | 111 | 1.2 to 1.4 |
+
+We take the 3.1 for a packet lost in the full queue, but did not trace it. An edit in the space whose photos
+are going up still waits for them, since each bundle needs its author's last.
