@@ -76,7 +76,7 @@ class ShrunkLibraryTest {
     }
     rules.add("-keep class " + ShrunkTablet.class.getName() + " { public static void main(...); }");
     rules.add("-dontnote");
-    rules.add("-dontoptimize"); // It would take three times as long.
+    rules.add("-dontoptimize"); // It would make this test half as long again.
     return rules;
   }
 
