@@ -37,10 +37,11 @@ Raising the cap would make every writer, and every restart, wait for the slowest
 that is too late still holds all that was acked before it began. So the result has `currentAsOf`.
 
 The hard part is when to stop. A round is also late if the servers are overloaded or the tablet slept,
-and then it should try again. So it stops only when the link was too slow twice in a row, and a round
-does not count if a pulse showed that the gateway had the request and was waiting. The first version
-took any such pulse. By reading, a burst can deliver an answer with the pulses behind it, so now the
-pulse must come before a reply.
+and then it should try again. So it stops only when the link was too slow twice in a row. At first
+a round was excused if a pulse showed that the gateway had the request and was waiting. That was wrong: in an
+overload run with starved devices, 255 syncs on loopback gave up. Now a round counts only if the first sign
+from the gateway took 2 s, counted in four timer checks, so that the device's own delays are left out.
+The simulation has that case. The overload was not run again.
 
 ## An idle app
 

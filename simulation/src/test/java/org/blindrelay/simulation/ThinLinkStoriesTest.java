@@ -101,6 +101,22 @@ class ThinLinkStoriesTest {
   }
 
   @Test
+  void aDeviceThatIsItselfTooSlowForItsLeasesGoesOnUntilItIsUpToDate() {
+    int[] leasedReads = {0};
+    quay.loses =
+        (from, frame) -> {
+          if (sends(quay.anna, from) && frame.getRead().getLeaseMs() > 0 && ++leasedReads[0] <= 4) {
+            quay.scheduler.after(
+                MILLI, () -> from.program().pauseUntil(quay.scheduler.now() + 5 * SECOND));
+          }
+          return false;
+        };
+
+    assertThat(quay.syncPatiently(quay.anna).upToDate()).isTrue();
+    assertThat(leasedReads[0]).isEqualTo(5);
+  }
+
+  @Test
   void aLinkThatGoesDeadIsGivenUpAndNothingIsClaimed() {
     quay.throttle(
         quay.anna, new Line(quay.scheduler, 64, SECOND), new Line(quay.scheduler, 512, SECOND));

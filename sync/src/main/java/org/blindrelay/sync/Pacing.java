@@ -37,7 +37,7 @@ final class Pacing {
 
   /**
    * Counts a round that outlasted its lease, and returns whether a longer lease may do. None will
-   * if the link has now twice in a row taken more than the longest, its handshake included.
+   * if a slow link has now twice in a row taken more than the longest, its handshake included.
    */
   boolean leaseRanOut(Round round) {
     boolean before =
@@ -45,8 +45,7 @@ final class Pacing {
             ? !stands(Vouching.LEASE_CAP_MILLIS, round.roundTripMillis)
             : lastRoundWasPastCap;
     lastRoundWasPastCap =
-        !round.waitedAtGateway
-            && !stands(Vouching.LEASE_CAP_MILLIS, round.nowMillis() - round.startedAt);
+        round.linkIsSlow && !stands(Vouching.LEASE_CAP_MILLIS, round.nowMillis() - round.startedAt);
     return !(before && lastRoundWasPastCap);
   }
 

@@ -95,6 +95,7 @@ final class Pass implements Download.Events {
     upload.start();
     new Repairs(round, intake, this::jobDone).start(damage);
     rounds.watchForStall(round, upload);
+    round.timeLink();
   }
 
   @Override

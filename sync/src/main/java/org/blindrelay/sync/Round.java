@@ -24,6 +24,13 @@ import org.blindrelay.wire.Refusal;
 final class Round {
   private static final int MAX_RETRY_MILLIS = 30_000;
 
+  /**
+   * Counted in checks rather than time, so that a slow or paused device does not blame its link.
+   */
+  private static final int SLOW_LINK_CHECKS = 4;
+
+  private static final int LINK_CHECK_MILLIS = 500;
+
   final SyncHost host;
   final Tally tally;
   final Calls.Group calls;
@@ -39,8 +46,11 @@ final class Round {
   /** Whether the gateway could not reach enough replicas, so that another might do better. */
   boolean gatewayCutOff;
 
-  /** Whether a reply came after a pulse that had every request in hand: no fault of the link. */
-  boolean waitedAtGateway;
+  /** Whether the gateway has shown that it has the round's requests. */
+  boolean reachedGateway;
+
+  /** Whether that took 2 s or more. Only {@link #timeLink} sets it. */
+  boolean linkIsSlow;
 
   long retryAfterMillis;
 
@@ -77,6 +87,19 @@ final class Round {
     calls.forget();
     timers.forEach(Loop.Timer::cancel);
     onEnd.run();
+  }
+
+  /** Call it once the requests have been sent. */
+  void timeLink() {
+    checkLink(SLOW_LINK_CHECKS);
+  }
+
+  private void checkLink(int checksLeft) {
+    if (checksLeft == 0) {
+      linkIsSlow = !reachedGateway;
+    } else if (!reachedGateway) {
+      after(LINK_CHECK_MILLIS, () -> checkLink(checksLeft - 1));
+    }
   }
 
   long nowMillis() {

@@ -35,7 +35,6 @@ final class Rounds implements Connector.Events {
   private boolean droppedSinceFetch;
   private long answeredAt;
   private long lastLongTransferAt;
-  private boolean gatewayWaits;
   private int links;
 
   Rounds(SyncHost host, Loop loop, Tally tally, Connector connector, Events events) {
@@ -73,7 +72,6 @@ final class Rounds implements Connector.Events {
     end();
     Round next = new Round(host, loop, tally, connector);
     current = next;
-    gatewayWaits = false;
     return next;
   }
 
@@ -100,11 +98,11 @@ final class Rounds implements Connector.Events {
     try {
       if (frame.hasPulse()) {
         answeredAt = frame.getPulse().getHolding() ? loop.nowMillis() : answeredAt;
-        gatewayWaits = frame.getPulse().getHolding() || connector.monitor.isAllDelivered();
+        round.reachedGateway |= frame.getPulse().getHolding() || connector.monitor.isAllDelivered();
         frame.getPulse().getUnreachableList().forEach(round::unreachable);
       } else if (connector.calls.deliver(frame)) {
         answeredAt = loop.nowMillis();
-        round.waitedAtGateway |= gatewayWaits;
+        round.reachedGateway = true;
         fetchedAny |= frame.hasObjects();
         // Parts count too, or a long attachment would look like no progress.
         tally.progress +=
