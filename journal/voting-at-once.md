@@ -14,7 +14,7 @@ lease cap from its own start, and first fetched all that it had missed. Safety n
 | Who answers reads? | The other two. Its replies say `behind`, and gateways spare it. | Its answers are true, but a device that streams from it must then ask the second replica for the rest. |
 | By space, or by node? | By node | It does not know where it is behind before it has read the feeds, and its JVM is cold everywhere. |
 | Does its copying yield? | Yes, like a rebuild's. What an upload needs does not. | The vote no longer waits for the copying. With another replica dead, an upload cannot be acked without its needs. |
-| An upload's needs were fetched from both peers, again every 50 ms | One pull at a time fetches a space's items, unless it has been silent for two checks. | From reading the code. The gain was not measured alone. |
+| An upload's needs were fetched from both peers, again every 50 ms | One pull at a time fetches a space's items, unless it has been silent for a second. An upload's pull takes over from the copying. | From reading the code. The gain was not measured alone. |
 | `/readyz` | As before: only once it has caught up | A rolling restart then never has two nodes behind. |
 
 The fault test demanded that any restarted node hold all acked items at its first vote. It now demands that when the node stops saying
@@ -71,6 +71,8 @@ The first four are at f1ed89b, the others at 531ef2b. The last was **missed** in
 | 2 | Any of the three | Not finished in 15 minutes | |
 
 It finds one for each of six flaws in the rule. Its first version never ended, since two starting processes can outbid each other for ever. Incarnations are now bounded.
+
+`chaos` catches a node that resumes on any disk, and still one that votes with no catching up.
 
 ## On running nodes
 

@@ -31,8 +31,8 @@ final class PullQueue {
   private static final int CHECK_MILLIS = 500;
   private static final int MAX_SILENT_CHECKS = 8;
 
-  /** After this many, a pull no longer keeps others from fetching its space. */
-  private static final int STALLED_CHECKS = 2;
+  /** After this much silence, a pull no longer keeps others from fetching its space. */
+  private static final int STALLED_MILLIS = 1000;
 
   /**
    * One pull.
@@ -83,15 +83,19 @@ final class PullQueue {
 
   /** Starts at once, or not at all: the uploader who needs it will ask again. */
   void addUrgent(Job job) {
-    if (urgent < MAX_URGENT && !isBeingFetched(job)) {
+    if (urgent < MAX_URGENT && mayFetch(job, true)) {
       urgent++;
       new Run(job, null).start();
     }
   }
 
-  private boolean isBeingFetched(Job job) {
+  /** An urgent pull takes over from a background one, which may be yielding to devices. */
+  private boolean mayFetch(Job job, boolean isUrgent) {
     Run fetcher = fetching.get(job.target.space());
-    return fetcher != null && !fetcher.job.equals(job) && fetcher.silentChecks < STALLED_CHECKS;
+    return fetcher == null
+        || fetcher.job.equals(job)
+        || (isUrgent && fetcher.lane != null)
+        || loop.nowMillis() - fetcher.heardAt > STALLED_MILLIS;
   }
 
   /** Ends the pulls that have been abandoned. */
@@ -122,7 +126,7 @@ final class PullQueue {
       Hash space = job.target.space();
       if (!job.wanted.getAsBoolean() || job.abandoned.getAsBoolean()) {
         jobs.remove();
-      } else if (!isBeingFetched(job) && background.add(space)) {
+      } else if (mayFetch(job, false) && background.add(space)) {
         jobs.remove();
         lane.free--;
         loop.execute(new Run(job, lane)::start);
@@ -139,6 +143,7 @@ final class PullQueue {
 
     private boolean putOff;
     private int silentChecks;
+    private long heardAt = loop.nowMillis();
 
     Run(Job job, @Nullable Lane lane) {
       this.job = job;
@@ -175,7 +180,7 @@ final class PullQueue {
     private void ask(Frame.Builder request, Consumer<Frame> replies) {
       if (request.hasGet() && pull.outcome() == null) {
         // A small space with heavy items starts again among those whose memory is counted.
-        putOff = small.equals(lane) || isBeingFetched(job);
+        putOff = small.equals(lane) || !mayFetch(job, lane == null);
         if (putOff) {
           pull.fail("it must wait its turn");
         } else {
@@ -189,6 +194,7 @@ final class PullQueue {
           request,
           reply -> {
             silentChecks = 0;
+            heardAt = loop.nowMillis();
             if (hasRoom()) {
               replies.accept(reply);
             }

@@ -98,8 +98,9 @@ class RestartStoriesTest {
   void whatAnUploadNeedsIsFetchedAheadOfTheRestAndOnlyOnce() {
     restarted.kill(quay.scheduler.now() + 5 * SECOND);
     save();
-    quay.loses = (from, frame) -> frame.getReplica().getBackground();
+    quay.loses = (from, frame) -> frame.getReplica().getBackground() && frame.hasGet();
     millisToVote();
+    quay.scheduler.sleep(100 * MILLI);
     List<Frame> bodies = new ArrayList<>();
     quay.world.network.tap(
         (from, frame) -> {
