@@ -50,3 +50,20 @@ results. This page has how the benchmark came to be what it is, and what it foun
 - One-change bundles ran at 10 million, for want of time. About 100 million would have fitted.
 - The device's margin under 130 bytes is 2%. Snapshots, and spaces that grow side by side, would
   probably use it up. Neither was measured.
+
+## Again, with the segment log
+
+| Changes | Commit | Cores | First answer, s | Peak, MB |
+| --: | --- | --- | --: | --: |
+| 20 million | 5b9fe65 | Shared, at a load of about 55 | **3.4** | 355 |
+| 20 million | Soon after 4996c0e | 12 of its own | 1.9 | 342 |
+| 100 million | The same | 12 of its own | 2.2 | 410 |
+
+300 million changes need 51 GB free, which the machine did not have.
+
+A node with nothing to replay listened after 1.1 to 2 s on the shared cores, so the store is not most of the wait. In a wall-clock profile
+its main thread spent about half of its own time waiting for the lock of the compiler's queue, since [every method is compiled at its second call](optimizing-compiler.md).
+A start took 1.6, 1.7 and 2.5 s of CPU, and 1.0 s three times with thresholds twenty times as high. Those flags were chosen for the storm, and were left.
+
+RocksDB, the TLS library and the curve's tables were loaded one after another, in about 0.25 s. They now load on three threads (5b9fe65). The gain was
+lost in the noise: 1.2, 1.7, 2.0 and 2.6 s before, and 1.6, 1.6, 1.6 and 2.1 s after.
