@@ -4,7 +4,7 @@ import org.blindrelay.reconcile.Vouching;
 
 /** How long one sync waits for each thing. Each wait doubles whenever it has proved too short. */
 final class Pacing {
-  private static final int MIN_LEASE_MILLIS = 250;
+  private static final int MIN_LEASE_MILLIS = 500;
   private static final int LEASE_ROUND_TRIPS = 4;
   private static final int LEASE_MILLIS_PER_SPACE = 1;
 

@@ -22,8 +22,10 @@ import org.jspecify.annotations.Nullable;
  * holds one, and no round both holds leases and waits for receipts.
  */
 final class Pass implements Download.Events {
-  /** How much a round may fetch and still be the last. */
-  private static final int MAX_LEASED_FETCH_BYTES = 768 * 1024;
+  /** How much a round may fetch and still be the last. A fast link moves it within a lease. */
+  private static final int SLOW_LEASED_FETCH_BYTES = 768 * 1024;
+
+  private static final int FAST_LEASED_FETCH_BYTES = 4 * 1024 * 1024;
 
   /** Hears how the round ended. */
   interface Events {
@@ -101,7 +103,7 @@ final class Pass implements Download.Events {
   @Override
   public void fetching(long bytes) {
     fetchedBytes += bytes;
-    if (fetchedBytes > MAX_LEASED_FETCH_BYTES) {
+    if (fetchedBytes > (upload.isFast() ? FAST_LEASED_FETCH_BYTES : SLOW_LEASED_FETCH_BYTES)) {
       release();
     }
   }
