@@ -24,7 +24,8 @@ final class Gateways {
 
   /**
    * The replicas of its busiest space come first, so that most bytes cross no second link. Of
-   * those, the ones that it has read before can stream from its cursor.
+   * those, the ones that it has read before can stream from its cursor, and then the more of its
+   * other spaces one holds the better.
    */
   static List<Integer> inOrder(SyncHost host) {
     ClusterMap map = host.map();
@@ -40,7 +41,13 @@ final class Gateways {
     others.removeIf(map::isGone);
     Collections.shuffle(order, host.random());
     Collections.shuffle(others, host.random());
-    order.sort(Comparator.comparing(node -> busiest.cursor(map.nodes().get(node).key()) == null));
+    Map<Integer, Integer> spacesHeld = new HashMap<>();
+    for (Hash space : host.following().spaces()) {
+      map.partitionOf(space).replicas().forEach(node -> spacesHeld.merge(node, 1, Integer::sum));
+    }
+    order.sort(
+        Comparator.comparing((Integer node) -> busiest.cursor(map.nodes().get(node).key()) == null)
+            .thenComparing(node -> -spacesHeld.getOrDefault(node, 0)));
     order.addAll(others);
     return order;
   }

@@ -7,6 +7,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import org.blindrelay.format.Hash;
 import org.blindrelay.reconcile.Pull;
 import org.blindrelay.reconcile.Source;
@@ -14,8 +15,8 @@ import org.blindrelay.store.ReadMark;
 
 /**
  * The bulk of a download, beside the upload: one replica of each space streams its log from the
- * device's cursor. Nothing is signed and nothing is decided. Whatever it misses, or cannot get, is
- * left to the leased round.
+ * device's cursor. Nothing is signed and nothing is decided. If that replica fails or is spared,
+ * one other is tried. Whatever is still missing is left to the leased round.
  *
  * <p>While the upload is held up it reads again. Shipmates are then uploading too, and the link's
  * other direction would stand idle.
@@ -104,14 +105,24 @@ final class Prefetch {
       return;
     }
     Marks marks = new Marks(round, space, null);
-    int slot = marks.source();
+    follow(space, marks, marks.source());
+  }
+
+  private void follow(Hash space, Marks marks, int slot) {
     int node = round.replicas(space).get(slot);
     ReadMark mark = marks.mark(slot);
     if (mark != null) {
       long unlisted =
           intake.holdings().store().space(space).end().position() - mark.listed().size();
       Source source = (request, replies) -> round.calls.ask(request.setNode(node), replies);
-      Pull pull = new Pull(intake, marks.target(slot), source, this::ended);
+      Consumer<Pull> ended =
+          over -> {
+            if (over.outcome() == Pull.Outcome.FAILED && slot == marks.source()) {
+              follow(space, marks, marks.furthestBesides(round.replicas(space), node, node));
+            }
+            ended(over);
+          };
+      Pull pull = new Pull(intake, marks.target(slot), source, ended);
       running.put(pull, node);
       pull.followLog(mark, !readsAgain || unlisted <= MAX_NAMED_AGAIN);
     }
