@@ -1,42 +1,84 @@
 package org.blindrelay.gateway;
 
-import java.util.ArrayDeque;
-import java.util.Deque;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.TreeSet;
+import java.util.function.BooleanSupplier;
+import org.blindrelay.reconcile.Loop;
 
 /**
- * Lets syncs in, in order of arrival, while few of the admitted ones are waiting for replicas. So
- * the replicas' queues stay short under any load, and a sync that has begun finishes within its
- * leases. A device that is busy with its own slow link takes no place.
+ * The gateway's line. It lets syncs in, oldest first, while few of the admitted ones are waiting
+ * for replicas and the node's own replicas are keeping up. So queues stay short under any load, and
+ * a sync that has begun finishes within its leases. A device that is busy with its own slow link
+ * takes no place.
+ *
+ * <p>Only this node can store its copy of an upload, but any of a device's three replicas can be
+ * its gateway. So a slow machine admits fewer, and its devices move to {@link OtherLines shorter
+ * lines}.
  */
 final class Admission {
-  static final int PLACES = 32;
+  static final int PLACES = 64;
+
+  /** These are filled whatever the backlog, so that every line moves. */
+  static final int SURE_PLACES = 2;
+
   static final int MAX_WAITING = 4096;
+  static final int LOOK_EVERY_MILLIS = 5;
+
+  /** Bounds the work of one look. */
+  private static final int MAX_ASKED_TO_MOVE = 64;
 
   /** A device in line. */
   interface Waiter {
     void admit();
+
+    /** Tells the device of a line that it would head by now, and returns whether there is one. */
+    boolean offerShorterLine(long waitedMillis);
   }
 
-  private final Deque<Waiter> line = new ArrayDeque<>();
+  private record Ticket(long sinceMillis, long number, Waiter waiter) {}
+
+  private final Loop loop;
+  private final BooleanSupplier keepsUp;
+  private final Map<Waiter, Ticket> tickets = new HashMap<>();
+  private final NavigableSet<Ticket> line =
+      new TreeSet<>(
+          Comparator.comparingLong(Ticket::sinceMillis).thenComparingLong(Ticket::number));
+  private long lastNumber;
   private int busy;
   private boolean admitting;
+  private boolean looking;
 
-  /** Returns false if the line is too long to join. One that resumes a sync goes to its head. */
-  boolean join(Waiter waiter, boolean resumes) {
+  /** {@code keepsUp} says whether this node's replicas do. */
+  Admission(Loop loop, BooleanSupplier keepsUp) {
+    this.loop = loop;
+    this.keepsUp = keepsUp;
+  }
+
+  /** Returns false if the line is too long to join. A wait in another line counts in this one. */
+  boolean join(Waiter waiter, long waitedMillis) {
     if (line.size() == MAX_WAITING) {
       return false;
     }
-    if (resumes) {
-      line.addFirst(waiter);
-    } else {
-      line.addLast(waiter);
-    }
+    Ticket ticket = new Ticket(loop.nowMillis() - waitedMillis, ++lastNumber, waiter);
+    tickets.put(waiter, ticket);
+    line.add(ticket);
     admitNext();
     return true;
   }
 
   void leave(Waiter waiter) {
-    line.remove(waiter);
+    Ticket ticket = tickets.remove(waiter);
+    if (ticket != null) {
+      line.remove(ticket);
+    }
+  }
+
+  /** How long the first in line has waited. */
+  long waitMillis() {
+    return line.isEmpty() ? 0 : loop.nowMillis() - line.first().sinceMillis;
   }
 
   /** A sync has begun, or ceased, to wait for replicas. */
@@ -46,12 +88,36 @@ final class Admission {
   }
 
   private void admitNext() {
-    if (!admitting) {
-      admitting = true;
-      while (busy < PLACES && !line.isEmpty()) {
-        line.remove().admit();
+    if (admitting) {
+      return;
+    }
+    admitting = true;
+    while (!line.isEmpty() && hasRoom()) {
+      Waiter first = line.first().waiter;
+      leave(first);
+      first.admit();
+    }
+    admitting = false;
+    if (!line.isEmpty() && !looking) {
+      looking = true;
+      loop.after(LOOK_EVERY_MILLIS, this::look);
+    }
+  }
+
+  private boolean hasRoom() {
+    return busy < SURE_PLACES || (busy < PLACES && keepsUp.getAsBoolean());
+  }
+
+  /** One device moves at a time, so that the other line is heard of again before it is swamped. */
+  private void look() {
+    looking = false;
+    admitNext();
+    int asked = 0;
+    for (Ticket ticket : line) {
+      if (asked++ == MAX_ASKED_TO_MOVE
+          || ticket.waiter.offerShorterLine(loop.nowMillis() - ticket.sinceMillis)) {
+        break;
       }
-      admitting = false;
     }
   }
 }

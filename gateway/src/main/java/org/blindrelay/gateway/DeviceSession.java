@@ -19,10 +19,12 @@ import org.blindrelay.reconcile.Refused;
 import org.blindrelay.reconcile.RevocationWire;
 import org.blindrelay.reconcile.Wire;
 import org.blindrelay.wire.Frame;
+import org.blindrelay.wire.Hello;
 import org.blindrelay.wire.Pulse;
 import org.blindrelay.wire.Push;
 import org.blindrelay.wire.Refusal;
 import org.blindrelay.wire.Release;
+import org.blindrelay.wire.ShorterLine;
 
 /**
  * One device's connection to its gateway. Its requests go on in order, once it is admitted and
@@ -35,6 +37,10 @@ final class DeviceSession implements Link.Listener, Admission.Waiter {
   private static final int REMEMBERED_PUSHES = 64;
   private static final int MAX_HELD_FRAMES = 8192;
   private static final int LINE_FULL_RETRY_MILLIS = 5000;
+  private static final int MAX_EARLIER_WAIT_MILLIS = 120_000;
+
+  /** A device on a slow link may prefer to stay. */
+  private static final int OFFER_LINE_EVERY_MILLIS = 1000;
 
   /** A live edit is no larger. */
   private static final int MAX_LIGHT_BYTES = 16 * 1024;
@@ -55,6 +61,7 @@ final class DeviceSession implements Link.Listener, Admission.Waiter {
   private final Relay relay;
   private final Map<ByteString, Integer> pushed = new LruMap<>(REMEMBERED_PUSHES);
   private final Pulses pulses;
+  private final Replies replies = new Replies(this::transmit);
   private long number;
 
   /** The newest version of the map that the device has, or has been sent. */
@@ -63,7 +70,8 @@ final class DeviceSession implements Link.Listener, Admission.Waiter {
   private long heldBytes;
   private long syncingSince;
   private int awaitedAcks;
-  private boolean resumes;
+  private Hello hello = Hello.getDefaultInstance();
+  private long mayOfferLineAt;
   private boolean inLine;
   private boolean admitted;
   private boolean throttled;
@@ -86,11 +94,13 @@ final class DeviceSession implements Link.Listener, Admission.Waiter {
     this.device = device;
     this.account = account;
     this.link = link;
-    this.relay =
-        new Relay(
-            gateway,
-            node -> send(Frame.newBuilder().setPulse(Pulse.newBuilder().addUnreachable(node))));
-    this.pulses = new Pulses(loop, this::pulse, relay::watch);
+    this.relay = new Relay(gateway, this::send);
+    this.pulses = new Pulses(loop, this::pulse, this::beat);
+  }
+
+  private void beat() {
+    replies.flush();
+    relay.watch();
   }
 
   private void pulse(Pulse.Builder pulse) {
@@ -98,9 +108,9 @@ final class DeviceSession implements Link.Listener, Admission.Waiter {
     send(Frame.newBuilder().setPulse(pulse));
   }
 
-  /** Call it before the session opens, if the device has had its wait on another link. */
-  DeviceSession resuming(boolean hasWaited) {
-    resumes = hasWaited;
+  /** Call it before the session opens, with what the device has said of its wait. */
+  DeviceSession greeted(Hello first) {
+    hello = first;
     return this;
   }
 
@@ -157,7 +167,8 @@ final class DeviceSession implements Link.Listener, Admission.Waiter {
     pulses.ask(frame.getPulseMs());
     setIdle(frame.getRelease().getIdle());
     if (!admitted && !inLine) {
-      inLine = gateway.admission.join(this, resumes);
+      inLine = gateway.admission.join(this, earlierWaitMillis());
+      mayOfferLineAt = loop.nowMillis() + OtherLines.MIN_GAIN_MILLIS;
       if (!inLine) {
         gateway.events.measured(Measure.DEVICES_DEFERRED, 1);
         send(Wire.busy("too many devices are waiting", LINE_FULL_RETRY_MILLIS));
@@ -175,6 +186,28 @@ final class DeviceSession implements Link.Listener, Admission.Waiter {
     }
   }
 
+  /** One that was being served has had its wait, and goes first. */
+  private long earlierWaitMillis() {
+    return hello.getResumes()
+        ? gateway.admission.waitMillis() + 1
+        : Math.min(Integer.toUnsignedLong(hello.getWaitedMs()), MAX_EARLIER_WAIT_MILLIS);
+  }
+
+  @Override
+  public boolean offerShorterLine(long waitedMillis) {
+    long now = loop.nowMillis();
+    ShorterLine shorter =
+        now < mayOfferLineAt || hello.getAlternativesCount() > ClusterMap.REPLICAS
+            ? null
+            : gateway.lines.shorter(hello.getAlternativesList(), waitedMillis, now);
+    if (shorter != null) {
+      mayOfferLineAt = now + OFFER_LINE_EVERY_MILLIS;
+      gateway.events.measured(Measure.DEVICES_SENT_ON, 1);
+      send(Frame.newBuilder().setPulse(Pulse.newBuilder().setShorterLine(shorter)));
+    }
+    return shorter != null;
+  }
+
   private static boolean isBulk(Frame first) {
     return first.hasPut()
         && (first.getSerializedSize() > MAX_LIGHT_BYTES
@@ -184,7 +217,7 @@ final class DeviceSession implements Link.Listener, Admission.Waiter {
   @Override
   public void admit() {
     admitted = true;
-    resumes = false;
+    hello = hello.toBuilder().clearResumes().clearWaitedMs().build();
     pulses.enter(idle ? Pulses.State.IDLE : Pulses.State.SYNCING);
     gateway.events.took(Measure.ADMISSION_WAIT, loop.nowMillis() - syncingSince);
     drain();
@@ -213,7 +246,7 @@ final class DeviceSession implements Link.Listener, Admission.Waiter {
 
   private Frame onBehalf(Frame.Builder request) {
     request.clearPulseMs().clearReplica().setNode(gateway.self).setSession(number);
-    gateway.nodes.stamp(request);
+    gateway.nodes.stamp(request).setLineMs((int) gateway.admission.waitMillis());
     return request.setDevice(Wire.bytes(device)).build();
   }
 
@@ -235,39 +268,33 @@ final class DeviceSession implements Link.Listener, Admission.Waiter {
     } else if (mapVersion > map.version()) {
       gateway.nodes.askForMap();
     }
-    Runnable send;
     try {
-      send = plan(map, request, frame.getNode());
+      if (request.hasRead()) {
+        ReadFanOut read = new ReadFanOut(map, request);
+        if (!leaveIfGone(map)) {
+          relay.send(request.getRequest(), read);
+        }
+      } else {
+        Map<Integer, Frame> routes = Routes.of(map, request, frame.getNode());
+        if (!leaveIfGone(map)) {
+          relay.send(request, routes);
+        }
+      }
     } catch (Refused e) {
       refuse(frame, e.frame().setMapVersion(map.version()));
-      return;
     } catch (FormatException e) {
       refuse(frame, Wire.refusal(Refusal.Reason.MALFORMED, String.valueOf(e.getMessage())));
-      return;
     }
+  }
+
+  /** Its peers would refuse it. A device whose request fits the map knows nodes that would not. */
+  private boolean leaveIfGone(ClusterMap map) {
     if (map.isGone(gateway.self)) {
-      // Its peers would refuse it. A device whose request fits the map knows nodes that would not.
       sentOn = true;
       held.clear();
       Reception.sendOn(link, "it has left the cluster");
-      return;
     }
-    send.run();
-  }
-
-  private Runnable plan(ClusterMap map, Frame request, int named) {
-    if (request.hasRead()) {
-      ReadFanOut read = new ReadFanOut(map, request);
-      return () -> relay.send(request.getRequest(), read);
-    }
-    Map<Integer, Frame> routes = Routes.of(map, request, named);
-    if (named != gateway.self
-        && routes.containsKey(named)
-        && (request.getList().getOptional() || request.getPut().getQuery())
-        && gateway.spares(named)) {
-      return () -> send(Wire.busy("it is slow", 0).setRequest(request.getRequest()).setNode(named));
-    }
-    return () -> relay.send(request, routes);
+    return sentOn;
   }
 
   private void compareRevocations(Frame request) {
@@ -299,8 +326,10 @@ final class DeviceSession implements Link.Listener, Admission.Waiter {
       return; // After a hedged read, or one of all replicas, more than one of them pushes.
     }
     gateway.allowance(account).spend(RequestCost.ofBytes(frame), loop.nowMillis());
-    send(frame.toBuilder().clearSession().clearMapVersion().clearBehind().setNode(node));
+    replies.add(
+        frame.toBuilder().clearSession().clearMapVersion().clearBehind().setNode(node).build());
     relay.replied(node, frame);
+    replies.flushUnless(relay.awaits(frame.getRequest()));
   }
 
   /** Requests to the node may have been lost. */
@@ -319,9 +348,14 @@ final class DeviceSession implements Link.Listener, Admission.Waiter {
   }
 
   private void send(Frame.Builder frame) {
+    replies.add(frame.build());
+    replies.flush();
+  }
+
+  private void transmit(Frame frame) {
     if (!shutOut) {
       pulses.spoke();
-      link.send(frame.build());
+      link.send(frame);
     }
   }
 }

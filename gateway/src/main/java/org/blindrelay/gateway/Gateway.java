@@ -36,12 +36,16 @@ public final class Gateway {
   private static final int MAX_CONNECTIONS_PER_DEVICE = 8;
   private static final int MAX_REMEMBERED_DEVICES = 1 << 16;
 
+  /** Enough to keep the shards busy between two looks at the line. */
+  private static final int MAX_BACKLOG_FRAMES = 32;
+
   public final RevocationService revocations;
   final Maps maps;
   final Nodes nodes;
   final int self;
   final Loop loop;
   final Admission admission;
+  final OtherLines lines = new OtherLines();
   final ReplyTimes replyTimes;
   final Reception reception;
   final NodeEvents events;
@@ -67,10 +71,9 @@ public final class Gateway {
     this.verifier = verifier;
     this.loop = environment.gateway();
     this.events = environment.events();
-    this.admission = new Admission();
-    this.replyTimes = new ReplyTimes(self);
-    this.reception =
-        new Reception(loop, nodes::isCaughtUp, () -> replyTimes.isSelfSlow(loop.nowMillis()));
+    this.admission = new Admission(loop, this::keepsUp);
+    this.replyTimes = new ReplyTimes();
+    this.reception = new Reception(loop, nodes::isCaughtUp);
     this.revocations =
         new RevocationService(
             self,
@@ -112,7 +115,7 @@ public final class Gateway {
     Credential credential = RevocationWire.credential(hello);
     DeviceSession session =
         new DeviceSession(this, device, credential, device, mapVersion(first), link);
-    Link.Listener onLoop = new LoopListener(loop, session.resuming(hello.getResumes()));
+    Link.Listener onLoop = new LoopListener(loop, session.greeted(hello));
     onLoop.opened(link, tlsPin);
     return onLoop;
   }
@@ -192,6 +195,10 @@ public final class Gateway {
     return allowances.computeIfAbsent(device, key -> RequestCost.allowance(loop.nowMillis()));
   }
 
+  private boolean keepsUp() {
+    return nodes.backlogFrames() < MAX_BACKLOG_FRAMES && !spares(self);
+  }
+
   /** Whether to leave a node out of what others can do as well. */
   boolean spares(int node) {
     return nodes.isSuspect(node) || replyTimes.isSlow(node, loop.nowMillis());
@@ -202,17 +209,23 @@ public final class Gateway {
     if (revocations.gossip.received(frame)) {
       return;
     }
-    if (frame.getBehind()) {
-      replyTimes.behind(node, loop.nowMillis());
-    }
+    replyTimes.replied(node, frame, loop.nowMillis());
     DeviceSession session = sessions.get(frame.getSession());
     if (session != null) {
       session.replied(node, frame);
     }
   }
 
+  /** Takes note of a request that another gateway has sent this node. Any thread may call. */
+  public void overhear(int node, Frame request) {
+    if (!request.getDevice().isEmpty() && !request.getRelease().getUnwatch()) {
+      lines.heard(node, Integer.toUnsignedLong(request.getLineMs()), loop.nowMillis());
+    }
+  }
+
   /** Requests to the node may have been lost. */
   public void lost(int node) {
+    replyTimes.lost(node);
     new ArrayList<>(sessions.values()).forEach(session -> session.lost(node));
     revocations.gossip.lost(node);
   }

@@ -13,6 +13,9 @@ public interface Nodes {
   /** Lets the node that gets a frame notice if either of the two is behind. */
   Frame.Builder stamp(Frame.Builder frame);
 
+  /** How many frames wait for this node's own replicas. */
+  int backlogFrames();
+
   /** Whether a node has stopped answering. */
   boolean isSuspect(int node);
 

@@ -30,6 +30,9 @@ final class ReadFanOut {
   /** A replica whose cursor is this much older than two others' would have a long answer. */
   private static final int STALE_ENTRIES = 64;
 
+  /** Half of what one answer can list. */
+  private static final int NEGLECTED_ENTRIES = 1024;
+
   private static final class Question {
     final Ask ask;
     final List<Integer> members;
@@ -53,7 +56,19 @@ final class ReadFanOut {
     }
 
     long position(int slot) {
-      return slot < ask.getPlacesCount() ? ask.getPlaces(slot).getPosition() : 0;
+      return slot >= 0 && slot < ask.getPlacesCount() ? ask.getPlaces(slot).getPosition() : 0;
+    }
+
+    /**
+     * Whether to ask a replica just so that the device gets a newer cursor there. With none it
+     * would have to compare trees when it needs that replica, which is in a failure or a storm.
+     */
+    boolean isNeglected(int slot) {
+      return needed == QUORUM
+          && slot < ask.getPlacesCount()
+          && !ask.getPlaces(slot).getHash().isEmpty()
+          && (position(slot) == 0
+              || position(ask.getSource()) - NEGLECTED_ENTRIES > position(slot));
     }
 
     boolean isStale(int slot) {
@@ -86,7 +101,7 @@ final class ReadFanOut {
   }
 
   /** The first frame for each node. During a move, all four members are asked. */
-  Map<Integer, Frame> start(int self, IntPredicate suspect) {
+  Map<Integer, Frame> start(int self, IntPredicate spared) {
     Set<Integer> used = new HashSet<>(List.of(self));
     Map<Integer, Read.Builder> reads = new TreeMap<>();
     for (Question question : questions) {
@@ -99,8 +114,11 @@ final class ReadFanOut {
       question.members.forEach(unused -> slots.add(slots.size()));
       boolean few = read().getQuorumOnly() && slots.size() == ClusterMap.REPLICAS;
       if (few) {
-        slots.sort(preference(question, used, suspect));
-        slots.subList(question.needed, slots.size()).clear();
+        slots.sort(preference(question, used, spared));
+        slots
+            .subList(question.needed, slots.size())
+            .removeIf(
+                slot -> !question.isNeglected(slot) || spared.test(question.members.get(slot)));
       }
       for (int slot : slots) {
         used.add(question.members.get(slot));
@@ -112,9 +130,9 @@ final class ReadFanOut {
 
   /** Ties go by the device, so that it keeps to the same replicas and the fleet to none. */
   private Comparator<Integer> preference(
-      Question question, Set<Integer> used, IntPredicate suspect) {
+      Question question, Set<Integer> used, IntPredicate spared) {
     int turn = request.getDevice().byteAt(0) & 0xff;
-    return Comparator.comparing((Integer slot) -> suspect.test(question.members.get(slot)))
+    return Comparator.comparing((Integer slot) -> spared.test(question.members.get(slot)))
         .thenComparing(slot -> slot != question.ask.getSource())
         .thenComparing(question::isStale)
         .thenComparing(slot -> !used.contains(question.members.get(slot)))

@@ -12,19 +12,16 @@ import org.blindrelay.wire.Refusal;
  *
  * <p>A node that is stopping takes nobody. One that has just started is slow, and busy catching up,
  * so until it has done that it takes only devices that insist because they found no other gateway.
- * So does one that is far slower than the others.
  */
 final class Reception {
   /** A node that waits longer than this for a peer is as good a gateway as any. */
   private static final int MAX_STARTING_MILLIS = 30_000;
 
   private final BooleanSupplier caughtUp;
-  private final BooleanSupplier slow;
   private volatile boolean starting = true;
   private volatile boolean leaving;
 
-  Reception(Loop loop, BooleanSupplier caughtUp, BooleanSupplier slow) {
-    this.slow = slow;
+  Reception(Loop loop, BooleanSupplier caughtUp) {
     this.caughtUp = caughtUp;
     loop.execute(() -> loop.after(MAX_STARTING_MILLIS, () -> starting = false));
   }
@@ -34,8 +31,7 @@ final class Reception {
     if (starting && caughtUp.getAsBoolean()) {
       starting = false;
     }
-    return hello.hasDeviceCredential()
-        && (leaving || ((starting || slow.getAsBoolean()) && !hello.getInsist()));
+    return hello.hasDeviceCredential() && (leaving || (starting && !hello.getInsist()));
   }
 
   void leave() {
@@ -48,8 +44,7 @@ final class Reception {
 
   /** Tells the device to take another gateway, and ends the link. */
   void sendOn(Link link) {
-    String why = starting ? "it has just started, and is catching up" : "it is busy";
-    sendOn(link, leaving ? "it is stopping" : why);
+    sendOn(link, leaving ? "it is stopping" : "it has just started, and is catching up");
   }
 
   static void sendOn(Link link, String why) {

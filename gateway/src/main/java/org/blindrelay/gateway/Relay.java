@@ -7,13 +7,14 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.function.IntConsumer;
+import java.util.function.Consumer;
 import org.blindrelay.format.Hash;
 import org.blindrelay.host.Measure;
 import org.blindrelay.reconcile.Loop;
 import org.blindrelay.reconcile.Wire;
 import org.blindrelay.wire.Ask;
 import org.blindrelay.wire.Frame;
+import org.blindrelay.wire.Pulse;
 import org.blindrelay.wire.Release;
 import org.jspecify.annotations.Nullable;
 
@@ -26,10 +27,8 @@ final class Relay {
 
   private record OpenRead(ReadFanOut fanOut, Loop.Timer hedge) {}
 
-  private record Sent(long request, long atMillis) {}
-
   private final Gateway gateway;
-  private final IntConsumer unreachable;
+  private final Consumer<Frame.Builder> device;
   private final Awaited awaited = new Awaited();
   private final Set<Integer> asked = new TreeSet<>();
   private final Set<Integer> pushing = new TreeSet<>();
@@ -38,20 +37,24 @@ final class Relay {
   /** By node, the spaces on which the device may hold a lease. */
   private final Map<Integer, Set<Hash>> leased = new TreeMap<>();
 
-  /** By node, one request whose reply is being timed. */
-  private final Map<Integer, Sent> timed = new TreeMap<>();
-
   private @Nullable Frame lastRelease;
   private boolean busy;
 
-  /** {@code unreachable} hears of a node to which requests may have been lost. */
-  Relay(Gateway gateway, IntConsumer unreachable) {
+  /** {@code device} is told of nodes that will not reply. */
+  Relay(Gateway gateway, Consumer<Frame.Builder> device) {
     this.gateway = gateway;
-    this.unreachable = unreachable;
+    this.device = device;
   }
 
-  /** Sends a request other than a read to these nodes. */
+  /** Sends a request other than a read to these nodes, unless another replica would do better. */
   void send(Frame request, Map<Integer, Frame> routes) {
+    int first = routes.keySet().iterator().next();
+    if (routes.size() == 1
+        && (request.getList().getOptional() || request.getPut().getQuery())
+        && gateway.spares(first)) {
+      device.accept(Wire.busy("it is slow", 0).setRequest(request.getRequest()).setNode(first));
+      return;
+    }
     forward(routes, request.hasPut() && routes.size() > 1);
     updateBusy();
   }
@@ -61,7 +64,8 @@ final class Relay {
     if (read.isOpen()) {
       forget(id);
       Loop.Timer hedge =
-          gateway.loop.after(gateway.replyTimes.hedgeMillis(), () -> hedge(id, read));
+          gateway.loop.after(
+              gateway.replyTimes.hedgeMillis(gateway.loop.nowMillis()), () -> hedge(id, read));
       reads.put(id, new OpenRead(read, hedge));
     }
     forward(routes, false);
@@ -95,8 +99,8 @@ final class Relay {
     }
     asked.addAll(routes.keySet());
     awaited.sent(any.getRequest(), routes.keySet(), hasSpare);
-    Sent sent = new Sent(any.getRequest(), gateway.loop.nowMillis());
-    routes.keySet().forEach(node -> timed.put(node, sent));
+    long now = gateway.loop.nowMillis();
+    routes.keySet().forEach(node -> gateway.replyTimes.sent(node, any, now));
     Set<Integer> failed = new TreeSet<>();
     routes.forEach(
         (node, share) -> {
@@ -133,10 +137,14 @@ final class Relay {
         });
     leased.clear();
     if (request.getRelease().getIdle()) {
-      new ArrayList<>(reads.keySet()).forEach(this::forget);
-      awaited.clear();
-      updateBusy();
+      awaitNothing();
     }
+  }
+
+  private void awaitNothing() {
+    new ArrayList<>(reads.keySet()).forEach(this::forget);
+    awaited.clear();
+    updateBusy();
   }
 
   void replied(int node, Frame reply) {
@@ -147,20 +155,19 @@ final class Relay {
         forget(reply.getRequest());
       }
     }
-    Sent sent = timed.get(node);
-    if (sent != null && sent.request == reply.getRequest()) {
-      timed.remove(node);
-      long now = gateway.loop.nowMillis();
-      gateway.replyTimes.replied(node, now - sent.atMillis, now);
-    }
     awaited.replied(reply.getRequest(), node);
     updateBusy();
+  }
+
+  /** Whether a request still needs some node's reply. */
+  boolean awaits(long request) {
+    return awaited.has(request);
   }
 
   /** Requests to the node may have been lost. */
   void lost(int node) {
     if (asked.remove(node)) {
-      unreachable.accept(node);
+      device.accept(Frame.newBuilder().setPulse(Pulse.newBuilder().addUnreachable(node)));
       awaited.lost(node);
       new ArrayList<>(reads.values()).forEach(read -> forward(read.fanOut.lost(node), false));
       updateBusy();
@@ -174,9 +181,7 @@ final class Relay {
 
   /** The device has gone. Its leases stay until they expire: it may be about to complete. */
   void close(Frame unwatch) {
-    new ArrayList<>(reads.keySet()).forEach(this::forget);
-    awaited.clear();
-    updateBusy();
+    awaitNothing();
     pushing.forEach(node -> gateway.nodes.send(node, unwatch));
   }
 

@@ -2,9 +2,13 @@ package org.blindrelay.gateway;
 
 import java.util.HashMap;
 import java.util.Map;
+import org.blindrelay.wire.Frame;
+import org.jspecify.annotations.Nullable;
 
 /**
- * How long each node's replicas take to reply to this gateway, its own included.
+ * How long each node's replicas take to reply to this gateway, its own included. One request at a
+ * time is timed at each node, and counts while it is still out, so a node that stalls is noticed
+ * before it has replied.
  *
  * <p>A sync waits for many nodes, so the slowest machine would set the whole cluster's pace. One
  * that is far slower than the rest is left with the writes, which only it can do. If all are slow,
@@ -17,67 +21,103 @@ final class ReplyTimes {
   private static final int SLOW_RATIO = 2;
   private static final int HEDGE_RATIO = 4;
   private static final int MAX_HEDGE_MILLIS = 1000;
-  private static final double NEWEST_WEIGHT = 1.0 / 8;
+  private static final double NEWEST_WEIGHT = 1.0 / 4;
 
   /** A node that is spared is measured less, so a verdict must lapse. */
   private static final int VERDICT_MILLIS = 500;
 
-  private static final int MEDIAN_EVERY_MILLIS = 100;
+  /** A request that has been out this long was probably lost. */
+  private static final int MAX_TIMED_MILLIS = 5000;
 
-  private static final class Mean {
-    double millis;
-    long until;
+  private static final int MEDIAN_EVERY_MILLIS = 25;
+
+  private record Timed(long session, long request, long sentAt) {}
+
+  private static final class Node {
+    @Nullable Timed timed;
+    double meanMillis;
+    long meanUntil = Long.MIN_VALUE;
+    long behindUntil = Long.MIN_VALUE;
+
+    /** For how long the timed request has been out, if there is one. */
+    long outMillis(long now) {
+      return timed == null || now - timed.sentAt > MAX_TIMED_MILLIS ? -1 : now - timed.sentAt;
+    }
+
+    boolean hasMean(long now) {
+      return now < meanUntil;
+    }
   }
 
-  private final int self;
-  private final Map<Integer, Mean> means = new HashMap<>();
-  private final Map<Integer, Long> behindUntil = new HashMap<>();
+  private final Map<Integer, Node> nodes = new HashMap<>();
   private double medianMillis;
   private long medianUntil = Long.MIN_VALUE;
-  private volatile long selfSlowUntil = Long.MIN_VALUE;
 
-  ReplyTimes(int self) {
-    this.self = self;
-  }
-
-  void replied(int node, long millis, long now) {
-    Mean mean = means.computeIfAbsent(node, unused -> new Mean());
-    mean.millis += NEWEST_WEIGHT * (millis - mean.millis);
-    mean.until = now + VERDICT_MILLIS;
-    if (now >= medianUntil) {
-      medianUntil = now + MEDIAN_EVERY_MILLIS;
-      means.values().removeIf(old -> now >= old.until);
-      double[] sorted = means.values().stream().mapToDouble(one -> one.millis).sorted().toArray();
-      medianMillis = sorted[(sorted.length - 1) / 2];
-    }
-    if (node == self) {
-      selfSlowUntil = isSlow(self, now) ? mean.until : Long.MIN_VALUE;
+  /** Call it only for a request that gets a reply. */
+  void sent(int number, Frame request, long now) {
+    Node node = node(number);
+    if (node.outMillis(now) < 0) {
+      node.timed = new Timed(request.getSession(), request.getRequest(), now);
     }
   }
 
-  /** A node that is still fetching what it missed counts as slow, however soon it replies. */
-  void behind(int node, long now) {
-    behindUntil.put(node, now + VERDICT_MILLIS);
-  }
-
-  boolean isSlow(int node, long now) {
-    if (now < behindUntil.getOrDefault(node, Long.MIN_VALUE)) {
-      return true;
+  void replied(int number, Frame reply, long now) {
+    Node node = node(number);
+    if (reply.getBehind()) {
+      node.behindUntil = now + VERDICT_MILLIS;
     }
-    Mean mean = means.get(node);
-    return mean != null
-        && now < mean.until
-        && mean.millis > Math.max(TOLERATED_MILLIS, SLOW_RATIO * medianMillis);
+    Timed timed = node.timed;
+    if (timed == null
+        || timed.session != reply.getSession()
+        || timed.request != reply.getRequest()) {
+      return;
+    }
+    node.timed = null;
+    node.meanMillis += NEWEST_WEIGHT * (now - timed.sentAt - node.meanMillis);
+    node.meanUntil = now + VERDICT_MILLIS;
   }
 
-  /** May be called from any thread. */
-  boolean isSelfSlow(long now) {
-    return now < selfSlowUntil;
+  /** Requests to the node may have been lost. */
+  void lost(int number) {
+    nodes.remove(number);
+  }
+
+  /** Whether a node is slow, or has just said that it is fetching what it missed. */
+  boolean isSlow(int number, long now) {
+    Node node = nodes.get(number);
+    if (node == null) {
+      return false;
+    }
+    return now < node.behindUntil
+        || node.outMillis(now) > hedgeMillis(now)
+        || (node.hasMean(now)
+            && node.meanMillis > Math.max(TOLERATED_MILLIS, SLOW_RATIO * medianMillis(now)));
   }
 
   /** When an answer is late. */
-  long hedgeMillis() {
+  long hedgeMillis(long now) {
     return (long)
-        Math.max(TOLERATED_MILLIS, Math.min(HEDGE_RATIO * medianMillis, MAX_HEDGE_MILLIS));
+        Math.max(TOLERATED_MILLIS, Math.min(HEDGE_RATIO * medianMillis(now), MAX_HEDGE_MILLIS));
+  }
+
+  private double medianMillis(long now) {
+    if (now >= medianUntil) {
+      medianUntil = now + MEDIAN_EVERY_MILLIS;
+      double[] sorted =
+          nodes.values().stream()
+              .mapToDouble(
+                  node ->
+                      Math.max(
+                          (double) node.outMillis(now), node.hasMean(now) ? node.meanMillis : -1))
+              .filter(millis -> millis >= 0)
+              .sorted()
+              .toArray();
+      medianMillis = sorted.length == 0 ? 0 : sorted[(sorted.length - 1) / 2];
+    }
+    return medianMillis;
+  }
+
+  private Node node(int number) {
+    return nodes.computeIfAbsent(number, unused -> new Node());
   }
 }

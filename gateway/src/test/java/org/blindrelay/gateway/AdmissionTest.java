@@ -5,26 +5,43 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.blindrelay.reconcile.ManualLoop;
 import org.junit.jupiter.api.Test;
 
 class AdmissionTest {
-  private final Admission admission = new Admission();
+  private final ManualLoop loop = new ManualLoop();
+  private boolean keepsUp = true;
+  private long otherLineMillis = Long.MAX_VALUE;
+  private final Admission admission = new Admission(loop, () -> keepsUp);
   private final List<Integer> admitted = new ArrayList<>();
+  private final List<Integer> moved = new ArrayList<>();
 
   private Admission.Waiter waiter(int number) {
-    return () -> {
-      admitted.add(number);
-      admission.setBusy(true);
+    return new Admission.Waiter() {
+      @Override
+      public void admit() {
+        admitted.add(number);
+        admission.setBusy(true);
+      }
+
+      @Override
+      public boolean offerShorterLine(long waitedMillis) {
+        return waitedMillis > otherLineMillis && !moved.contains(number) && moved.add(number);
+      }
     };
+  }
+
+  private void fillPlaces() {
+    IntStream.range(0, Admission.PLACES).forEach(number -> admission.join(waiter(number), 0));
+    admitted.clear();
   }
 
   @Test
   void eachFreedPlaceGoesToTheFirstWhoStillWaits() {
-    IntStream.range(0, Admission.PLACES).forEach(number -> admission.join(waiter(number), false));
-    admitted.clear();
+    fillPlaces();
     Admission.Waiter impatient = waiter(101);
     List.of(waiter(100), impatient, waiter(102), waiter(103))
-        .forEach(one -> admission.join(one, false));
+        .forEach(one -> admission.join(one, 0));
     assertThat(admitted).isEmpty();
 
     admission.leave(impatient);
@@ -35,21 +52,51 @@ class AdmissionTest {
   }
 
   @Test
-  void aSyncThatLostItsLinkGoesAheadOfThoseThatHaveNotBegun() {
-    IntStream.rangeClosed(0, Admission.PLACES)
-        .forEach(number -> admission.join(waiter(number), false));
-    admitted.clear();
-    admission.join(waiter(100), true);
+  void aWaitInAnotherLineCountsInThisOne() {
+    fillPlaces();
+    admission.join(waiter(100), 0);
+    loop.advance(1000);
+    admission.join(waiter(101), 0);
+    admission.join(waiter(102), 500);
+    admission.join(waiter(103), 1500);
+    assertThat(admission.waitMillis()).isEqualTo(1500);
 
-    admission.setBusy(false);
+    IntStream.range(0, 4).forEach(unused -> admission.setBusy(false));
 
-    assertThat(admitted).containsExactly(100);
+    assertThat(admitted).containsExactly(103, 100, 102, 101);
+  }
+
+  @Test
+  void aNodeWithABacklogAdmitsOnlyAFewUntilThatHasGone() {
+    keepsUp = false;
+    IntStream.range(0, 10).forEach(number -> admission.join(waiter(number), 0));
+    loop.advance(100);
+    assertThat(admitted).hasSize(Admission.SURE_PLACES);
+
+    keepsUp = true;
+    loop.advance(Admission.LOOK_EVERY_MILLIS);
+
+    assertThat(admitted).hasSize(10);
+  }
+
+  @Test
+  void thoseWhoHaveWaitedLongestAreOfferedAnotherLineOneAtATime() {
+    fillPlaces();
+    otherLineMillis = 1000;
+    admission.join(waiter(100), 0);
+    admission.join(waiter(101), 2000);
+    admission.join(waiter(102), 3000);
+
+    loop.advance(Admission.LOOK_EVERY_MILLIS);
+    assertThat(moved).containsExactly(102);
+    loop.advance(100);
+    assertThat(moved).containsExactly(102, 101);
   }
 
   @Test
   void aFullLineTakesNobody() {
     int room = Admission.PLACES + Admission.MAX_WAITING;
-    assertThat(IntStream.range(0, room)).allMatch(number -> admission.join(waiter(number), false));
-    assertThat(admission.join(waiter(room), false)).isFalse();
+    assertThat(IntStream.range(0, room)).allMatch(number -> admission.join(waiter(number), 0));
+    assertThat(admission.join(waiter(room), 0)).isFalse();
   }
 }

@@ -12,6 +12,7 @@ import org.blindrelay.format.Signer;
 import org.blindrelay.reconcile.Wire;
 import org.blindrelay.wire.Ask;
 import org.blindrelay.wire.Frame;
+import org.blindrelay.wire.Place;
 import org.blindrelay.wire.Read;
 import org.junit.jupiter.api.Test;
 
@@ -43,9 +44,20 @@ class ReadFanOutTest {
     assertThat(readFrom(2).start(0, node -> node != 1)).containsOnlyKeys(1, 2);
   }
 
-  private ReadFanOut readFrom(int source) {
+  @Test
+  void theThirdReplicaIsAskedTooUntilTheDeviceHasARecentCursorThere() {
+    assertThat(readFrom(2, 0, 0, 0).start(0, node -> false)).containsOnlyKeys(0, 1, 2);
+    assertThat(readFrom(2, 9000, 7000, 9000).start(0, node -> false)).containsOnlyKeys(0, 1, 2);
+    assertThat(readFrom(2, 9000, 7000, 9000).start(0, node -> node == 1)).containsOnlyKeys(0, 2);
+    assertThat(readFrom(2, 9000, 8500, 9000).start(0, node -> false)).containsOnlyKeys(0, 2);
+  }
+
+  private ReadFanOut readFrom(int source, long... positions) {
     ByteString id = Wire.bytes(Hash.ZERO);
     Ask.Builder ask = Ask.newBuilder().setSpace(id).setEpoch(1).setSource(source);
+    for (long position : positions) {
+      ask.addPlaces(Place.newBuilder().setPosition(position).setHash(id));
+    }
     Read.Builder read = Read.newBuilder().setNonce(id).setQuorumOnly(true).addAsks(ask);
     return new ReadFanOut(map, Frame.newBuilder().setDevice(id).setRead(read).build());
   }

@@ -17,9 +17,7 @@ class ReceptionTest {
 
   private final ManualLoop loop = new ManualLoop();
   private boolean voting;
-  private final ReplyTimes times = new ReplyTimes(0);
-  private final Reception reception =
-      new Reception(loop, () -> voting, () -> times.isSelfSlow(loop.nowMillis()));
+  private final Reception reception = new Reception(loop, () -> voting);
 
   private List<Hello> sentOn() {
     return Stream.of(NODE, DEVICE, INSISTING).filter(reception::sendsOn).toList();
@@ -38,28 +36,6 @@ class ReceptionTest {
   void aNodeThatWaitsLongForAPeerBecomesAGatewayAllTheSame() {
     loop.advance(60_000);
     assertThat(sentOn()).isEmpty();
-  }
-
-  @Test
-  void aNodeSendsDevicesOnOnlyWhileItIsBothSlowAndSlowerThanTheOthers() {
-    voting = true;
-    replies(10, 1);
-    assertThat(sentOn()).isEmpty();
-    replies(300, 300);
-    assertThat(sentOn()).isEmpty();
-    replies(300, 50);
-    assertThat(sentOn()).containsExactly(DEVICE);
-    loop.advance(1000);
-    assertThat(sentOn()).isEmpty();
-  }
-
-  private void replies(int ownMillis, int othersMillis) {
-    for (int i = 0; i < 200; i++) {
-      loop.advance(2);
-      times.replied(1, othersMillis, loop.nowMillis());
-      times.replied(2, othersMillis, loop.nowMillis());
-      times.replied(0, ownMillis, loop.nowMillis());
-    }
   }
 
   @Test

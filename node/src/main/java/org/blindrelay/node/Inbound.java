@@ -111,6 +111,7 @@ final class Inbound implements Link.Listener {
     } else if (!map.isGone(node)) {
       revocations.heard(node, frame.getRevocationsHash());
       neighbours.news.heard(node, frame.getMapVersion());
+      gateway.overhear(node, frame);
       shards.dispatch(frame, link::send);
     } else if (frame.hasInspect() && frame.getInspect().getSpace().isEmpty()) {
       shards.dispatch(frame, link::send);

@@ -111,6 +111,11 @@ final class Neighbours implements Nodes {
   }
 
   @Override
+  public int backlogFrames() {
+    return shards.backlogFrames();
+  }
+
+  @Override
   public boolean isSuspect(int node) {
     return peers.isSuspect(node);
   }

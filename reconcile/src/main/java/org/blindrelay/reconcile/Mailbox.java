@@ -1,6 +1,7 @@
 package org.blindrelay.reconcile;
 
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import org.blindrelay.wire.Frame;
 
@@ -12,6 +13,7 @@ public final class Mailbox {
   private final Executor loop;
   private final long maxBytes;
   private final AtomicLong queuedBytes = new AtomicLong();
+  private final AtomicInteger queuedFrames = new AtomicInteger();
 
   public Mailbox(Executor loop, long maxBytes) {
     this.loop = loop;
@@ -25,11 +27,17 @@ public final class Mailbox {
       queuedBytes.addAndGet(-bytes);
       return false;
     }
+    queuedFrames.incrementAndGet();
     loop.execute(
         () -> {
+          queuedFrames.decrementAndGet();
           queuedBytes.addAndGet(-bytes);
           task.run();
         });
     return true;
+  }
+
+  public int queuedFrames() {
+    return queuedFrames.get();
   }
 }

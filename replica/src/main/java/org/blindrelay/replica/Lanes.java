@@ -44,6 +44,11 @@ final class Lanes {
         });
   }
 
+  /** Thread-safe. */
+  int queuedFrames() {
+    return bulk.queuedFrames() + urgent.queuedFrames();
+  }
+
   /** A read that watches or leases keeps its order with the release that undoes it. */
   private static boolean isUrgent(Frame frame) {
     return frame.hasRelease()

@@ -58,8 +58,8 @@ final class Shard {
   final PullQueue pulls;
   final SlowLane slowLane;
   final Seats seats;
+  final Lanes lanes;
   private long deviceRequests;
-  private final Lanes lanes;
 
   Shard(Host host, Loop loop, Engine engine, DiskSyncer syncer) {
     this.host = host;

@@ -121,6 +121,15 @@ public final class Shards {
         && standing.reports().stream().allMatch(report -> report.phase() == Phase.VOTING);
   }
 
+  /** How many frames wait for the shards. */
+  public int backlogFrames() {
+    int frames = 0;
+    for (Shard shard : shards) {
+      frames += shard.lanes.queuedFrames();
+    }
+    return frames;
+  }
+
   /** Erases a partition, unless this node is a member of it. */
   public void drop(int partition) {
     Shard owner = owner(partition);

@@ -25,7 +25,7 @@ final class WritePace {
   /** The clock must take timers from any thread. */
   WritePace(Loop clock, int cores, Executor workers) {
     this.clock = clock;
-    this.writesPerMilli = Math.max(2, cores);
+    this.writesPerMilli = Math.max(2, cores / 2);
     this.workers = workers;
   }
 

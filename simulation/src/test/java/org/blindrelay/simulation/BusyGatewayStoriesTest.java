@@ -20,7 +20,7 @@ import org.junit.jupiter.api.Test;
 
 /** What a gateway and its devices spare each other when it has more to do than it can. */
 class BusyGatewayStoriesTest {
-  private static final int CROWD = 120;
+  private static final int CROWD = 240;
 
   @Test
   void devicesInALongLineGetFewPulsesAndKeepTheirPlaces() {

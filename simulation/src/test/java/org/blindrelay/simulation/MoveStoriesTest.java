@@ -216,7 +216,15 @@ class MoveStoriesTest {
             Frame::hasAnswer,
             1,
             quay.scheduler.now() + read.getLeaseMs() * MILLI * 7 / 10));
-    quay.scheduler.sleep(Quay.ROUND_TRIP * 3 / 4);
+    List<Frame> answers = new ArrayList<>();
+    world.network.tap(
+        (from, frame) -> {
+          if (frame.hasAnswer() && Quay.sends(quay.anna, from.other())) {
+            answers.add(frame);
+          }
+          return List.of(frame);
+        });
+    await(() -> answers.size() >= 2);
     return deaf;
   }
 

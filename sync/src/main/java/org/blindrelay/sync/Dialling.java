@@ -52,6 +52,8 @@ final class Dialling {
   private int hedges;
   private int failuresInARow;
   private long offlineSince;
+  private long inLineSince;
+  private boolean isInLine;
   private boolean wasServed;
 
   /** {@code listener} hears every link, and {@code retire} is given each that does not win. */
@@ -95,6 +97,8 @@ final class Dialling {
     if (attempt != null) {
       stop();
       rotation.won(attempt.turn);
+      inLineSince = isInLine ? inLineSince : loop.nowMillis();
+      isInLine = true;
     }
     return attempt;
   }
@@ -114,6 +118,7 @@ final class Dialling {
   /** The device has had its wait in line, so after a short outage it asks to go first. */
   void served() {
     wasServed = true;
+    isInLine = false;
   }
 
   /** The sync got somewhere, so the next failure is retried at once. */
@@ -141,10 +146,17 @@ final class Dialling {
     ClusterMap.Node target = map.nodes().get(turn.node());
     Link link = dialer.dial(target.address(), target.tlsPin(), listener);
     attempts.put(link, new Attempt(turn, loop.nowMillis()));
-    boolean resumes = wasServed && loop.nowMillis() - offlineSince < MAX_RESUMED_OUTAGE_MILLIS;
+    boolean isBrief = loop.nowMillis() - offlineSince < MAX_RESUMED_OUTAGE_MILLIS;
+    isInLine &= isBrief;
+    boolean resumes = wasServed && isBrief;
     Frame.Builder hello =
         Hellos.ofDevice(host.credential(), host.signer(), target.tlsPin()).toBuilder();
-    hello.setHello(hello.getHello().toBuilder().setInsist(turn.insists()).setResumes(resumes));
+    hello.setHello(
+        hello.getHello().toBuilder()
+            .setInsist(turn.insists())
+            .setResumes(resumes)
+            .setWaitedMs(isInLine ? (int) (loop.nowMillis() - inLineSince) : 0)
+            .addAllAlternatives(rotation.alternatives()));
     link.send(hello.setMapVersion(map.version()).build());
     cancelTimer();
     timer = loop.after(doubled(HEDGE_MILLIS, hedges), this::hedge);

@@ -35,7 +35,8 @@ final class Rounds implements Connector.Events {
   private boolean droppedSinceFetch;
   private long answeredAt;
   private long lastLongTransferAt;
-  private int links;
+  private boolean wasAnswered;
+  private boolean droppedSinceAnswer;
 
   Rounds(SyncHost host, Loop loop, Tally tally, Connector connector, Events events) {
     this.host = host;
@@ -64,7 +65,7 @@ final class Rounds implements Connector.Events {
   }
 
   Upload.Manner manner(Round round, boolean queries) {
-    return new Upload.Manner(pacing.receiptWaitMillis(round), queries, links == 1);
+    return new Upload.Manner(pacing.receiptWaitMillis(round), queries, !droppedSinceAnswer);
   }
 
   /** Ends the running round, and begins another. */
@@ -84,7 +85,6 @@ final class Rounds implements Connector.Events {
 
   @Override
   public void connected() {
-    links++;
     events.connected();
   }
 
@@ -103,6 +103,7 @@ final class Rounds implements Connector.Events {
       } else if (connector.calls.deliver(frame)) {
         answeredAt = loop.nowMillis();
         round.reachedGateway = true;
+        wasAnswered = true;
         fetchedAny |= frame.hasObjects();
         // Parts count too, or a long attachment would look like no progress.
         tally.progress +=
@@ -121,6 +122,7 @@ final class Rounds implements Connector.Events {
   public void lost(String reason, boolean notEnrolled) {
     end();
     droppedSinceFetch = fetchedAny;
+    droppedSinceAnswer = wasAnswered;
     events.lost(reason, notEnrolled);
   }
 

@@ -1,0 +1,43 @@
+package org.blindrelay.gateway;
+
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import org.blindrelay.wire.ShorterLine;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How long the first in line has waited at other gateways, as their requests to this node's
+ * replicas say. Thread-safe.
+ */
+final class OtherLines {
+  /** Less than this is not worth a handshake. */
+  static final int MIN_GAIN_MILLIS = 200;
+
+  /** A gateway that is serving devices sends its partners many requests in this time. */
+  static final int FRESH_MILLIS = 500;
+
+  private record Heard(long waitMillis, long atMillis) {}
+
+  private final Map<Integer, Heard> lines = new ConcurrentHashMap<>();
+
+  void heard(int node, long waitMillis, long now) {
+    lines.put(node, new Heard(waitMillis, now));
+  }
+
+  /** The best of these nodes for a device that has waited so long, if it is worth the move. */
+  @Nullable ShorterLine shorter(List<Integer> nodes, long waitedMillis, long now) {
+    int best = -1;
+    long bestGain = MIN_GAIN_MILLIS;
+    for (int node : nodes) {
+      Heard line = lines.get(node);
+      if (line != null && now - line.atMillis < FRESH_MILLIS) {
+        // It may not have moved since.
+        long gain = waitedMillis - line.waitMillis - (now - line.atMillis);
+        best = gain > bestGain ? node : best;
+        bestGain = Math.max(gain, bestGain);
+      }
+    }
+    return best < 0 ? null : ShorterLine.newBuilder().setNode(best).setByMs((int) bestGain).build();
+  }
+}

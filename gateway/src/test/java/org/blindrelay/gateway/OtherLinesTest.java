@@ -1,0 +1,34 @@
+package org.blindrelay.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.blindrelay.wire.ShorterLine;
+import org.junit.jupiter.api.Test;
+
+class OtherLinesTest {
+  private final OtherLines lines = new OtherLines();
+
+  @Test
+  void theShortestOfADevicesAlternativesIsOfferedIfTheGainIsWorthAHandshake() {
+    lines.heard(1, 900, 0);
+    lines.heard(2, 600, 0);
+    lines.heard(3, 0, 0);
+
+    assertThat(lines.shorter(List.of(0, 1, 2), 2000, 0))
+        .isEqualTo(ShorterLine.newBuilder().setNode(2).setByMs(1400).build());
+    assertThat(lines.shorter(List.of(0, 1, 2), 600 + OtherLines.MIN_GAIN_MILLIS, 0)).isNull();
+  }
+
+  @Test
+  void aLineIsTakenToHaveStoodStillSinceItWasHeardOf() {
+    lines.heard(1, 0, 0);
+    assertThat(lines.shorter(List.of(1), 400, 400)).isNull();
+  }
+
+  @Test
+  void aGatewayThatHasFallenSilentIsNotOffered() {
+    lines.heard(1, 0, 0);
+    assertThat(lines.shorter(List.of(1, 2), 2000, OtherLines.FRESH_MILLIS)).isNull();
+  }
+}

@@ -1,0 +1,74 @@
+package org.blindrelay.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.stream.IntStream;
+import org.blindrelay.wire.Frame;
+import org.junit.jupiter.api.Test;
+
+class ReplyTimesTest {
+  private final ReplyTimes times = new ReplyTimes();
+  private long now;
+  private long requests;
+
+  private Frame request() {
+    return Frame.newBuilder().setSession(1).setRequest(++requests).build();
+  }
+
+  /** Node 0 takes its own time, which must be the longer. */
+  private void replies(int ownMillis, int othersMillis) {
+    for (int i = 0; i < 30; i++) {
+      Frame request = request();
+      IntStream.range(0, 3).forEach(node -> times.sent(node, request, now));
+      times.replied(1, request, now + othersMillis);
+      times.replied(2, request, now + othersMillis);
+      now += ownMillis;
+      times.replied(0, request, now);
+    }
+  }
+
+  private List<Integer> slow() {
+    return IntStream.range(0, 3).filter(node -> times.isSlow(node, now)).boxed().toList();
+  }
+
+  @Test
+  void aNodeIsSlowOnlyWhileItIsBothLateAndLaterThanTheOthers() {
+    replies(10, 1);
+    assertThat(slow()).isEmpty();
+    replies(300, 300);
+    assertThat(slow()).isEmpty();
+    replies(300, 50);
+    assertThat(slow()).containsExactly(0);
+    now += 1000;
+    assertThat(slow()).isEmpty();
+  }
+
+  @Test
+  void aNodeThatStallsIsSlowBeforeItHasRepliedHoweverOftenItIsAsked() {
+    replies(2, 2);
+    for (int i = 0; i < 100; i++) {
+      times.sent(0, request(), now++);
+    }
+    assertThat(slow()).containsExactly(0);
+
+    times.lost(0);
+    assertThat(slow()).isEmpty();
+  }
+
+  @Test
+  void whenAllStallNoneIsSpared() {
+    replies(2, 2);
+    IntStream.range(0, 3).forEach(node -> times.sent(node, request(), now));
+    now += 300;
+    assertThat(slow()).isEmpty();
+  }
+
+  @Test
+  void aNodeThatSaysItIsBehindIsSparedForAWhile() {
+    times.replied(1, request().toBuilder().setBehind(true).build(), now);
+    assertThat(slow()).containsExactly(1);
+    now += 1000;
+    assertThat(slow()).isEmpty();
+  }
+}
