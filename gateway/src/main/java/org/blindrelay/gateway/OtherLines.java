@@ -14,6 +14,9 @@ final class OtherLines {
   /** Less than this is not worth a handshake. */
   static final int MIN_GAIN_MILLIS = 200;
 
+  /** Of the wait so far. Long lines always differ a little, and each move costs the nodes work. */
+  private static final int MIN_GAIN_FRACTION = 5;
+
   /** A gateway that is serving devices sends its partners many requests in this time. */
   static final int FRESH_MILLIS = 500;
 
@@ -28,7 +31,7 @@ final class OtherLines {
   /** The best of these nodes for a device that has waited so long, if it is worth the move. */
   @Nullable ShorterLine shorter(List<Integer> nodes, long waitedMillis, long now) {
     int best = -1;
-    long bestGain = MIN_GAIN_MILLIS;
+    long bestGain = Math.max(MIN_GAIN_MILLIS, waitedMillis / MIN_GAIN_FRACTION);
     for (int node : nodes) {
       Heard line = lines.get(node);
       if (line != null && now - line.atMillis < FRESH_MILLIS) {

@@ -21,6 +21,13 @@ class OtherLinesTest {
   }
 
   @Test
+  void theLongerTheWaitTheMoreAMoveMustGain() {
+    lines.heard(1, 9000, 0);
+    assertThat(lines.shorter(List.of(1), 10_000, 0)).isNull();
+    assertThat(lines.shorter(List.of(1), 12_000, 0)).isNotNull();
+  }
+
+  @Test
   void aLineIsTakenToHaveStoodStillSinceItWasHeardOf() {
     lines.heard(1, 0, 0);
     assertThat(lines.shorter(List.of(1), 400, 400)).isNull();
