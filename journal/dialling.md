@@ -99,3 +99,7 @@ left out of this, since they took three minutes for each rule.
 The test shrinks and obfuscates an app with only the rules that it finds in the jars. The fault report named
 protobuf's fields and the map's records. Enums need a rule too: without it an `EnumMap` has no keys. The test
 passed once with ProGuard's optimizer, in 45 s, and runs without it.
+
+With the map's rule taken out, one run of the app hung for 300 s and printed nothing, while the machine was far
+overloaded. We have no stack from it, and 376 more runs of such a build all ended with "it has no nodes". The
+cause is unknown. The test now has the app print its threads if it hangs.

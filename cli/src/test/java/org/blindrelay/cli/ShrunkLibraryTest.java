@@ -45,13 +45,9 @@ class ShrunkLibraryTest {
       Shell.Result shrunk = shrinking.await();
       assertThat(shrunk.status()).as(shrunk.out() + shrunk.err()).isZero();
 
-      assertThat(
-              shell
-                  .ok(
-                      "\"$JAVA_HOME/bin/java\" -cp app.jar "
-                          + ShrunkTablet.class.getName()
-                          + " aurora-{1,2}")
-                  .lines())
+      // If it hangs, the signal makes it print its threads.
+      String app = "timeout -s QUIT -k 5 120 \"$JAVA_HOME/bin/java\" -cp app.jar ";
+      assertThat(shell.ok(app + ShrunkTablet.class.getName() + " aurora-{1,2}").lines())
           .containsExactly("up to date: true", "found: survey");
 
       Port.sync(port.admin);
