@@ -75,3 +75,32 @@ saves waiting, not CPU. A new device with 10,000 bundles still takes 1.7 s, wher
 
 **Not built: one answer for each node.** A read gets 6.7 signed answers from four nodes, since each shard
 signs its own. Joining them would make each wait for the node's slowest shard.
+
+## Towards 1.25 times
+
+The fleet now reports what the link alone needs, from the bytes that each first sync moved. That flatters
+waste, so read it beside the bytes. One run each, on 20 cores that other programs kept busy; p99 in seconds.
+
+| Knob | b3eb6dd | 9dc960f | Link alone, at 9dc960f | KB sent, mean |
+| --- | --: | --: | --: | --- |
+| `satellite-link` | 17.6 | 14.3 | 12.7 | 675, then 377 |
+| `frequent-drops` | 8.4 | 7.4 | 7.0 | 470, then 472 |
+| `mobile-link` | 2.01 | 2.00 | 1.38 | 478, then 374 |
+
+Nothing was done for `frequent-drops`. Its devices waited 0.9 s for a core in the first run, and 0.15 in the second.
+
+**First attempt: [reservations](reservations.md).** They took the duplicates off the satellite's uplink. They do not help
+the slowest device on `mobile-link`, which has a link of its own and is the first of its crew.
+
+**Second attempt: read again sooner.** A trace showed that device's downlink idle for most of its upload, since it read
+only every 250 ms. It now reads after half a round trip. On `six-ships/mobile-link`, on 12 quiet cores, alternating:
+
+| Gap | Slowest of 48 devices, ms (the link alone needs 1,205) | Median |
+| --- | --- | --- |
+| 250 ms | 1,560, 1,768, 1,575 | 986, 1,032, 1,034 |
+| **Half a round trip** | 1,416, 1,465, 1,554 | 1,005, 1,024, 1,031 |
+
+An earlier pair on busy cores went the other way, 1,627 against 2,158, with core waits of 106 and 485 ms.
+
+**`mobile-link` as written still misses**, at 1.45. Its devices waited 0.3 s for a core, which is half of the gap. Two more runs, with core
+waits of 1.0 and 1.6 s, took 4.4 and 4.7 s. It needs a run on an idle machine.
