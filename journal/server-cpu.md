@@ -210,3 +210,10 @@ So is the warm CPU worse than at fbc7011? No. One run of each, back to back on t
 We feared that the fsync's own thread (b5ec46c) had slowed a lone upload, by two more wake-ups. It had not. In four alternating
 pairs with its parent, an upload took 16.0 to 19.6 ms against 17.9 to 19.9 after 60 devices, and 19.0 to 25.9 against 19.4 to 21.8
 after five.
+
+### With the streaming sync
+
+At 50c212d the warm download's CPU was 0.53, 0.34 and 0.48 of Jazz's, and 0.38 in one pair at 5b9fe65. That is no gain of ours that we can show: our figure
+went from 10 ms to 13 and Jazz's from 16 to 27, on a busier machine. With the three servers idle, they took 2.3 ms of a download's 7.9 in one trial.
+The largest idle cost is the thread that looks for stuck workers every 25 ms, at about a seventh of a download. The store was 3%.
+Parking that thread while no worker runs was argued only: waking it for each burst would cost about what it saves.
