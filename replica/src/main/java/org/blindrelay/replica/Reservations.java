@@ -31,6 +31,9 @@ final class Reservations {
   /** Counts reservations and waits. Past it, devices are told nothing, and send all they have. */
   private static final int MAX_ENTRIES = 1 << 17;
 
+  /** Each arrival visits every wait. A device needs one for each frame of its offer. */
+  private static final int MAX_WAITS_PER_DEVICE = 32;
+
   private static final int CHECK_MILLIS = 500;
   private static final int FIRST_PATIENCE_MILLIS = 12_000;
   private static final int MIN_PATIENCE_MILLIS = 4000;
@@ -116,6 +119,9 @@ final class Reservations {
     Crew crew = bySpace.computeIfAbsent(space, this::newCrew);
     crew.activeAt = loop.nowMillis();
     Holder asker = crew.devices.computeIfAbsent(device, unused -> new Holder());
+    if (asker.waits.size() == MAX_WAITS_PER_DEVICE) {
+      return List.of();
+    }
     asker.startClock(crew.activeAt);
     parts.stream().filter(isMissing).forEach(crew.parts::add);
     Wait wait = new Wait(reply);
