@@ -94,4 +94,4 @@ The first storm had no full collection. One with a large heap would take the ser
 ## Not explained
 
 On real one-core machines, with the earlier flags, a node once spent a quarter of its time in the interpreter and its calls to the compiler's policy. A storm of the same kind
-here, on one core a node, showed 1 to 2% with either set of flags, and no method that the quick compiler had given up on.
+here, on one core a node, showed 1 to 2% with either set of flags, and no method that the quick compiler had given up on. It came back, and [the flags changed](heap-in-a-storm.md#hot-methods-that-stayed-in-the-interpreter).

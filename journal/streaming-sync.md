@@ -88,7 +88,7 @@ The servers finish about 400 devices a second, and the peak brings 640. To keep 
 | Idle; stolen by the hypervisor | 14 to 30; 3 to 13 |
 
 The idle share says that the line is not yet fed evenly. That, and sending devices straight to a replica of each space so that no byte crosses
-a gateway, are the next things to try.
+a gateway, were the next things to try. [admission.md](admission.md) has what came of them.
 
 ## Busy spaces
 

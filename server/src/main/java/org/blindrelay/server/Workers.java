@@ -25,10 +25,13 @@ final class Workers {
   /** A job that has waited this long is worth another thread's wake-up. */
   private static final long OVERDUE_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
 
-  /** Together these bound a node's silence, to well under the 100 ms between its pulses. */
+  /** Together these bound a node's silence, to under the 100 ms between its pulses. */
   private static final long STUCK_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
   private static final Duration LOOK_EVERY = Duration.ofMillis(25);
+
+  /** After a look that found every worker at rest. Looking is most of an idle node's work. */
+  private static final Duration LOOK_AGAIN_AT_REST = Duration.ofMillis(75);
 
   private record Job(long queuedNanos, long dueNanos, Runnable work) implements Comparable<Job> {
     @Override
@@ -148,11 +151,13 @@ final class Workers {
   }
 
   private void replaceStuckWorkers() {
+    boolean atRest = false;
     while (!stopped) {
-      Polling.pause(LOOK_EVERY);
+      Polling.pause(atRest ? LOOK_AGAIN_AT_REST : LOOK_EVERY);
       Runnable call;
       synchronized (lock) {
         long now = System.nanoTime();
+        atRest = all.stream().allMatch(worker -> worker.restsSince(now, LOOK_EVERY));
         for (Worker worker : all) {
           if (now - worker.sinceNanos > STUCK_NANOS) {
             worker.setActive(false);
@@ -183,6 +188,10 @@ final class Workers {
     void activate() {
       setActive(true);
       sinceNanos = System.nanoTime();
+    }
+
+    boolean restsSince(long now, Duration time) {
+      return (equals(selecting) || parked.contains(this)) && now - sinceNanos > time.toNanos();
     }
 
     void setActive(boolean now) {

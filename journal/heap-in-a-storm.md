@@ -1,0 +1,39 @@
+# A heap that grows in a storm
+
+**Problem.** On real machines the servers were 15 to 25% idle while thousands of devices waited in line. A profile of three nodes over 25 s of
+the peak gave the JVM's own thread 8.3 s of their 75: every worker stood still for a ninth of the time. A node allocates about 9 MB for each arriving
+device, and with a young generation of 96 MB it collected several times a second. Each collection copied all the frames that were queued, which is most when it hurts most.
+
+As a share of CPU that is 6%, and had looked like one more line of a flat profile. But the collector has one thread, so it costs four cores.
+
+## Options
+
+Each is one run of `rehearsals/short-history.json` on the same 12 servers. [The whole series](admission.md#runs) has their other figures.
+
+| Heap | Syncs begun a second, while there was a line | First sync, p50 / p99, s | Verdict |
+| --- | --: | --: | --- |
+| Young generation of 96 MB | 630 to 830 | 3.2 / 11.8 | |
+| Of 600 MB, touched at the start | 800 to 1,010 | 1.5 / 10.0 | Best, but a restart may use only 512 MB |
+| 96 MB, growing to 640 at the first full collection | Changed with other things | | |
+| **The same, up to 512 MB, and promoting after one collection** | Changed with other things | | Chosen |
+
+The second row's p99 is mostly the device machines', which had become the limit. In the last two rows a node made 60 to 85 young collections in
+its life, 2 to 3.5 s in all, and one full one of about 0.1 s. Promoting sooner was meant to bring that first full collection forward, since the new pages are dear to
+touch. It came 30 s after the node's start, against 32, which one pair of runs cannot tell apart.
+
+Parallel collectors were not tried again: [their threads spin](optimizing-compiler.md#the-collector) when one lacks a core, and here the host takes a tenth of each.
+
+## A wrong conclusion, corrected
+
+[An earlier run](streaming-sync.md#on-separate-machines) had a first heap of 1 GB lose, and it was removed. That build's young generation was only 160 MB, so it
+spared mainly the full collections, and its one run was within the machines' noise.
+
+## Hot methods that stayed in the interpreter
+
+In four of the seven runs one node did half the others' work with more CPU in user mode, and twice it set the tail. We first took it for a noisy host. Then a profile of `port-busy.json` showed
+one node spending a fifth of its time in protobuf's `writeTo`, interpreted, and in the compiler's policy, which it called on every loop and which never compiled it. The compiler's thread was idle. Short
+profiles of all twelve found three with a few of their hottest methods interpreted, 50 s after their start. [It had been seen once before.](optimizing-compiler.md#not-explained)
+
+It did not happen in 48 starts on one machine. Those showed 19,000 compilations requested for 5,500 made: at a hundredth of the usual thresholds, the queue is so long that
+most tasks are dropped as stale and asked for again. Our guess is that a method can stay marked as queued. **The cause is not proven,** and the profiler was attached in each case that we could look into. Nodes
+now compile at a tenth of the thresholds, and drop nothing from the queue (d9809d9).
