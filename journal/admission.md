@@ -25,24 +25,24 @@ none had a violation. Each row adds to the one above, unless it says otherwise. 
 
 | | Change | First sync: p50 / p99 / max | Second, p99 | Live ack, p99 | Server CPU, ms | Answers | Frames |
 | --- | --- | --: | --: | --: | --: | --: | --: |
-| 1 | Admission by backlog, 64 places, moving for a gain of 100 ms, a cursor at the third replica | 3.2 / 11.8 / 18.1 | 11.3 | 2.2 | 58.2 | 21.7 | 129 |
+| 1 | Admission by backlog, 64 places, moving for a gain of 100 ms, a cursor at the third replica, [voting at once](voting-at-once.md) | 3.2 / 11.8 / 18.1 | 11.3 | 2.2 | 58.2 | 21.7 | 129 |
 | 2 | The JVM's default compilers; not kept | 4.0 / 10.9 / 15.5 | 10.3 | 1.5 | 69.8 | 21.8 | 129 |
 | 3 | Row 1 with [a young generation of 600 MB](heap-in-a-storm.md), and moving for 200 ms | 1.5 / 10.0 / 24.5 | 9.4 | 1.6 | 55.3 | 20.2 | 125 |
-| 4 | 80 device machines for 56; a lease of 500 ms that allows 4 MiB; a quorum's replies in one packet; [paced fsyncs](paced-fsyncs.md); [later compactions](cold-index.md); [voting at once](voting-at-once.md) | 0.70 / 6.0 / 27.7 | 4.2 | 1.1 | 52.7 | 15.2 | 102 |
+| 4 | 80 device machines for 56; a lease of 500 ms that allows 4 MiB; a quorum's replies in one packet; [paced fsyncs](paced-fsyncs.md); [later compactions](cold-index.md) | 0.70 / 6.0 / 27.7 | 4.2 | 1.1 | 52.7 | 15.2 | 102 |
 | 5 | The gateway with most of a device's spaces; half as many rounds of writes; a heap that grows | 0.47 / 2.9 / 5.4 | 2.0 | 0.73 | 48.9 | 13.6 | 90 |
 | 6 | Timing requests that are still out; streaming from a second replica; a lease of 750 ms, not kept | 0.52 / 3.9 / 10.3 | 2.9 | 0.88 | 50.1 | 13.3 | 91 |
 
 The build before row 1 was not run on these machines. On others it had 2.7 / 12.6 / 23.0, so **row 1 alone shows no gain in the p99.** Nor did any of these rules have three alternating runs at this size, since each
 run takes 30 core-hours. [side-by-side.md](side-by-side.md) has three of the whole on one machine. What the counters show of each by itself:
 
-- **Admission.** At the peak of row 5 the quickest nodes began 106 to 112 syncs a second and the slowest 56, while their backlogs stayed under 70 frames. In row 1 the medians of all lines rose and fell together, and the p99 by second of arrival was at most 1.4 times the median
+- **Admission.** At the peak of row 5 the quickest nodes began 106 to 112 syncs a second and the slowest 56, while their backlogs stayed under 70 frames. In row 1 the p99 by second of arrival was about 1.3 to 1.5 times the median
   once the wait passed 7 s.
 - **Moves** were 0.8 a device at a gain of 100 ms, 0.7 at 200 ms with the same long lines, and 0.2 once the lines were short. In `port-busy.json`, with waits of 30 s, they were 2.4, so a move must now also gain a fifth of the wait. That was not measured there again.
 - **Leases.** Devices sent 3.9 reads each, and then 2.7. A second sync had given up its lease whenever shipmates had added more than 768 KiB, and a round at the peak often took more than 250 ms. Rounds that still came late were 0.16 a device with 500 ms, and 0.08 with 750 ms, which holds writers up for longer.
 - **Packets.** Socket writes fell from 122 to 85 a device, and those under 1,400 bytes from 77 to 47, between rows 3 and 5.
 - **The choice of gateway.** Bodies that crossed a second link fell from about 450 KB a device to 300.
 - **The third cursor.** Trees were compared for 0.1 spaces a device. It was not counted without the rule.
-- **The default compilers** took 14% of a machine at the peak and gave about as much back. Afterwards they were a tenth ahead.
+- **The default compilers** took 14% of a machine at the peak and gave about as much back. Afterwards they were about a tenth ahead.
 
 ## What went wrong
 

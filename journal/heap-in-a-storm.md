@@ -30,10 +30,10 @@ spared mainly the full collections, and its one run was within the machines' noi
 
 ## Hot methods that stayed in the interpreter
 
-In four of the seven runs one node did half the others' work with more CPU in user mode, and twice it set the tail. We first took it for a noisy host. Then a profile of `port-busy.json` showed
+In four of the seven runs one node did half the others' work with more CPU in user mode, and at least once it set the tail. We first took it for a noisy host. Then a profile of `port-busy.json` showed
 one node spending a fifth of its time in protobuf's `writeTo`, interpreted, and in the compiler's policy, which it called on every loop and which never compiled it. The compiler's thread was idle. Short
 profiles of all twelve found three with a few of their hottest methods interpreted, 50 s after their start. [It had been seen once before.](optimizing-compiler.md#not-explained)
 
-It did not happen in 48 starts on one machine. Those showed 19,000 compilations requested for 5,500 made: at a hundredth of the usual thresholds, the queue is so long that
+It did not happen to twelve nodes on one machine. Their logs showed about 19,000 compilations requested for 5,500 made: at a hundredth of the usual thresholds, the queue is so long that
 most tasks are dropped as stale and asked for again. Our guess is that a method can stay marked as queued. **The cause is not proven,** and the profiler was attached in each case that we could look into. Nodes
 now compile at a tenth of the thresholds, and drop nothing from the queue (d9809d9).

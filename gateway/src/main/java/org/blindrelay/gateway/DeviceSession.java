@@ -19,28 +19,22 @@ import org.blindrelay.reconcile.Refused;
 import org.blindrelay.reconcile.RevocationWire;
 import org.blindrelay.reconcile.Wire;
 import org.blindrelay.wire.Frame;
-import org.blindrelay.wire.Hello;
 import org.blindrelay.wire.Pulse;
 import org.blindrelay.wire.Push;
 import org.blindrelay.wire.Refusal;
 import org.blindrelay.wire.Release;
-import org.blindrelay.wire.ShorterLine;
 
 /**
  * One device's connection to its gateway. Its requests go on in order, once it is admitted and
  * while it is within its allowance.
  */
-final class DeviceSession implements Link.Listener, Admission.Waiter {
+final class DeviceSession implements Link.Listener {
   /** Far above the windows that a client keeps to. */
   private static final int MAX_HELD_BYTES = 8 * 1024 * 1024;
 
   private static final int REMEMBERED_PUSHES = 64;
   private static final int MAX_HELD_FRAMES = 8192;
   private static final int LINE_FULL_RETRY_MILLIS = 5000;
-  private static final int MAX_EARLIER_WAIT_MILLIS = 120_000;
-
-  /** A device on a slow link may prefer to stay. */
-  private static final int OFFER_LINE_EVERY_MILLIS = 1000;
 
   /** A live edit is no larger. */
   private static final int MAX_LIGHT_BYTES = 16 * 1024;
@@ -61,6 +55,7 @@ final class DeviceSession implements Link.Listener, Admission.Waiter {
   private final Relay relay;
   private final Map<ByteString, Integer> pushed = new LruMap<>(REMEMBERED_PUSHES);
   private final Pulses pulses;
+  private final Wait wait;
   private final Replies replies = new Replies(this::transmit);
   private long number;
 
@@ -70,8 +65,6 @@ final class DeviceSession implements Link.Listener, Admission.Waiter {
   private long heldBytes;
   private long syncingSince;
   private int awaitedAcks;
-  private Hello hello = Hello.getDefaultInstance();
-  private long mayOfferLineAt;
   private boolean inLine;
   private boolean admitted;
   private boolean throttled;
@@ -79,23 +72,18 @@ final class DeviceSession implements Link.Listener, Admission.Waiter {
   private boolean sentOn;
   private boolean shutOut;
 
-  DeviceSession(
-      Gateway gateway,
-      PublicKey device,
-      Credential credential,
-      PublicKey account,
-      long mapVersion,
-      Link link) {
-    this.credential = credential;
+  DeviceSession(Gateway gateway, PublicKey device, PublicKey account, Frame hello, Link link) {
+    this.credential = RevocationWire.credential(hello.getHello());
     this.revocations = gateway.revocations;
     this.gateway = gateway;
-    this.mapVersion = mapVersion;
+    this.mapVersion = Math.max(1, hello.getMapVersion());
     this.loop = gateway.loop;
     this.device = device;
     this.account = account;
     this.link = link;
     this.relay = new Relay(gateway, this::send);
     this.pulses = new Pulses(loop, this::pulse, this::beat);
+    this.wait = new Wait(gateway, hello.getHello(), this::send, this::admit);
   }
 
   private void beat() {
@@ -106,12 +94,6 @@ final class DeviceSession implements Link.Listener, Admission.Waiter {
   private void pulse(Pulse.Builder pulse) {
     pulse.setHolding(!held.isEmpty() || awaitedAcks > 0).setReceivedBytes(link.bytesReceived());
     send(Frame.newBuilder().setPulse(pulse));
-  }
-
-  /** Call it before the session opens, with what the device has said of its wait. */
-  DeviceSession greeted(Hello first) {
-    hello = first;
-    return this;
   }
 
   @Override
@@ -128,7 +110,7 @@ final class DeviceSession implements Link.Listener, Admission.Waiter {
       shutOut = true;
       sentOn = true;
       held.clear();
-      gateway.admission.leave(this);
+      wait.leave();
       link.send(RevocationWire.refusal(credential, by, revocations.list()).build());
       link.finish();
     }
@@ -137,7 +119,7 @@ final class DeviceSession implements Link.Listener, Admission.Waiter {
   /** If the node is stopping, sends the device on, unless that would break off its sync. */
   void leaveUnlessSyncing() {
     if (gateway.reception.isLeaving() && !sentOn && (idle || !admitted)) {
-      gateway.admission.leave(this);
+      wait.leave();
       sentOn = true;
       gateway.sendOn(link);
     }
@@ -149,9 +131,7 @@ final class DeviceSession implements Link.Listener, Admission.Waiter {
     pulses.stop();
     held.clear();
     gateway.unregister(number, this);
-    if (!admitted) {
-      gateway.admission.leave(this);
-    }
+    wait.leave();
     relay.close(onBehalf(Frame.newBuilder().setRelease(Release.newBuilder().setUnwatch(true))));
   }
 
@@ -167,8 +147,7 @@ final class DeviceSession implements Link.Listener, Admission.Waiter {
     pulses.ask(frame.getPulseMs());
     setIdle(frame.getRelease().getIdle());
     if (!admitted && !inLine) {
-      inLine = gateway.admission.join(this, earlierWaitMillis());
-      mayOfferLineAt = loop.nowMillis() + OtherLines.MIN_GAIN_MILLIS;
+      inLine = wait.join();
       if (!inLine) {
         gateway.events.measured(Measure.DEVICES_DEFERRED, 1);
         send(Wire.busy("too many devices are waiting", LINE_FULL_RETRY_MILLIS));
@@ -186,38 +165,14 @@ final class DeviceSession implements Link.Listener, Admission.Waiter {
     }
   }
 
-  /** One that was being served has had its wait, and goes first. */
-  private long earlierWaitMillis() {
-    return hello.getResumes()
-        ? gateway.admission.waitMillis() + 1
-        : Math.min(Integer.toUnsignedLong(hello.getWaitedMs()), MAX_EARLIER_WAIT_MILLIS);
-  }
-
-  @Override
-  public boolean offerShorterLine(long waitedMillis) {
-    long now = loop.nowMillis();
-    ShorterLine shorter =
-        now < mayOfferLineAt || hello.getAlternativesCount() > ClusterMap.REPLICAS
-            ? null
-            : gateway.lines.shorter(hello.getAlternativesList(), waitedMillis, now);
-    if (shorter != null) {
-      mayOfferLineAt = now + OFFER_LINE_EVERY_MILLIS;
-      gateway.events.measured(Measure.DEVICES_SENT_ON, 1);
-      send(Frame.newBuilder().setPulse(Pulse.newBuilder().setShorterLine(shorter)));
-    }
-    return shorter != null;
-  }
-
   private static boolean isBulk(Frame first) {
     return first.hasPut()
         && (first.getSerializedSize() > MAX_LIGHT_BYTES
             || first.getPut().getOfferedItems().size() > MAX_LIGHT_ITEMS * Hash.BYTES);
   }
 
-  @Override
-  public void admit() {
+  private void admit() {
     admitted = true;
-    hello = hello.toBuilder().clearResumes().clearWaitedMs().build();
     pulses.enter(idle ? Pulses.State.IDLE : Pulses.State.SYNCING);
     gateway.events.took(Measure.ADMISSION_WAIT, loop.nowMillis() - syncingSince);
     drain();
@@ -226,10 +181,10 @@ final class DeviceSession implements Link.Listener, Admission.Waiter {
   private void drain() {
     while (admitted && !throttled && !held.isEmpty()) {
       Allowance allowance = gateway.allowance(account);
-      long wait = allowance.waitMillis(loop.nowMillis());
-      if (wait > 0) {
+      long delay = allowance.waitMillis(loop.nowMillis());
+      if (delay > 0) {
         throttled = true;
-        loop.after(wait, this::unthrottle);
+        loop.after(delay, this::unthrottle);
       } else {
         Frame frame = held.remove();
         heldBytes -= frame.getSerializedSize();
@@ -304,7 +259,6 @@ final class DeviceSession implements Link.Listener, Admission.Waiter {
         request.getRevocations(),
         reply -> {
           awaitedAcks--;
-          gateway.allowance(account).spend(RequestCost.ofBytes(reply.build()), loop.nowMillis());
           send(reply.setRequest(request.getRequest()).setNode(gateway.self));
         });
   }
@@ -312,7 +266,6 @@ final class DeviceSession implements Link.Listener, Admission.Waiter {
   private void sendMap(long since) {
     Frame.Builder update = gateway.maps.update(since);
     mapVersion = update.getMapVersion();
-    gateway.allowance(account).spend(RequestCost.ofBytes(update.build()), loop.nowMillis());
     send(update);
   }
 
@@ -325,7 +278,6 @@ final class DeviceSession implements Link.Listener, Admission.Waiter {
     if (frame.hasPush() && pushed.put(push.getId(), node) != null && push.getMoreCount() == 0) {
       return; // After a hedged read, or one of all replicas, more than one of them pushes.
     }
-    gateway.allowance(account).spend(RequestCost.ofBytes(frame), loop.nowMillis());
     replies.add(
         frame.toBuilder().clearSession().clearMapVersion().clearBehind().setNode(node).build());
     relay.replied(node, frame);
@@ -354,6 +306,7 @@ final class DeviceSession implements Link.Listener, Admission.Waiter {
 
   private void transmit(Frame frame) {
     if (!shutOut) {
+      gateway.allowance(account).spend(RequestCost.ofBytes(frame), loop.nowMillis());
       pulses.spoke();
       link.send(frame);
     }

@@ -5,7 +5,6 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import org.blindrelay.access.Credential;
 import org.blindrelay.access.Organization;
 import org.blindrelay.format.FormatException;
 import org.blindrelay.format.Hash;
@@ -23,7 +22,6 @@ import org.blindrelay.reconcile.Hellos;
 import org.blindrelay.reconcile.Link;
 import org.blindrelay.reconcile.Loop;
 import org.blindrelay.reconcile.LoopListener;
-import org.blindrelay.reconcile.RevocationWire;
 import org.blindrelay.reconcile.Waybills;
 import org.blindrelay.wire.Frame;
 import org.blindrelay.wire.Hello;
@@ -112,10 +110,8 @@ public final class Gateway {
       return openForCourier(first, link, tlsPin);
     }
     PublicKey device = Hellos.device(hello, organization, tlsPin, verifier);
-    Credential credential = RevocationWire.credential(hello);
-    DeviceSession session =
-        new DeviceSession(this, device, credential, device, mapVersion(first), link);
-    Link.Listener onLoop = new LoopListener(loop, session.greeted(hello));
+    Link.Listener onLoop =
+        new LoopListener(loop, new DeviceSession(this, device, device, first, link));
     onLoop.opened(link, tlsPin);
     return onLoop;
   }
@@ -124,12 +120,9 @@ public final class Gateway {
   private Link.Listener openForCourier(Frame first, Link link, Hash tlsPin) {
     PublicKey device = Waybills.sender(first.getHello(), organization, verifier);
     PublicKey account = Waybills.account(device);
-    Credential credential = RevocationWire.credential(first.getHello());
     NoticeGate gate =
         new NoticeGate(
-            maps::current,
-            link,
-            back -> new DeviceSession(this, device, credential, account, mapVersion(first), back));
+            maps::current, link, back -> new DeviceSession(this, device, account, first, back));
     Link.Listener onLoop = new LoopListener(loop, gate);
     Link.Listener session = new CourierSession(device, onLoop, verifier);
     session.opened(link, tlsPin);
@@ -137,10 +130,6 @@ public final class Gateway {
       onLoop.received(link, Frame.newBuilder().setRevocations(first.getKnownRevocations()).build());
     }
     return session;
-  }
-
-  private static long mapVersion(Frame first) {
-    return Math.max(1, first.getMapVersion());
   }
 
   /** Sends devices on, each once its running sync is over. May be called from any thread. */
