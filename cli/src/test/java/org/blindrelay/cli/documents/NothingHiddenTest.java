@@ -13,6 +13,8 @@ import org.blindrelay.client.Document;
 import org.blindrelay.client.Filter;
 import org.blindrelay.client.Index;
 import org.blindrelay.client.Query;
+import org.blindrelay.client.QueryResult;
+import org.blindrelay.client.Space;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 
@@ -56,8 +58,11 @@ class NothingHiddenTest extends WithPort {
     Port.meet(crew);
 
     assertThat(ada.conflicts()).hasSize(1).isEqualTo(bo.conflicts());
-    assertThat(crew[1].space(SPACE).query(Query.all().where(Filter.hasConflicts())).total())
-        .isOne();
+    Space space = crew[1].space(SPACE);
+    assertThat(space.query(Query.all().where(Filter.hasConflicts())).rows())
+        .extracting(QueryResult.Row::name)
+        .contains("photos")
+        .allMatch(name -> !space.document(name).conflicts().isEmpty());
     Conflict conflict = ada.conflicts().get(0);
     for (Conflict.Value file : conflict.values().subList(0, 2)) {
       assertThat(read(bo, file.value().getAsString())).isEqualTo(file.author());
@@ -117,6 +122,7 @@ class NothingHiddenTest extends WithPort {
     ada.undo();
     Port.meet(crew);
     assertThat(bo.json()).isEqualTo("{\"hours\":\"see log\"}");
+    assertThat(bo.conflicts()).hasSize(1);
   }
 
   @Test
