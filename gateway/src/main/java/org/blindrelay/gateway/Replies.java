@@ -1,7 +1,7 @@
 package org.blindrelay.gateway;
 
-import java.util.ArrayList;
-import java.util.List;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.function.Consumer;
 import org.blindrelay.wire.Frame;
 
@@ -14,7 +14,7 @@ final class Replies {
   private static final int MAX_HELD_FRAMES = 16;
 
   private final Consumer<Frame> link;
-  private final List<Frame> held = new ArrayList<>();
+  private final Deque<Frame> held = new ArrayDeque<>();
 
   Replies(Consumer<Frame> link) {
     this.link = link;
@@ -37,8 +37,10 @@ final class Replies {
     return frame.hasAnswer() || frame.hasReceipt();
   }
 
+  /** The link may be a {@link NoticeGate}'s, which can cause further replies before it returns. */
   void flush() {
-    held.forEach(link);
-    held.clear();
+    while (!held.isEmpty()) {
+      link.accept(held.remove());
+    }
   }
 }

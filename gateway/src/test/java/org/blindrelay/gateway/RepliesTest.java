@@ -16,7 +16,15 @@ class RepliesTest {
       Frame.newBuilder().setObjects(Objects.getDefaultInstance()).build();
 
   private final List<Frame> sent = new ArrayList<>();
-  private final Replies replies = new Replies(sent::add);
+  private final Replies replies = new Replies(this::transmit);
+  private Runnable onFirstFrame = () -> {};
+
+  private void transmit(Frame frame) {
+    sent.add(frame);
+    if (sent.size() == 1) {
+      onFirstFrame.run();
+    }
+  }
 
   private void reply(Frame frame, boolean othersFollow) {
     replies.add(frame);
@@ -36,5 +44,14 @@ class RepliesTest {
     reply(ANSWER, true);
     reply(BODIES, true);
     assertThat(sent).containsExactly(ANSWER, BODIES);
+  }
+
+  /** A courier's gate takes a notice's receipt, and makes the next request within that call. */
+  @Test
+  void aReplyThatIsMadeWhileOthersLeaveFollowsThemAndRepeatsNone() {
+    onFirstFrame = () -> reply(BODIES, false);
+    reply(ANSWER, true);
+    reply(ANSWER, false);
+    assertThat(sent).containsExactly(ANSWER, ANSWER, BODIES);
   }
 }
