@@ -76,6 +76,24 @@ class OnlineLinkStoriesTest {
     assertThat(background.changesSent()).isEqualTo(3);
   }
 
+  /** With so many spaces, every read is large enough to be overtaken. */
+  @Test
+  void editsThatKeepComingDoNotKeepASyncFromCompleting() {
+    while (quay.world.spaces.size() < 400) {
+      quay.found(quay.anna);
+    }
+    quay.upToDate(quay.admin);
+    quay.upToDate(quay.anna);
+    BackgroundRun background = goOnline();
+
+    for (int edit = 0; edit < 40; edit++) {
+      Writer.edit(quay.anna.run(), new Edits.Place(notes, "report"));
+      quay.scheduler.sleep(SECOND / 2);
+    }
+
+    assertThat(background.status().asOf()).isNotNull();
+  }
+
   @Test
   void anIdleDeviceWithSeventeenSpacesUsesUnderFiveMegabytesADayAndStillHearsOfEdits() {
     while (quay.world.spaces.size() < 17) {

@@ -131,10 +131,10 @@ public final class ClusterSync {
     return tally.progress > 0 && connector.isConnected();
   }
 
-  /** Whether its present round has moved more than a live edit's would. */
-  boolean isMovingBulk() {
+  /** Its present round, if that has moved more than a live edit's would. */
+  @Nullable Round bulkRound() {
     Round round = rounds.current();
-    return round != null && round.bytes() > MIN_BULK_BYTES;
+    return round != null && round.bytes() > MIN_BULK_BYTES ? round : null;
   }
 
   Tally tally() {

@@ -23,6 +23,11 @@ final class Overtaking implements Rounds.Events {
   private static final int MIN_POLL_MILLIS = 25;
   private static final int POLLS_PER_ROUND_TRIP = 4;
 
+  /**
+   * A round that is overtaken cannot be the last, so steady edits would keep a sync from ending.
+   */
+  private static final int MAX_OVERTAKEN_ROUNDS = 3;
+
   private final SyncHost host;
   private final Loop loop;
   private final ClusterSync sync;
@@ -34,6 +39,7 @@ final class Overtaking implements Rounds.Events {
   private final Acks acks;
 
   private final Set<Hash> sealed = new HashSet<>();
+  private final Set<Round> overtaken = new HashSet<>();
   private Loop.Timer timer;
   private @Nullable Connector link;
   private @Nullable Rounds rounds;
@@ -64,7 +70,8 @@ final class Overtaking implements Rounds.Events {
 
   private void poll() {
     timer = pollLater();
-    if (!sync.isMovingBulk()) {
+    Round bulk = sync.bulkRound();
+    if (bulk == null) {
       return;
     }
     Connector second = standby.borrow(main.gateway());
@@ -73,7 +80,9 @@ final class Overtaking implements Rounds.Events {
       rounds = new Rounds(host, loop, tally, second, this);
     }
     if (second != null && second.isConnected() && rounds != null && rounds.current() == null) {
-      if (host.hasUnsealed()) {
+      if (host.hasUnsealed()
+          && (overtaken.contains(bulk) || overtaken.size() < MAX_OVERTAKEN_ROUNDS)) {
+        overtaken.add(bulk);
         sealed.addAll(acks.seal());
         tally.makeDurable();
         due = true;
