@@ -78,3 +78,18 @@ It finds one for each of six flaws in the rule. Its first version never ended, s
 
 Three nodes of 96df573 were upgraded one at a time under that release's `chaos load`, each after `cluster may-stop`, with no violation. Each voted about 6 s
 after it listened: the old release leaves no mark. `may-stop` refused a second node while one was down, also when all ran the old release.
+
+## Real power cuts
+
+Three one-core VMs at d9809d9 were under `chaos load` from a fourth for 190 s. A cut there drops every unsynced write but leaves memory-backed files, so half the cases deleted the mark by hand, as a reboot would.
+`chaos check` then found no violation in 4,762 syncs and 4,594 acked items. It is one run, of eleven cuts.
+
+| Cut | Mark | From listening to voting, s |
+| --- | --- | --- |
+| One node | Kept | 0.6 |
+| One node | Deleted | 4.8 |
+| One node, while another was down | Kept | 0.4 |
+| The same | Deleted | It waited 21 s for the other to return, and voted 4.8 s after that |
+| That other node | Kept | 0.5 |
+| All three | Kept | 0.4, 0.7 and 1.7 |
+| All three | Deleted | 5.6 to 5.8 |
