@@ -50,6 +50,7 @@ run takes 30 core-hours. [side-by-side.md](side-by-side.md) has three of the who
   now times one request at a time for each node, and counts it while it is out. Row 6 has no such tail, but no node was as slow in it.
 - The first version of that spared all three replicas when all their disks stalled. A simulated story caught it.
 - A gateway that admits nobody forwards nothing, so its last word said that it had no line, and devices moved there. A line is now taken to have stood still since it was heard of.
+- Sending the held replies could call back into their list, through a courier's session, which restarted the node. An independent `chaos` run found it within minutes (8f5ffbe).
 - We expected balance to be the larger lever. It was the collector and the repeated rounds.
 
 ## Many spaces

@@ -36,7 +36,7 @@ are from sweeps that began at 300, with the same faults, among them a new one th
 
 Unplanted, those four seeds, 3,000 others (1,000 before that new fault) and 600 with moves passed, and `chaos --faults 16 --seed 4` had no violation.
 
-Not done: real power cuts, a planted fault that sets the mark after the reply, and a larger exhaustive
+Not done then, but [later](voting-at-once.md): real power cuts, a planted fault that sets the mark after the reply, and a larger exhaustive
 model. The lease cap is counted from the start, not from the predecessor's death.
 
 ## A kill in a storm
