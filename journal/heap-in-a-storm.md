@@ -34,6 +34,20 @@ In four of the seven runs one node did half the others' work with more CPU in us
 one node spending a fifth of its time in protobuf's `writeTo`, interpreted, and in the compiler's policy, which it called on every loop and which never compiled it. The compiler's thread was idle. Short
 profiles of all twelve found three with a few of their hottest methods interpreted, 50 s after their start. [It had been seen once before.](optimizing-compiler.md#not-explained)
 
-It did not happen to twelve nodes on one machine. Their logs showed about 19,000 compilations requested for 5,500 made: at a hundredth of the usual thresholds, the queue is so long that
-most tasks are dropped as stale and asked for again. Our guess is that a method can stay marked as queued. **The cause is not proven,** and the profiler was attached in each case that we could look into. Nodes
-now compile at a tenth of the thresholds, and drop nothing from the queue (d9809d9).
+| Guess | Test | Result |
+| --- | --- | --- |
+| The compiler drops tasks from its long queue, and leaves one marked | A tenth of the usual thresholds for a hundredth, and no dropping (d9809d9) | **Wrong.** In a full-size surge three of twelve nodes still had no code for `writeTo`. |
+| Threads race when they ask for a method at once | 1,500 methods and six threads, under a node's flags | **Wrong.** All were compiled, three times of three. |
+| A flag is stuck | Reading the method's flags in a live node, with the serviceability agent | It was marked as queued, with empty queues, and had never been offered to a compiler by this process. |
+
+So the mark came with the class. The launcher archives classes at the end of a training run, and Java 17 archives a method's "queued" flag too
+([JDK-8306460](https://github.com/openjdk/jdk/pull/13652)). That run ends with a sync, so what was waiting for the compiler was just what a node needs most. Each machine trains for itself,
+which is why it struck some machines in every run of one build and none on a quick, idle one. Every command uses that archive, so it could slow devices too.
+
+| Training run | Seconds | Methods flagged, of 54,090 |
+| --- | --: | --: |
+| As it was, twice | 9.6, 9.6 | 1 and 19 |
+| Interpreter only, on twelve VMs | 41 to 53 | Not counted |
+| **Blocking compilations, by the quick compiler, at twenty times the thresholds,** twice | 8.6, 8.8 | 0 and 0 |
+
+Dropping tasks is allowed again. The thresholds stay at a tenth, since [a hundredth nearly doubles a start's CPU](cold-index.md).
