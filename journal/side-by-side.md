@@ -1,7 +1,7 @@
 # The new sync path beside 96df573
 
 Most steps of the new path were measured on a busy machine, with a fifth of `port-dense.json`. These
-runs are the whole file with its kill, at seed 6113, on a VM that ran nothing else (AMD EPYC, 32 cores).
+runs are the whole file with its kill, at seed 6113 unless another is given, on a VM that ran nothing else (AMD EPYC, 32 cores).
 The two commits took turns, 96df573 first. Each series had a fresh VM. Times are p50 / p99 / maximum, in ms.
 
 ## At ec42486: a stall of 6 s
@@ -38,6 +38,45 @@ In the order run, none with a violation. CPU is in ms, and it, frames and answer
   (256 against 161). The VMs differed, so this does not show that the commits between are the cause.
 
 Repeating the series took the time meant for `busy-small.json`, `port-small.json` and `bench relay`, which were not run.
+
+## At d9809d9
+
+Each turn ran `port-dense.json` at seed 28517 and then `busy-small.json` at seed 60433, both fresh seeds. The tables are in the order run,
+and none of the twelve had a violation. "Busy" is the use of the devices' cores, in percent.
+
+`port-dense.json`:
+
+| Commit | First sync | Second sync | Caught by the kill | Live ack | Server CPU | Device CPU | Frames | Answers | Peak MB | Busy |
+| --- | --: | --: | --: | --: | --: | --: | --: | --: | --: | --: |
+| 96df573 | 3,736 / 14,402 / 16,096 | 7,978 / 15,477 / 18,437 | 4,707 / 13,221 / 15,212 | 48 / 4,051 / 4,107 | 64.51 | 295 | 128 | 15.3 | 574 | 42 |
+| d9809d9 | 92 / 451 / 729 | 31 / 158 / 258 | 135 / 559 / 729 | 14 / 95 / 132 | 32.73 | 124 | 47 | 6.0 | 323 | 21 |
+| 96df573 | 5,115 / 12,389 / 13,913 | 15,290 / 22,405 / 23,357 | 6,392 / 12,842 / 13,913 | 67 / 1,631 / 2,801 | 68.07 | 269 | 143 | 15.8 | 567 | 34 |
+| d9809d9 | 1,219 / 3,527 / 4,549 | 1,285 / 2,974 / 3,390 | 1,732 / 3,278 / 4,125 | 50 / 370 / 432 | 48.85 | 179 | 58 | 7.4 | 694 | 29 |
+| 96df573 | 4,911 / 13,769 / 14,790 | 16,286 / 23,413 / 24,054 | 7,155 / 12,546 / 13,769 | 58 / 1,100 / 1,357 | 68.73 | 276 | 144 | 16.1 | 562 | 33 |
+| d9809d9 | 105 / 494 / 721 | 37 / 248 / 383 | 170 / 574 / 721 | 15 / 171 / 173 | 34.47 | 128 | 49 | 6.3 | 329 | 22 |
+
+`busy-small.json`, with the part of a first sync that a device spent waiting for a core:
+
+| Commit | First sync | Second sync | Caught by the pause | Caught by the kill | Live ack | Server CPU | Device CPU | Frames | Answers | Peak MB | Busy | Wait for a core |
+| --- | --: | --: | --: | --: | --: | --: | --: | --: | --: | --: | --: | --: |
+| 96df573 | 1,200 / 4,207 / 5,224 | 504 / 1,557 / 2,227 | 761 / 2,383 / 2,463 | 1,964 / 4,732 / 5,224 | 102 / 583 / 838 | 244.41 | 707 | 1,793 | 92.7 | 376 | 55 | 136 / 1,286 / 1,675 |
+| d9809d9 | 1,173 / 4,430 / 5,331 | 514 / 2,177 / 2,794 | 690 / 1,338 / 1,563 | 2,372 / 4,409 / 4,425 | 111 / 826 / 1,343 | 226.93 | 675 | 649 | 61.8 | 304 | 51 | 209 / 1,374 / 1,715 |
+| 96df573 | 3,779 / 17,533 / 18,867 | 2,193 / 11,098 / 13,301 | 1,064 / 2,809 / 2,837 | 5,238 / 18,534 / 18,867 | 233 / 8,766 / 11,908 | 300.71 | 842 | 1,876 | 112.4 | 376 | 63 | 687 / 2,404 / 3,427 |
+| d9809d9 | 1,225 / 5,418 / 6,659 | 556 / 2,868 / 4,438 | 683 / 1,547 / 1,650 | 2,783 / 6,033 / 6,659 | 115 / 1,039 / 1,786 | 234.21 | 677 | 660 | 63.3 | 300 | 51 | 213 / 1,613 / 2,156 |
+| 96df573 | 989 / 3,764 / 5,263 | 450 / 1,048 / 1,264 | 748 / 2,276 / 2,286 | 1,212 / 5,261 / 5,263 | 90 / 423 / 658 | 227.08 | 666 | 1,800 | 90.4 | 374 | 52 | 100 / 905 / 1,087 |
+| d9809d9 | 745 / 1,996 / 2,872 | 346 / 755 / 1,018 | 648 / 1,313 / 1,642 | 958 / 2,845 / 2,872 | 81 / 372 / 1,026 | 187.23 | 592 | 610 | 58.3 | 293 | 46 | 36 / 409 / 572 |
+
+- Pair by pair, server CPU is 0.51, 0.72 and 0.50 of 96df573's in `port-dense.json`, and 0.93, 0.78 and 0.82 in `busy-small.json`.
+- The VM's host was shared. In the six turns, of four to five minutes each, the VM's cores waited 97, 220, 558, 369, 285 and 8 s in all for the host's.
+  Each commit's worst `busy-small.json` came in its turn with the most waiting, and so did d9809d9's slow `port-dense.json`. There the devices' CPU
+  rose about as much as the servers', which suggests a slower machine. We have the wait only for whole turns, so that is not proven.
+- That slow run took one server to 694 MB, twice the other runs' peak. We did not find out what held the memory.
+- 96df573 took 65 to 69 ms a device here, and 46 to 60 in the series above, on another VM and seed. So the fall in the ratio, from 0.84 to 0.51,
+  is partly a slower 96df573. Our own median went from 40.9 to 34.5 ms.
+- In `busy-small.json`, frames fell by 64% and answers by 33%, but server CPU by only 7%, and the median p99 of both syncs and of live acks rose.
+  The ranges overlap widely. These runs were not profiled.
+- d9809d9 precedes 4940a54, which stops the archive of classes from [leaving hot methods uncompiled](heap-in-a-storm.md). Each commit was built once,
+  so its runs shared one archive. We did not check whether either had that fault.
 
 ## Before the new path: `port-small.json`
 
