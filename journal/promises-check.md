@@ -49,8 +49,15 @@ bundles in such a sync, and now also those that wait for one (da11277). Full syn
 
 ## The records
 
-[promises.md](../docs/promises.md#results) has the five `chaos` runs: 180 faults, 20,827 syncs, no violation. Two more tries, at
-ec42486, ended before their nodes started.
+Five `chaos` runs had 180 faults, 20,827 syncs and no violation. Two more tries, at ec42486, ended before their nodes started.
+
+| `blindrelay chaos` | Commit | Changes | Syncs (completed) | Removals | P4 comparisons | Violations |
+| --- | --- | --: | --: | --: | --: | --: |
+| `--extras --faults 42 --seed 104` | afac46f | 7,137 | 4,432 (3,738) | 73 | 93,535 | 0 |
+| `--extras --moves --nodes 5 --faults 24 --seed 105` | afac46f | 7,167 | 4,628 (3,965) | 90 | 87,309 | 0 |
+| `--extras --faults 36 --seed 103` | 0a9a673 | 6,023 | 3,871 (3,245) | 65 | 78,394 | 0 |
+| `--extras --faults 48 --seed 101` | 6249be0 | 8,166 | 4,975 (4,153) | 83 | 97,869 | 0 |
+| `--extras --moves --nodes 5 --faults 30 --seed 102` | 6249be0 | 4,516 | 2,921 (2,351) | 52 | 51,861 | 0 |
 
 `chaos` has few devices, and a kill leaves the page cache. So a throw-away recorder ran many devices through the public API,
 each in two spaces, and one in seven subscribed. A preloaded library made `fsync` hang on one, two or all three nodes, or
@@ -99,3 +106,71 @@ The last is probably masked: a cursor that has passed more or fewer entries than
 | `BusyGatewayStoriesTest` | Watches bodies, not requests; the story of being sent on from a line went with that feature | The rest is as strict. Sparing a slow node has only `ReceptionTest`, which covers sending devices on but not the choice of replicas. |
 | `StoredFormatsTest` | Counts only the writer's snapshot | As strict about what the release stored. It no longer notices another author's. |
 | `Witness`, at 9d0d2e8 | Counts a replaced process's disk; excuses a removed device's damaged item that two replicas fsynced | Each is looser, but only in the case that it names. |
+
+## A second check
+
+This one covers b3eb6dd to 4940a54, again without a hand in the code. It found no breach of P1 to P5, and two faults, both mended.
+
+| What is new | Its promise | How it was checked |
+| --- | --- | --- |
+| A resumed replica votes while it is behind | P1 and P4, also when it is one of only two | Restarts beside a dead, frozen or wiped node |
+| Reservations | No ack rests on them, and a holder that drops out stops nobody | Crews of five on one link, one of whom gives up early |
+| Overtaking | Its acks are like any others | Edits during an upload of photos |
+| "Current as of" | All is saved, and all that was acked before that time is here | A round trip of 4.4 s |
+| Held replies, paced fsyncs | They cost only time | Hung and crawling fsyncs |
+| Moving between lines | The same | Most devices start their syncs together, every 4 s |
+
+### What was found
+
+**A courier could restart its gateway.** Both `chaos --extras` runs at 083b9eb failed, with 19 and 4 restarts. A courier's gate makes its next request
+inside the call that hands it a receipt. If the gateway answered that at once, `Replies` changed under its own loop. The runs without `--extras`
+have no courier, and passed. We first suspected a race between workers. `RepliesTest` failed the same way, and both seeds pass since 8f5ffbe.
+
+**Steady typing kept a sync from ending.** This came from reading. A round in which `Overtaking` seals an edit cannot be the last, and any
+round above 32 KiB counts as bulk. Our guess that 80 spaces would make every read that large was wrong. In the simulation, with two edits a second for 60 s and a round trip of 600 ms:
+
+| Spaces | 17 | 60 | 150 | 250 | 400 |
+| --- | --: | --: | --: | --: | --: |
+| Syncs that completed | 41 | 38 | 36 | 3 | 0 |
+
+The edits were saved all the same. Counting only bodies as bulk would leave the case in which every round has bodies. So now at most
+three rounds of a sync are overtaken (b3bb239). The price is that an edit in a fourth waits for the bulk.
+
+**Left as they are.**
+
+- With a fault every 10 s or so, most syncs over the 4.4 s link ran into their timeout of 150 s. Without faults they took 19 to 31 s. Each
+  late round holds a lease of 4 s, so some also used up their allowance, and were refused leases for a while.
+- One sync on loopback, of about 32,000, ended with only "current as of". That claim was true. We did not record why it ended.
+- An online device's listener may hear of an item up to 6 s before it hears of one that the item needs. We take the cause to be that pushes and syncs report separately.
+
+### The records
+
+[promises.md](../docs/promises.md#results) has the `chaos` runs. A further one was stopped early, for lack of disk space. At 4940a54, 1,500 seeds
+from 9,000,000 and 300 from 109,000,000 passed. At b3bb239 so did 180 of `GarbledFramesTest`.
+
+The recorder was written anew, with three nodes. It also checks each photo's bytes, and that all three replicas end with every acked item.
+
+| Commit | Cores a node | Devices | Faults | Changes | Syncs (up to date) | P4 comparisons | "Current as of" | Edits with no quorum | Violations |
+| --- | --: | --: | --: | --: | --: | --: | --: | --: | --: |
+| 083b9eb | 2 | 320 | 15 | 12,524 | 12,461 (11,970) | 2,112,904 | 24 | 543 | 23 false alarms |
+| 8f5ffbe | 2 | 320 | 15 | 17,444 | 17,092 (16,406) | 4,012,571 | 30 | 430 | 0 |
+| b3bb239 | 1 | 280 | 13 | 13,412 | 13,063 (12,560) | 2,681,419 | 18 | 444 | 0 |
+
+The first run judged P2 by the order in which listeners heard of items. The others read each store's log. They saw the listeners' order
+reversed 63 times, and the log's never. Of 1,499 edits made behind a photo, 1,273 were acked at least 300 ms before it. With `no-lease.patch`
+the recorder found 518 breaches of P4 in 3,795 syncs.
+
+### Are the changed tests as strict?
+
+| Test | Change | Verdict |
+| --- | --- | --- |
+| `CATCH_UP`, `FirstVotes` | A resumed node is audited once it says that it has caught up, and at its first vote for what preceded a lost disk | Looser for a resumed node, as the rule now is, and the same for any other. It catches `vote-at-once` and `any-disk-resumes`. |
+| `RestartStoriesTest` | The story of fetching before voting went with that rule | Otherwise stricter. It catches an ignored lease, a late mark and an old disk. Only a seed (336) catches a mark that is believed for leases alone. |
+| The simulation's `Shown` | After a removal, an edit also shows if a conflict offers it in its place | Looser there, and for any edit of that space, not only one that was held. Stricter in that all of an edit must show, and held work is admitted at the end. Seed 33 catches `covered-work-not-offered`. |
+| Three planted patches | They also remove an invariant | As strict: the checker must catch them, not the product. It does, at seeds 1, 1 and 11. |
+| `BusyGatewayStoriesTest` | 240 devices for 64 places | As strict: the same ratio and limits |
+| `MoveStoriesTest` | Waits for two answers | As strict. It fails as P4 with `finish-before-lease-cap`. |
+| `LanesTest` | The first bulk put shares the live edit's fsync | As strict about the order |
+| `NothingHiddenTest` | The query need not find exactly one document | Slightly looser, since other tests share the space. It checks every row, and one conflict more. |
+| `ReceptionTest`, `AdmissionTest` | Sending devices on from a slow node went with that feature | The line's rules are still tested, with the new ones. |
+| `UndoModelTest`, `ReversalTest` | More seeds, and the model now demands conflicts | Read only in outline. No seed was dropped. |
