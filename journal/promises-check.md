@@ -138,7 +138,7 @@ three rounds of a sync are overtaken (b3bb239). The price is that an edit in a f
 
 **Left as they are.**
 
-- With a fault every 10 s or so, most syncs over the 4.4 s link ran into their timeout of 150 s. Without faults they took 19 to 31 s. Each
+- With a fault every 10 s or so, 16 syncs over the 4.4 s link ran into their timeout of 150 s in the last two runs. Without faults they took 19 to 31 s. Each
   late round holds a lease of 4 s, so some also used up their allowance, and were refused leases for a while.
 - One sync on loopback, of about 32,000, ended with only "current as of". That claim was true. We did not record why it ended.
 - An online device's listener may hear of an item up to 6 s before it hears of one that the item needs. We take the cause to be that pushes and syncs report separately.
@@ -152,12 +152,12 @@ The recorder was written anew, with three nodes. It also checks each photo's byt
 
 | Commit | Cores a node | Devices | Faults | Changes | Syncs (up to date) | P4 comparisons | "Current as of" | Edits with no quorum | Violations |
 | --- | --: | --: | --: | --: | --: | --: | --: | --: | --: |
-| 083b9eb | 2 | 320 | 15 | 12,524 | 12,461 (11,970) | 2,112,904 | 24 | 543 | 23 false alarms |
+| 083b9eb | 2 | 320 | 15 | 12,524 | 12,461 (11,970) | 2,112,904 | 24 | 543 | 23; see below |
 | 8f5ffbe | 2 | 320 | 15 | 17,444 | 17,092 (16,406) | 4,012,571 | 30 | 430 | 0 |
 | b3bb239 | 1 | 280 | 13 | 13,412 | 13,063 (12,560) | 2,681,419 | 18 | 444 | 0 |
 
 The first run judged P2 by the order in which listeners heard of items. The others read each store's log. They saw the listeners' order
-reversed 63 times, and the log's never. Of 1,499 edits made behind a photo, 1,273 were acked at least 300 ms before it. With `no-lease.patch`
+reversed 63 times, and the log's never, so we take the 23 for false alarms. Of 1,499 edits made behind a photo, 1,273 were acked at least 300 ms before it. With `no-lease.patch`
 the recorder found 518 breaches of P4 in 3,795 syncs.
 
 ### Are the changed tests as strict?
