@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>It tells the other side nothing but the cluster's key. It believes a map only if the operator
  * has endorsed every node that is new in it, and the certificate that it came under is that of one
- * of its present nodes.
+ * of its present nodes. Under that of a node that has left, the map only adds addresses to ask at.
  */
 public final class Scout implements Link.Listener {
   private static final int MAX_LINKS = 24;
@@ -47,6 +47,7 @@ public final class Scout implements Link.Listener {
   private final Map<Link, Hash> links = new LinkedHashMap<>();
 
   private Loop.@Nullable Timer timer;
+  private boolean directed;
 
   public Scout(Seeker seeker, Loop loop, Dialer dialer, int dialEveryMillis) {
     this.seeker = seeker;
@@ -76,6 +77,7 @@ public final class Scout implements Link.Listener {
 
   private void dialNext() {
     if (addresses.isEmpty()) {
+      directed = false;
       List<String> known = new ArrayList<>();
       seeker.map().nodes().forEach(node -> known.add(node.address()));
       Collections.shuffle(known, seeker.random());
@@ -120,7 +122,19 @@ public final class Scout implements Link.Listener {
     int node = presentNode(map, tlsPin);
     if (node >= 0 && !(node < known.nodes().size() && known.isGone(node))) {
       seeker.found(map, node);
+    } else if (map.nodes().stream().anyMatch(one -> one.tlsPin().equals(tlsPin))) {
+      followDirections(map);
     }
+  }
+
+  /** A node that has left is not believed, but it knows where to ask. Once for each pass. */
+  private void followDirections(ClusterMap map) {
+    for (int node = 0; node < map.nodes().size() && !directed; node++) {
+      if (!map.isGone(node)) {
+        addresses.addFirst(map.nodes().get(node).address());
+      }
+    }
+    directed = true;
   }
 
   private static int presentNode(ClusterMap map, Hash tlsPin) {

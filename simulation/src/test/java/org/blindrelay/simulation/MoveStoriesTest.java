@@ -82,6 +82,17 @@ class MoveStoriesTest {
   }
 
   @Test
+  void aNodeThatHasLeftPointsTheWayToThoseThatHaveNot() {
+    List.of(0, 1, 2).forEach(this::replaceAndSwitchOff);
+    replace(3);
+    decide(edit -> edit.setState(3, ClusterMap.State.RETIRED));
+    world.network.alias(Server.host(1), () -> Server.host(3));
+
+    quay.upToDate(quay.anna);
+    assertThat(Quay.core(quay.anna).map()).isEqualTo(world.map);
+  }
+
+  @Test
   void aTabletThatSyncsOnlyInTheBackgroundFindsThatNodeToo() {
     List.of(0, 1, 2).forEach(this::replaceAndSwitchOff);
     world.network.alias(Server.host(1), () -> Server.host(5));
