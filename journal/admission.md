@@ -56,7 +56,7 @@ run takes 30 core-hours. [side-by-side.md](side-by-side.md) has three of the who
 ## Many spaces
 
 `port-busy.json` then ran as written on the same machines, seed 41879, with row 6's build, a lease of 500 ms and 768 KiB. It had no violation, and is far from its goal.
-[scale.md](../docs/scale.md) has its figures. The servers finish about 170 devices a second, and the peak brings 290. For each of them:
+Its p50 / p99 were 16 / 50 s, live acks' p99 6.9 s, and the servers' CPU 173 ms a device. [scale.md](../docs/scale.md#the-minute) has a later run, on other machines. The servers finish about 170 devices a second, and the peak brings 290. For each of them:
 
 | | Count | Why |
 | --- | --: | --- |

@@ -152,6 +152,7 @@ Whether the rate has also fallen was not settled. That fault now has a story in 
 | 94812a1 | 10,000, and 12,000 with moves | 0 | |
 | dc0d518 | 80,000, and 20,000 with moves | 8 | Above |
 | afac46f | 80,000 new ones, and 20,000 with moves | 0 | |
+| 8f5ffbe | 80,000 new ones, and 20,000 with moves | 1 | In 157014904 a tablet's seed led only to nodes that had left, and it ignored their map. It now asks at the addresses in it. |
 
 A change to the product reshuffles most seeds, so a clean sweep bounds how common the remaining bugs are, and
 does not show that an old seed's bug is gone. The scripted stories do that.

@@ -21,6 +21,8 @@ The second row's p99 is mostly the device machines', which had become the limit.
 its life, 2 to 3.5 s in all, and one full one of about 0.1 s. Promoting sooner was meant to bring that first full collection forward, since the new pages are dear to
 touch. It came 30 s after the node's start, against 32, which one pair of runs cannot tell apart.
 
+The price is memory: at full size a node peaked at 0.9 to 1.9 GB of its 16, where it had taken 0.7.
+
 Parallel collectors were not tried again: [their threads spin](optimizing-compiler.md#the-collector) when one lacks a core, and here the host takes a tenth of each.
 
 ## A wrong conclusion, corrected
