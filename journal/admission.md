@@ -53,6 +53,11 @@ run takes 30 core-hours. [side-by-side.md](side-by-side.md) has three of the who
 - Sending the held replies could call back into their list, through a courier's session, which restarted the node. An independent `chaos` run found it within minutes (8f5ffbe).
 - We expected balance to be the larger lever. It was the collector and the repeated rounds.
 
+## With a failing server
+
+[port-sync.md](../docs/port-sync.md#when-a-server-fails) has one run of each fault, on servers that were already full at the peak. Only the frozen node met its goal. With four servers, one that is slow takes away an eighth of the capacity or more,
+and the line that follows is no detector's fault. Throughput fell to a third around the cut-off node's return, and to a half during the wiped one's rebuild. So the suspect is what a node that catches up costs its peers. That has not been profiled.
+
 ## Many spaces
 
 `port-busy.json` then ran as written on the same machines, seed 41879, with row 6's build, a lease of 500 ms and 768 KiB. It had no violation, and is far from its goal.

@@ -52,4 +52,6 @@ which is why it struck some machines in every run of one build and none on a qui
 | Interpreter only, on twelve VMs | 41 to 53 | Not counted |
 | **Blocking compilations, by the quick compiler, at twenty times the thresholds,** twice | 8.6, 8.8 | 0 and 0 |
 
-Dropping tasks is allowed again. The thresholds stay at a tenth, since [a hundredth nearly doubles a start's CPU](cold-index.md).
+The first guess was undone (d12a93d), since it had a price. In four alternating pairs of `bench relay --warm-up 5`, a download cost the servers 13.1 to 19.1 ms at a tenth of the thresholds,
+and 7.4 to 9.0 at a hundredth; an upload 18.0 to 27.3, and 13.3 to 16.1. A hundredth makes a node start more slowly, though. The full-size surges, the restart at 300 million changes and
+[the runs beside the last release](side-by-side.md#at-d9809d9) were all made at a tenth, and have not been repeated.

@@ -26,7 +26,7 @@ run at 400 a second kept those 87% busy, and the servers' about two thirds. So `
 three servers on one core.
 
 Throughput is the 482 arriving devices over the time until the last was up to date. A first sweep, one run for each rate,
-is in [docs/port-sync.md](../docs/port-sync.md#overload). Other work on the machine came and went, and its CPU figures show that.
+is [below](#version-01-on-one-core). Other work on the machine came and went, and its CPU figures show that.
 
 The machine's speed moved more than the rate's effect, so later runs went in pairs, at the same time on separate
 cores. These three were at 91dab51, on an otherwise idle 32-core VM with slower cores. It could take none of the
@@ -105,3 +105,33 @@ costs 390 KB up, 2,280 KB down, and 65 ms of the syncing thread when idle.
 | `scattered-edits` (0986a5d) | 439 / 2,545 | 120 | The slower new device took 15 s, probably for its signature a change. |
 | `large-photos` (0986a5d) | 7,122 / 28,635 | 270 | p99 18 s with 7 cores otherwise busy; 23 s at 84b4dbf with 13. At a load of 120, 33 violations, the first a missed deadline. Not profiled. |
 | `many-new-devices` | 552 / 2,382 | 124 | 7 violations, the first a sync past its 30 s deadline. At a load near 70 (0986a5d) there were none, and the p99 was 3.2 s. |
+
+## Version 0.1 on one core
+
+The files in `workloads/overload/` send 480 returning devices and two new ones at three servers. A simulated device
+costs about four times its server CPU, so the script there puts **all three servers on one core**.
+
+```sh
+workloads/overload/run workloads/overload/300-a-second.json 15 4-14 r.json   # the servers' cores, the devices'
+```
+
+Each row is one run, on 12 cores of a 32-core AMD EPYC VM whose other cores were busy. The devices' 11 cores were at most
+35% busy, so the servers were the limit. Throughput is the devices over the time until the last was up to date, by `r.json.records`.
+
+| Arrivals a second | Commit | Up to date a second | Returning p50 / p99, s | Server CPU a device, ms | Largest server's peak memory, MB | Live edit, p99, s |
+| --: | --- | --: | --: | --: | --: | --: |
+| 20 | 206d7c5 | 20.5 | 0.1 / 2.4 | 34 | 371 | 0.1 |
+| 25 | 0118cc3 | 22.4 | 1.3 / 7.6 | 40 | 450 | 2.7 |
+| 30 | 0118cc3 | **29.3** | 0.4 / 3.7 | 28 | 431 | 0.4 |
+| 35 | 206d7c5 | 25.5 | 4.5 / 8.7 | 38 | 483 | 3.0 |
+| 40 | 0118cc3 | 24.1 | 7.2 / 11.4 | 40 | 484 | 6.3 |
+| 60 | 0118cc3 | 27.2 | 9.7 / 12.9 | 36 | 510 | 7.0 |
+| 300 | 206d7c5 | 26.1 | 12.6 / 17.1 | 37 | 525 | 9.1 |
+| 400 | 0118cc3 | 28.9 | 12.2 / 15.7 | 34 | 520 | 5.4 |
+
+Every device finished. The run at 25 had two violations, from a bug that 206d7c5 fixes; the others had none. Live edits are not
+protected from an overload.
+
+Those runs precede the [balancing of gateways' lines](even-lines.md). At fa18e7b, three pairs ran side by side on
+an idle VM with slower cores, which 30 arrivals a second already saturate. It finished 15.4, 18.5 and 18.3 a second at that rate, and
+14.4, 16.9 and 16.3 at 300, with no violation and at most 572 MB a server.

@@ -129,6 +129,24 @@ A file named here is one run, whose figures are in [fleet.md](../docs/fleet.md#o
 | A sync with nothing to do | One round trip once connected, and under 2 KB for three spaces | Met, [as counted by a test](../docs/protocol.md#a-sync), before TLS adds its bytes |
 | A full sync | At most 6 round trips from the TCP handshake | Met, [as counted by a test](../docs/protocol.md#a-sync). **Missed** with more than 24 spaces with news, an attachment above 1 MB, a comparison of trees, or shipmates who keep uploading. |
 | Live editing | p99 within 100 ms, from commit to a follower's store | Met in all three runs above, in `isolate` and `wipe`, and in `pause` but for [one run](standby-link.md) on a starved VM. **Missed** without a fault when the devices had 8 cores of a busy VM, and under most heavier knobs. |
-| [Overload](../docs/port-sync.md#overload) | Every device finishes, and memory is bounded | Met |
+| [Overload](overload.md#version-01-on-one-core) | Every device finishes, and memory is bounded | Met |
 | | Throughput within 20% of its peak | Met: 89 to 94%. Not shown again since the lines were balanced. |
 | | The highest rate for a server core with p99 under 2 s | Under 20 devices a second, where the p99 was 2.4 s. The highest that passed is [6.7](overload.md). |
+
+## The relay benchmark at d9809d9
+
+Three alternating runs beside 96df573, in ms. Bold is more than a tenth worse, by medians.
+
+| | d9809d9 | 96df573 |
+| --- | --- | --- |
+| After 300 devices: upload | 17.5, 13.5, 14.9 | 17.2, 19.9, 17.8 |
+| Download | **23.3, 18.2, 20.4** | 15.8, 22.9, 17.8 |
+| Server CPU, up | 16.6, 13.3, 13.6 | 21.2, 23.3, 19.0 |
+| Server CPU, down | 13.5, 7.0, 8.1 | 7.5, 8.5, 6.8 |
+| After five: upload | 21.2, 28.6, 28.5 | 27.8, 26.0, 23.2 |
+| Download | **33.9, 41.1, 41.6** | 33.4, 30.4, 30.3 |
+| Server CPU, up | 17.2, 23.6, 21.9 | 21.9, 21.8, 23.1 |
+| Server CPU, down | **11.7, 16.3, 16.8** | 8.6, 10.5, 9.5 |
+
+The cold CPU came from [a compiler flag that has been put back](heap-in-a-storm.md#hot-methods-that-stayed-in-the-interpreter). With that, a cold download took 32 to 40 ms in another set of runs, which may still be
+worse than 96df573. One suspect is that a first read now asks all three replicas, and the gateway holds their answers until the last has come. That was not tested.
