@@ -83,6 +83,9 @@
       <!-- The tests run the packaged command, so they come after packaging. -->
       <plugin>
         <artifactId>maven-surefire-plugin</artifactId>
+        <configuration>
+          <forkCount>${cli.forks}</forkCount>
+        </configuration>
         <executions>
           <execution>
             <id>default-test</id>
