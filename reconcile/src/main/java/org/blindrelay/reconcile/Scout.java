@@ -122,14 +122,14 @@ public final class Scout implements Link.Listener {
     int node = presentNode(map, tlsPin);
     if (node >= 0 && !(node < known.nodes().size() && known.isGone(node))) {
       seeker.found(map, node);
-    } else if (map.nodes().stream().anyMatch(one -> one.tlsPin().equals(tlsPin))) {
+    } else if (!directed && map.nodes().stream().anyMatch(one -> one.tlsPin().equals(tlsPin))) {
       followDirections(map);
     }
   }
 
   /** A node that has left is not believed, but it knows where to ask. Once for each pass. */
   private void followDirections(ClusterMap map) {
-    for (int node = 0; node < map.nodes().size() && !directed; node++) {
+    for (int node = 0; node < map.nodes().size(); node++) {
       if (!map.isGone(node)) {
         addresses.addFirst(map.nodes().get(node).address());
       }

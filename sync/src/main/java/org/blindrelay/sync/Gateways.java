@@ -29,7 +29,8 @@ final class Gateways {
    */
   static List<Integer> inOrder(SyncHost host) {
     ClusterMap map = host.map();
-    SpaceStore busiest = host.holdings().store().space(busiest(host));
+    Set<Hash> spaces = host.following().spaces();
+    SpaceStore busiest = host.holdings().store().space(busiest(host, spaces));
     List<Integer> order = new ArrayList<>(map.partitionOf(busiest.id()).replicas());
     List<Integer> others = new ArrayList<>();
     for (int node = 0; node < map.nodes().size(); node++) {
@@ -42,7 +43,7 @@ final class Gateways {
     Collections.shuffle(order, host.random());
     Collections.shuffle(others, host.random());
     Map<Integer, Integer> spacesHeld = new HashMap<>();
-    for (Hash space : host.following().spaces()) {
+    for (Hash space : spaces) {
       map.partitionOf(space).replicas().forEach(node -> spacesHeld.merge(node, 1, Integer::sum));
     }
     order.sort(
@@ -56,13 +57,12 @@ final class Gateways {
    * The space with most work to send. With none, the one that last had: a device's shipmates write
    * where it does. Failing that, the largest.
    */
-  private static Hash busiest(SyncHost host) {
+  private static Hash busiest(SyncHost host, Set<Hash> spaces) {
     Engine engine = host.holdings().store().engine();
     byte[] row = engine.getUnlessDamaged(PRIVATE, BUSIEST);
     Hash last = row == null ? Hash.ZERO : Hash.fromBytes(row);
     Map<Hash, Long> unsent = new HashMap<>();
     host.outbox().entries().forEach(e -> unsent.merge(e.space(), (long) e.changes(), Long::sum));
-    Set<Hash> spaces = host.following().spaces();
     if (spaces.isEmpty()) {
       return Notice.inboxOf(host.signer().publicKey());
     }
