@@ -1,5 +1,6 @@
 package org.blindrelay.cli;
 
+import java.io.IOException;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
@@ -31,6 +32,26 @@ class ServerStartTest {
     assertThat(Checkout.ROOT.resolve("deploy/blindrelay.service"))
         .content()
         .contains("RestartPreventExitStatus=" + status);
+  }
+
+  @Test
+  void noServerInheritsAPassphrase() throws IOException {
+    Shell shell = new Shell(dir);
+    shell.ok("export BLINDRELAY_NEW_PASSPHRASE=other\n" + Harbour.example());
+    try {
+      String environments =
+          shell.ok(
+              """
+              blindrelay cluster stop --dir c --node 0
+              blindrelay server --dir c/node-0 &> by-hand.log &
+              for i in {1..1200}; do [[ $(cat c/node-0/pid) == $! ]] && break; sleep 0.1; done
+              for pid in $(cat c/node-*/pid); do tr '\\0' '\\n' < /proc/$pid/environ; done
+              kill $!
+              """);
+      assertThat(environments).contains("MALLOC_ARENA_MAX").doesNotContain("PASSPHRASE");
+    } finally {
+      Harbour.stop(dir);
+    }
   }
 
   @Test

@@ -12,7 +12,7 @@ public final class ChildJvm {
   private ChildJvm() {}
 
   /**
-   * Returns the process, yet to be started.
+   * Returns the process, yet to be started. It inherits no device's passphrase.
    *
    * @param wrappers programs that run the JVM, with their arguments
    * @param arguments the JVM's options, the main class, and its arguments
@@ -29,6 +29,7 @@ public final class ChildJvm {
     ProcessBuilder builder = new ProcessBuilder(command);
     // Not an argument, since only a short command line can be read back from a process.
     builder.environment().put("CLASSPATH", absoluteClassPath());
+    builder.environment().keySet().removeIf(name -> name.matches("BLINDRELAY_.*PASSPHRASE"));
     return builder;
   }
 
