@@ -1,12 +1,9 @@
 package org.blindrelay.cli;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static org.blindrelay.format.FormatException.check;
 
 import java.io.IOException;
-import java.net.URLEncoder;
-import java.nio.file.Files;
 import java.nio.file.InvalidPathException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -220,12 +217,12 @@ final class RosterCommand implements Callable<Integer> {
 
   private void enroll(Device device) throws IOException {
     if (invites != null && !requests.isEmpty()) {
-      Files.createDirectories(invites);
+      InviteFolder folder = new InviteFolder(invites, requests.keySet());
       Table table = new Table("DEVICE", "REQUEST'S FINGERPRINT", "INVITE'S FINGERPRINT");
       Iterator<String> names = requests.keySet().iterator();
       for (String invite : device.organization().enroll(List.copyOf(requests.values()))) {
         String name = names.next();
-        Files.writeString(invites.resolve(URLEncoder.encode(name, UTF_8) + ".json"), invite);
+        folder.write(name, invite);
         table.row(
             name,
             requireNonNull(fingerprints.get(name)),

@@ -106,6 +106,24 @@ class EnrolmentCommandsTest {
   }
 
   @Test
+  void aRosterOverwritesNothingButInvites() {
+    shell = new Shell(dir);
+    ok(
+        """
+        as admin org create Tidewater > org.json
+        as one device request deck > deck.json
+        as two device request admin-recovery-key > two.json
+        printf '%s\\n' device,request deck,deck.json > deck.csv
+        printf '%s\\n' device,request admin-recovery-key,two.json > two.csv
+        cksum *.json > before
+        """);
+    fails("as admin roster deck.csv --invites .", "deck.json", "not an invite");
+    fails("as admin roster two.csv --invites .", "admin-recovery-key.json", "not an invite");
+    assertThat(ok("cksum *.json | cmp - before; as admin device list"))
+        .doesNotContain("deck", "recovery");
+  }
+
+  @Test
   void aFounderThatHoldsTheRecoveryKeyExportsItWithNoLock() {
     shell = new Shell(dir);
     Unlock lock = Unlock.passphrase("correct horse battery staple".toCharArray());

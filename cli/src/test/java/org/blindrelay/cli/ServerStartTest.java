@@ -1,9 +1,9 @@
 package org.blindrelay.cli;
 
-import java.io.IOException;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import java.io.IOException;
 import java.nio.file.Path;
 import org.blindrelay.server.LocalCluster;
 import org.blindrelay.server.SupersededException;
