@@ -32,6 +32,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Holdings {
   private static final int MAX_CACHED_SPACES = 1024;
+  private static final int MAX_VAIN_RETRIES = 4;
 
   /** A space's rights, and whether every stored access record went into them. */
   private record Rights(SpaceAccess access, boolean whole) {}
@@ -126,15 +127,56 @@ public final class Holdings {
   /** As {@link #item}, but also checks the signature, which the id does not cover. */
   public @Nullable Item recheckedItem(Hash space, long position) {
     Item item = item(space, position);
-    if (item != null) {
-      try {
-        verifier.verify(item);
-      } catch (FormatException e) {
-        store.space(space).markDamaged(item.id());
-        return null;
-      }
+    if (item != null && verifyOrNull(item) == null) {
+      store.space(space).markDamaged(item.id());
+      return null;
     }
     return item;
+  }
+
+  /** Reads again all that is marked damaged, and takes the mark off what proves sound. */
+  public void mendFromOwnCopies() {
+    store.damage(Integer.MAX_VALUE).forEach(this::mendFromOwnCopy);
+  }
+
+  /**
+   * The same for what could not be read lately, as far as that is quick. Cheap if nothing failed.
+   */
+  public void retryFailedReads() {
+    List<Store.Damage> unreadable = new ArrayList<>();
+    Store.Damage next;
+    while (unreadable.size() < MAX_VAIN_RETRIES && (next = store.takeFailedRead()) != null) {
+      if (!mendFromOwnCopy(next)) {
+        unreadable.add(next);
+      }
+    }
+    unreadable.forEach(store::failedToRead);
+  }
+
+  /** The same for one object. Returns whether it is no longer marked. */
+  public boolean mendFromOwnCopy(Store.Damage damage) {
+    SpaceStore space = store.space(damage.space());
+    if (!space.isDamaged(damage.id())) {
+      return true;
+    } else if (damage.isPart()) {
+      return space.part(damage.id()) != null;
+    }
+    byte[] body = space.doubtedBody(damage.id());
+    Item item = body == null ? null : parseOrNull(space.id(), body);
+    Verified verified = item != null && item.id().equals(damage.id()) ? verifyOrNull(item) : null;
+    if (verified != null) {
+      space.unmark(verified);
+      tookOnTrust(verified.item());
+    }
+    return verified != null;
+  }
+
+  private @Nullable Verified verifyOrNull(Item item) {
+    try {
+      return verifier.verify(item);
+    } catch (FormatException e) {
+      return null;
+    }
   }
 
   private static @Nullable Item parseOrNull(Hash space, byte[] body) {
@@ -175,14 +217,18 @@ public final class Holdings {
     SpaceStore space = store.space(item.space());
     if (!space.holds(item.id()) && isAccessDamaged(item.space())) {
       space.add(verified, alsoWrite);
-      if (item instanceof Statement record && record.isAccessRecord()) {
-        accessVersion++;
-        rights.remove(item.space());
-      }
-      observers.forEach(observer -> observer.accept(item));
+      tookOnTrust(item);
     } else {
       admit(verified, alsoWrite);
     }
+  }
+
+  private void tookOnTrust(Item item) {
+    if (item.topics().contains(Topic.ACCESS)) {
+      accessVersion++;
+      rights.remove(item.space());
+    }
+    observers.forEach(observer -> observer.accept(item));
   }
 
   /**

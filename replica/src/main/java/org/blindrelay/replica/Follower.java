@@ -82,6 +82,10 @@ final class Follower {
   private long levelAt;
   private long repairAt = Long.MIN_VALUE;
   private @Nullable Vote copiedVote;
+
+  /** Repair goes round in pages, so that what nobody can mend keeps nothing else waiting. */
+  private Store.@Nullable Damage lastRepaired;
+
   private boolean stopped;
   private boolean confirmed;
   private boolean caughtUp;
@@ -376,18 +380,25 @@ final class Follower {
     if (loop.nowMillis() >= repairAt) {
       repairAt = loop.nowMillis() + REPAIR_EVERY_MILLIS;
       replica.tidy();
-      repair(unused -> {});
+      List<Store.Damage> page = store.damageAfter(lastRepaired, MAX_REPAIRS);
+      lastRepaired = page.size() < MAX_REPAIRS ? null : page.get(MAX_REPAIRS - 1);
+      repair(page, unused -> {});
     }
   }
 
-  /** Asks the peer for what is damaged here. {@code done} is told whether it answered in full. */
-  void repair(Consumer<Boolean> done) {
+  /**
+   * Reads these again, and asks the peer for those that are still damaged. {@code done} is told
+   * whether it answered in full.
+   */
+  void repair(List<Store.Damage> page, Consumer<Boolean> done) {
     if (stopped) {
       return;
     }
     Map<Hash, List<Store.Damage>> bySpace = new LinkedHashMap<>();
-    for (Store.Damage damage : store.damage(MAX_REPAIRS)) {
-      bySpace.computeIfAbsent(damage.space(), unused -> new ArrayList<>()).add(damage);
+    for (Store.Damage damage : page) {
+      if (!replica.holdings.mendFromOwnCopy(damage)) {
+        bySpace.computeIfAbsent(damage.space(), unused -> new ArrayList<>()).add(damage);
+      }
     }
     List<Boolean> answers = new ArrayList<>();
     Consumer<Boolean> answered =

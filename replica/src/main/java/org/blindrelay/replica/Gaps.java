@@ -17,7 +17,6 @@ import org.jspecify.annotations.Nullable;
  * stores what follows them, but a receipt covers all that an item needs, so it signs none for that.
  */
 final class Gaps {
-  private static final int MAX_GAPS = 1024;
 
   private final Holdings holdings;
   private final SpaceStore space;
@@ -28,8 +27,8 @@ final class Gaps {
   Gaps(Holdings holdings, SpaceStore space) {
     this.holdings = holdings;
     this.space = space;
-    for (Store.Damage damage : holdings.store().damage(MAX_GAPS)) {
-      long position = damage.space().equals(space.id()) ? space.position(damage.id()) : 0;
+    for (Store.Damage damage : space.damage(Integer.MAX_VALUE)) {
+      long position = space.position(damage.id());
       if (position != 0 && space.entry(position).bytes() == 0) {
         gaps.add(damage.id());
         firstPosition = Math.min(firstPosition, position);

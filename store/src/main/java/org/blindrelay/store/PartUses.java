@@ -26,7 +26,7 @@ public final class PartUses {
     this.engine = store.engine();
   }
 
-  /** The ids of held parts, in order, from the first or after the given one. */
+  /** The ids of stored parts, sound or damaged, in order, from the first or after the given one. */
   public List<Hash> partsAfter(@Nullable Hash last, int limit) {
     List<Hash> parts = new ArrayList<>();
     byte[] prefix = space.key(Row.PART).toBytes();

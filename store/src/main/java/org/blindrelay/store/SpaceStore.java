@@ -23,8 +23,10 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>The arrival log only grows, and an item's body and index rows are written in one batch. An
  * item whose body is damaged keeps its place in the log: it is still <em>known</em>, but no longer
- * <em>held</em>, until it is added again. It takes only what a verifier has passed, and parts,
- * whose ids are computed from their bytes. The author's rights are for the caller to check.
+ * <em>held</em>, until it is added again or proves sound after all. A mark of damage deletes
+ * nothing, since the fault may pass and the copy may be the last. It takes only what a verifier has
+ * passed, and parts, whose ids are computed from their bytes. The author's rights are for the
+ * caller to check.
  */
 public final class SpaceStore {
   private static final byte[] EMPTY = {};
@@ -207,19 +209,39 @@ public final class SpaceStore {
     return position == 0 ? null : body(position);
   }
 
-  /** The bytes at a position from 1 to the end, or null after marking them damaged. */
+  /** The bytes at a position from 1 to the end, or null if they are, or now get, marked damaged. */
   public byte @Nullable [] body(long position) {
-    return orMarkDamaged(read(logKey(position)), position);
+    return isMarked(position) ? null : orMarkDamaged(read(logKey(position)), position);
   }
 
   /** As {@link #body(long)}, for a reader that verifies it. It may not have come from the disk. */
   public byte @Nullable [] bodyToSend(long position) {
-    return orMarkDamaged(engine.bodyToSend(logKey(position)), position);
+    return isMarked(position) ? null : orMarkDamaged(engine.bodyToSend(logKey(position)), position);
+  }
+
+  private boolean isMarked(long position) {
+    return store.damageCount() > 0 && isDamaged(entry(position).id());
+  }
+
+  /** What the disk now gives for an item that is marked damaged. Nothing vouches for it. */
+  public byte @Nullable [] doubtedBody(Hash item) {
+    long position = position(item);
+    return position == 0 ? null : read(logKey(position));
+  }
+
+  /** Takes the mark off an item whose {@link #doubtedBody} has passed a verifier. */
+  public void unmark(Verified verified) {
+    Hash item = verified.item().id();
+    Batch batch = new Batch();
+    putIdRow(batch, item, position(item) << 1);
+    writeSound(batch, item, isDamaged(item));
   }
 
   private byte @Nullable [] orMarkDamaged(byte @Nullable [] body, long position) {
     if (body == null) {
-      markDamaged(entry(position).id());
+      Hash item = entry(position).id();
+      markDamaged(item);
+      store.failedToRead(new Store.Damage(id, item, false));
     }
     return body;
   }
@@ -247,7 +269,12 @@ public final class SpaceStore {
       }
     }
     putIdRow(batch, item.id(), position << 1);
-    writeSound(batch.put(BODIES, logKey(position), item.encoded()), item.id(), mends);
+    writeBody(batch, logKey(position), item.encoded(), item.id(), mends);
+  }
+
+  /** The deletion tells the engine that a damaged copy's room can be given back. */
+  private void writeBody(Batch batch, byte[] key, byte[] body, Hash object, boolean mends) {
+    writeSound((mends ? batch.delete(BODIES, key) : batch).put(BODIES, key, body), object, mends);
   }
 
   /** Records that an item belongs here but is unreadable, giving it a place if it has none. */
@@ -257,49 +284,70 @@ public final class SpaceStore {
       Batch batch = new Batch();
       long position = row == 0 ? append(batch, item, 0, 0) : row >> 1;
       putIdRow(batch, item, position << 1 | 1);
-      writeDamaged(batch.delete(BODIES, logKey(position)), item, false);
+      writeDamaged(batch, item, false);
     }
   }
 
-  /** A part's children, or null if the part is not here. */
+  /** A part's children, even if it is damaged now, or null if it has never been here. */
   public @Nullable List<Hash> partChildren(Hash part) {
     byte[] row = number == 0 ? null : engine.get(INDEX, key(Row.PART, part));
     return row == null ? null : new Decoder(row).hashes();
   }
 
   public boolean holdsPart(Hash part) {
-    return partChildren(part) != null;
+    return partChildren(part) != null && !isDamaged(part);
   }
 
-  /** A part's bytes, or null if it is unknown, or after marking it damaged. */
+  /**
+   * A part's bytes, or null if it is unknown, or after marking it damaged. One that was marked is
+   * read again, and loses its mark if it is sound.
+   */
   public byte @Nullable [] part(Hash part) {
-    return orMarkDamaged(number == 0 ? null : read(key(Row.PART, part)), part);
+    byte[] body = number == 0 ? null : read(key(Row.PART, part));
+    if (!isDamaged(part) || knows(part)) {
+      return orMarkDamaged(body, part);
+    } else if (body == null || !Part.isEncodingOf(part, body)) {
+      return null;
+    }
+    writeSound(new Batch(), part, true);
+    return body;
   }
 
   /** As {@link #part}, for a reader that verifies it. It may not have come from the disk. */
   public byte @Nullable [] partToSend(Hash part) {
-    return orMarkDamaged(number == 0 ? null : engine.bodyToSend(key(Row.PART, part)), part);
+    return number == 0 || isDamaged(part)
+        ? part(part)
+        : orMarkDamaged(engine.bodyToSend(key(Row.PART, part)), part);
   }
 
   private byte @Nullable [] orMarkDamaged(byte @Nullable [] body, Hash part) {
     if (body == null && holdsPart(part)) {
       markPartDamaged(part);
+      store.failedToRead(new Store.Damage(id, part, true));
     }
     return body;
   }
 
+  /**
+   * Stores a part. If it was marked damaged, an item needs it, and may have been stored without
+   * knowing of its children. So those that are not here take over the mark.
+   */
   public void addPart(Part part) {
+    boolean mends = isDamaged(part.id());
+    if (mends && partChildren(part.id()) == null) {
+      part.children().stream().filter(child -> !holdsPart(child)).forEach(this::markPartDamaged);
+    }
     Batch batch = numbered(new Batch());
     byte[] key = key(Row.PART, part.id());
     batch.put(INDEX, key, new Encoder().ids(part.children()).toBytes());
-    writeSound(batch.put(BODIES, key, part.encoded()), part.id(), isDamaged(part.id()));
+    writeBody(batch, key, part.encoded(), part.id(), mends);
   }
 
   /** Records that a part belongs here but is unreadable. */
   public void markPartDamaged(Hash part) {
-    Batch batch = numbered(new Batch());
-    byte[] key = key(Row.PART, part);
-    writeDamaged(batch.delete(INDEX, key).delete(BODIES, key), part, true);
+    if (!isDamaged(part)) {
+      writeDamaged(numbered(new Batch()), part, true);
+    }
   }
 
   private void writeDamaged(Batch batch, Hash object, boolean isPart) {
@@ -317,6 +365,12 @@ public final class SpaceStore {
   /** Whether an item or part belongs here but is unreadable. */
   public boolean isDamaged(Hash object) {
     return store.damageCount() > 0 && engine.get(INDEX, damageKey(object)) != null;
+  }
+
+  /** The first of what is marked damaged in this space. */
+  public List<Store.Damage> damage(int limit) {
+    byte[] prefix = store.key(Row.DAMAGED).id(id).toBytes();
+    return store.damage(prefix, Keys.after(prefix), limit);
   }
 
   /** How far another store's log has been read, or null if it never was. */

@@ -2,7 +2,9 @@ package org.blindrelay.store;
 
 import static org.blindrelay.store.Engine.Table.INDEX;
 
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.EnumSet;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
@@ -24,6 +26,7 @@ public final class Store {
   private static final int MAX_NAMESPACE = 0xffff;
   private static final int MAX_CACHED_SPACES = 1024;
   private static final int TIDY_LAG_ENTRIES = 512;
+  private static final int MAX_FAILED_READS = 1024;
   private static final String COUNTERS = "counters";
 
   /** A space that grew, and where in the feed it last did. */
@@ -38,6 +41,7 @@ public final class Store {
   private final int namespace;
   private final LogTails tails;
   private final Map<Hash, SpaceStore> cache = new LinkedHashMap<>(16, 0.75f, true);
+  private final Deque<Damage> failedReads = new ArrayDeque<>();
   private int spaceCount;
   private long feedEnd;
 
@@ -160,6 +164,18 @@ public final class Store {
 
   /** Lists what was found unreadable and has not been stored again. */
   public List<Damage> damage(int limit) {
+    return damageAfter(null, limit);
+  }
+
+  /** The same, from the first or after the given one. */
+  public List<Damage> damageAfter(@Nullable Damage last, int limit) {
+    byte[] prefix = key(Row.DAMAGED).toBytes();
+    byte[] from =
+        last == null ? prefix : Keys.after(key(Row.DAMAGED).id(last.space).id(last.id).toBytes());
+    return damage(from, Keys.after(prefix), limit);
+  }
+
+  List<Damage> damage(byte[] from, byte[] to, int limit) {
     List<Damage> damage = new ArrayList<>();
     if (damageCount() == 0) {
       return damage;
@@ -167,13 +183,26 @@ public final class Store {
     byte[] prefix = key(Row.DAMAGED).toBytes();
     engine.scan(
         INDEX,
-        prefix,
+        from,
+        to,
         (key, value) -> {
           Decoder in = rest(key, prefix);
-          damage.add(new Damage(in.hash(), in.hash(), value[0] == 1));
+          damage.add(new Damage(in.hash(), in.hash(), value[0] != 0));
           return damage.size() < limit;
         });
     return damage;
+  }
+
+  /** Takes the object whose read failed longest ago, or null if none is left. */
+  public @Nullable Damage takeFailedRead() {
+    return failedReads.poll();
+  }
+
+  /** Notes an object that is worth reading again soon. */
+  public void failedToRead(Damage object) {
+    if (failedReads.size() < MAX_FAILED_READS) {
+      failedReads.add(object);
+    }
   }
 
   /** How many objects {@link #damage} would list. Only the first call reads their rows. */

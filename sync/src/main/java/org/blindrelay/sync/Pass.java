@@ -70,6 +70,7 @@ final class Pass implements Download.Events {
     this.findings = findings;
     this.acks = findings.acks;
     this.events = events;
+    host.holdings().mendFromOwnCopies();
     this.spaces = followed();
     this.damage = findings.damageIn(spaces);
     this.intake = new ClusterIntake(round, findings, rounds.linkHasDropped());

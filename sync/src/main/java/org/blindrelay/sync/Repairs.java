@@ -11,7 +11,6 @@ import org.blindrelay.store.Store;
 
 /** Fetches again what is damaged on this device, or was damaged at its source, from any replica. */
 final class Repairs {
-  private static final int MAX_AT_ONCE = 1024;
 
   private final Round round;
   private final ClusterIntake intake;
@@ -26,7 +25,7 @@ final class Repairs {
 
   /** What is damaged in those spaces. */
   static List<Store.Damage> damage(SyncHost host, Set<Hash> spaces) {
-    List<Store.Damage> damage = host.holdings().store().damage(MAX_AT_ONCE);
+    List<Store.Damage> damage = host.holdings().store().damage(Integer.MAX_VALUE);
     damage.removeIf(one -> !spaces.contains(one.space()));
     return damage;
   }

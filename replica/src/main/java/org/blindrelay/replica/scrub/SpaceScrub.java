@@ -72,7 +72,7 @@ final class SpaceScrub {
       }
       place.part = part;
       cost += OBJECT_COST;
-      if (place.unsure || !reclaim(part)) {
+      if (!space.isDamaged(part) && (place.unsure || !reclaim(part))) {
         checkPart(part);
       }
     }
@@ -158,10 +158,9 @@ final class SpaceScrub {
    * it was to be marked. Asking them for it would never end.
    */
   private void forgetNeedlessDamage() {
-    for (Store.Damage damage : holdings.store().damage(MAX_FORGOTTEN)) {
-      if (damage.isPart()
-          && damage.space().equals(space.id())
-          && !needed.equals(uses.of(damage.id()))) {
+    for (Store.Damage damage : space.damage(MAX_FORGOTTEN)) {
+      if (damage.isPart() && !needed.equals(uses.of(damage.id()))) {
+
         uses.drop(damage.id());
       }
     }

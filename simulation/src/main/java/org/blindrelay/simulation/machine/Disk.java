@@ -100,6 +100,11 @@ public final class Disk {
     rotten.put(body, how);
   }
 
+  /** The fault has passed, and the bytes were never changed. */
+  public void recover(ByteString body) {
+    rotten.remove(body);
+  }
+
   /** Whether some body has rotted, and has not been written again. */
   public boolean hasRot() {
     return !rotten.isEmpty();

@@ -135,7 +135,8 @@ public final class RocksEngine implements Engine {
     try {
       return index.hasBlobs() ? index.get(Family.BLOBS, key) : null;
     } catch (RocksDBException e) {
-      throw isDamage(e) ? damaged(e) : failure(e);
+      boolean vanished = String.valueOf(e.getMessage()).contains(".blob: No such file");
+      throw vanished || isDamage(e) ? damaged(e) : failure(e);
     }
   }
 

@@ -171,4 +171,17 @@ class BlobStoreTest {
       assertThat(bodies(engine)).hasSize(300);
     }
   }
+
+  @Test
+  void aBlobFileThatIsGoneDamagesOnlyItsBodies() throws Exception {
+    putAsReleased(0, 3);
+    putAsReleased(3, 6);
+    open().close();
+    Files.delete(files(dir, ".blob").get(0));
+    try (Engine engine = open()) {
+      assertThat(damaged(engine)).isEqualTo(range(0, 3));
+      put(engine, 0, 3);
+      assertThat(bodies(engine)).isEqualTo(range(0, 6));
+    }
+  }
 }
