@@ -18,6 +18,7 @@ import org.blindrelay.store.DiskRoom;
 import org.blindrelay.store.Engine;
 import org.blindrelay.store.Keys;
 import org.blindrelay.store.StoreException;
+import org.blindrelay.store.UnknownOutcomeException;
 import org.blindrelay.store.sqlite.SqliteSchema;
 import org.blindrelay.store.sqlite.SqliteTrouble;
 import org.jspecify.annotations.Nullable;
@@ -41,6 +42,9 @@ final class AndroidEngine implements Engine {
   private @Nullable Connection connection;
   private boolean closed;
 
+  /** Whether the connection must be dropped, with its transaction, before anything else. */
+  private boolean abandoned;
+
   AndroidEngine(Path file, boolean fsync) {
     this.file = file.toAbsolutePath();
     this.fsync = fsync;
@@ -50,12 +54,14 @@ final class AndroidEngine implements Engine {
 
   @Override
   public synchronized byte @Nullable [] get(Table table, byte[] key) {
-    boolean wasClean = connection == null || !connection.hasUncommitted();
+    // A failed read is reported as damage too, and only a body's copy outlives being called bad.
+    boolean onlyThisRow =
+        table == Table.BODIES && (connection == null || !connection.hasUncommitted());
     ByteArrayOutputStream value = new ByteArrayOutputStream();
     try {
       return use(database -> read(database, table, key, value)) ? value.toByteArray() : null;
     } catch (StoreException e) {
-      if (wasClean && e.getCause() instanceof SQLiteDatabaseCorruptException cause) {
+      if (onlyThisRow && e.getCause() instanceof SQLiteDatabaseCorruptException cause) {
         throw new DamagedException(String.valueOf(e.getMessage()), cause);
       }
       throw e;
@@ -135,9 +141,24 @@ final class AndroidEngine implements Engine {
   public synchronized void sync() {
     use(
         database -> {
-          database.commit();
+          try {
+            database.commit();
+          } catch (SQLiteFullException e) {
+            throw e;
+          } catch (SQLiteException e) {
+            if (!database.commitOverFailedCommit()) {
+              disconnect();
+              throw new UnknownOutcomeException(file, e);
+            }
+            throw e;
+          }
           return true;
         });
+  }
+
+  @Override
+  public synchronized void rollback() {
+    abandoned |= connection != null && connection.hasUncommitted();
   }
 
   @Override
@@ -163,7 +184,7 @@ final class AndroidEngine implements Engine {
   @Override
   public synchronized void close() {
     try {
-      if (connection != null) {
+      if (connection != null && !abandoned) {
         sync();
       }
     } finally {
@@ -177,6 +198,9 @@ final class AndroidEngine implements Engine {
       throw new StoreException("the store " + file + " has been closed; open it again");
     }
     try {
+      if (abandoned) {
+        disconnect();
+      }
       if (connection == null) {
         connection = new Connection(file, fsync);
       }
@@ -190,6 +214,7 @@ final class AndroidEngine implements Engine {
   private void disconnect() {
     Connection open = connection;
     connection = null;
+    abandoned = false;
     if (open != null) {
       open.close();
     }

@@ -95,6 +95,19 @@ final class Connection implements AutoCloseable {
     }
   }
 
+  /**
+   * A commit's frames are all in the log before its fsync, and the next opening would recover them.
+   * Returns whether they are gone.
+   */
+  boolean commitOverFailedCommit() {
+    try {
+      database.execSQL(SqliteSchema.SET_VERSION); // SQLite has rolled back by itself.
+      return true;
+    } catch (SQLiteException e) {
+      return false;
+    }
+  }
+
   private static void bind(SQLiteProgram program, byte[]... arguments) {
     for (int i = 0; i < arguments.length; i++) {
       program.bindBlob(i + 1, arguments[i]);

@@ -78,6 +78,7 @@ public class AndroidTest {
     contract().agreesWithTheMemoryEngineAcrossReopening();
     contract().aScanExcludesItsEndStopsWhenToldAndMayNest();
     contract().keepsLargeValues();
+    contract().aRollbackDropsWhatIsUnsyncedForGood();
     contract().severalThreadsMayWriteAndSync();
   }
 

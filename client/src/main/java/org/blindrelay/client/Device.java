@@ -170,7 +170,7 @@ public final class Device implements AutoCloseable {
       BiFunction<Engine, Random, Core> load) {
     try {
       return new Device(home, load.apply(home.engine(), random), options);
-    } catch (RuntimeException e) {
+    } catch (RuntimeException | Error e) {
       home.close();
       throw e;
     }

@@ -3,7 +3,10 @@ package org.blindrelay.client;
 import org.blindrelay.format.Item;
 import org.blindrelay.sync.SyncObserver;
 
-/** Hears how a sync goes. It is called with the device locked, so it must return quickly. */
+/**
+ * Hears how a sync goes. It is called with the device locked, so it must return quickly. An edit
+ * that it makes is on the disk when that call returns.
+ */
 public interface SyncListener extends SyncObserver {
   /** Two replicas have given matching receipts for the item: it is saved. */
   @Override

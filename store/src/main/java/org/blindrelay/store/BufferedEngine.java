@@ -80,6 +80,13 @@ public final class BufferedEngine extends ForwardingEngine {
   }
 
   @Override
+  public void rollback() {
+    forgetKnown();
+    forgetUnwritten();
+    super.rollback();
+  }
+
+  @Override
   public void shrink() {
     flushThen(super::shrink);
   }
@@ -97,12 +104,11 @@ public final class BufferedEngine extends ForwardingEngine {
   private void flushThen(Runnable call) {
     Batch batch = new Batch();
     unwritten.values().forEach(rows -> batch.writes().addAll(rows.values()));
-    unwritten.clear();
-    unwrittenBytes = 0;
     try {
       if (!batch.writes().isEmpty()) {
         super.write(batch);
       }
+      forgetUnwritten();
       call.run();
     } catch (StoreException e) {
       throw failed(e);
@@ -111,20 +117,27 @@ public final class BufferedEngine extends ForwardingEngine {
 
   /** The engine may have dropped earlier batches, and later ones must not outlive them. */
   private StoreException failed(StoreException cause) {
-    known.clear();
-    knownBytes = 0;
+    forgetKnown();
     if (!(cause instanceof DamagedException)) {
-      unwritten.clear();
-      unwrittenBytes = 0;
+      forgetUnwritten();
     }
     return cause;
+  }
+
+  private void forgetKnown() {
+    known.clear();
+    knownBytes = 0;
+  }
+
+  private void forgetUnwritten() {
+    unwritten.clear();
+    unwrittenBytes = 0;
   }
 
   private void remember(ByteBuffer name, Batch.Write row) {
     if (row.table() == Table.INDEX) {
       if (knownBytes > MAX_KNOWN_BYTES) {
-        known.clear();
-        knownBytes = 0;
+        forgetKnown();
       }
       known.put(name, row);
       knownBytes += ROW_OVERHEAD_BYTES + row.bytes();

@@ -65,6 +65,14 @@ public interface Engine extends AutoCloseable {
   /** Returns once everything written so far has been fsynced. */
   void sync();
 
+  /**
+   * Drops all that was written since the last {@link #sync}. It does not fail, even when memory has
+   * run out, and no later sync or close keeps those writes. Only a device's engines can do this.
+   */
+  default void rollback() {
+    throw new UnsupportedOperationException("this engine cannot roll back");
+  }
+
   /** Syncs, and gives the room that deleted rows took back to the file system, if it can. */
   default void shrink() {
     sync();

@@ -37,6 +37,11 @@ public abstract class ForwardingEngine implements Engine {
   }
 
   @Override
+  public void rollback() {
+    engine.rollback();
+  }
+
+  @Override
   public void shrink() {
     engine.shrink();
   }

@@ -55,6 +55,11 @@ public final class MemoryEngine implements Engine {
     undo.clear();
   }
 
+  @Override
+  public void rollback() {
+    crash(0);
+  }
+
   public synchronized int unsyncedBatches() {
     return undo.size();
   }

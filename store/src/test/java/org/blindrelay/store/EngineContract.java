@@ -107,6 +107,25 @@ public abstract class EngineContract {
     }
   }
 
+  /** For the engines of devices. */
+  public void aRollbackDropsWhatIsUnsyncedForGood() {
+    try (Engine engine = open(dir)) {
+      for (int i = 1; i <= 4; i++) {
+        engine.write(new Batch().put(INDEX, key(i), key(i)));
+        if (i % 2 == 0) {
+          engine.rollback();
+        } else {
+          engine.sync();
+        }
+      }
+    }
+    try (Engine engine = open(dir)) {
+      for (int i = 1; i <= 4; i++) {
+        assertThat(engine.get(INDEX, key(i))).isEqualTo(i % 2 == 0 ? null : key(i));
+      }
+    }
+  }
+
   @Test
   public void keepsLargeValues() {
     try (Engine engine = open(dir)) {

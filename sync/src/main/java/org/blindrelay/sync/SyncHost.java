@@ -11,8 +11,8 @@ import org.blindrelay.reconcile.Holdings;
 /** What a sync needs from its device. The other methods are called inside {@link #transact}. */
 public interface SyncHost {
   /**
-   * Runs work under the device's lock, then syncs the engine if anything was written. On a {@code
-   * StoreException} it drops every cache and rethrows.
+   * Runs work under the device's lock, then syncs the engine if anything was written. If the work
+   * throws, what it has not synced is dropped.
    */
   <T> T transact(Supplier<T> work);
 

@@ -17,7 +17,8 @@ public final class HttpError extends BlindrelayException {
     DELETED(410),
     TOO_LARGE(413),
     BUG(500),
-    BUSY(503);
+    BUSY(503),
+    UNKNOWN_OUTCOME(503);
 
     final int status;
 

@@ -14,6 +14,7 @@ import java.util.concurrent.Executors;
 import org.blindrelay.app.http.HttpError.Code;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.FormatException;
+import org.blindrelay.store.UnknownOutcomeException;
 
 /** Serves pages and an API on 127.0.0.1. No route is reached except through the {@link Guard}. */
 public final class LocalServer implements AutoCloseable {
@@ -129,6 +130,9 @@ public final class LocalServer implements AutoCloseable {
     String message = Objects.requireNonNullElse(e.getMessage(), "");
     if (e instanceof HttpError error) {
       return new Failure(error.code, message);
+    }
+    if (e instanceof UnknownOutcomeException) {
+      return new Failure(Code.UNKNOWN_OUTCOME, message);
     }
     if (e instanceof BlindrelayException) {
       return new Failure(e instanceof FormatException ? Code.BAD_REQUEST : Code.REFUSED, message);

@@ -151,6 +151,7 @@ public final class Documents {
   public void reload() {
     reloads++;
     cache.clear();
+    upkeep.reload();
     previews.reload();
     crossedUndos.reload();
     shared.backlog().reload();
@@ -160,6 +161,11 @@ public final class Documents {
   /** Rises with each {@link #reload}, for other caches of the store to follow. */
   public long reloads() {
     return reloads;
+  }
+
+  /** Whether an application's edit function is running. */
+  public boolean isEditing() {
+    return editing;
   }
 
   void checkNotEditing() {

@@ -110,6 +110,10 @@ final class Upkeep {
     bookmark = null;
   }
 
+  void reload() {
+    bookmark = null;
+  }
+
   /** Notes that a document may need a new published snapshot. */
   static void markDue(Engine engine, Address document) {
     engine.write(Batch.recomputable().put(PRIVATE, Rows.DUE.key(document).toBytes(), new byte[0]));

@@ -8,7 +8,6 @@ import java.util.function.Supplier;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.Part;
 import org.blindrelay.secrets.ChunkCipher;
-import org.blindrelay.store.StoreException;
 import org.blindrelay.sync.SyncHost;
 
 /**
@@ -67,23 +66,16 @@ final class Upload implements AutoCloseable {
     }
   }
 
-  /** Makes the change that names the attachment, and returns its id. Needs the lock. */
+  /**
+   * Makes the change that names the attachment, and returns its id. If it throws, so must the
+   * transaction.
+   */
   Hash commit(Supplier<Hash> change) {
     storeRest();
     stored.forEach(batch -> documents.uploads.unlist(space, batch));
-    long before = documents.committer.written();
-    try {
-      Hash id = change.get();
-      end();
-      return id;
-    } catch (StoreException e) {
-      throw e; // The change may be on the disk.
-    } catch (RuntimeException e) {
-      if (documents.committer.written() == before) {
-        stored.forEach(batch -> documents.uploads.list(space, batch));
-      }
-      throw e;
-    }
+    Hash id = change.get();
+    end();
+    return id;
   }
 
   @Override

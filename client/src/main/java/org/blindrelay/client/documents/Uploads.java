@@ -38,13 +38,9 @@ final class Uploads {
     List<Hash> batch = new ArrayList<>();
     parts.forEach(part -> batch.add(part.id()));
     underWay.add(batch.get(0));
-    list(space, batch);
+    engine.write(new Batch().put(PRIVATE, key(space, batch), new Encoder().ids(batch).toBytes()));
     parts.forEach(holdings.store().space(space)::addPart);
     return batch;
-  }
-
-  void list(Hash space, List<Hash> batch) {
-    engine.write(new Batch().put(PRIVATE, key(space, batch), new Encoder().ids(batch).toBytes()));
   }
 
   /** Call it before a change names the batch, so that no crash can leave both. */

@@ -125,12 +125,14 @@ public final class WholeDocument implements AutoCloseable {
   }
 
   private void commit(List<Consumer<Transaction>> edits) {
+    long before = core.documents().committer.written();
     try {
       document.commit(edits.get(0), List.of(), false);
     } catch (StoreException e) {
       throw e;
     } catch (BlindrelayException e) {
-      throw new Untouched(String.valueOf(e.getMessage()));
+      boolean untouched = core.documents().committer.written() == before;
+      throw untouched ? new Untouched(String.valueOf(e.getMessage())) : e;
     }
     edits.subList(1, edits.size()).forEach(edit -> document.commit(edit, List.of(), false));
     uploads.forEach(one -> one.upload.commit(() -> document.attach(one.name, one.attachment)));

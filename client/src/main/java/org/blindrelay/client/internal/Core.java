@@ -24,7 +24,6 @@ import org.blindrelay.secrets.ContentKey;
 import org.blindrelay.secrets.DeviceSecrets;
 import org.blindrelay.store.Batch;
 import org.blindrelay.store.Engine;
-import org.blindrelay.store.StoreException;
 import org.blindrelay.sync.Following;
 import org.blindrelay.sync.Outbox;
 import org.blindrelay.sync.Removals;
@@ -37,12 +36,12 @@ import org.jspecify.annotations.Nullable;
  * calls and the same {@link Random}, it writes the same bytes.
  *
  * <p>All state is touched inside {@link #transact}, one thread at a time. When the outermost
- * transaction returns, what it wrote is durable.
+ * transaction returns, what it wrote is durable, and when it throws, none of that is left.
  */
 public final class Core implements LoopHost {
   private static final String FOUNDER_NAME = "admin";
 
-  private final DeviceLock lock = new DeviceLock();
+  private final Transactions transactions;
   private final LazySyncEngine engine;
   private final SyncActivity syncActivity = new SyncActivity();
   private final Identity identity;
@@ -50,11 +49,6 @@ public final class Core implements LoopHost {
   private final Random random;
   private final int bundleLimit;
   private @Nullable Workspace workspace;
-
-  /** Whether the engine failed, so that caches may show writes that it has dropped. */
-  private boolean stale;
-
-  private boolean closed;
   private volatile @Nullable Platform platform;
 
   private Core(LazySyncEngine engine, Identity identity, Random random, int bundleLimit) {
@@ -63,6 +57,22 @@ public final class Core implements LoopHost {
     this.cluster = new ClusterPin(engine, identity);
     this.random = random;
     this.bundleLimit = bundleLimit;
+    this.transactions = new Transactions(engine, new Caches());
+  }
+
+  private final class Caches implements Transactions.Caches {
+    @Override
+    public void reload() {
+      cluster.reload();
+      if (workspace != null) {
+        workspace.reload();
+      }
+    }
+
+    @Override
+    public @Nullable Workspace workspace() {
+      return workspace;
+    }
   }
 
   /** Opens the device that the engine holds. */
@@ -367,20 +377,12 @@ public final class Core implements LoopHost {
 
   @Override
   public <T> T transact(Supplier<T> work) {
-    lock.lock();
-    try {
-      return lock.isNested() ? work.get() : outermost(work);
-    } catch (StoreException e) {
-      stale = true;
-      throw e;
-    } finally {
-      lock.unlock();
-    }
+    return transactions.run(work);
   }
 
   @Override
   public DeviceLock lock() {
-    return lock;
+    return transactions.lock;
   }
 
   @Override
@@ -388,32 +390,9 @@ public final class Core implements LoopHost {
     return engine.unsyncedBytes();
   }
 
-  private <T> T outermost(Supplier<T> work) {
-    if (closed) {
-      throw new BlindrelayException("This device has been closed. Open it again.");
-    }
-    if (stale) {
-      cluster.reload();
-      if (workspace != null) {
-        workspace.reload();
-      }
-      stale = false;
-    }
-    T result = work.get();
-    engine.sync();
-    return result;
-  }
-
   /** Waits for the running transaction, refuses all later ones, and returns whether it was open. */
   public boolean close() {
-    lock.lock();
-    try {
-      boolean wasOpen = !closed;
-      closed = true;
-      return wasOpen;
-    } finally {
-      lock.unlock();
-    }
+    return transactions.close();
   }
 
   private void write(Batch batch) {

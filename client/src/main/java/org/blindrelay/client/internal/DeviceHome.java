@@ -69,7 +69,7 @@ public final class DeviceHome implements AutoCloseable {
       bodies = new LargeBodyEngine(file, directory, mode.fsync);
       this.encrypted = new EncryptedEngine(bodies, keys, random);
       this.engine = new BufferedEngine(encrypted);
-    } catch (IOException | RuntimeException e) {
+    } catch (IOException | RuntimeException | Error e) {
       lock.close();
       throw e;
     }
@@ -81,6 +81,11 @@ public final class DeviceHome implements AutoCloseable {
       }
     } catch (IOException | StoreException e) {
       // A full or damaged disk must not keep the device shut. The next opening tries again.
+      engine.rollback();
+    } catch (RuntimeException | Error e) {
+      engine.rollback();
+      close();
+      throw e;
     }
   }
 

@@ -51,14 +51,19 @@ public final class Salvage {
         };
     List<String> notes = new ArrayList<>();
     Salvage salvage = new Salvage(unsynced, random, notes::add);
-    salvage.findDamage();
-    if (!salvage.damaged.isEmpty()) {
-      salvage.mend();
+    try {
+      salvage.findDamage();
+      if (!salvage.damaged.isEmpty()) {
+        salvage.mend();
+      }
+      boolean unfinished = salvage.isDamaged(Identity.ORGANIZATION);
+      List<String> leftovers = unfinished ? List.of() : BacklogSalvage.leftovers(store);
+      SalvageReport report = new SalvageReport(salvage.damaged.size(), notes, leftovers);
+      store.sync();
+      return report;
+    } finally {
+      store.rollback(); // Closing the store would keep half a salvage.
     }
-    store.sync();
-    boolean unfinished = salvage.isDamaged(Identity.ORGANIZATION);
-    return new SalvageReport(
-        salvage.damaged.size(), notes, unfinished ? List.of() : BacklogSalvage.leftovers(store));
   }
 
   private void findDamage() {

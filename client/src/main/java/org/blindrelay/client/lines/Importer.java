@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -208,8 +209,18 @@ public final class Importer {
   }
 
   private void commit() {
-    core.run(() -> batch.forEach(this::write));
+    Iterator<Ready> rest = batch.iterator();
+    while (rest.hasNext()) {
+      core.run(() -> writeWhileThereIsRoom(rest));
+    }
     closeBatch();
+  }
+
+  /** A refusal for want of room would take back the documents that share its transaction. */
+  private void writeWhileThereIsRoom(Iterator<Ready> rest) {
+    do {
+      write(rest.next());
+    } while (rest.hasNext() && core.holdings().store().engine().hasRoom());
   }
 
   private void closeBatch() {

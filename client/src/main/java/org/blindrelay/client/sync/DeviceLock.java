@@ -9,15 +9,21 @@ public final class DeviceLock {
   private final AtomicInteger waiting = new AtomicInteger();
   private volatile Runnable whenWanted = () -> {};
 
+  /** How often the lock was held when the running listener was called, or 0. */
+  private int listenerDepth;
+
   public void lock() {
     if (lock.isHeldByCurrentThread()) {
       lock.lock();
       return;
     }
     waiting.incrementAndGet();
-    whenWanted.run();
-    lock.lock();
-    waiting.decrementAndGet();
+    try {
+      whenWanted.run();
+      lock.lock();
+    } finally {
+      waiting.decrementAndGet();
+    }
   }
 
   public void unlock() {
@@ -30,6 +36,26 @@ public final class DeviceLock {
   /** Whether this thread holds it more than once. */
   public boolean isNested() {
     return lock.getHoldCount() > 1;
+  }
+
+  /** Runs an application's listener, which may call the device. */
+  void callListener(Runnable listener) {
+    if (!lock.isHeldByCurrentThread()) {
+      listener.run();
+      return;
+    }
+    int outer = listenerDepth;
+    listenerDepth = lock.getHoldCount();
+    try {
+      listener.run();
+    } finally {
+      listenerDepth = outer;
+    }
+  }
+
+  /** Whether the holder's latest hold is that of a call which a listener has made. */
+  public boolean isListenersCall() {
+    return listenerDepth > 0 && lock.getHoldCount() == listenerDepth + 1;
   }
 
   /**

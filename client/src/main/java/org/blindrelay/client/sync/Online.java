@@ -19,13 +19,16 @@ import org.jspecify.annotations.Nullable;
 /** Runs a {@link LiveSync} on a thread of its own. Thread-safe. */
 public final class Online implements Subscription {
   private final DeviceLoop loop;
+  private final DeviceLock lock;
   private final LiveSync live;
   private final Queue<CompletableFuture<SyncResult>> waiting = new ConcurrentLinkedQueue<>();
   private volatile @Nullable Throwable stoppedBy;
 
   Online(LoopHost host, Dialer dialer, SyncObserver listener) {
     this.loop = new DeviceLoop(host);
-    this.live = host.transact(() -> new LiveSync(host, loop.environment(dialer), listener));
+    this.lock = host.lock();
+    SyncObserver told = new ApplicationListener(lock, listener);
+    this.live = host.transact(() -> new LiveSync(host, loop.environment(dialer), told));
     loop.whenOutdated(live::reconnect);
     Daemons.start("blindrelay-online", () -> run(listener));
   }
@@ -60,7 +63,7 @@ public final class Online implements Subscription {
     loop.execute(
         () ->
             live.sync(
-                SyncTypes.request(limit.cut(options)),
+                SyncTypes.request(limit.cut(options), lock),
                 outcome -> result.complete(SyncTypes.result(outcome))));
     try {
       return Optional.of(result.get());

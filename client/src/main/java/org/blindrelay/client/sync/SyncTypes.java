@@ -20,6 +20,11 @@ public final class SyncTypes {
     return new SyncRequest(options.timeout(), options.accessOnly(), options.listener());
   }
 
+  /** The same, for a sync that runs under that lock. */
+  static SyncRequest request(SyncOptions options, DeviceLock lock) {
+    return request(options).withListener(new ApplicationListener(lock, options.listener()));
+  }
+
   public static SyncResult result(SyncOutcome outcome) {
     ClusterSync.Moment completed = outcome.completed();
     Moved moved = outcome.moved();

@@ -63,7 +63,7 @@ public final class Syncer {
                 ClusterSync.start(
                     host,
                     environment,
-                    SyncTypes.request(limit.cut(options)),
+                    SyncTypes.request(limit.cut(options), host.lock()),
                     outcome -> result.set(SyncTypes.result(outcome))));
     adjust.accept(loop, sync);
     try {
@@ -149,7 +149,7 @@ public final class Syncer {
     @Nullable String failure;
 
     PeerRun(SyncOptions options) {
-      sync = new PeerSync(host, loop, SyncTypes.request(options), this);
+      sync = new PeerSync(host, loop, SyncTypes.request(options, host.lock()), this);
       listener = new LoopListener(loop, sync);
     }
 

@@ -226,6 +226,13 @@ public final class Disk {
       tasks.forEach(Runnable::run);
     }
 
+    @Override
+    public void rollback() {
+      program.requireAlive();
+      unsynced.clear();
+      visible = durable.copy();
+    }
+
     private void maybeFail() {
       if (scheduler.now() < failingUntil && scheduler.chance(0.3)) {
         losePower();

@@ -13,6 +13,7 @@ import org.blindrelay.store.DamagedException;
 import org.blindrelay.store.DiskRoom;
 import org.blindrelay.store.Engine;
 import org.blindrelay.store.StoreException;
+import org.blindrelay.store.UnknownOutcomeException;
 import org.jspecify.annotations.Nullable;
 import org.sqlite.SQLiteErrorCode;
 
@@ -33,7 +34,15 @@ public final class SqliteEngine implements Engine {
   private boolean claimed;
   private boolean closed;
 
-  private SqliteEngine(Path file, Connection connection) {
+  /** Whether the open transaction is given up, and must be rolled back before anything else. */
+  private boolean abandoned;
+
+  private long rollbacks;
+
+  /** Whether the log may end in a commit that failed, which the next opening would recover. */
+  private boolean logInDoubt;
+
+  SqliteEngine(Path file, Connection connection) {
     this.file = file;
     this.connection = connection;
     this.room = new DiskRoom(file.toFile(), RESERVE_BYTES);
@@ -68,7 +77,9 @@ public final class SqliteEngine implements Engine {
       }
     } catch (SQLException e) {
       // SQLite refuses to commit a transaction that has met damage, so unsynced writes go with it.
-      boolean onlyThisRow = !dirty && SqliteFile.is(e, SQLiteErrorCode.SQLITE_CORRUPT);
+      // It reports a failed read in the same way, and only a body's copy outlives being called bad.
+      boolean onlyThisRow =
+          table == Table.BODIES && !dirty && SqliteFile.is(e, SQLiteErrorCode.SQLITE_CORRUPT);
       StoreException failure = failed(e);
       throw onlyThisRow ? new DamagedException(SqliteFile.explain(file, e), e) : failure;
     }
@@ -82,9 +93,13 @@ public final class SqliteEngine implements Engine {
       select.setBytes(1, from);
       select.setBytes(2, to);
       try (ResultSet rows = select.executeQuery()) {
+        long before = rollbacks;
         boolean more = true;
         while (more && rows.next()) {
           more = visitor.row(rows.getBytes(1), rows.getBytes(2));
+          if (more && rollbacks != before) {
+            throw new SQLException("a read failed in mid-scan");
+          }
         }
       } finally {
         owner.giveBackScan(select);
@@ -98,6 +113,7 @@ public final class SqliteEngine implements Engine {
   public synchronized void write(Batch batch) {
     try {
       if (!claimed && !batch.writes().isEmpty()) {
+        resume();
         SqliteFile.claim(connection);
         claimed = true;
       }
@@ -123,16 +139,44 @@ public final class SqliteEngine implements Engine {
       try {
         connection.commit();
         dirty = false;
+        logInDoubt = false;
       } catch (SQLException e) {
-        throw failed(e);
+        StoreException failure = failed(e);
+        // A commit's frames are all in the log before its fsync, and a rollback leaves them there.
+        logInDoubt |= SqliteFile.followsLastWrite(e);
+        throw settleLog() ? failure : new UnknownOutcomeException(file, e);
       }
     }
+  }
+
+  /** Commits over the frames of a commit that failed, if any, and returns whether none is left. */
+  private boolean settleLog() {
+    if (logInDoubt) {
+      try {
+        resume();
+        execute(SqliteSchema.SET_VERSION);
+        connection.commit();
+        logInDoubt = false;
+      } catch (SQLException e) {
+        rollback();
+      }
+    }
+    return !logInDoubt;
+  }
+
+  @Override
+  public synchronized void rollback() {
+    abandoned = true;
+    dirty = false;
+    claimed = false;
+    rollbacks++;
   }
 
   @Override
   public synchronized void shrink() {
     sync();
     try {
+      resume();
       SqliteFile.shrink(connection, file.toFile().getUsableSpace());
     } catch (SQLException e) {
       throw failed(e);
@@ -149,6 +193,7 @@ public final class SqliteEngine implements Engine {
   public synchronized void close() {
     try (connection) {
       sync();
+      settleLog();
     } catch (SQLException e) {
       throw new StoreException(SqliteFile.explain(file, e), e);
     } finally {
@@ -158,30 +203,36 @@ public final class SqliteEngine implements Engine {
 
   /** Makes writes fail as on a full disk once the file has this many pages. For tests. */
   synchronized void limitPages(int pages) throws SQLException {
+    resume();
     execute("PRAGMA max_page_count = " + pages);
   }
 
-  private TableStatements statements(Table table) {
-    if (closed) {
-      throw new StoreException("the store " + file + " has been closed; open it again");
-    }
+  private TableStatements statements(Table table) throws SQLException {
+    resume();
     return statements.computeIfAbsent(table, unused -> new TableStatements(connection, table));
   }
 
-  /** Starts afresh. SQLite may or may not have rolled back, and the driver may drop statements. */
   private StoreException failed(SQLException cause) {
-    dirty = false;
-    claimed = false;
-    statements.values().forEach(table -> table.close(cause));
-    statements.clear();
-    for (String step : new String[] {"ROLLBACK", "BEGIN"}) {
-      try {
-        execute(step);
-      } catch (SQLException e) {
-        cause.addSuppressed(e);
-      }
-    }
+    rollback();
     return new StoreException(SqliteFile.explain(file, cause), cause);
+  }
+
+  /** Starts afresh after a rollback. The driver may have dropped statements. */
+  private void resume() throws SQLException {
+    if (closed) {
+      throw new StoreException("the store " + file + " has been closed; open it again");
+    }
+    if (abandoned) {
+      statements.values().forEach(TableStatements::close);
+      statements.clear();
+      try {
+        execute("ROLLBACK");
+      } catch (SQLException e) {
+        // SQLite may have rolled back by itself. If it has not, the next statement fails.
+      }
+      execute("BEGIN");
+      abandoned = false;
+    }
   }
 
   private void execute(String sql) throws SQLException {

@@ -13,6 +13,7 @@ import java.util.Properties;
 import org.blindrelay.store.NativeLibraries;
 import org.sqlite.JDBC;
 import org.sqlite.SQLiteErrorCode;
+import org.sqlite.SQLiteException;
 import org.sqlite.SQLiteJDBCLoader;
 import org.sqlite.util.LibraryLoaderUtil;
 
@@ -101,6 +102,14 @@ final class SqliteFile {
 
   static boolean is(SQLException e, SQLiteErrorCode code) {
     return (e.getErrorCode() & 0xff) == code.code;
+  }
+
+  /** Whether a commit may have failed with all of it written. */
+  static boolean followsLastWrite(SQLException e) {
+    return !is(e, SQLiteErrorCode.SQLITE_FULL)
+        && !is(e, SQLiteErrorCode.SQLITE_CORRUPT)
+        && !(e instanceof SQLiteException known
+            && known.getResultCode() == SQLiteErrorCode.SQLITE_IOERR_WRITE);
   }
 
   static String explain(Path file, SQLException e) {

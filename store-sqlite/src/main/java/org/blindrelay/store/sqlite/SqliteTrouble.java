@@ -15,7 +15,10 @@ public enum SqliteTrouble {
       case BUSY ->
           "the store " + file + " is open elsewhere; close that program or wait for it to end";
       case FULL -> "the disk that holds " + file + " is full; free some space and try again";
-      case DAMAGED -> "the store " + file + " is damaged; restore it, or enrol this device anew";
+      case DAMAGED ->
+          "the store "
+              + file
+              + " is damaged, or could not be read; try again, and if it lasts, restore it into an empty folder or enrol this device anew";
       case OTHER -> "cannot use the store " + file + " (" + detail + "); check its disk";
     };
   }

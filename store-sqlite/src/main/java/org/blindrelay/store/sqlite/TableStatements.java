@@ -61,13 +61,13 @@ final class TableStatements {
     idleScans.push(scan);
   }
 
-  /** Closes every statement after a failure, to which any further ones are attached. */
-  void close(SQLException failure) {
+  /** Closes every statement after a failure. */
+  void close() {
     for (PreparedStatement statement : all) {
       try {
         statement.close();
       } catch (SQLException e) {
-        failure.addSuppressed(e);
+        // It is closed all the same, and only repeats how its last run failed.
       }
     }
   }

@@ -42,6 +42,12 @@ public class SqliteEngineTest extends EngineContract {
   }
 
   @Test
+  @Override
+  public void aRollbackDropsWhatIsUnsyncedForGood() {
+    super.aRollbackDropsWhatIsUnsyncedForGood();
+  }
+
+  @Test
   void theLogStaysSmallWhileTheStoreGrows() throws IOException {
     try (Engine engine = open(dir)) {
       for (int i = 0; i < 200; i++) {
