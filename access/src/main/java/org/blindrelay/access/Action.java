@@ -33,10 +33,39 @@ public sealed interface Action {
     byte[] sealedNames();
   }
 
-  /** Founds a space, with its first epoch and members. */
+  /**
+   * Founds a space, with its first epoch and members.
+   *
+   * @param earlier whether a release before 0.3.0 did, so that the space needs an {@link Upgrade}
+   */
   record Found(
-      byte[] credential, Hash commitment, byte[] sealedName, List<Grant> grants, byte[] sealedNames)
-      implements StartsEpoch, GivesRoles {}
+      byte[] credential,
+      Hash commitment,
+      byte[] sealedName,
+      List<Grant> grants,
+      byte[] sealedNames,
+      boolean earlier)
+      implements StartsEpoch, GivesRoles {
+    public Found(
+        byte[] credential,
+        Hash commitment,
+        byte[] sealedName,
+        List<Grant> grants,
+        byte[] sealedNames) {
+      this(credential, commitment, sealedName, grants, sealedNames, false);
+    }
+  }
+
+  /**
+   * Says that a member reads the space by the rules of 0.3.0. It changes nothing, but an earlier
+   * release cannot store it, and so asks for an upgrade instead of showing something else.
+   */
+  record Upgrade() implements Action {
+    @Override
+    public Role requires() {
+      return Role.READER;
+    }
+  }
 
   /** Gives roles, and wraps the keys of some epochs to the devices that get them. */
   record Add(List<Hash> epochs, List<Grant> grants, byte[] sealedNames) implements GivesRoles {}

@@ -12,6 +12,7 @@ import org.blindrelay.access.Action.Remove;
 import org.blindrelay.access.Action.Repair;
 import org.blindrelay.access.Action.Request;
 import org.blindrelay.access.Action.Rotate;
+import org.blindrelay.access.Action.Upgrade;
 import org.blindrelay.format.Decoder;
 import org.blindrelay.format.Encoder;
 import org.blindrelay.format.Hash;
@@ -20,7 +21,7 @@ import org.blindrelay.format.PublicKey;
 
 /** An action's one encoding: a tag, then its fields in order. */
 final class ActionCodec {
-  private static final int FOUND = 1;
+  private static final int FOUND_EARLIER = 1;
   private static final int ADD = 2;
   private static final int REMOVE = 3;
   private static final int ROTATE = 4;
@@ -29,12 +30,15 @@ final class ActionCodec {
   private static final int ADMIT = 7;
   private static final int NOTE = 8;
   private static final int ROTATE_WITHHELD = 16;
+  private static final int FOUND = 17;
+  private static final int UPGRADE = 18;
 
   private ActionCodec() {}
 
   static void encode(Action action, Encoder out) {
     if (action instanceof Found found) {
-      out.u8(FOUND).bytes(found.credential()).id(found.commitment()).bytes(found.sealedName());
+      out.u8(found.earlier() ? FOUND_EARLIER : FOUND);
+      out.bytes(found.credential()).id(found.commitment()).bytes(found.sealedName());
       encode(found.grants(), out).bytes(found.sealedNames());
     } else if (action instanceof Add add) {
       encode(add.grants(), out.u8(ADD).ids(add.epochs())).bytes(add.sealedNames());
@@ -52,12 +56,17 @@ final class ActionCodec {
       out.u8(ADMIT).ids(admit.bundles());
     } else if (action instanceof Note note) {
       out.u8(NOTE).ids(note.epochs()).bytes(note.sealedEntries());
+    } else if (action instanceof Upgrade) {
+      out.u8(UPGRADE);
     }
   }
 
   static Action decode(Decoder in) {
     return switch (in.u8()) {
       case FOUND -> new Found(in.bytes(), in.hash(), in.bytes(), grants(in), in.bytes());
+      case FOUND_EARLIER ->
+          new Found(in.bytes(), in.hash(), in.bytes(), grants(in), in.bytes(), true);
+      case UPGRADE -> new Upgrade();
       case ADD -> new Add(epochs(in), grants(in), in.bytes());
       case REMOVE -> new Remove(in.publicKey(), in.hashes(), in.hashes(), in.varint(1) == 1);
       case ROTATE -> new Rotate(in.hash(), epochs(in), in.bytes());

@@ -69,7 +69,12 @@ public final class BundleBuilder {
     }
     BundleHeader header =
         new BundleHeader(
-            context, previous, List.copyOf(sources), List.copyOf(parts), changeCount());
+            /* earlier= */ false,
+            context,
+            previous,
+            List.copyOf(sources),
+            List.copyOf(parts),
+            changeCount());
     byte[] ids = changeIds.toBytes();
     Hash id = header.id(ChangeTree.root(ids));
     byte[] encoded =

@@ -338,7 +338,11 @@ public final class Core implements LoopHost {
 
   @Override
   public boolean caughtUp(Hash space) {
-    return with(parts -> parts.membership(space).closeDemotions());
+    return with(
+        parts -> {
+          boolean upgraded = Upgrades.publishIfDue(parts, space);
+          return parts.membership(space).closeDemotions() || upgraded;
+        });
   }
 
   @Override

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param name unique on this device; empty until the space's first key arrives
  * @param role null if this device is no member
  * @param closesDemotions whether any {@link Demotions} are due here
+ * @param awaitsUpgrade whether this member is to publish the space's {@link Upgrades upgrade}
  */
 public record SpaceState(
     Hash id,
@@ -22,7 +23,8 @@ public record SpaceState(
     @Nullable Role role,
     boolean lacksKeys,
     boolean hasRemovals,
-    boolean closesDemotions) {
+    boolean closesDemotions,
+    boolean awaitsUpgrade) {
 
   static SpaceState decode(byte[] row) {
     Decoder in = new Decoder(row);
@@ -32,15 +34,17 @@ public record SpaceState(
     String role = in.string();
     boolean lacksKeys = in.u8() == 1;
     boolean hasRemovals = in.u8() == 1;
-    // Version 0.1.0 wrote no more, and took a suspended device for a member.
+    boolean closesDemotions = in.remaining() > 0 && in.u8() == 1;
+    // Earlier releases wrote no more, and worked rights out by other rules.
     boolean isOld = in.remaining() == 0;
     return new SpaceState(
         id,
-        isOld && hasRemovals ? 0 : examined,
+        isOld ? 0 : examined,
         name,
         role.isEmpty() ? null : Role.parse(role),
         lacksKeys,
         hasRemovals,
+        closesDemotions,
         !isOld && in.u8() == 1);
   }
 
@@ -53,16 +57,19 @@ public record SpaceState(
         .u8(lacksKeys ? 1 : 0)
         .u8(hasRemovals ? 1 : 0)
         .u8(closesDemotions ? 1 : 0)
+        .u8(awaitsUpgrade ? 1 : 0)
         .toBytes();
   }
 
   /** The same, for a log that is about to be written anew. */
   SpaceState unexamined() {
-    return new SpaceState(id, 0, name, role, lacksKeys, hasRemovals, closesDemotions);
+    return new SpaceState(
+        id, 0, name, role, lacksKeys, hasRemovals, closesDemotions, awaitsUpgrade);
   }
 
   SpaceState named(String other) {
-    return new SpaceState(id, examined, other, role, lacksKeys, hasRemovals, closesDemotions);
+    return new SpaceState(
+        id, examined, other, role, lacksKeys, hasRemovals, closesDemotions, awaitsUpgrade);
   }
 
   /** The name, or the start of the id while that is unknown. */

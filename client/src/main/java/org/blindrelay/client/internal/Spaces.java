@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static org.blindrelay.store.Engine.Table.PRIVATE;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import org.blindrelay.access.Action;
@@ -30,6 +31,10 @@ import org.jspecify.annotations.Nullable;
 public final class Spaces {
   private static final byte[] FEED_POSITION = Rows.config("feed");
   static final byte[] REVOCATIONS_SEEN = Rows.config("revocations");
+
+  /** Goes up when the same records may give other rights. */
+  private static final int RULES_VERSION = 1;
+
   private static final int FEED_PAGE_ENTRIES = 256;
 
   private final Workspace workspace;
@@ -122,13 +127,13 @@ public final class Spaces {
 
   /**
    * Examines the spaces whose access records have changed since the last call, or all if the
-   * revocation list has, or version 0.1.0 examined them last.
+   * revocation list has, or an earlier release examined them last.
    */
   void catchUp() {
     byte[] seen = engine.get(PRIVATE, REVOCATIONS_SEEN);
-    Hash revocations = workspace.revocations.list().hash();
-    if (seen == null || !revocations.equals(Hash.fromBytes(seen))) {
-      Batch batch = new Batch().put(PRIVATE, REVOCATIONS_SEEN, revocations.toBytes());
+    byte[] now = new Encoder().id(workspace.revocations.list().hash()).u8(RULES_VERSION).toBytes();
+    if (!Arrays.equals(seen, now)) {
+      Batch batch = new Batch().put(PRIVATE, REVOCATIONS_SEEN, now);
       for (byte[] row : Rows.SPACE.values(engine)) {
         SpaceState state = SpaceState.decode(row).unexamined();
         batch.put(PRIVATE, Rows.SPACE.key(state.id()), state.encode());
@@ -208,7 +213,8 @@ public final class Spaces {
             role,
             role != null && !new KeyGaps(workspace, access).epochs().isEmpty(),
             !access.rights().removals().isEmpty(),
-            role == Role.ADMIN && !Demotions.dueHere(workspace, access).isEmpty());
+            role == Role.ADMIN && !Demotions.dueHere(workspace, access).isEmpty(),
+            role != null && Upgrades.isDue(access));
     engine.write(batch.put(PRIVATE, Rows.SPACE.key(space), state.encode()));
     return state;
   }

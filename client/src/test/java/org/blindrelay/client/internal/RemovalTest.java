@@ -263,10 +263,11 @@ class RemovalTest {
     admin.remove(space, "deputy");
     office.settle(admin, deputy, leaver);
     long end = leaver.holdings().store().space(space).end().position();
-    byte[] state = new SpaceState(space, end, "aurora", Role.WRITER, false, true, false).encode();
+    byte[] state =
+        new SpaceState(space, end, "aurora", Role.WRITER, false, true, false, false).encode();
     Batch asStoredBefore =
         new Batch()
-            .put(Table.PRIVATE, Rows.SPACE.key(space), Arrays.copyOf(state, state.length - 1))
+            .put(Table.PRIVATE, Rows.SPACE.key(space), Arrays.copyOf(state, state.length - 2))
             .delete(Table.PRIVATE, Spaces.REVOCATIONS_SEEN);
     leaver.run(() -> leaver.workspace().engine.write(asStoredBefore));
 

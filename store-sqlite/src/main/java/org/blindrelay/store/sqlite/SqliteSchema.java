@@ -6,8 +6,11 @@ import org.blindrelay.store.Engine.Table;
 
 /** The file's layout and settings, whichever driver opens it. Each string is one statement. */
 public final class SqliteSchema {
-  /** Since version 2, a row may stand for a body in another file. Version 1 needs no change. */
-  public static final int VERSION = 2;
+  /**
+   * Since version 2, a row may stand for a body in another file. Since version 3, there are items
+   * that an earlier release would take for damage. Older files need no change.
+   */
+  public static final int VERSION = 3;
 
   /** Goes with the first write to an older file, so that a full disk does not keep that shut. */
   public static final String SET_VERSION = "PRAGMA user_version = " + VERSION;
