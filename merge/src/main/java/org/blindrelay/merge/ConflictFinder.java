@@ -341,14 +341,7 @@ final class ConflictFinder {
   }
 
   private String id(Kind kind, Path path, List<Conflict.Value> values) {
-    Encoder name = new Encoder().string(kind.name());
-    for (Path step = path; step.length > 0; step = step.prefix(step.length - 1)) {
-      if (step.key != null) {
-        name.u8(0).string(step.key);
-      } else {
-        name.u8(1).id(history.ids.id(Ids.node(step.item))).varint(Ids.code(step.item));
-      }
-    }
+    Encoder name = new Encoder().string(kind.name()).id(path.digest(history));
     values.forEach(value -> name.id(value.change()));
     return Domain.SNAPSHOT.begin().raw(name.toBytes()).hash().toString().substring(0, ID_DIGITS);
   }

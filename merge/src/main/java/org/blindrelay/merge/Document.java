@@ -162,6 +162,7 @@ public final class Document {
       for (Operation operation : operations) {
         apply(operation, context);
       }
+      state.crossings.add(operations, context);
       waiting.release(change.id(), released);
     }
     footprint.appliedText(change.plaintext().length);
@@ -238,6 +239,14 @@ public final class Document {
     List<Conflict> conflicts = new ArrayList<>();
     ConflictFinder.find(state(), history, past).forEach(found -> conflicts.add(found.conflict()));
     return conflicts;
+  }
+
+  /**
+   * Whether an undo has not been checked against all other work, so that a {@link
+   * Reversal#correcting correction} is due.
+   */
+  public boolean isCrossed() {
+    return state().crossings.isCrossed();
   }
 
   /** The applied changes on which no other depends, in ascending order. */

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.Decoder;
 import org.blindrelay.format.Encoder;
 import org.blindrelay.format.FormatException;
@@ -182,7 +183,12 @@ final class History {
       return id;
     }
     int node = Ids.node(id);
-    return Ids.of(node == size() ? other.size() : other.ids.find(ids.id(node), 0), Ids.code(id));
+    int there = node == size() ? other.size() : other.ids.find(ids.id(node), 0);
+    if (there == ChangeIds.ABSENT) {
+      throw new BlindrelayException(
+          "that needs change " + ids.id(node).brief() + ", which this version lacks; sync first");
+    }
+    return Ids.of(there, Ids.code(id));
   }
 
   /** Whether the newest node has all others in its past. */

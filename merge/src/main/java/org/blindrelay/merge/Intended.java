@@ -201,7 +201,7 @@ final class Intended {
     switched.forEach(edit -> switches.computeIfAbsent(edit, e -> new ArrayList<>()).add(reversal));
   }
 
-  /** A reversal's operation changes nothing in the wanted document. */
+  /** A reversal's operation changes no value in the wanted document. */
   private void noteCopies(Operation operation, PrimitiveIterator.OfLong originals) {
     Context reversal = Context.ofNewest(wanted.history, true);
     Copies here = copies.at(operation.path());
@@ -222,7 +222,12 @@ final class Intended {
           text.add(id++, originals.nextLong(), reversal);
         }
       }
-      translation.adopt(kind == Kind.TYPE ? made : List.of(), text, reversal);
+      if (kind == Kind.TYPE && made.isEmpty()) {
+        // It only settles a clash, but later typing may name it as its place.
+        translation.apply(operation, here, reversal);
+      } else if (kind == Kind.TYPE) {
+        translation.adopt(made, text, reversal);
+      }
     } else if (kind == Kind.ERASE || kind == Kind.ERASE_ONE) {
       translation.erased(operation, here, reversal);
     } else if (removesItem(operation)) {

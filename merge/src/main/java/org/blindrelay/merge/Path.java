@@ -2,6 +2,9 @@ package org.blindrelay.merge;
 
 import java.util.Objects;
 import java.util.function.LongUnaryOperator;
+import org.blindrelay.format.Domain;
+import org.blindrelay.format.Encoder;
+import org.blindrelay.format.Hash;
 import org.jspecify.annotations.Nullable;
 
 /** An immutable route from a document's root: map keys, and list items named by id. */
@@ -61,6 +64,19 @@ final class Path {
       }
     }
     return shared;
+  }
+
+  /** Names it alike on every device. */
+  Hash digest(History history) {
+    Encoder name = new Encoder();
+    for (Path step = this; step.length > 0; step = step.prefix(step.length - 1)) {
+      if (step.key != null) {
+        name.u8(0).string(step.key);
+      } else {
+        name.u8(1).id(history.ids.id(Ids.node(step.item))).varint(Ids.code(step.item));
+      }
+    }
+    return Domain.SNAPSHOT.begin().raw(name.toBytes()).hash();
   }
 
   @Override

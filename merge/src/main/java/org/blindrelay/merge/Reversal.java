@@ -3,13 +3,14 @@ package org.blindrelay.merge;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.LongUnaryOperator;
+import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.Hash;
-import org.blindrelay.format.PublicKey;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -67,19 +68,17 @@ public final class Reversal {
   }
 
   /**
-   * Completes an author's reversals, if changes that they had not seen call for that. Devices that
-   * do so at once write the same, or copies that the next completion removes.
+   * Completes the reversals of a document that {@link Document#isCrossed is crossed}, or only says
+   * that they are complete. Devices that do so at once write the same, or copies that the next
+   * correction removes.
    */
-  public static @Nullable Reversal completing(UndoHistory history, PublicKey self, int maxBytes) {
-    if (!history.isCrossed(self)) {
-      return null;
-    }
-    Reversal reversal = new Reversal(Intended.of(history, Set.of()), Set.of(), true);
-    boolean isEmpty =
-        reversal.operations.isEmpty()
-            && reversal.forks().isEmpty()
-            && reversal.intended.now.state().reopened.places().containsAll(reversal.reopened);
-    return isEmpty || reversal.bytes > maxBytes ? null : reversal;
+  public static Reversal correcting(UndoHistory history) {
+    return new Reversal(Intended.of(history, Set.of()), Set.of(), true);
+  }
+
+  /** At least the size of its largest change. */
+  public int bytes() {
+    return bytes;
   }
 
   private void plan(Transaction trial) {
@@ -99,21 +98,47 @@ public final class Reversal {
     return correction == null ? List.of() : correction.rivals.forks;
   }
 
-  /** Makes its changes, and returns the one that does the taking back. */
+  /**
+   * Makes its changes, and returns the one that does the taking back. If it throws, none of them
+   * may be kept.
+   */
   public Hash commit(Sink sink) {
+    Consumer<Transaction> first = this::checkVersion;
     if (correction != null && correction.rivals.hasLosers) {
       // Makes the next one the deepest.
-      sink.commit(null, edit(List.of(), List.of(), List.of(), Set.of()));
+      sink.commit(null, first.andThen(edit(List.of(), List.of(), List.of(), Set.of())));
+      first = unchecked -> {};
     }
     List<Long> originals = correction == null ? List.of() : correction.originals;
-    Hash reversal = sink.commit(null, edit(operations, originals, reopened, undone));
+    Hash reversal = sink.commit(null, first.andThen(edit(operations, originals, reopened, undone)));
     for (Rivals.Fork fork : forks()) {
       Set<Hash> base = new TreeSet<>();
       fork.base().forEach(node -> base.add(intended.now.history.ids.id(node)));
       sink.commit(
           List.copyOf(base), edit(List.of(fork.write()), fork.originals(), List.of(), Set.of()));
     }
+    if (!forks().isEmpty()) {
+      sink.commit(null, this::joinForks);
+    }
     return reversal;
+  }
+
+  /** Its operations do what was planned only on the version for which they were planned. */
+  private void checkVersion(Transaction transaction) {
+    Set<Hash> heads = transaction.editor.history().heads().keySet();
+    if (!heads.equals(intended.now.history.heads().keySet())) {
+      throw new BlindrelayException(
+          "the document's history on this device does not lead to its present version, so nothing"
+              + " was undone; sync first");
+    }
+  }
+
+  /** Says that the forks cross nothing. */
+  private void joinForks(Transaction transaction) {
+    Editor editor = transaction.editor;
+    List<Path> places = new ArrayList<>(editor.state().reopened.places());
+    places.sort(Comparator.comparing(place -> place.digest(editor.history())));
+    UndoMark.write(editor, intended.covered, List.of(), places, Set.of());
   }
 
   private Consumer<Transaction> edit(

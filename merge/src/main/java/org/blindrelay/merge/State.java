@@ -14,11 +14,13 @@ final class State {
   private static final int EXISTS = 1;
   private static final int HAS_BLIND_EDITS = 2;
   private static final int HAS_REOPENED = 4;
+  private static final int HAS_CROSSINGS = 8;
 
   final SharedMap value;
   final SharedMap attachments;
   final BlindEdits blind = new BlindEdits();
   final Reopened reopened = new Reopened();
+  final Crossings crossings = new Crossings();
   private final Slot deletions;
   private final Predicate<String> isName;
   private @Nullable String name;
@@ -37,13 +39,16 @@ final class State {
 
   State(Predicate<String> isName, StateReader in) {
     this.isName = isName;
-    int flags = in.root.varint(EXISTS | HAS_BLIND_EDITS | HAS_REOPENED);
+    int flags = in.root.varint(EXISTS | HAS_BLIND_EDITS | HAS_REOPENED | HAS_CROSSINGS);
     this.exists = (flags & EXISTS) != 0;
     if ((flags & HAS_BLIND_EDITS) != 0) {
       blind.decode(in.root.string());
     }
     if ((flags & HAS_REOPENED) != 0) {
       reopened.readFrom(in);
+    }
+    if ((flags & HAS_CROSSINGS) != 0) {
+      crossings.readFrom(in);
     }
     String claimed = in.root.string();
     this.name = !claimed.isEmpty() && isName.test(claimed) ? claimed : null;
@@ -56,12 +61,16 @@ final class State {
     out.root.varint(
         (exists ? EXISTS : 0)
             | (blind.isEmpty() ? 0 : HAS_BLIND_EDITS)
-            | (reopened.isEmpty() ? 0 : HAS_REOPENED));
+            | (reopened.isEmpty() ? 0 : HAS_REOPENED)
+            | (crossings.isEmpty() ? 0 : HAS_CROSSINGS));
     if (!blind.isEmpty()) {
       out.root.string(blind.encode());
     }
     if (!reopened.isEmpty()) {
       reopened.write(out);
+    }
+    if (!crossings.isEmpty()) {
+      crossings.write(out);
     }
     out.root.string(name == null ? "" : name);
     deletions.write(out);
@@ -117,7 +126,11 @@ final class State {
 
   /** The deletion mark is left out, so that deleting never makes a document grow. */
   long footprint() {
-    return value.footprint() + attachments.footprint() + blind.footprint() + reopened.footprint();
+    return value.footprint()
+        + attachments.footprint()
+        + blind.footprint()
+        + reopened.footprint()
+        + crossings.footprint();
   }
 
   @Nullable String name() {

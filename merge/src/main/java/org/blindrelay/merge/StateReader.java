@@ -1,6 +1,9 @@
 package org.blindrelay.merge;
 
+import static org.blindrelay.format.FormatException.check;
+
 import java.util.function.Function;
+import java.util.function.IntConsumer;
 import java.util.function.Supplier;
 import org.blindrelay.format.Decoder;
 import org.blindrelay.format.Hash;
@@ -45,6 +48,16 @@ final class StateReader {
 
   int node(Decoder in) {
     return in.varint(nodes - 1);
+  }
+
+  /** Reads a set of nodes from the root. */
+  void nodes(IntConsumer action) {
+    for (int left = root.count(), node = 0; left > 0; left--) {
+      count(Integer.BYTES);
+      check(nodes > 0, "it names a change that it does not have");
+      node += root.varint(nodes - 1 - node);
+      action.accept(node);
+    }
   }
 
   long id(Decoder in) {

@@ -1,6 +1,7 @@
 package org.blindrelay.merge;
 
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.blindrelay.format.Encoder;
 
 /** Where a document's state goes: values to the root, and merge metadata to one section. */
@@ -25,6 +26,15 @@ final class StateWriter {
   /** The id that an element has in the snapshot. */
   long renumber(long id) {
     return Ids.of(numbering.of(Ids.node(id)), Ids.code(id));
+  }
+
+  /** Writes a set of nodes to the root. */
+  void nodes(IntStream nodes) {
+    int[] sorted = nodes.map(numbering::of).sorted().toArray();
+    root.varint(sorted.length);
+    for (int i = 0; i < sorted.length; i++) {
+      root.varint(sorted[i] - (i == 0 ? 0 : sorted[i - 1]));
+    }
   }
 
   void id(Encoder out, long id) {

@@ -1,7 +1,6 @@
 package org.blindrelay.merge;
 
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -93,35 +92,6 @@ public final class UndoHistory {
   private @Nullable List<Hash> markedTargets(Hash change) {
     Marked found = marked.get(change);
     return found == null ? null : found.targets;
-  }
-
-  /** Whether some change neither saw this author's last marked reversal, nor was seen by it. */
-  boolean isCrossed(PublicKey author) {
-    for (int i = changes.size() - 1; i >= 0; i--) {
-      Change last = changes.get(i);
-      if (last.author().equals(author) && marked.containsKey(last.id())) {
-        Set<Hash> future = new HashSet<>(Set.of(last.id()));
-        for (Change change : changes.subList(i, changes.size())) {
-          if (!Collections.disjoint(future, change.dependencies())) {
-            future.add(change.id());
-          }
-        }
-        Set<Hash> past = withPast(last.id());
-        return changes.stream()
-            .anyMatch(change -> !future.contains(change.id()) && !past.contains(change.id()));
-      }
-    }
-    return false;
-  }
-
-  private Set<Hash> withPast(Hash id) {
-    Set<Hash> past = new HashSet<>(Set.of(id));
-    for (int i = changes.size() - 1; i >= 0; i--) {
-      if (past.contains(changes.get(i).id())) {
-        past.addAll(changes.get(i).dependencies());
-      }
-    }
-    return past;
   }
 
   /**

@@ -34,13 +34,18 @@ public final class UndoMark {
   /** How many changes lay in the snapshot that its author worked from. */
   final String covered;
 
+  /** The {@link Crossings#heldTag} that its author had. */
+  final String held;
+
   /** The {@link #tag}s of the changes that it takes back. */
   final List<String> tags;
 
   private final String references;
 
   private UndoMark(List<String> words) {
-    covered = words.get(0);
+    String[] start = words.get(0).split(":", 2);
+    covered = start[0];
+    held = start.length > 1 ? start[1] : "";
     references = words.get(1);
     tags = words.subList(2, words.size());
   }
@@ -93,7 +98,9 @@ public final class UndoMark {
       ranges.add(new Operation(Kind.REMOVE, place, Place.START, Ids.START, Value.NULL, Ids.START));
     }
     byte[] encoded = new Draft(ranges, editor.history()).plaintext();
-    StringJoiner name = new StringJoiner(" ", PREFIX, "").add(String.valueOf(covered));
+    String held = editor.state().crossings.heldTag(Context.trial(editor.history()));
+    StringJoiner name = new StringJoiner(" ", PREFIX, "");
+    name.add(covered + (held.isEmpty() ? "" : ":" + held));
     name.add(Base64.getEncoder().withoutPadding().encodeToString(encoded));
     changes.stream().map(UndoMark::tag).sorted().forEach(name::add);
     editor.emit(Kind.DETACH, Path.ROOT.key(name.toString()), Value.NULL);
@@ -101,7 +108,10 @@ public final class UndoMark {
 
   /** A change's mark, or null if it has none that is well-formed. */
   static @Nullable UndoMark read(byte[] plaintext) {
-    List<Operation> operations = ChangeSummary.operations(plaintext);
+    return read(ChangeSummary.operations(plaintext));
+  }
+
+  static @Nullable UndoMark read(List<Operation> operations) {
     Operation last = operations.isEmpty() ? null : operations.get(operations.size() - 1);
     return last == null || !is(last) ? null : read(last);
   }

@@ -206,9 +206,8 @@ class ReversalTest {
 
   private void pull(Device device, Device from) {
     device.pull(from);
-    Reversal completion = Reversal.completing(history(device), device.key, MAX_BYTES);
-    if (completion != null) {
-      completion.commit((base, edit) -> commit(device, base, edit));
+    if (device.document.isCrossed()) {
+      Reversal.correcting(history(device)).commit((base, edit) -> commit(device, base, edit));
     }
   }
 

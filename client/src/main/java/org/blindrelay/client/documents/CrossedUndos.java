@@ -2,24 +2,23 @@ package org.blindrelay.client.documents;
 
 import static org.blindrelay.store.Engine.Table.PRIVATE;
 
+import java.util.Arrays;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.Bundle;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.PublicKey;
 import org.blindrelay.format.Topic;
+import org.blindrelay.merge.Change;
 import org.blindrelay.merge.Document;
 import org.blindrelay.merge.Reversal;
-import org.blindrelay.merge.SnapshotException;
-import org.blindrelay.merge.TooLargeException;
 import org.blindrelay.merge.UndoHistory;
 import org.blindrelay.secrets.ChangeCipher;
 import org.blindrelay.store.Batch;
 import org.blindrelay.store.Engine;
-import org.blindrelay.store.StoreException;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -54,41 +53,62 @@ final class CrossedUndos {
       for (Topic topic : bundle.topics()) {
         Address document = new Address(bundle.space(), topic);
         if (watched().contains(document)) {
-          engine.write(Batch.recomputable().put(PRIVATE, key(document), new byte[0]));
+          mark(document);
         }
       }
     }
   }
 
-  /** Writes what is needed. A document that cannot be edited now waits for the next call. */
-  void complete() {
-    for (Address document : Rows.documents(engine, Rows.CROSSED.key())) {
-      try {
-        complete(document);
-      } catch (TooLargeException e) {
-        // It keeps the plain merge: another try would end the same.
-      } catch (StoreException e) {
-        throw e;
-      } catch (BlindrelayException refused) {
-        continue;
+  /** The documents that may need a correction. A hold or an admission marks all of its space. */
+  List<Address> due() {
+    Map<Hash, Boolean> changed = new HashMap<>();
+    for (Address document : watched()) {
+      if (changed.computeIfAbsent(document.space(), space -> noteAccess(document))) {
+        mark(document);
       }
-      engine.write(Batch.recomputable().delete(PRIVATE, key(document)));
+    }
+    return Rows.documents(engine, Rows.CROSSED.key());
+  }
+
+  /** Returns whether the access version of the document's space is new. */
+  private boolean noteAccess(Address document) {
+    byte[] key = Rows.CROSSED_ACCESS.key(document.space()).toBytes();
+    byte[] version = new DocumentSource(documents.shared, document).accessVersion();
+    boolean isNew = !Arrays.equals(version, engine.getUnlessDamaged(PRIVATE, key));
+    if (isNew) {
+      engine.write(Batch.recomputable().put(PRIVATE, key, version));
+    }
+    return isNew;
+  }
+
+  private void mark(Address document) {
+    engine.write(Batch.recomputable().put(PRIVATE, key(document), new byte[0]));
+  }
+
+  /** Writes what a document needs. Call it in a transaction of its own, which may throw. */
+  void complete(Address document) {
+    if (documents.preview(document) != null) {
+      return;
+    }
+    documents.committer.checkWritable(document.space());
+    restored.removeSecondCopies(document);
+    if (documents.show(document, true, Document::isCrossed)) {
+      // From the whole history, so that devices with different snapshots write the same.
+      History whole = History.of(new DocumentSource(documents.shared, document));
+      List<Change> changes = whole.upTo(documents.show(document, true, Document::heads));
+      Reversal correction = Reversal.correcting(new UndoHistory(Document::new, changes, Map.of()));
+      if (correction.bytes() <= ChangeCipher.MAX_PLAINTEXT_BYTES) {
+        commit(document, correction);
+      }
+    }
+    if (documents.cache.with(document, LoadedDocument::hasReadAll)) {
+      unmark(document);
     }
   }
 
-  private void complete(Address document) {
-    documents.committer.checkWritable(document.space());
-    restored.removeSecondCopies(document);
-    DocumentSource source = new DocumentSource(documents.shared, document);
-    if (!mayNeedIt(source, documents.show(document, true, Document::heads))) {
-      return;
-    }
-    // From the whole history, so that devices with different snapshots write the same.
-    Reversal edit =
-        completion(new UndoHistory(Document::new, History.of(source).inOrder(), Map.of()));
-    if (edit != null) {
-      commit(document, edit);
-    }
+  /** Leaves a document alone until more arrives for it. */
+  void unmark(Address document) {
+    engine.write(Batch.recomputable().delete(PRIVATE, key(document)));
   }
 
   /** Makes a reversal's changes, and watches for what they had not seen. */
@@ -106,24 +126,6 @@ final class CrossedUndos {
   void broughtBack(Address document, Hash resolution) {
     restored.note(document, resolution);
     watched().add(document);
-  }
-
-  /** Spares a long document the read of its history. */
-  private boolean mayNeedIt(DocumentSource source, List<Hash> heads) {
-    try {
-      RecentPast past = RecentPast.of(source, heads);
-      if (past == null) {
-        return true;
-      }
-      UndoHistory recent = new UndoHistory(past::start, past.changes(), Map.of());
-      return !recent.isEnoughFor(self) || completion(recent) != null;
-    } catch (SnapshotException e) {
-      return true;
-    }
-  }
-
-  private @Nullable Reversal completion(UndoHistory history) {
-    return Reversal.completing(history, self, ChangeCipher.MAX_PLAINTEXT_BYTES);
   }
 
   private Set<Address> watched() {

@@ -103,7 +103,7 @@ public final class Documents {
 
   /** Does one step of upkeep, and returns whether more is left. */
   public boolean afterSync() {
-    crossedUndos.complete();
+    crossedUndos.due().forEach(crossedUndos::complete);
     return upkeep.step(false);
   }
 

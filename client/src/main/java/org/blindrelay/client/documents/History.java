@@ -118,8 +118,8 @@ final class History {
     return past;
   }
 
-  /** Merges these changes and all before them. */
-  Document at(Collection<Hash> heads, Predicate<String> isName) {
+  /** These changes and all before them, in order. Held ones on which they do not build are not. */
+  List<Change> upTo(Collection<Hash> heads) {
     Set<Hash> past = pastOf(heads);
     for (Hash id : past) {
       if (!changes.containsKey(id)) {
@@ -129,8 +129,15 @@ final class History {
                 + " to the document; see its history, or sync");
       }
     }
+    List<Change> ordered = inOrder();
+    ordered.removeIf(change -> !past.contains(change.id()));
+    return ordered;
+  }
+
+  /** Merges these changes and all before them. */
+  Document at(Collection<Hash> heads, Predicate<String> isName) {
     Document document = new Document(isName);
-    inOrder().stream().filter(change -> past.contains(change.id())).forEach(document::apply);
+    upTo(heads).forEach(document::apply);
     return document;
   }
 }

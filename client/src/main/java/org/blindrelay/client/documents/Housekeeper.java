@@ -22,6 +22,7 @@ import org.blindrelay.client.sync.TimeLimit;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.Topic;
+import org.blindrelay.merge.TooLargeException;
 import org.blindrelay.sync.Lookups;
 import org.blindrelay.transport.Daemons;
 
@@ -89,9 +90,23 @@ public final class Housekeeper implements AutoCloseable {
 
   /** Starts any upkeep that is due. Only a device whose last sync completed publishes snapshots. */
   public void resume() {
-    quietly(() -> core.run(core.documents().crossedUndos::complete));
+    quietly(this::completeUndos);
     if (core.transact(() -> core.documents().upkeep.hasWork()) && !upkeepQueued.getAndSet(true)) {
       later(this::keepUp);
+    }
+  }
+
+  /** No document's failure leaves part of a correction, or stops another's, or the device. */
+  private void completeUndos() {
+    CrossedUndos undos = core.documents().crossedUndos;
+    for (Address document : core.transact(undos::due)) {
+      try {
+        core.run(() -> undos.complete(document));
+      } catch (TooLargeException e) {
+        core.run(() -> undos.unmark(document)); // Another try would end the same.
+      } catch (RuntimeException e) {
+        // It stays due, and is tried again after the next sync.
+      }
     }
   }
 

@@ -172,6 +172,11 @@ final class LoadedDocument {
     return merged();
   }
 
+  /** Whether it has passed over no bundle. */
+  boolean hasReadAll() {
+    return unread.isEmpty();
+  }
+
   List<String> warnings() {
     List<String> warnings = new ArrayList<>();
     if (isOutline) {

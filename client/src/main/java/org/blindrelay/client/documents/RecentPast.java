@@ -13,8 +13,9 @@ import org.jspecify.annotations.Nullable;
  * until the next write.
  *
  * @param changes each after its dependencies, and none of them in the snapshot
+ * @param isCrossed whether the present is {@link Document#isCrossed}
  */
-record RecentPast(SnapshotShelf shelf, List<Change> changes) {
+record RecentPast(SnapshotShelf shelf, List<Change> changes, boolean isCrossed) {
   /** Returns null without a snapshot, or if any change is held, waits, or was passed over. */
   static @Nullable RecentPast of(DocumentSource source, List<Hash> heads) {
     SnapshotShelf shelf = new SnapshotShelf(source, SnapshotShelf.Use.LOADING);
@@ -40,7 +41,7 @@ record RecentPast(SnapshotShelf shelf, List<Change> changes) {
     }
     boolean isPresent =
         note.unread().isEmpty() && !replay.isSpoiled() && SeenVersion.isAt(merged, heads);
-    return isPresent ? new RecentPast(shelf, changes) : null;
+    return isPresent ? new RecentPast(shelf, changes, merged.isCrossed()) : null;
   }
 
   /** A new copy of the document before the changes. */

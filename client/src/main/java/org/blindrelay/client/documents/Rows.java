@@ -44,6 +44,8 @@ enum Rows {
   RESTORED("dr"),
   /** A document with either row, for which changes have arrived that may have crossed it. */
   CROSSED("dx"),
+  /** A space, to the access version for which its documents with either row were last marked. */
+  CROSSED_ACCESS("dv"),
   /** A space, and then the keys of its catalog: its indexes' contents and its feed. */
   CATALOG("qc");
 

@@ -71,8 +71,8 @@ final class UndoLog {
   }
 
   /**
-   * Asks the log of the changes since the local snapshot, if they include all that the choice
-   * takes, and otherwise the whole log. Their stacks have the same tops.
+   * Asks the log of the changes since the local snapshot, if they include all that the choice takes
+   * and no correction is due, and otherwise the whole log. Their stacks have the same tops.
    */
   static <T> T ask(
       DocumentSource source,
@@ -82,7 +82,7 @@ final class UndoLog {
       Function<UndoLog, T> question) {
     try {
       RecentPast past = RecentPast.of(source, heads);
-      if (past != null) {
+      if (past != null && !past.isCrossed()) {
         UndoLog recent =
             new UndoLog(
                 self,
@@ -102,7 +102,7 @@ final class UndoLog {
       }
     }
     History whole = History.of(source);
-    UndoHistory undos = new UndoHistory(Document::new, whole.inOrder(), reversalsOf(source));
+    UndoHistory undos = new UndoHistory(Document::new, whole.upTo(heads), reversalsOf(source));
     return question.apply(new UndoLog(self, whole.all(), undos));
   }
 

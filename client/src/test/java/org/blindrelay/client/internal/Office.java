@@ -139,7 +139,7 @@ public final class Office {
     return device.with(parts -> parts.membership(space).held());
   }
 
-  void admitAll(Core device) {
+  public void admitAll(Core device) {
     List<Hash> bundles = held(device).stream().map(HeldEdits::bundle).toList();
     device.run(() -> device.workspace().membership(space).admit(bundles));
   }

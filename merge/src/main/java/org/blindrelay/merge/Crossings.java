@@ -1,0 +1,114 @@
+package org.blindrelay.merge;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Deque;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.IntStream;
+import org.blindrelay.format.Domain;
+import org.blindrelay.format.Hash;
+
+/**
+ * Tells whether the plain merge may differ from the {@link Intended} document.
+ *
+ * <p>A change with an {@link UndoMark} leaves the two equal, given what its author had. It vouches
+ * for the present too if it saw every reversal that did something, all that it did not see follows
+ * those, and the same changes are held as were for its author. Like the rest of the state, this
+ * depends only on the set of changes.
+ */
+final class Crossings {
+  /** The reversals that did something, and that no other such saw. */
+  private final List<Integer> latest = new ArrayList<>();
+
+  private final IntList held = new IntList();
+  private boolean isCrossed;
+
+  /** Whether no marked change vouches for the present. */
+  boolean isCrossed() {
+    return isCrossed;
+  }
+
+  boolean isEmpty() {
+    return latest.isEmpty() && held.size() == 0;
+  }
+
+  /** Takes the history's newest change. */
+  void add(List<Operation> operations, Context change) {
+    if (change.held) {
+      held.add(change.node);
+      return;
+    }
+    UndoMark mark = UndoMark.read(operations);
+    if (mark != null && !(mark.tags.isEmpty() && operations.stream().allMatch(Operation::isMark))) {
+      latest.removeIf(change::saw);
+      latest.add(change.node);
+      isCrossed = true;
+    } else if (!isCrossed && !latest.isEmpty()) {
+      isCrossed = !followsAll(change.node, change.history);
+    }
+    if (isCrossed && mark != null) {
+      isCrossed = !vouches(mark, change);
+    }
+  }
+
+  private boolean vouches(UndoMark mark, Context change) {
+    History history = change.history;
+    // An older mark names no held changes, but follows a SeenMark if there were any.
+    if (!followsAll(change.node, history)
+        || !mark.held.equals(heldTag(change))
+        || (mark.held.isEmpty() && change.seenTags != null)) {
+      return false;
+    }
+    BitSet passed = new BitSet();
+    BitSet isHeld = new BitSet();
+    IntStream.range(0, held.size()).map(held::get).forEach(isHeld::set);
+    Deque<Integer> unvisited = new ArrayDeque<>();
+    history.heads().values().forEach(head -> unvisited.push(head.node()));
+    while (!unvisited.isEmpty()) {
+      int node = unvisited.pop();
+      if (!passed.get(node) && !change.saw(node)) {
+        if (!isHeld.get(node) && !followsAll(node, history)) {
+          return false;
+        }
+        passed.set(node);
+        Arrays.stream(history.graph.allLines().dependenciesOfNode(node)).forEach(unvisited::push);
+      }
+    }
+    return true;
+  }
+
+  private boolean followsAll(int node, History history) {
+    return latest.stream().allMatch(reversal -> history.saw(node, reversal));
+  }
+
+  /** Names the held changes in a change's past. Empty if there are none. */
+  String heldTag(Context change) {
+    Set<Hash> ids = new TreeSet<>();
+    for (int i = 0; i < held.size(); i++) {
+      if (change.saw(held.get(i))) {
+        ids.add(change.history.ids.id(held.get(i)));
+      }
+    }
+    return ids.isEmpty() ? "" : UndoMark.tag(Domain.SNAPSHOT.begin().ids(ids).hash());
+  }
+
+  long footprint() {
+    return 24L * latest.size() + 6L * held.size();
+  }
+
+  void write(StateWriter out) {
+    out.root.varint(isCrossed ? 1 : 0);
+    out.nodes(latest.stream().mapToInt(Integer::intValue));
+    out.nodes(IntStream.range(0, held.size()).map(held::get));
+  }
+
+  void readFrom(StateReader in) {
+    isCrossed = in.root.varint(1) == 1;
+    in.nodes(latest::add);
+    in.nodes(held::add);
+  }
+}
