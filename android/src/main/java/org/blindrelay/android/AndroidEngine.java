@@ -166,12 +166,13 @@ final class AndroidEngine implements Engine {
     sync();
     use(
         database -> {
+          database.emptyLog(); // The zeros of deleted rows must reach the file before it is cut.
           long before = Long.MAX_VALUE;
           for (long free; (free = database.number("PRAGMA freelist_count")) < before; ) {
             database.number(SqliteSchema.SHRINK);
             before = free;
           }
-          return database.number(SqliteSchema.EMPTY_LOG);
+          return database.emptyLog();
         });
   }
 

@@ -6,8 +6,11 @@ import android.database.sqlite.SQLiteDatabase;
 import android.database.sqlite.SQLiteException;
 import android.database.sqlite.SQLiteProgram;
 import android.database.sqlite.SQLiteStatement;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import org.blindrelay.store.sqlite.LogFile;
+import org.blindrelay.store.sqlite.LogStamps;
 import org.blindrelay.store.sqlite.SqliteSchema;
 
 /**
@@ -16,22 +19,25 @@ import org.blindrelay.store.sqlite.SqliteSchema;
  */
 final class Connection implements AutoCloseable {
   private final SQLiteDatabase database;
+  private final LogStamps stamps;
   private boolean inTransaction;
   private boolean isOlder;
 
   Connection(Path file, boolean fsync) {
+    LogFile.requireSound(file);
+    stamps = new LogStamps(file);
     int flags = SQLiteDatabase.CREATE_IF_NECESSARY | SQLiteDatabase.NO_LOCALIZED_COLLATORS;
     // Android's own handler of damage would delete the file, with all its unsent work.
     database = SQLiteDatabase.openDatabase(file.toString(), null, flags, damaged -> {});
     try {
-      prepare(fsync);
+      prepare(file, fsync);
     } catch (SQLiteException e) {
       database.close();
       throw e;
     }
   }
 
-  private void prepare(boolean fsync) {
+  private void prepare(Path file, boolean fsync) {
     number(SqliteSchema.LOCK);
     long version = number("PRAGMA user_version");
     if (version == 0) {
@@ -43,12 +49,31 @@ final class Connection implements AutoCloseable {
       throw new SQLiteException("it was written by a newer version of this program");
     }
     SqliteSchema.settings(fsync).forEach(this::number);
-    number(SqliteSchema.EMPTY_LOG);
+    makeLogDurable(file);
     for (String statement : version == 0 ? SqliteSchema.tables() : List.<String>of()) {
       write(statement);
     }
     commit();
     isOlder = version != 0 && version < SqliteSchema.VERSION;
+  }
+
+  /** A disk that has no room for a checkpoint must not keep the store shut. */
+  private void makeLogDurable(Path file) {
+    try {
+      emptyLog();
+    } catch (SQLiteException full) {
+      try {
+        LogFile.force(file);
+      } catch (IOException e) {
+        full.addSuppressed(e);
+        throw full;
+      }
+    }
+  }
+
+  long emptyLog() {
+    stamps.forget();
+    return number(SqliteSchema.EMPTY_LOG);
   }
 
   /** Runs a statement to its end, and returns its first value, or 0. */
@@ -73,6 +98,9 @@ final class Connection implements AutoCloseable {
     if (!inTransaction) {
       database.execSQL("SAVEPOINT unsynced");
       inTransaction = true;
+      if (stamps.isDue()) {
+        stamp();
+      }
     }
     if (isOlder) {
       database.execSQL(SqliteSchema.SET_VERSION);
@@ -92,7 +120,12 @@ final class Connection implements AutoCloseable {
     if (inTransaction) {
       database.execSQL("RELEASE unsynced");
       inTransaction = false;
+      stamps.committed();
     }
+  }
+
+  private void stamp() {
+    database.execSQL(LogStamps.next(number(LogStamps.READ)));
   }
 
   /**
@@ -101,7 +134,7 @@ final class Connection implements AutoCloseable {
    */
   boolean commitOverFailedCommit() {
     try {
-      database.execSQL(SqliteSchema.SET_VERSION); // SQLite has rolled back by itself.
+      stamp(); // SQLite has rolled back by itself.
       return true;
     } catch (SQLiteException e) {
       return false;

@@ -22,6 +22,7 @@ import org.blindrelay.client.SyncOptions;
 import org.blindrelay.store.Batch;
 import org.blindrelay.store.Engine;
 import org.blindrelay.store.EngineContract;
+import org.blindrelay.store.sqlite.SqliteSchema;
 import org.junit.After;
 import org.junit.Before;
 import org.junit.Rule;
@@ -97,6 +98,24 @@ public class AndroidTest {
   }
 
   @Test
+  public void aLogIsNotReplayedOntoAnOlderFile() throws IOException {
+    for (int run = 0; run < 3; run++) {
+      try (Engine engine = android.openStore(path("a.db"), true)) {
+        engine.write(new Batch().put(BODIES, KEY, new byte[] {(byte) run}));
+        engine.sync();
+        if (run == 2) {
+          Files.copy(path("a.db-wal"), path("b.db-wal"));
+        }
+      }
+      if (run == 0) {
+        Files.copy(path("a.db"), path("b.db"));
+      }
+    }
+    assertThatThrownBy(() -> android.openStore(path("b.db"), true))
+        .hasMessageContaining("different ages");
+  }
+
+  @Test
   public void deletedRowsGiveTheirRoomBack() throws IOException {
     try (Engine engine = android.openStore(path("a.db"), true)) {
       engine.write(new Batch().put(BODIES, KEY, new byte[12 << 20]));
@@ -117,7 +136,7 @@ public class AndroidTest {
       engine.write(new Batch().put(BODIES, KEY, KEY));
     }
     try (Connection plain = new Connection(path("a.db"), true)) {
-      assertThat(plain.number("PRAGMA user_version")).isEqualTo(2);
+      assertThat(plain.number("PRAGMA user_version")).isEqualTo(SqliteSchema.VERSION);
     }
   }
 

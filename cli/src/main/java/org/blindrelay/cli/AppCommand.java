@@ -52,9 +52,16 @@ final class AppCommand implements Callable<Integer> {
     try (Device device = home.open();
         NearbySync unused = nearby == null ? null : NearbySync.start(device, nearby);
         App app = new App(device, home.dir().resolve("app"), options)) {
-      Runtime.getRuntime().addShutdownHook(new Thread(app::close));
+      Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(app, device)));
       invitation.showAndWait(app.server(), app.folder());
     }
     return Exit.OK;
+  }
+
+  /** Closing the device leaves all of its rows in one file. */
+  private static void stop(App app, Device device) {
+    try (device) {
+      app.close();
+    }
   }
 }

@@ -135,8 +135,9 @@ public final class Device implements AutoCloseable {
   public static SalvageReport salvage(Path home, Unlock unlock, DeviceOptions options) {
     Random random = new SecureRandom();
 
+    boolean logWasCut = DeviceHome.giveUpDamagedLog(home, mode(options, false));
     try (DeviceHome opened = DeviceHome.open(home, unlock.lock, mode(options, false), random)) {
-      return Salvage.run(opened.engine(), random);
+      return Salvage.run(opened.engine(), random, logWasCut);
     }
   }
 

@@ -196,15 +196,13 @@ public final class Holdings {
   }
 
   /**
-   * Stores an item that this device made. Damage to what it needs does not stop it, since a sync
-   * must seal before it can repair anything.
+   * Stores an item that this device made. What it needs and is not here counts as damaged, and does
+   * not stop it, since a sync must seal before it can repair anything.
    */
   public void addOwn(Item item, Batch alsoWrite) {
     SpaceStore space = store.space(item.space());
-    FormatException.check(
-        missingNeeds(item).stream().allMatch(space::isDamaged)
-            && missingParts(item).stream().allMatch(space::isDamaged),
-        "an item needs an item or a part that is not stored");
+    missingNeeds(item).forEach(space::markDamaged);
+    missingParts(item).forEach(space::markPartDamaged);
     admitTrusted(verifier.verify(item), alsoWrite);
   }
 

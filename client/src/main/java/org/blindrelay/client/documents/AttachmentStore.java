@@ -4,6 +4,8 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
+import org.blindrelay.access.Chunks;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.FormatException;
 import org.blindrelay.format.Hash;
@@ -13,6 +15,8 @@ import org.blindrelay.sync.SyncHost;
 
 /** Reads one space's attachments. It never holds the lock while streaming. */
 final class AttachmentStore {
+  private static final int PARTS_AT_ONCE = 16;
+
   private final Documents documents;
   private final SyncHost host;
   private final Hash space;
@@ -29,15 +33,13 @@ final class AttachmentStore {
   }
 
   long read(String attachmentName, Attachment attachment, OutputStream out) {
-    if (!isDownloaded(attachment)) {
+    if (!isDownloaded(attachment) && !isSoundAfterAll(attachment)) {
       throw new BlindrelayException(
           ("attachment '" + attachmentName + "' is not on this device, or is damaged here;")
               + " fetch it, or sync on a link that is not metered");
     }
     try {
-      attachment
-          .content()
-          .read(attachment.cipher(), ids -> documents.locked(host, () -> parts(ids)), out);
+      attachment.content().read(attachment.cipher(), ids -> parts(attachment, ids), out);
       return attachment.content().bytes();
     } catch (FormatException e) {
       throw malformed(attachmentName, e);
@@ -46,18 +48,48 @@ final class AttachmentStore {
     }
   }
 
-  private List<Part> parts(List<Hash> ids) {
-    SpaceStore store = host.holdings().store().space(space);
-    List<Part> parts = new ArrayList<>();
-    for (Hash id : ids) {
-      byte[] encoded = store.part(id);
-      if (encoded == null) {
-        throw new BlindrelayException(
-            "chunk " + id.brief() + " is missing or damaged on this device; sync to fetch it");
-      }
-      parts.add(Part.decode(encoded));
+  private boolean isSoundAfterAll(Attachment attachment) {
+    readAll(attachment.content().roots());
+    return isDownloaded(attachment);
+  }
+
+  private List<Part> parts(Attachment attachment, List<Hash> ids) {
+    List<Part> parts = documents.locked(host, () -> readable(ids));
+    if (parts.size() < ids.size()) {
+      // Damage seldom stops at one chunk, and a sync fetches only what is marked.
+      readAll(attachment.content().roots());
+      throw new BlindrelayException(
+          "a chunk is missing or damaged on this device; try again, or sync to fetch it");
     }
     return parts;
+  }
+
+  /** Reads these parts and theirs, which marks the damaged ones and clears the sound ones. */
+  private void readAll(List<Hash> ids) {
+    for (List<Hash> some : Chunks.of(ids, PARTS_AT_ONCE)) {
+      List<Hash> children = new ArrayList<>();
+      documents.locked(
+          host,
+          () -> {
+            for (Hash id : some) {
+              Optional.ofNullable(stored().partChildren(id)).ifPresent(children::addAll);
+            }
+            return readable(some);
+          });
+      readAll(children);
+    }
+  }
+
+  private List<Part> readable(List<Hash> ids) {
+    List<Part> parts = new ArrayList<>();
+    for (Hash id : ids) {
+      Optional.ofNullable(stored().part(id)).map(Part::decode).ifPresent(parts::add);
+    }
+    return parts;
+  }
+
+  private SpaceStore stored() {
+    return host.holdings().store().space(space);
   }
 
   static BlindrelayException malformed(String attachmentName, FormatException e) {

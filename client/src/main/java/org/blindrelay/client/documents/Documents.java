@@ -68,7 +68,7 @@ public final class Documents {
     committer = new Committer(shared, cache);
     upkeep = new Upkeep(shared, cache, signer);
     previews = new Previews(engine);
-    uploads = new Uploads(holdings);
+    uploads = new Uploads(holdings, signer.publicKey());
     crossedUndos = new CrossedUndos(this, engine, signer.publicKey());
     holdings.observe(this::arrived);
   }

@@ -6,10 +6,13 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import org.blindrelay.format.BlindrelayException;
+import org.blindrelay.format.Bundle;
 import org.blindrelay.format.Decoder;
 import org.blindrelay.format.Encoder;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.Part;
+import org.blindrelay.format.PublicKey;
 import org.blindrelay.reconcile.Holdings;
 import org.blindrelay.store.Batch;
 import org.blindrelay.store.Engine;
@@ -28,9 +31,15 @@ final class Uploads {
   /** The first chunk of each listed batch whose attachment may still be made. */
   private final Set<Hash> underWay = new HashSet<>();
 
-  Uploads(Holdings holdings) {
+  Uploads(Holdings holdings, PublicKey self) {
     this.holdings = holdings;
     this.engine = holdings.store().engine();
+    holdings.observe(
+        item -> {
+          if (item instanceof Bundle bundle && bundle.context().author().equals(self)) {
+            arrived(bundle);
+          }
+        });
   }
 
   /** Stores a batch of chunks, and returns their ids. */
@@ -43,9 +52,37 @@ final class Uploads {
     return batch;
   }
 
-  /** Call it before a change names the batch, so that no crash can leave both. */
+  /** Call it in the transaction of the change that names the batch. Throws if a chunk is gone. */
   void unlist(Hash space, List<Hash> batch) {
+    if (!batch.stream().allMatch(holdings.store().space(space)::holdsPart)) {
+      throw new BlindrelayException(
+          "the space was freed or erased while the file was being stored, so it was not attached;"
+              + " attach it again");
+    }
     engine.write(new Batch().delete(PRIVATE, key(space, batch)));
+  }
+
+  /** A copy of a device that was made in mid-upload may get the change from its original. */
+  private void arrived(Bundle bundle) {
+    List<byte[]> listed =
+        bundle.parts().isEmpty() ? List.of() : keys(Rows.UPLOAD.key(bundle.space()));
+    if (!listed.isEmpty()) {
+      Set<Hash> named = new HashSet<>(holdings.reachableParts(bundle));
+      for (byte[] key : listed) {
+        Decoder in = Rows.parse(key);
+        in.hash();
+        if (named.contains(in.hash())) {
+          engine.write(new Batch().delete(PRIVATE, key));
+        }
+      }
+    }
+  }
+
+  private List<byte[]> keys(Encoder start) {
+    List<byte[]> keys = new ArrayList<>();
+    byte[] prefix = start.toBytes();
+    engine.scanKeys(PRIVATE, prefix, Keys.after(prefix), keys::add);
+    return keys;
   }
 
   /** Leaves a batch that is still listed to {@link #dropAbandoned}. */
@@ -55,11 +92,8 @@ final class Uploads {
 
   /** Deletes the abandoned chunks, a batch to a commit, which a nearly full disk has room for. */
   void dropAbandoned() {
-    List<byte[]> keys = new ArrayList<>();
-    byte[] prefix = Rows.UPLOAD.key().toBytes();
-    engine.scanKeys(PRIVATE, prefix, Keys.after(prefix), keys::add);
     boolean dropped = false;
-    for (byte[] key : keys) {
+    for (byte[] key : keys(Rows.UPLOAD.key())) {
       Decoder in = Rows.parse(key);
       PartUses parts = new PartUses(holdings.store(), in.hash());
       if (!underWay.contains(in.hash())) {

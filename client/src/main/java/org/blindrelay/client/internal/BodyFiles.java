@@ -14,7 +14,7 @@ import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /** A folder's numbered, append-only files of bodies. It keeps none of them open. */
-final class BodyFiles {
+class BodyFiles {
   /** A file takes no more bodies once it is this long. Emptying one needs as much free room. */
   private static final int FULL_BYTES = 8 << 20;
 
@@ -96,23 +96,31 @@ final class BodyFiles {
     return places;
   }
 
-  /** Returns no bytes if the file is gone, or cannot be read there. */
+  /**
+   * Returns no bytes only if they are gone: the file is missing, or too short. An error may pass,
+   * so it is thrown, as a {@link FileNotFoundException} if the file will not open.
+   */
   byte[] read(Place place) throws IOException {
     Path path = path(place.file);
-    try (RandomAccessFile file = new RandomAccessFile(path.toFile(), "r")) {
-      if (place.length < 0 || place.length > file.length()) {
+    try (RandomAccessFile file = openToRead(path)) {
+      if (place.length < 0 || place.offset < 0 || place.length > file.length() - place.offset) {
         return new byte[0];
       }
       byte[] body = new byte[place.length];
       file.seek(place.offset);
       file.readFully(body);
       return body;
-    } catch (IOException e) {
-      if (e instanceof FileNotFoundException && !Files.notExists(path)) {
-        throw e; // It may open another time.
+    } catch (FileNotFoundException e) {
+      if (Files.notExists(path)) {
+        return new byte[0];
       }
-      return new byte[0];
+      throw e;
     }
+  }
+
+  /** Tests make it fail. */
+  RandomAccessFile openToRead(Path path) throws IOException {
+    return new RandomAccessFile(path.toFile(), "r");
   }
 
   /** Overwrites a file, and deletes it. */

@@ -16,6 +16,7 @@ import org.blindrelay.secrets.KeyLock;
 import org.blindrelay.store.BufferedEngine;
 import org.blindrelay.store.Engine;
 import org.blindrelay.store.StoreException;
+import org.blindrelay.store.sqlite.LogFile;
 import org.blindrelay.store.sqlite.SqliteEngine;
 import org.jspecify.annotations.Nullable;
 
@@ -100,6 +101,19 @@ public final class DeviceHome implements AutoCloseable {
         PrivateFiles.createFolder(directory, mode.fsync);
       }
       return new DeviceHome(directory, mode, keyFile, random);
+    } catch (IOException e) {
+      throw unusable(directory, e);
+    }
+  }
+
+  /** Gives up the end of a closed device's log if that is damaged, and returns whether it was. */
+  public static boolean giveUpDamagedLog(Path directory, Mode mode) {
+    Path store = directory.resolve(STORE_FILE);
+    if (!Files.exists(store)) {
+      return false;
+    }
+    try (HomeLock unused = HomeLock.acquire(directory, mode.lockWait)) {
+      return LogFile.giveUpDamagedEnd(store);
     } catch (IOException e) {
       throw unusable(directory, e);
     }

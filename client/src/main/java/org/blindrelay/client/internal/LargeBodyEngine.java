@@ -2,6 +2,7 @@ package org.blindrelay.client.internal;
 
 import static java.util.Objects.requireNonNull;
 
+import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
@@ -12,6 +13,7 @@ import java.util.List;
 import java.util.function.BinaryOperator;
 import org.blindrelay.client.internal.BodyFiles.Place;
 import org.blindrelay.store.Batch;
+import org.blindrelay.store.DamagedException;
 import org.blindrelay.store.Engine;
 import org.blindrelay.store.ForwardingEngine;
 import org.blindrelay.store.StoreException;
@@ -27,6 +29,7 @@ import org.jspecify.annotations.Nullable;
  *   <li>Each place also has a row in the index, which names the key that it was written for.
  *   <li>After {@link #shrink}, no file has a byte that no row uses. A deletion leaves a mark, so
  *       that the next opening sees to this after a crash.
+ *   <li>A file is destroyed only once every body that a row uses has been read out of it.
  *   <li>Bodies come encrypted, which makes each longer than a place, and shows any damage.
  * </ul>
  */
@@ -49,10 +52,14 @@ final class LargeBodyEngine extends ForwardingEngine {
   private final BodyFiles files;
 
   LargeBodyEngine(Engine rows, Path folder, boolean fsync) {
+    this(rows, folder, new BodyFiles(folder, fsync));
+  }
+
+  LargeBodyEngine(Engine rows, Path folder, BodyFiles files) {
     super(rows);
     this.rows = rows;
     this.folder = folder;
-    this.files = new BodyFiles(folder, fsync);
+    this.files = files;
   }
 
   /** Whether bodies were deleted since the last {@link #shrink} that came to its end. */
@@ -76,8 +83,11 @@ final class LargeBodyEngine extends ForwardingEngine {
       return table == Table.BODIES && stored.length == PLACE_BYTES
           ? files.read(decode(stored, 0))
           : stored;
-    } catch (IOException e) {
+    } catch (FileNotFoundException e) {
       throw failed(e);
+    } catch (IOException e) {
+      // It may be a bad sector, which a fetched copy must be able to replace.
+      throw new DamagedException(SqliteTrouble.OTHER.explain(folder, e.getMessage()), e);
     }
   }
 

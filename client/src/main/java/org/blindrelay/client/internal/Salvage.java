@@ -43,13 +43,18 @@ public final class Salvage {
   }
 
   /** Nothing else may be using the engine. */
-  public static SalvageReport run(Engine store, Random random) {
+  public static SalvageReport run(Engine store, Random random, boolean logWasCut) {
     Engine unsynced =
         new ForwardingEngine(store) {
           @Override
           public void sync() {}
         };
     List<String> notes = new ArrayList<>();
+    if (logWasCut) {
+      notes.add(
+          "the store's log was damaged, so the device is back at an earlier moment. A sync brings"
+              + " back what was saved since; check the edits that were not");
+    }
     Salvage salvage = new Salvage(unsynced, random, notes::add);
     try {
       salvage.findDamage();
@@ -58,7 +63,8 @@ public final class Salvage {
       }
       boolean unfinished = salvage.isDamaged(Identity.ORGANIZATION);
       List<String> leftovers = unfinished ? List.of() : BacklogSalvage.leftovers(store);
-      SalvageReport report = new SalvageReport(salvage.damaged.size(), notes, leftovers);
+      SalvageReport report =
+          new SalvageReport(salvage.damaged.size() + (logWasCut ? 1 : 0), notes, leftovers);
       store.sync();
       return report;
     } finally {

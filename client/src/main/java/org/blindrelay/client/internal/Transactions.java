@@ -62,6 +62,7 @@ final class Transactions {
     }
     try {
       reloadIfStale();
+      retryFailedReads();
       T result = work.get();
       engine.sync();
       return result;
@@ -113,6 +114,14 @@ final class Transactions {
     if (stale) {
       caches.reload();
       stale = false;
+    }
+  }
+
+  private void retryFailedReads() {
+    Workspace workspace = caches.workspace();
+    if (workspace != null) {
+      workspace.holdings.retryFailedReads();
+      engine.sync();
     }
   }
 

@@ -8,8 +8,14 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.SequenceInputStream;
+import org.blindrelay.client.internal.Freeing;
 import org.blindrelay.client.internal.Office;
+import org.blindrelay.format.Bundle;
+import org.blindrelay.format.Hash;
+import org.blindrelay.format.Part;
 import org.blindrelay.store.PartUses;
+import org.blindrelay.store.SpaceStore;
+import org.blindrelay.store.Store;
 import org.junit.jupiter.api.Test;
 
 /** An attachment that was not made leaves no chunks behind, and takes none of another's. */
@@ -61,6 +67,49 @@ class AbandonedUploadTest {
     ByteArrayOutputStream film = new ByteArrayOutputStream();
     tablet.report().attachment("film", film);
     assertThat(film.toByteArray()).isEqualTo(PHOTO);
+  }
+
+  @Test
+  void aSpaceThatWasFreedMeanwhile() {
+    Runnable free =
+        () -> {
+          new Freeing(tablet.core.workspace(), office.space).run();
+          tablet.core.keyring().setFollowed(office.space, true);
+        };
+    assertThatThrownBy(() -> tablet.report().attach("film", photoThen(() -> tablet.core.run(free))))
+        .hasMessageContaining("was freed");
+    assertThat(parts(tablet)).isEqualTo(partsAtFirst);
+    tablet.count(1);
+    assertThat(tablet.bundles()).singleElement().matches(bundle -> bundle.parts().isEmpty());
+  }
+
+  @Test
+  void aChangeWhoseChunksAreGoneIsStillSealed() {
+    tablet.report().attach("note", new byte[1]);
+    Store store = tablet.core.holdings().store();
+    Hash chunk =
+        tablet.core.documents().attachmentRoots(tablet.core, office.space, "report", "note").get(0);
+    tablet.core.run(() -> new PartUses(store, office.space).drop(chunk));
+    assertThat(tablet.bundles()).hasSize(1);
+    assertThat(store.damage(9)).containsExactly(new Store.Damage(office.space, chunk, true));
+  }
+
+  @Test
+  void aCopyFromMidUploadKeepsTheChunksOnceItHasTheChange() {
+    Tablet[] copy = new Tablet[1];
+    tablet.report().attach("film", photoThen(() -> copy[0] = tablet.backup()));
+    Bundle bundle = tablet.bundles().get(0);
+    SpaceStore from = tablet.core.holdings().store().space(office.space);
+    SpaceStore to = copy[0].core.holdings().store().space(office.space);
+    for (Hash part : tablet.core.holdings().reachableParts(bundle)) {
+      if (!to.holdsPart(part)) {
+        to.addPart(Part.decode(from.part(part)));
+      }
+    }
+    copy[0].pullFrom(tablet);
+    copy[0].report().attach("note", new byte[1]);
+    assertThat(copy[0].report().attachment("film", new ByteArrayOutputStream()))
+        .isEqualTo(PHOTO.length);
   }
 
   private static InputStream photoThen(Interruption interruption) {

@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.function.IntPredicate;
 import org.blindrelay.store.Batch;
+import org.blindrelay.store.DamagedException;
 import org.blindrelay.store.Engine;
 import org.blindrelay.store.ForwardingEngine;
 import org.blindrelay.store.MemoryEngine;
@@ -197,6 +198,36 @@ class LargeBodyEngineTest {
     Files.move(crashes.resolve("away"), dir.resolve("bodies.3"));
     assertThat(engine.get(BODIES, key(100))).isNull();
     assertHoldsOnly(engine, dir, i -> true);
+  }
+
+  @Test
+  void aReadThatFailsOnceCostsNoBodyEvenWhileItsFileIsEmptied() {
+    filled(rows);
+    boolean[] fails = {true};
+    BodyFiles files =
+        new BodyFiles(dir, false) {
+          @Override
+          RandomAccessFile openToRead(Path path) throws IOException {
+            return new RandomAccessFile(path.toFile(), "r") {
+              @Override
+              public int read(byte[] into, int at, int length) throws IOException {
+                if (fails[0]) {
+                  fails[0] = false;
+                  throw new IOException("Input/output error");
+                }
+                return super.read(into, at, length);
+              }
+            };
+          }
+        };
+    LargeBodyEngine engine = new LargeBodyEngine(rows, dir, files);
+    assertThatThrownBy(() -> engine.get(BODIES, key(1))).isInstanceOf(DamagedException.class);
+    engine.write(new Batch().delete(BODIES, key(0)));
+    fails[0] = true;
+    assertThatThrownBy(engine::shrink).hasMessageContaining("Input/output error");
+    assertThat(engine.isUntidy()).isTrue();
+    engine.shrink();
+    assertHoldsOnly(engine, dir, i -> i > 0);
   }
 
   @Test

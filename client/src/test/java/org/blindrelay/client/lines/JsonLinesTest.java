@@ -13,6 +13,7 @@ import java.io.InputStream;
 import java.io.SequenceInputStream;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.Collectors;
@@ -27,6 +28,8 @@ import org.blindrelay.client.Space;
 import org.blindrelay.client.Unlock;
 import org.blindrelay.client.internal.Core;
 import org.blindrelay.format.Hash;
+import org.blindrelay.store.Batch;
+import org.blindrelay.store.Engine;
 import org.blindrelay.store.MemoryEngine;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -214,15 +217,27 @@ class JsonLinesTest {
     assertThat(core.documents().document(core, space, "b").exists()).isFalse();
   }
 
+  private static boolean endsWith(byte[] key, byte[] end) {
+    int from = key.length - end.length;
+    return from >= 0 && Arrays.equals(key, from, key.length, end, 0, end.length);
+  }
+
   @Test
   void anExportNamesWhatItCannotReadAndKeepsTheRest() {
     from.document("a").put("{}");
     from.document("a").attach("photo", noise(100));
     Hash part =
         device.core().documents().attachmentRoots(device.core(), from.id(), "a", "photo").get(0);
+    Engine engine = device.core().holdings().store().engine();
+    Batch loss = new Batch();
     device
         .core()
-        .run(() -> device.core().holdings().store().space(from.id()).markPartDamaged(part));
+        .run(
+            () -> {
+              loss.deleteAll(engine, Engine.Table.BODIES, new byte[1]);
+              loss.writes().removeIf(row -> !endsWith(row.key(), part.toBytes()));
+              engine.write(loss);
+            });
     ByteArrayOutputStream out = new ByteArrayOutputStream();
     ExportResult result = from.exportJsonLines(out);
     assertThat(result.problems()).singleElement().asString().contains("'photo' of 'a'");

@@ -29,6 +29,7 @@ public final class SqliteEngine implements Engine {
   private final Path file;
   private final Connection connection;
   private final DiskRoom room;
+  private final LogStamps stamps;
   private final Map<Table, TableStatements> statements = new EnumMap<>(Table.class);
   private boolean dirty;
   private boolean claimed;
@@ -45,6 +46,7 @@ public final class SqliteEngine implements Engine {
   SqliteEngine(Path file, Connection connection) {
     this.file = file;
     this.connection = connection;
+    this.stamps = new LogStamps(file);
     this.room = new DiskRoom(file.toFile(), RESERVE_BYTES);
   }
 
@@ -112,10 +114,8 @@ public final class SqliteEngine implements Engine {
   @Override
   public synchronized void write(Batch batch) {
     try {
-      if (!claimed && !batch.writes().isEmpty()) {
-        resume();
-        SqliteFile.claim(connection);
-        claimed = true;
+      if (!dirty && !batch.writes().isEmpty()) {
+        begin();
       }
       for (Batch.Write write : batch.writes()) {
         TableStatements table = statements(write.table());
@@ -125,7 +125,6 @@ public final class SqliteEngine implements Engine {
         if (value != null) {
           update.setBytes(2, value);
         }
-        dirty = true;
         update.executeUpdate();
       }
     } catch (SQLException e) {
@@ -133,13 +132,30 @@ public final class SqliteEngine implements Engine {
     }
   }
 
+  private void begin() throws SQLException {
+    resume();
+    dirty = true;
+    if (!claimed) {
+      SqliteFile.claim(connection);
+      claimed = true;
+    }
+    if (stamps.isDue()) {
+      SqliteFile.stamp(connection);
+    }
+  }
+
+  private void commit() throws SQLException {
+    connection.commit();
+    dirty = false;
+    logInDoubt = false;
+    stamps.committed();
+  }
+
   @Override
   public synchronized void sync() {
     if (dirty) {
       try {
-        connection.commit();
-        dirty = false;
-        logInDoubt = false;
+        commit();
       } catch (SQLException e) {
         StoreException failure = failed(e);
         // A commit's frames are all in the log before its fsync, and a rollback leaves them there.
@@ -153,10 +169,9 @@ public final class SqliteEngine implements Engine {
   private boolean settleLog() {
     if (logInDoubt) {
       try {
-        resume();
-        execute(SqliteSchema.SET_VERSION);
-        connection.commit();
-        logInDoubt = false;
+        stamps.forget();
+        begin();
+        commit();
       } catch (SQLException e) {
         rollback();
       }
@@ -177,6 +192,7 @@ public final class SqliteEngine implements Engine {
     sync();
     try {
       resume();
+      stamps.forget();
       SqliteFile.shrink(connection, file.toFile().getUsableSpace());
     } catch (SQLException e) {
       throw failed(e);

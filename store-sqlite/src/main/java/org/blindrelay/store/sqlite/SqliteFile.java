@@ -3,7 +3,7 @@ package org.blindrelay.store.sqlite;
 import static org.blindrelay.store.sqlite.SqliteSchema.LOG_BYTES;
 import static org.blindrelay.store.sqlite.SqliteSchema.PAGE_BYTES;
 
-import java.io.File;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.ResultSet;
@@ -40,7 +40,8 @@ final class SqliteFile {
 
   /** Returns a connection that holds the file's lock and has begun a transaction. */
   static Connection connect(Path file, boolean fsync) throws SQLException {
-    boolean recovering = new File(file + "-wal").length() > 0;
+    LogFile.requireSound(file);
+    boolean recovering = LogFile.of(file).length() > 0;
     Properties settings = new Properties();
     settings.setProperty("busy_timeout", Integer.toString(LOCK_WAIT_MILLIS));
     settings.setProperty("jdbc.get_generated_keys", "false");
@@ -52,8 +53,7 @@ final class SqliteFile {
       }
       sql.executeUpdate(String.join(";", SqliteSchema.settings(fsync)));
       if (recovering) {
-        // The last process may have died between writing a commit and fsyncing it.
-        sql.executeUpdate(SqliteSchema.EMPTY_LOG);
+        makeLogDurable(connection, file);
       }
       ensureSchema(sql);
       connection.setAutoCommit(false);
@@ -64,15 +64,31 @@ final class SqliteFile {
     }
   }
 
+  /** A disk that has no room for a checkpoint must not keep the store shut. */
+  private static void makeLogDurable(Connection connection, Path file) throws SQLException {
+    try (Statement checkpoint = connection.createStatement()) {
+      checkpoint.executeUpdate(SqliteSchema.EMPTY_LOG);
+    } catch (SQLException full) {
+      try {
+        LogFile.force(file);
+      } catch (IOException e) {
+        full.addSuppressed(e);
+        throw full;
+      }
+    }
+  }
+
   /**
    * Cuts off the free pages. A file from before that was possible is rewritten once, if it fits.
    */
   static void shrink(Connection connection, long usableBytes) throws SQLException {
     connection.setAutoCommit(true);
     try (Statement sql = connection.createStatement()) {
+      // The zeros of deleted rows must reach the file before its end is cut off.
+      sql.executeUpdate(SqliteSchema.EMPTY_LOG);
       long free = number(sql, "freelist_count");
       if (number(sql, "auto_vacuum") != 0) {
-        for (int step = LOG_BYTES / PAGE_BYTES; free > 0; free -= step) {
+        for (int step = SqliteSchema.LOG_PAGES; free > 0; free -= step) {
           sql.executeUpdate(SqliteSchema.SHRINK);
         }
       } else if (usableBytes > 2 * (number(sql, "page_count") - free) * PAGE_BYTES + LOG_BYTES) {
@@ -91,6 +107,13 @@ final class SqliteFile {
       if (number(sql, "user_version") < SqliteSchema.VERSION) {
         sql.executeUpdate(SqliteSchema.SET_VERSION);
       }
+    }
+  }
+
+  /** Writes the next of the {@link LogStamps}, in the present transaction. */
+  static void stamp(Connection connection) throws SQLException {
+    try (Statement sql = connection.createStatement()) {
+      sql.executeUpdate(LogStamps.next(number(sql, "application_id")));
     }
   }
 

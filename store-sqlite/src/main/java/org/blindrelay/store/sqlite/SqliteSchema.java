@@ -18,6 +18,9 @@ public final class SqliteSchema {
   public static final int PAGE_BYTES = 16_384;
   public static final int LOG_BYTES = 8 << 20;
 
+  /** A log this long is checkpointed, and starts again at the next write. */
+  static final int LOG_PAGES = LOG_BYTES / PAGE_BYTES;
+
   /** Takes the lock before the first read, so that the log's index needs no third file. */
   public static final String LOCK = "PRAGMA locking_mode = EXCLUSIVE";
 
@@ -26,7 +29,7 @@ public final class SqliteSchema {
       List.of("PRAGMA page_size = " + PAGE_BYTES, "PRAGMA auto_vacuum = INCREMENTAL");
 
   /** Gives back as many free pages as fit in the log. */
-  public static final String SHRINK = "PRAGMA incremental_vacuum(" + LOG_BYTES / PAGE_BYTES + ")";
+  public static final String SHRINK = "PRAGMA incremental_vacuum(" + LOG_PAGES + ")";
 
   public static final String EMPTY_LOG = "PRAGMA wal_checkpoint(TRUNCATE)";
 
@@ -43,7 +46,7 @@ public final class SqliteSchema {
         // Erased spaces and keys must not linger in free pages.
         "PRAGMA secure_delete = ON",
         "PRAGMA cache_size = -" + CACHE_KIB,
-        "PRAGMA wal_autocheckpoint = " + LOG_BYTES / PAGE_BYTES,
+        "PRAGMA wal_autocheckpoint = " + LOG_PAGES,
         "PRAGMA journal_size_limit = " + 2 * LOG_BYTES);
   }
 

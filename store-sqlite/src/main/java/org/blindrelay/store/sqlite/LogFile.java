@@ -1,0 +1,172 @@
+package org.blindrelay.store.sqlite;
+
+import java.io.File;
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.blindrelay.store.StoreException;
+
+/**
+ * Reads the write-ahead log that a killed process left, for what SQLite's recovery passes over in
+ * silence: that it is another file's, or that rot has cut it short. The store must not be open.
+ */
+public final class LogFile {
+  private static final int HEADER_BYTES = 32;
+  private static final int HEADER_PAGE_BYTES = 8;
+  private static final int HEADER_SALT = 16;
+  private static final int HEADER_SUM = 24;
+  private static final int FRAME_BYTES = 24;
+  private static final int FRAME_COMMIT = 4;
+  private static final int FRAME_SALT = 8;
+  private static final int FRAME_SUM = 16;
+  private static final int FILE_PAGE_BYTES = 16;
+  private static final int MIN_PAGE_BYTES = 512;
+
+  /** Those of the commits that SQLite would recover. */
+  private final List<Integer> stamps = new ArrayList<>();
+
+  private int fileStamp;
+  private long soundBytes;
+
+  /** Whether a commit that was fsynced lies past {@link #soundBytes}. */
+  private boolean cutShort;
+
+  private LogFile(Path store) throws IOException {
+    if (of(store).length() < HEADER_BYTES + FRAME_BYTES || store.toFile().length() == 0) {
+      return;
+    }
+    try (RandomAccessFile file = new RandomAccessFile(store.toFile(), "r");
+        RandomAccessFile log = new RandomAccessFile(of(store), "r")) {
+      ByteBuffer firstPage = read(file, 0, LogStamps.OFFSET + Integer.BYTES);
+      fileStamp = firstPage.getInt(LogStamps.OFFSET);
+      int pageBytes = firstPage.getChar(FILE_PAGE_BYTES);
+      if (pageBytes >= MIN_PAGE_BYTES && Integer.bitCount(pageBytes) == 1) {
+        readFrames(log, pageBytes);
+      }
+    }
+  }
+
+  /** Throws, and changes nothing, unless SQLite's recovery would give all that was committed. */
+  public static void requireSound(Path store) {
+    LogFile log = read(store);
+    if (log.isAnothers()) {
+      throw new StoreException(
+          (store + " and its log " + of(store).getName() + " are of different ages, as when a")
+              + " backup is copied over a folder that was in use. Nothing was changed. Put back the"
+              + " file that was there, or restore the backup into an empty folder.");
+    } else if (log.cutShort) {
+      throw new StoreException(
+          ("the log "
+                  + of(store)
+                  + " is damaged, and hides the latest writes. Nothing was changed.")
+              + " Try again; if it lasts, 'device salvage' gives those up and keeps the rest.");
+    }
+  }
+
+  /** Cuts a damaged log back to what is sound, and returns whether there was one. */
+  public static boolean giveUpDamagedEnd(Path store) throws IOException {
+    LogFile log = read(store);
+    if (!log.cutShort || log.isAnothers() || read(store).soundBytes != log.soundBytes) {
+      return false;
+    }
+    try (RandomAccessFile file = new RandomAccessFile(of(store), "rw")) {
+      file.setLength(log.soundBytes);
+    }
+    return true;
+  }
+
+  /** The last process may have died between writing a commit and fsyncing it. */
+  public static void force(Path store) throws IOException {
+    try (RandomAccessFile log = new RandomAccessFile(of(store), "rw")) {
+      log.getFD().sync();
+    }
+  }
+
+  static File of(Path store) {
+    return new File(store + "-wal");
+  }
+
+  /** Whether so many frames were written since the log last started again. */
+  static boolean hasFrames(RandomAccessFile log, int frames) throws IOException {
+    ByteBuffer header = read(log, 0, HEADER_BYTES);
+    long last = HEADER_BYTES + (frames - 1L) * (FRAME_BYTES + header.getInt(HEADER_PAGE_BYTES));
+    return last + FRAME_BYTES <= log.length()
+        && read(log, last, FRAME_BYTES).getLong(FRAME_SALT) == header.getLong(HEADER_SALT);
+  }
+
+  private static LogFile read(Path store) {
+    try {
+      return new LogFile(store);
+    } catch (IOException e) {
+      throw new StoreException(SqliteTrouble.OTHER.explain(store, e.toString()), e);
+    }
+  }
+
+  private boolean isAnothers() {
+    int name = LogStamps.name(fileStamp);
+    return !stamps.isEmpty()
+        && name != LogStamps.earlierName(stamps.get(0))
+        && stamps.stream().noneMatch(stamp -> LogStamps.name(stamp) == name);
+  }
+
+  /**
+   * A power cut can tear only the last commit. So a bad frame is rot if one commit after it builds
+   * on another: that one had been fsynced.
+   */
+  private void readFrames(RandomAccessFile log, int pageBytes) throws IOException {
+    ByteBuffer header = read(log, 0, HEADER_BYTES);
+    ByteOrder order = (header.getInt(0) & 1) == 1 ? ByteOrder.BIG_ENDIAN : ByteOrder.LITTLE_ENDIAN;
+    long sum = header.getLong(HEADER_SUM);
+    boolean sound = sum(0, header, 0, HEADER_SUM, order) == sum;
+    long salt =
+        sound
+            ? header.getLong(HEADER_SALT)
+            : read(log, HEADER_BYTES, FRAME_BYTES).getLong(FRAME_SALT);
+    List<Integer> uncommitted = new ArrayList<>();
+    boolean buildsOnCommit = false;
+    int size = FRAME_BYTES + pageBytes;
+    for (long at = HEADER_BYTES, end = log.length(); at + size <= end; at += size) {
+      ByteBuffer frame = read(log, at, size);
+      boolean isOurs = frame.getLong(FRAME_SALT) == salt;
+      boolean commits = isOurs && frame.getInt(FRAME_COMMIT) != 0;
+      sum = sum(sum(sum, frame, 0, FRAME_SALT, order), frame, FRAME_BYTES, size, order);
+      boolean follows = isOurs && sum == frame.getLong(FRAME_SUM);
+      sum = frame.getLong(FRAME_SUM);
+      sound &= follows;
+      if (sound && frame.getInt(0) == 1) {
+        uncommitted.add(frame.getInt(FRAME_BYTES + LogStamps.OFFSET));
+      }
+      if (sound && commits) {
+        stamps.addAll(uncommitted);
+        uncommitted.clear();
+        soundBytes = at + size;
+      } else if (!sound) {
+        cutShort |= follows && commits && buildsOnCommit;
+        buildsOnCommit = commits || (follows && buildsOnCommit);
+      }
+    }
+  }
+
+  /** SQLite's checksum: two words, of which the first is the high half. */
+  private static long sum(long start, ByteBuffer bytes, int from, int to, ByteOrder order) {
+    ByteBuffer words = bytes.duplicate().order(order);
+    int first = (int) (start >>> Integer.SIZE);
+    int second = (int) start;
+    for (int at = from; at < to; at += Long.BYTES) {
+      first += words.getInt(at) + second;
+      second += words.getInt(at + Integer.BYTES) + first;
+    }
+    return (long) first << Integer.SIZE | Integer.toUnsignedLong(second);
+  }
+
+  private static ByteBuffer read(RandomAccessFile file, long at, int length) throws IOException {
+    byte[] bytes = new byte[length];
+    file.seek(at);
+    file.readFully(bytes);
+    return ByteBuffer.wrap(bytes);
+  }
+}

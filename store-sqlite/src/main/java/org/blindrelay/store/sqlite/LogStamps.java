@@ -1,0 +1,70 @@
+package org.blindrelay.store.sqlite;
+
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.nio.file.Path;
+import java.util.concurrent.ThreadLocalRandom;
+
+/**
+ * Ties a store's log to its file, which SQLite does not: it replays any log onto any file.
+ *
+ * <p>The first commit of each log writes a new stamp into the first page, as SQLite's application
+ * id. Its low half is a random name, and its high half is the name before. So the file that a log
+ * belongs to has the first stamp's earlier name, or after a checkpoint one of the log's own.
+ */
+public final class LogStamps {
+  public static final String READ = "PRAGMA application_id";
+
+  /** Where the first page has it. */
+  static final int OFFSET = 68;
+
+  private static final int NAME_BITS = 16;
+  private static final int NAMES = 1 << NAME_BITS;
+
+  private final Path store;
+  private boolean logHasOne;
+
+  public LogStamps(Path store) {
+    this.store = store;
+  }
+
+  static int name(int stamp) {
+    return stamp & (NAMES - 1);
+  }
+
+  static int earlierName(int stamp) {
+    return stamp >>> NAME_BITS;
+  }
+
+  /** The statement that replaces this stamp. No name is 0, as it is in an older version's file. */
+  public static String next(long stamp) {
+    int earlier = name((int) stamp);
+    int name = 1 + (earlier + ThreadLocalRandom.current().nextInt(NAMES - 2)) % (NAMES - 1);
+    return READ + " = " + (earlier << NAME_BITS | name);
+  }
+
+  /** Whether the transaction that now begins must write one. */
+  public boolean isDue() {
+    logHasOne = logHasOne && !logStartsAgain();
+    return !logHasOne;
+  }
+
+  /** Call it after each commit of a transaction that asked {@link #isDue}. */
+  public void committed() {
+    logHasOne = true;
+  }
+
+  /** Call it before the log is emptied. */
+  public void forget() {
+    logHasOne = false;
+  }
+
+  /** It does once it is long enough for a checkpoint. A stamp too many does no harm. */
+  private boolean logStartsAgain() {
+    try (RandomAccessFile log = new RandomAccessFile(LogFile.of(store), "r")) {
+      return LogFile.hasFrames(log, SqliteSchema.LOG_PAGES);
+    } catch (IOException e) {
+      return true;
+    }
+  }
+}

@@ -1,0 +1,144 @@
+package org.blindrelay.store.sqlite;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.blindrelay.store.Engine.Table.BODIES;
+import static org.blindrelay.store.Engine.Table.INDEX;
+
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.blindrelay.store.Batch;
+import org.blindrelay.store.Engine;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Stores are put together from the file and the log of different moments, or a log rots. */
+class LogFileTest {
+  private static final byte[] COUNTER = {0};
+  private static final int FRAME_BYTES = 24 + SqliteSchema.PAGE_BYTES;
+
+  @TempDir Path dir;
+  private int copies;
+  private int count;
+
+  private Engine open() {
+    return SqliteEngine.open(dir.resolve("store"), false);
+  }
+
+  private void count(Engine engine, int bytes) {
+    byte[] number = {(byte) ++count};
+    engine.write(new Batch().put(INDEX, COUNTER, number).put(BODIES, number, new byte[bytes]));
+    engine.sync();
+  }
+
+  private Path mix(Path file, Path log) throws IOException {
+    Path copy = Files.copy(file, dir.resolve("copy" + ++copies));
+    if (LogFile.of(log).exists()) {
+      Files.copy(LogFile.of(log).toPath(), LogFile.of(copy).toPath());
+    }
+    return copy;
+  }
+
+  private Path copy() throws IOException {
+    return mix(dir.resolve("store"), dir.resolve("store"));
+  }
+
+  private static int countIn(Path store) {
+    try (Engine engine = SqliteEngine.open(store, false)) {
+      int last = engine.get(INDEX, COUNTER)[0];
+      for (int i = 1; i <= last; i++) {
+        assertThat(engine.get(BODIES, new byte[] {(byte) i})).isNotNull();
+      }
+      return last;
+    }
+  }
+
+  private static void assertRefused(Path store, String why) throws IOException {
+    byte[] file = Files.readAllBytes(store);
+    long logBytes = LogFile.of(store).length();
+    assertThatThrownBy(() -> SqliteEngine.open(store, false)).hasMessageContaining(why);
+    assertThat(Files.readAllBytes(store)).isEqualTo(file);
+    assertThat(LogFile.of(store)).hasSize(logBytes);
+  }
+
+  @Test
+  void aBackupThatIsCopiedOverAKilledStoreOpensOnlyIfTheLogFollowsIt() throws IOException {
+    List<Path> backups = new ArrayList<>();
+    for (int i = 0; i < 2; i++) {
+      try (Engine engine = open()) {
+        count(engine, 10);
+      }
+      backups.add(copy());
+    }
+    Path killed;
+    try (Engine engine = open()) {
+      count(engine, 10);
+      killed = copy();
+    }
+    assertRefused(mix(backups.get(0), killed), "different ages");
+    assertThat(countIn(mix(backups.get(1), killed))).isEqualTo(3);
+    try (Engine engine = open()) {
+      count(engine, 10);
+    }
+    assertRefused(mix(dir.resolve("store"), killed), "different ages");
+  }
+
+  @Test
+  void norDoTheFilesOfOneRunFromEitherSideOfACheckpoint() throws IOException {
+    try (Engine engine = open()) {
+      count(engine, 10);
+      Path early = copy();
+      count(engine, SqliteSchema.LOG_BYTES);
+      assertThat(countIn(copy())).isEqualTo(2);
+      engine.write(new Batch().put(BODIES, COUNTER, COUNTER));
+      engine.rollback();
+      count(engine, 10);
+      assertRefused(mix(early, dir.resolve("store")), "different ages");
+      assertThat(countIn(copy())).isEqualTo(3);
+
+      Path beforeShrinking = copy();
+      engine.shrink();
+      count(engine, 10);
+      assertRefused(mix(beforeShrinking, dir.resolve("store")), "different ages");
+      assertThat(countIn(copy())).isEqualTo(4);
+    }
+  }
+
+  @Test
+  void rotIsReportedAnywhereButInTheLastCommitWhichAPowerCutMayTear() throws IOException {
+    try (Engine engine = open()) {
+      count(engine, 10);
+    }
+    try (Engine engine = open()) {
+      count(engine, 10);
+      count(engine, 10);
+      long lastCommit = LogFile.of(dir.resolve("store")).length();
+      count(engine, 10);
+      for (long at = 20; at < LogFile.of(dir.resolve("store")).length(); at += FRAME_BYTES / 2) {
+        long spot = at == 20 ? at : at + 100;
+        Path rotten = copy();
+        if (spot >= LogFile.of(rotten).length()) {
+          break;
+        }
+        try (RandomAccessFile log = new RandomAccessFile(LogFile.of(rotten), "rw")) {
+          log.seek(spot);
+          int value = log.read();
+          log.seek(spot);
+          log.write(value ^ 1);
+        }
+        if (spot < lastCommit) {
+          assertRefused(rotten, "device salvage");
+          assertThat(LogFile.giveUpDamagedEnd(rotten)).isTrue();
+          assertThat(countIn(rotten)).isBetween(1, 2);
+        } else {
+          assertThat(LogFile.giveUpDamagedEnd(rotten)).isFalse();
+          assertThat(countIn(rotten)).isEqualTo(3);
+        }
+      }
+    }
+  }
+}
