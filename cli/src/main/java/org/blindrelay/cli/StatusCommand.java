@@ -42,7 +42,7 @@ final class StatusCommand implements Runnable {
       return "Not yet saved: " + Output.count(status.unackedChanges(), "change") + ". Run 'sync'.";
     }
     return status.unackedItems() > 0
-        ? "Every change is saved, but grants, keys or snapshots are not. Run 'sync'."
+        ? "Every change is saved, but enrolments, grants or keys are not. Run 'sync'."
         : "Everything on it is saved.";
   }
 }

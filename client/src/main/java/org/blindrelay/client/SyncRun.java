@@ -21,10 +21,7 @@ record SyncRun(Core core, Housekeeper housekeeper, Supplier<Syncer> syncers) {
     Coverage coverage = core.following().coverage();
     int version = coverage.version();
     SyncResult result = housekeeper.sync(limit.cut(options), clusterSync);
-    List<String> warnings = new ArrayList<>();
-    for (String name : core.with(parts -> parts.erasure().obeyRemovals())) {
-      warnings.add("This device was removed from " + name + ", and erased it as was asked.");
-    }
+    List<String> warnings = core.with(parts -> parts.erasure().obeyRemovals());
     Attachments attachments = new Attachments(core, syncers, limit);
     if (result.currentAsOf() != null && !options.accessOnly()) {
       core.run(() -> coverage.completed(version));

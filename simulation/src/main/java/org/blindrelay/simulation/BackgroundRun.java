@@ -62,7 +62,7 @@ final class BackgroundRun implements Background.Host {
 
   /** Whether it has done all that it will until something happens. */
   boolean isAtRest() {
-    return !online || (status().state() == Background.State.UP_TO_DATE && !hasUnsent());
+    return !online || (status().state() == Background.State.UP_TO_DATE && !hasUnsaved());
   }
 
   private void writeFailed() {
@@ -77,6 +77,11 @@ final class BackgroundRun implements Background.Host {
   @Override
   public boolean hasUnsent() {
     return run.core.with(parts -> parts.standing().hasUnsent());
+  }
+
+  @Override
+  public boolean hasUnsaved() {
+    return run.core.with(parts -> parts.standing().hasUnsaved());
   }
 
   @Override

@@ -80,7 +80,7 @@ final class Uplink {
     if (result.problems().equals(List.of(ClusterSync.SLOW_LINK))) {
       witness.endedLate();
     }
-    witness.answered();
+    witness.answered(result.upToDate());
     run.syncing = false;
     if (live == null) {
       close();

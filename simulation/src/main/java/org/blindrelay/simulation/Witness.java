@@ -4,9 +4,11 @@ import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.blindrelay.client.SyncListener;
 import org.blindrelay.format.Bundle;
+import org.blindrelay.format.Hash;
 import org.blindrelay.format.Item;
 import org.blindrelay.reconcile.Loop;
 import org.blindrelay.simulation.check.Edits;
@@ -22,12 +24,15 @@ final class Witness implements SyncListener {
   private final Tablet tablet;
   private final World world;
   private final Set<Edits.Edit> mustBeAcked = new HashSet<>();
+  private final SavedClaims claims;
+  private Map<Hash, Long> heldWhenAsked = Map.of();
   private boolean accessOnly;
 
   Witness(Tablet.Run run) {
     this.run = run;
     this.tablet = run.tablet();
     this.world = tablet.world;
+    this.claims = new SavedClaims(run);
   }
 
   ClusterSync.Environment environment(Loop loop) {
@@ -39,9 +44,12 @@ final class Witness implements SyncListener {
   void asked(boolean onlyAccess) {
     accessOnly = onlyAccess;
     mustBeAcked.addAll(run.image.ownEdits());
+    heldWhenAsked = onlyAccess ? Map.of() : claims.held();
   }
 
-  void answered() {
+  void answered(boolean upToDate) {
+    claims.checkSaved();
+    claims.checkAllSaved(upToDate ? heldWhenAsked : Map.of());
     accessOnly = false;
     mustBeAcked.clear();
   }

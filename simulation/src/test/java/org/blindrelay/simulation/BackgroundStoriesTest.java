@@ -8,7 +8,11 @@ import static org.blindrelay.simulation.machine.Scheduler.MILLI;
 import static org.blindrelay.simulation.machine.Scheduler.SECOND;
 
 import java.time.Duration;
+import org.blindrelay.client.Document;
+import org.blindrelay.client.DocumentStatus;
+import org.blindrelay.client.SyncOptions;
 import org.blindrelay.format.Hash;
+import org.blindrelay.simulation.check.Edits;
 import org.blindrelay.sync.Background.State;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -48,6 +52,41 @@ class BackgroundStoriesTest {
     quay.anna.run().act(run -> quay.edit(quay.anna, space, 1));
     quay.scheduler.sleep(SECOND);
     assertThat(anna.hasUnsent()).isFalse();
+  }
+
+  @Test
+  void aPushIsConfirmedAsSavedWithinASecondOrTwo() {
+    quay.edit(quay.ben, space, 1);
+    quay.upToDate(quay.ben);
+    quay.scheduler.sleep(2 * SECOND);
+    assertThat(report(quay.anna).status()).isEqualTo(DocumentStatus.SAVED);
+    assertThat(anna.status().state()).isEqualTo(State.UP_TO_DATE);
+  }
+
+  /** The other two never get the upload, nor hear of it from the first. */
+  @Test
+  void aPushThatOneReplicaAloneHasIsNotSavedAndStartsASync() {
+    for (Server only : quay.world.servers) {
+      quay.loses =
+          (from, frame) ->
+              (frame.hasPut() || frame.hasObjects())
+                  && quay.world.tabletOf(from.other().program()) == null
+                  && quay.world.tabletOf(from.program()) == null
+                  && !from.other().program().equals(only.program());
+      quay.edit(quay.ben, space, 1);
+      Uplink.sync(
+          quay.ben.run(), SyncOptions.defaults().withTimeout(Duration.ofMillis(300)), r -> {});
+      if (quay.scheduler.await(SECOND / 2, () -> items(quay.anna) == items(quay.ben))) {
+        break;
+      }
+    }
+    assertThat(items(quay.anna)).isEqualTo(items(quay.ben));
+    assertThat(core(quay.anna).status().unackedChanges()).isPositive();
+    await(SECOND, State.RENEWING);
+  }
+
+  private Document report(Tablet tablet) {
+    return Reader.open(tablet.run(), new Edits.Place(space, "report"));
   }
 
   @Test

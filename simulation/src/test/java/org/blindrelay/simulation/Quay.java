@@ -6,6 +6,7 @@ import static org.blindrelay.simulation.machine.Scheduler.SECOND;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiPredicate;
@@ -22,7 +23,9 @@ import org.blindrelay.simulation.machine.Socket;
 import org.blindrelay.store.Batch;
 import org.blindrelay.store.Engine;
 import org.blindrelay.store.Store;
+import org.blindrelay.sync.Frames;
 import org.blindrelay.wire.Frame;
+import org.jspecify.annotations.Nullable;
 
 /** A simulated world in which nothing happens but what a test's script says. */
 final class Quay {
@@ -68,6 +71,19 @@ final class Quay {
 
   static boolean sends(Tablet tablet, Socket from) {
     return from.program().equals(tablet.run().program);
+  }
+
+  static Frames file(List<Frame> frames) {
+    Iterator<Frame> rest = List.copyOf(frames).iterator();
+    return new Frames() {
+      @Override
+      public @Nullable Frame next() {
+        return rest.hasNext() ? rest.next() : null;
+      }
+
+      @Override
+      public void close() {}
+    };
   }
 
   Hash found(Tablet... crew) {

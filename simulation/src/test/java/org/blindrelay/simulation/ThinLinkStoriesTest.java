@@ -80,7 +80,7 @@ class ThinLinkStoriesTest {
     assertThat(result.currentAsOf()).isNotNull();
     assertThat(result.changesSent()).isEqualTo(2);
     assertThat(result.changesReceived()).isEqualTo(3);
-    assertThat(core(quay.anna).outbox().awaitsCluster(space)).isFalse();
+    assertThat(core(quay.anna).outbox().saved().awaitsCluster(space)).isFalse();
     assertThat(leasedReads[0]).isEqualTo(1);
   }
 

@@ -52,6 +52,11 @@ public final class PositionSet {
     return run != null && run.getValue() >= position;
   }
 
+  /** The lowest position of a set that has any. */
+  public long first() {
+    return runs.firstKey();
+  }
+
   public long size() {
     long size = 0;
     for (Map.Entry<Long, Long> run : runs.entrySet()) {

@@ -13,19 +13,15 @@ import org.blindrelay.format.Hash;
 import org.blindrelay.format.Invariant;
 import org.blindrelay.format.Item;
 import org.blindrelay.store.Batch;
-import org.blindrelay.store.Cursor;
 import org.blindrelay.store.Engine;
-import org.blindrelay.store.SpaceStore;
 import org.blindrelay.sync.Outbox.Entry;
+import org.blindrelay.sync.Outbox.State;
 import org.blindrelay.wire.Receipt;
 import org.jspecify.annotations.Nullable;
 
 /** What one sync has learned of its outbox: what is acked, what is refused, what the host lost. */
 final class Acks {
   private static final int MAX_KEPT_BYTES = 2 * 1024 * 1024;
-
-  /** Names a cursor into this device's own log. No source has this id. */
-  static final Hash ON_TWO_REPLICAS = Hash.ZERO;
 
   final List<LostItem> losses = new ArrayList<>();
   final List<String> warnings = new ArrayList<>();
@@ -36,7 +32,7 @@ final class Acks {
   private final SyncHost host;
   private final Tally tally;
   private final SyncObserver listener;
-  private final Map<Hash, Entry> confirmed = new LinkedHashMap<>();
+  private final Set<Hash> confirmed = new HashSet<>();
   private final Set<Hash> rejectedOnce = new HashSet<>();
   private final Set<Hash> withheldOnce = new HashSet<>();
   private final Set<Hash> neverSent = new HashSet<>();
@@ -71,7 +67,7 @@ final class Acks {
     List<Entry> pending = host.outbox().entries();
     pending.removeIf(
         entry ->
-            confirmed.containsKey(entry.id())
+            isConfirmed(entry)
                 || refused.containsKey(entry.space())
                 || caches != (entry.kind() == Outbox.Kind.CACHE));
     return pending;
@@ -92,27 +88,37 @@ final class Acks {
     Invariant.hold(pair.size() >= 2, "an ack has two receipts");
     Batch batch = new Batch();
     List<Hash> ids = new ArrayList<>();
+    List<Entry> vouched = new ArrayList<>();
     for (Entry entry : entries) {
-      Item item = entry.saved() ? null : itemAsSent(entry);
-      if (item == null && !entry.saved() && isRepairable(entry)) {
+      Item item = entry.isToBeSent() ? itemAsSent(entry) : null;
+      if (item == null && entry.isToBeSent() && isRepairable(entry)) {
         continue; // The listener needs a sound copy. The next round repairs it, and offers again.
       }
-      confirmed.put(entry.id(), entry);
-      // Another upload of this device may have had it acked meanwhile.
-      if (!entry.saved() && !host.outbox().isSaved(entry)) {
-        ids.add(entry.id());
-        host.outbox().put(batch, entry.withSaved(true));
-        tally.changesSent += entry.changes();
-        tally.progress++;
-        if (item != null) {
-          listener.acked(item);
+      confirmed.add(entry.id());
+      // Another upload of this device may have had it acked meanwhile, or found it lost.
+      State now = host.outbox().state(entry.space(), entry.id());
+      if (entry.state() == State.UNCONFIRMED && (now == null || now == State.UNCONFIRMED)) {
+        vouched.add(entry);
+      } else if (now == entry.state() && now != State.ACKED) {
+        host.outbox().put(batch, entry.with(State.ACKED));
+        if (entry.isToBeSent()) {
+          ids.add(entry.id());
+          tally.changesSent += entry.changes();
+          tally.progress++;
+          if (item != null) {
+            listener.acked(item);
+          }
         }
       }
     }
     if (!ids.isEmpty()) {
       Receipts.put(batch, ids, pair);
+    }
+    if (!batch.writes().isEmpty()) {
       engine().write(batch);
     }
+    tally.progress += vouched.size();
+    retire(vouched);
   }
 
   /**
@@ -128,11 +134,28 @@ final class Acks {
   }
 
   /**
-   * A quorum has left out of its answer some items. If it had just acked one, the host is hiding
-   * it. Once may be a restore; the second time is final.
+   * A quorum has left some items out of its answer, so they are not saved. That says nothing of
+   * those that were on their way to it.
+   *
+   * @param offered what the same round has offered
    */
-  void unlisted(Hash space, List<Hash> items) {
-    if (items.stream().anyMatch(confirmed::containsKey)) {
+  void unlisted(Hash space, List<Hash> items, List<Entry> offered) {
+    Set<Hash> doubted = new LinkedHashSet<>(items);
+    for (Entry entry : items.isEmpty() ? List.<Entry>of() : offered) {
+      if (entry.isToBeSent() || confirmed.contains(entry.id())) {
+        doubted.remove(entry.id());
+      }
+    }
+    doubted.forEach(id -> host.outbox().unlisted(space, id));
+  }
+
+  /**
+   * The same in a read that followed all acks. If it had just acked one, the host is hiding it.
+   * Once may be a restore; the second time is final.
+   */
+  void unlistedAfterAcks(Hash space, List<Hash> items) {
+    if (items.stream().anyMatch(confirmed::contains)) {
+      doubtConfirmed();
       String problem = "the host withholds data of space " + host.describe(space);
       if (withheldOnce.add(space)) {
         warn(problem + ": it acks items, and leaves them out of its answers");
@@ -159,7 +182,7 @@ final class Acks {
   @Nullable Item itemToSend(Entry entry) {
     Item item = itemAsSent(entry);
     if (item != null
-        && !entry.saved()
+        && entry.isToBeSent()
         && keptBytes < MAX_KEPT_BYTES
         && kept.putIfAbsent(entry.id(), item) == null) {
       keptBytes += item.encoded().length;
@@ -190,7 +213,10 @@ final class Acks {
     if (!receipts.isEmpty()) {
       losses.add(new LostItem(entry.space(), entry.id(), receipts));
     }
-    boolean suspect = !receipts.isEmpty() || isHearsay(entry) || wasOnTwoReplicas(entry);
+    boolean suspect =
+        !receipts.isEmpty()
+            || isHearsay(entry)
+            || host.outbox().saved().wasVouchedFor(entry.space(), entry.id());
     if (suspect && entry.kind() != Outbox.Kind.NOTICE && warnedSpaces.add(entry.space())) {
       warn(
           "the host lacks data of space "
@@ -198,7 +224,7 @@ final class Acks {
               + " that it had before, as if it withheld it or was restored from a backup;"
               + " uploading it again");
     }
-    Entry unsaved = entry.withSaved(false);
+    Entry unsaved = entry.with(State.LOST);
     engine().write(host.outbox().put(new Batch(), unsaved));
     return unsaved;
   }
@@ -208,34 +234,31 @@ final class Acks {
     return entry.kind() == Outbox.Kind.ACCESS && Receipts.isHearsay(engine(), entry.id());
   }
 
-  /** A later item may have come from one replica alone, such as one that is cut off. */
-  private boolean wasOnTwoReplicas(Entry entry) {
-    SpaceStore stored = host.holdings().store().space(entry.space());
-    Cursor mark = stored.cursor(ON_TWO_REPLICAS);
-    return mark != null && stored.position(entry.id()) <= mark.position();
-  }
-
-  /** Notes that two replicas have just listed all that the device has of a space. */
-  void markOnTwoReplicas(Hash space) {
-    SpaceStore stored = host.holdings().store().space(space);
-    if (!stored.end().equals(stored.cursor(ON_TWO_REPLICAS))) {
-      stored.saveCursor(ON_TWO_REPLICAS, stored.end());
-    }
-  }
-
   /**
-   * A quorum has been read since these acks, so saved cursors now cover their items. No cursor
-   * covers a notice, so those stay while a grant may yet go up.
+   * A quorum has been read since these acks, so saved cursors now cover their items, but for
+   * bundles if only access records were read. No cursor covers a notice, so those stay while a
+   * grant may yet go up.
    */
-  void retireConfirmed() {
-    List<Entry> retired = new ArrayList<>(confirmed.values());
-    if (retired.stream().anyMatch(entry -> entry.kind() == Outbox.Kind.NOTICE)
-        && host.outbox().entries().stream()
-            .anyMatch(e -> e.kind() == Outbox.Kind.ACCESS && !confirmed.containsKey(e.id()))) {
-      retired.removeIf(entry -> entry.kind() == Outbox.Kind.NOTICE);
-    }
-    host.outbox().remove(retired);
+  void retireConfirmed(boolean bundlesToo) {
+    List<Entry> retired = confirmed.isEmpty() ? new ArrayList<>() : host.outbox().entries();
+    boolean grantsWait =
+        retired.stream().anyMatch(e -> e.kind() == Outbox.Kind.ACCESS && !isConfirmed(e));
+    retired.removeIf(
+        entry ->
+            !isConfirmed(entry)
+                || (entry.kind() == Outbox.Kind.NOTICE && grantsWait)
+                || (entry.kind() == Outbox.Kind.BUNDLE && !bundlesToo));
+    retire(retired);
     retired.forEach(entry -> confirmed.remove(entry.id()));
+  }
+
+  private boolean isConfirmed(Entry entry) {
+    return entry.state() == State.ACKED && confirmed.contains(entry.id());
+  }
+
+  private void retire(List<Entry> entries) {
+    host.outbox().saved().vouch(entries);
+    host.outbox().remove(entries);
   }
 
   private boolean isRepairable(Entry entry) {

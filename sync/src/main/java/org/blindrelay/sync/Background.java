@@ -24,6 +24,14 @@ public final class Background {
   /** Lets a burst of edits share a bundle, and a burst of arrivals a report. */
   private static final int GATHER_MILLIS = 10;
 
+  /** Lets a run of pushes share the sync that confirms them. */
+  private static final int MIN_CONFIRM_MILLIS = 500;
+
+  private static final int MAX_CONFIRM_MILLIS = 5000;
+
+  /** A sync holds up others' receipts, so on a slow link it waits this many times as long. */
+  private static final int CONFIRM_PAUSE_FACTOR = 5;
+
   /** Twice round a space's replicas. */
   private static final int MAX_FAILED_DIALS = 6;
 
@@ -41,7 +49,7 @@ public final class Background {
     OFFLINE,
     /** A sync is running, and the device is not known to be up to date. */
     SYNCING,
-    /** Connected, with no sync running. An edit or a lost link starts one, and so does a timer. */
+    /** Connected, with no sync running. An edit, a push, a lost link or a timer starts one. */
     UP_TO_DATE,
     /** A sync is running, though nothing has happened since the last. */
     RENEWING,
@@ -68,7 +76,11 @@ public final class Background {
     /** Whether the user wants it to sync. */
     boolean isOnline();
 
+    /** Whether there is a reason to sync at once, such as an edit. */
     boolean hasUnsent();
+
+    /** Whether anything is not saved, such as what one replica has pushed. */
+    boolean hasUnsaved();
 
     /** The time to show the user. */
     Instant now();
@@ -112,6 +124,10 @@ public final class Background {
 
   private long movedBeforeSync;
   private long searchMillis;
+  private long syncStartedAt;
+
+  /** How long a push now waits for its sync, or 0 if that is on its way. */
+  private long confirmMillis;
 
   /** It does nothing before {@link #syncNow}. */
   public Background(Host host, Loop loop, BackOff backOff, SyncObserver listener) {
@@ -180,6 +196,15 @@ public final class Background {
     }
     if ((status.state == State.UP_TO_DATE || status.state == State.RENEWING) && host.hasUnsent()) {
       fellBehind();
+    } else if (status.state == State.UP_TO_DATE) {
+      confirmPushesSoon();
+    }
+  }
+
+  private void confirmPushesSoon() {
+    if (confirmMillis > 0 && host.hasUnsaved()) {
+      startAfter(confirmMillis);
+      confirmMillis = 0;
     }
   }
 
@@ -217,6 +242,7 @@ public final class Background {
     timer.cancel();
     again = false;
     movedBeforeSync = moved();
+    syncStartedAt = loop.nowMillis();
     enter(state);
     over.connection.sync(
         (asOf, current, problems) -> over.decide(() -> ended(asOf, current, problems)));
@@ -236,6 +262,9 @@ public final class Background {
       sync(requireNonNull(session), State.SYNCING);
     } else {
       startAfter(renewals.nextMillis(moved()));
+      long pause = CONFIRM_PAUSE_FACTOR * (loop.nowMillis() - syncStartedAt);
+      confirmMillis = Math.max(MIN_CONFIRM_MILLIS, Math.min(pause, MAX_CONFIRM_MILLIS));
+      confirmPushesSoon();
     }
   }
 

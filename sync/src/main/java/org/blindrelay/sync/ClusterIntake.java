@@ -1,14 +1,18 @@
 package org.blindrelay.sync;
 
 import com.google.protobuf.ByteString;
+import java.util.Collection;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.blindrelay.format.Bundle;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.Item;
 import org.blindrelay.format.Verified;
 import org.blindrelay.store.Batch;
+import org.blindrelay.store.PositionSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,6 +31,7 @@ final class ClusterIntake extends DeviceIntake {
   private final boolean linkHasDropped;
   private final boolean metered;
   private final Map<Hash, Failure> failures = new LinkedHashMap<>();
+  private final Set<Hash> listedByQuorum = new HashSet<>();
   private int windowBytes = SHARED_WINDOW_BYTES;
 
   ClusterIntake(Round round, Findings findings, boolean linkHasDropped) {
@@ -65,12 +70,29 @@ final class ClusterIntake extends DeviceIntake {
       // This device could not upload it again, so the sync first sees two replicas vouch for it.
       host.following().coverage().putBare(batch, new Coverage.Bare(item.space(), item.id()));
       if (!host.outbox().contains(item.space(), item.id())) {
-        host.outbox().put(batch, Outbox.Entry.of(item, true));
+        host.outbox().put(batch, Outbox.Entry.of(item, Outbox.State.UNCONFIRMED));
       }
     }
     holdings().admit(verified, batch);
+    if (listedByQuorum.remove(item.id())) {
+      host.outbox().saved().vouch(List.of(Outbox.Entry.of(item, Outbox.State.UNCONFIRMED)));
+    }
     shelf.remove(item);
     tally.stored(item);
+  }
+
+  /** Both answers of a quorum name these items. They are saved, however the download ends. */
+  void listedByQuorum(Hash space, Collection<Hash> items) {
+    PositionSet held = new PositionSet();
+    for (Hash item : items) {
+      long position = holdings().store().space(space).position(item);
+      if (position == 0) {
+        listedByQuorum.add(item);
+      } else {
+        held.add(position);
+      }
+    }
+    host.outbox().saved().vouch(space, held);
   }
 
   @Override

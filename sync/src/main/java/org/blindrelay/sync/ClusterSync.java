@@ -319,7 +319,7 @@ public final class ClusterSync {
   }
 
   private void cachesSent() {
-    acks.retireConfirmed();
+    acks.retireConfirmed(false);
     finish();
   }
 

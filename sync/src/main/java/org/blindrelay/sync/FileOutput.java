@@ -45,7 +45,7 @@ public final class FileOutput {
     this.out = out;
   }
 
-  /** Writes the outbox, and all of some spaces. */
+  /** Writes what no complete sync has covered, and all of some spaces. */
   public FileOutcome write(List<Hash> whole) {
     host.seal();
     Frame.Builder pass = Waybills.pass(host.credential(), host.signer()).toBuilder();
@@ -61,7 +61,7 @@ public final class FileOutput {
     for (Hash space : host.following().spaces()) {
       List<Hash> ids = host.holdings().access(space).removalsWithPast();
       if (!ids.isEmpty()) {
-        BitSet unsaved = host.outbox().unsavedPositions(space);
+        BitSet unsaved = host.outbox().saved().unsavedPositions(space);
         ids.removeIf(id -> unsaved.get(Math.toIntExact(stored(space).position(id))));
         records.put(space, ids);
       }
@@ -71,7 +71,7 @@ public final class FileOutput {
 
   /** Each space's items, in the order to write them. */
   private Map<Hash, List<Hash>> select(List<Hash> whole) {
-    List<Entry> entries = host.outbox().entries();
+    List<Entry> entries = host.outbox().saved().uncovered();
     entries.sort(Comparator.comparing(Entry::kind));
     Map<Hash, Set<Long>> positions = new LinkedHashMap<>();
     for (Entry entry : entries) {

@@ -17,6 +17,7 @@ import org.blindrelay.reconcile.ReceiptCount;
 import org.blindrelay.reconcile.Wire;
 import org.blindrelay.store.Engine;
 import org.blindrelay.sync.Outbox.Entry;
+import org.blindrelay.sync.Outbox.State;
 import org.blindrelay.wire.Frame;
 
 /**
@@ -87,20 +88,29 @@ public final class FileReceipts {
     for (ReceiptCount.Ack ack : found) {
       List<Entry> entries =
           ack.items().stream().filter(unsaved::containsKey).map(unsaved::get).collect(toList());
-      // These may be the very receipts that the host has since broken.
-      if (entries.removeIf(entry -> !Receipts.of(engine, entry.id()).isEmpty())) {
-        problems.add("the host has lost some work that it had acked; only a sync saves that again");
+      if (entries.removeIf(entry -> mayBeLost(entry, engine))) {
+        problems.add(
+            "the host has lost, or may have lost, work that it had; only a sync saves that again");
       }
       acks.acked(entries, ack.receipts());
     }
     return tally.changesSent;
   }
 
+  /** If so, these may be the very receipts that the host has since broken. */
+  private static boolean mayBeLost(Entry entry, Engine engine) {
+    return entry.state() == State.DOUBTED
+        || entry.state() == State.LOST
+        || !Receipts.of(engine, entry.id()).isEmpty();
+  }
+
   private Map<Hash, Entry> unsaved() {
     Map<Hash, Entry> unsaved = new HashMap<>();
-    host.outbox().entries().stream()
-        .filter(entry -> !entry.saved())
-        .forEach(entry -> unsaved.put(entry.id(), entry));
+    for (Entry entry : host.outbox().saved().uncovered()) {
+      if (entry.state() != State.ACKED) {
+        unsaved.put(entry.id(), entry);
+      }
+    }
     return unsaved;
   }
 }

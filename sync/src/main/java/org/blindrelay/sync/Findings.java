@@ -1,7 +1,9 @@
 package org.blindrelay.sync;
 
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.blindrelay.format.Hash;
 import org.blindrelay.store.Store;
@@ -21,6 +23,9 @@ final class Findings {
   final Set<Hash> closedSpaces = new LinkedHashSet<>();
 
   final Shelf shelf = new Shelf();
+
+  /** How long each space's log was when this sync first asked about it. */
+  final Map<Hash, Long> firstLengths = new HashMap<>();
 
   private final SyncHost host;
   private Set<Hash> lacking = Set.of();

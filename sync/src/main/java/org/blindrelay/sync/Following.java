@@ -1,6 +1,8 @@
 package org.blindrelay.sync;
 
+import java.util.ArrayList;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
 import org.blindrelay.format.Hash;
@@ -52,19 +54,28 @@ public final class Following {
   }
 
   private Set<Hash> list() {
-    Hash inbox = Notice.inboxOf(self);
     Set<Hash> listed = new LinkedHashSet<>();
-    for (long position = holdings.store().space(inbox).end().position(); position > 0; position--) {
-      if (holdings.item(inbox, position) instanceof Notice notice) {
-        Hash space = notice.grantedSpace();
-        if (isMember(space)
-            || !holdings.store().space(space).holds(notice.grant())
-            || holdings.isAccessDamaged(space)) {
-          listed.add(space);
-        }
+    for (Notice notice : inbox(holdings, self)) {
+      Hash space = notice.grantedSpace();
+      if (isMember(space)
+          || !holdings.store().space(space).holds(notice.grant())
+          || holdings.isAccessDamaged(space)) {
+        listed.add(space);
       }
     }
     return listed;
+  }
+
+  /** A device's notices, newest first. */
+  static List<Notice> inbox(Holdings holdings, PublicKey device) {
+    Hash inbox = Notice.inboxOf(device);
+    List<Notice> notices = new ArrayList<>();
+    for (long position = holdings.store().space(inbox).end().position(); position > 0; position--) {
+      if (holdings.item(inbox, position) instanceof Notice notice) {
+        notices.add(notice);
+      }
+    }
+    return notices;
   }
 
   boolean isMember(Hash space) {

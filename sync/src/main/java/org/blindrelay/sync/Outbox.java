@@ -1,12 +1,11 @@
 package org.blindrelay.sync;
 
+import static java.util.stream.Collectors.toList;
 import static org.blindrelay.store.Engine.Table.PRIVATE;
 
 import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import org.blindrelay.access.SpaceAccess;
 import org.blindrelay.format.Decoder;
 import org.blindrelay.format.Encoder;
@@ -19,7 +18,6 @@ import org.blindrelay.format.Topic;
 import org.blindrelay.format.Verified;
 import org.blindrelay.reconcile.Holdings;
 import org.blindrelay.store.Batch;
-import org.blindrelay.store.Cursor;
 import org.blindrelay.store.Engine;
 import org.blindrelay.store.SpaceStore;
 import org.jspecify.annotations.Nullable;
@@ -34,8 +32,8 @@ import org.jspecify.annotations.Nullable;
 public final class Outbox {
   private static final int PREFIX = 'o';
 
-  /** Bounds the cost of a status. Items further past the mark count as unsaved. */
-  private static final int MAX_RECEIPT_LOOKUPS = 256;
+  /** Bounds the outbox, which is read whole. The next round takes the next so many. */
+  private static final int MAX_CONFIRMED_AT_ONCE = 16_384;
 
   /** In the order of upload. */
   enum Kind {
@@ -45,14 +43,31 @@ public final class Outbox {
     CACHE
   }
 
-  /**
-   * One item.
-   *
-   * @param saved whether the cluster has had it, so that it is only being confirmed
-   */
-  record Entry(Hash space, Hash id, Kind kind, int changes, boolean saved) {
-    static Entry of(Item item, boolean saved) {
-      return new Entry(item.space(), item.id(), kindOf(item), item.changeCount(), saved);
+  /** What is known of an item. Only an acked item is {@link Saved}. */
+  enum State {
+    /** This device's own, or a shipmate's. */
+    UNSENT,
+    /** The cluster had it, but now may not. Earlier versions also wrote this for an ack. */
+    DOUBTED,
+    ACKED,
+    /** A quorum lacks what the cluster had. */
+    LOST,
+    /** It came from the cluster, and needs only receipts. */
+    UNCONFIRMED;
+
+    /** Whether the cluster is taken to lack it, so that its ack is news. */
+    boolean isToBeSent() {
+      return this == UNSENT || this == LOST;
+    }
+  }
+
+  /** By the number that a row holds. */
+  private static final List<State> STATES =
+      List.of(State.UNSENT, State.DOUBTED, State.ACKED, State.LOST, State.UNCONFIRMED);
+
+  record Entry(Hash space, Hash id, Kind kind, int changes, State state) {
+    static Entry of(Item item, State state) {
+      return new Entry(item.space(), item.id(), kindOf(item), item.changeCount(), state);
     }
 
     private static Kind kindOf(Item item) {
@@ -62,15 +77,25 @@ public final class Outbox {
       return item instanceof Notice ? Kind.NOTICE : Kind.BUNDLE;
     }
 
-    Entry withSaved(boolean now) {
+    Entry with(State now) {
       return new Entry(space, id, kind, changes, now);
+    }
+
+    boolean isToBeSent() {
+      return state.isToBeSent();
     }
   }
 
   private final Holdings holdings;
+  private final Saved saved;
 
-  public Outbox(Holdings holdings) {
+  public Outbox(Holdings holdings, PublicKey self) {
     this.holdings = holdings;
+    this.saved = new Saved(holdings, this, self);
+  }
+
+  public Saved saved() {
+    return saved;
   }
 
   /** Stores and queues an item that this device made. Its parts must have been added. */
@@ -86,15 +111,37 @@ public final class Outbox {
     holdings.admit(verified, item.isCache() ? new Batch() : queue(item, new Batch()));
   }
 
-  /** Queues a stored item that the cluster had, but now may not. */
+  /** Queues a stored item that the cluster had, but now may not, unless it is queued. */
   void doubt(Hash space, Hash id) {
+    if (!contains(space, id)) {
+      queueAgain(space, id, State.DOUBTED);
+    }
+  }
+
+  /** A quorum has not listed a stored item, so whatever was said of it before no longer counts. */
+  void unlisted(Hash space, Hash id) {
+    State state = state(space, id);
+    if (state == null || !state.isToBeSent()) {
+      queueAgain(space, id, State.DOUBTED);
+    }
+  }
+
+  /** Queues the unconfirmed items among these, so that receipts save them. */
+  void confirm(Hash space, BitSet unvouched) {
+    saved
+        .unconfirmed(space, unvouched)
+        .limit(MAX_CONFIRMED_AT_ONCE)
+        .collect(toList())
+        .forEach(entry -> queueAgain(space, entry.id, State.UNCONFIRMED));
+  }
+
+  private void queueAgain(Hash space, Hash id, State state) {
     long position = holdings.store().space(space).position(id);
-    if (position != 0 && !contains(space, id)) {
-      Item item = holdings.item(space, position);
-      if (item != null && !item.isCache()) {
-        addNotices(item);
-        engine().write(put(new Batch(), Entry.of(item, true)));
-      }
+    Item item = position == 0 ? null : holdings.item(space, position);
+    if (item != null && !item.isCache()) {
+      addNotices(item);
+      engine().write(put(new Batch(), Entry.of(item, state)));
+      saved.recount(space);
     }
   }
 
@@ -126,9 +173,11 @@ public final class Outbox {
     return null;
   }
 
-  /** Whether the entry has been marked as saved, by now. */
-  boolean isSaved(Entry entry) {
-    return scan(key(entry.space, entry.id)).stream().anyMatch(Entry::saved);
+  /** Null unless the item is queued. */
+  @Nullable State state(Hash space, Hash id) {
+    byte[] key = key(space, id);
+    byte[] value = engine().get(PRIVATE, key);
+    return value == null ? null : decode(key, value).state;
   }
 
   boolean contains(Hash space, Hash id) {
@@ -159,76 +208,36 @@ public final class Outbox {
 
   private Batch queue(Item item, Batch batch) {
     boolean held = holdings.store().space(item.space()).holds(item.id());
-    return held ? batch : put(batch, Entry.of(item, false));
+    return held ? batch : put(batch, Entry.of(item, State.UNSENT));
   }
 
-  public long unackedChanges() {
-    return unackedChanges(entries());
+  /** Counts the bundles, access records and notices that the cluster is taken to lack. */
+  public long unsentItems() {
+    return entries().stream().filter(e -> e.isToBeSent() && e.kind != Kind.CACHE).count();
   }
 
-  public long unackedChanges(Hash space) {
-    return unackedChanges(entries(space));
-  }
-
-  private static long unackedChanges(List<Entry> entries) {
-    return entries.stream().filter(entry -> !entry.saved).mapToLong(Entry::changes).sum();
-  }
-
-  /**
-   * The positions in a space's log of the items that are not known to be on two replicas: those
-   * that wait for an ack, and those that came from the cluster since two replicas last listed all.
-   */
-  public BitSet unsavedPositions(Hash space) {
-    SpaceStore stored = holdings.store().space(space);
-    Cursor mark = stored.cursor(Acks.ON_TWO_REPLICAS);
-    long marked = mark == null ? 0 : mark.position();
-    BitSet unsaved = new BitSet();
-    unsaved.set(1, Math.toIntExact(stored.end().position() + 1));
-    unsaved.clear(0, Math.toIntExact(marked + 1));
-    List<Entry> entries = entries(space);
-    Map<Hash, Long> recent = new HashMap<>();
-    stored
-        .log(marked, entries.size() + MAX_RECEIPT_LOOKUPS)
-        .forEach(each -> recent.put(each.id(), each.position()));
-    for (Entry entry : entries) {
-      Long known = recent.remove(entry.id);
-      unsaved.set(Math.toIntExact(known != null ? known : stored.position(entry.id)), !entry.saved);
-    }
-    // An acked item leaves the outbox even if a shipmate's newer one holds the mark back.
-    recent.forEach(
-        (id, position) -> unsaved.set(Math.toIntExact(position), !Receipts.exist(engine(), id)));
-    unsaved.clear(0);
-    return unsaved;
-  }
-
-  /** Counts bundles, access records and notices. */
-  public long unackedItems() {
-    return entries().stream().filter(entry -> !entry.saved && entry.kind != Kind.CACHE).count();
-  }
-
-  /** Whether any of a space's work has yet to be acked, or to be covered by a complete sync. */
-  public boolean awaitsCluster(Hash space) {
-    return entries(space).stream().anyMatch(entry -> entry.kind != Kind.CACHE);
-  }
-
+  /** Whether a bundle waits to be listed. One that is only being confirmed does not. */
   boolean holdsBundles(Hash space) {
-    return entries(space).stream().anyMatch(entry -> entry.kind == Kind.BUNDLE);
+    return entries(space).stream()
+        .anyMatch(entry -> entry.kind == Kind.BUNDLE && entry.state != State.UNCONFIRMED);
   }
 
   /** If an unreadable row was an entry, queues its item again as unacked. */
   public void requeue(byte[] key) {
     if (key[0] == PREFIX) {
       Decoder ids = new Decoder(key, 1, key.length - 1);
-      Entry entry = new Entry(ids.hash(), ids.hash(), Kind.BUNDLE, 0, false);
+      Entry entry = new Entry(ids.hash(), ids.hash(), Kind.BUNDLE, 0, State.UNSENT);
       long position = holdings.store().space(entry.space).position(entry.id);
       Item item = position == 0 ? null : holdings.item(entry.space, position);
-      engine().write(put(new Batch(), item == null ? entry : Entry.of(item, false)));
+      engine().write(put(new Batch(), item == null ? entry : Entry.of(item, State.UNSENT)));
+      saved.recount(entry.space);
     }
   }
 
   /** Forgets a space's items, acked or not. */
   public void erase(Hash space) {
     remove(entries(space));
+    saved.recount(space);
   }
 
   void remove(List<Entry> entries) {
@@ -236,12 +245,14 @@ public final class Outbox {
       Batch batch = new Batch();
       entries.forEach(entry -> batch.delete(PRIVATE, key(entry.space, entry.id)));
       engine().write(batch);
+      entries.forEach(entry -> saved.recount(entry.space));
     }
   }
 
   Batch put(Batch batch, Entry entry) {
     Encoder value = new Encoder().string(entry.kind.name()).varint(entry.changes);
-    return batch.put(PRIVATE, key(entry.space, entry.id), value.u8(entry.saved ? 1 : 0).toBytes());
+    return batch.put(
+        PRIVATE, key(entry.space, entry.id), value.u8(STATES.indexOf(entry.state)).toBytes());
   }
 
   /** All entries, grouped by space. */
@@ -249,24 +260,22 @@ public final class Outbox {
     return scan(new Encoder().u8(PREFIX).toBytes());
   }
 
-  private List<Entry> entries(Hash space) {
+  List<Entry> entries(Hash space) {
     return scan(new Encoder().u8(PREFIX).id(space).toBytes());
   }
 
   private List<Entry> scan(byte[] prefix) {
     List<Entry> entries = new ArrayList<>();
-    engine()
-        .scan(
-            PRIVATE,
-            prefix,
-            (key, value) -> {
-              Decoder ids = new Decoder(key, 1, key.length - 1);
-              Decoder in = new Decoder(value);
-              Kind kind = Kind.valueOf(in.string());
-              return entries.add(
-                  new Entry(ids.hash(), ids.hash(), kind, in.varint(Item.MAX_BYTES), in.u8() == 1));
-            });
+    engine().scan(PRIVATE, prefix, (key, value) -> entries.add(decode(key, value)));
     return entries;
+  }
+
+  private static Entry decode(byte[] key, byte[] value) {
+    Decoder ids = new Decoder(key, 1, key.length - 1);
+    Decoder in = new Decoder(value);
+    Kind kind = Kind.valueOf(in.string());
+    int changes = in.varint(Item.MAX_BYTES);
+    return new Entry(ids.hash(), ids.hash(), kind, changes, STATES.get(in.u8()));
   }
 
   private static byte[] key(Hash space, Hash id) {

@@ -111,7 +111,7 @@ final class Overtaking implements Rounds.Events {
    */
   private List<Entry> independent() {
     List<Entry> unsaved = acks.pending(false);
-    unsaved.removeIf(Entry::saved);
+    unsaved.removeIf(entry -> !entry.isToBeSent());
     Set<Hash> blocked = unsaved.stream().map(Entry::id).collect(toSet());
     unsaved.removeIf(entry -> entry.kind() != Outbox.Kind.BUNDLE || !sealed.contains(entry.id()));
     unsaved.sort(

@@ -1,6 +1,7 @@
 package org.blindrelay.sync;
 
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -52,6 +53,8 @@ final class Pass implements Download.Events {
   private final Events events;
   private final Set<Hash> spaces;
   private final List<Store.Damage> damage;
+  private final @Nullable Topic topic;
+  private final List<Entry> pending;
   private final ClusterIntake intake;
   private final Download download;
   private final Upload upload;
@@ -74,7 +77,8 @@ final class Pass implements Download.Events {
     this.spaces = followed();
     this.damage = findings.damageIn(spaces);
     this.intake = new ClusterIntake(round, findings, rounds.linkHasDropped());
-    List<Entry> pending = acks.pending(false);
+    this.topic = topic;
+    this.pending = acks.pending(false);
     download = new Download(round, intake, spaces, topic, !findings.asksAll, this);
     upload = new Upload(round, acks, pending, rounds.manner(round, false), this::jobDone);
     revocations = new RevocationRound(round);
@@ -131,8 +135,10 @@ final class Pass implements Download.Events {
     host.afterDownload();
     boolean accounted = true;
     for (SpaceDownload each : download.spaces()) {
-      accounted &= acks.refused.containsKey(each.space()) || each.accountForAll();
+      accounted &= acks.refused.containsKey(each.space()) || each.accountForAll(pending);
     }
+    download.spaces().forEach(this::settleWhatWasHeld);
+    confirmInSpacesLeft();
     findings.closedSpaces.clear();
     download.spaces().stream()
         .filter(SpaceDownload::isTurnedAway)
@@ -147,7 +153,7 @@ final class Pass implements Download.Events {
       acks.doubtConfirmed();
       events.unfinished(round);
     } else if (leased && settled && complete && findings.damageIn(spaces).isEmpty()) {
-      acks.retireConfirmed();
+      acks.retireConfirmed(topic == null);
       tryToComplete();
     } else {
       release();
@@ -159,6 +165,37 @@ final class Pass implements Download.Events {
         events.failed(problems);
       }
     }
+  }
+
+  /**
+   * What the device held when the sync began must be saved when it ends. If only one replica of the
+   * quorum lists it, or it is not among what was read, that takes receipts.
+   */
+  private void settleWhatWasHeld(SpaceDownload read) {
+    Hash space = read.space();
+    long held = findings.firstLengths.computeIfAbsent(space, unused -> read.lengthWhenAsked());
+    if (!acks.refused.containsKey(space) && read.vouch(leased)) {
+      confirm(space, held);
+    }
+  }
+
+  /** A device that was removed reads no more, but still gets receipts. */
+  private void confirmInSpacesLeft() {
+    Set<Hash> left = host.outbox().saved().spacesEverGranted();
+    left.removeAll(host.following().spaces());
+    left.forEach(space -> confirm(space, host.holdings().store().space(space).end().position()));
+  }
+
+  private void confirm(Hash space, long upTo) {
+    BitSet unvouched = host.outbox().saved().unvouched(space, 0, upTo);
+    if (topic != null && !unvouched.isEmpty()) {
+      BitSet read = new BitSet();
+      for (long at : host.holdings().store().space(space).positions(topic, 0, Integer.MAX_VALUE)) {
+        read.set(Math.toIntExact(at));
+      }
+      unvouched.and(read);
+    }
+    host.outbox().confirm(space, unvouched);
   }
 
   private void tryToComplete() {
@@ -175,9 +212,6 @@ final class Pass implements Download.Events {
       events.completing();
     }
     release();
-    download.spaces().stream()
-        .filter(SpaceDownload::isAllOnTwoReplicas)
-        .forEach(each -> acks.markOnTwoReplicas(each.space()));
     if (!problems.isEmpty()) {
       events.failed(problems);
     } else if (inTime) {

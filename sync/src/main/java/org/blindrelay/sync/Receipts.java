@@ -44,10 +44,6 @@ final class Receipts {
     return engine.get(PRIVATE, key(HEARSAY, item)) != null;
   }
 
-  static boolean exist(Engine engine, Hash item) {
-    return engine.get(PRIVATE, key(BY_ITEM, item)) != null;
-  }
-
   /** Returns the receipts by node, or none if this device never saw the item acked. */
   static Map<Integer, Receipt> of(Engine engine, Hash item) {
     Map<Integer, Receipt> pair = new TreeMap<>();

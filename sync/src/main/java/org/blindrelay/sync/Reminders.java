@@ -70,7 +70,7 @@ final class Reminders {
     }
     for (long position = store.space(space).end().position(); position > 0; position--) {
       if (host.holdings().item(space, position) instanceof Notice notice) {
-        due.add(Entry.of(notice, true));
+        due.add(Entry.of(notice, Outbox.State.ACKED));
       }
     }
   }

@@ -3,6 +3,7 @@ package org.blindrelay.sync;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.toList;
 
+import com.google.protobuf.ByteString;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -146,8 +147,10 @@ final class SpaceDownload {
   /**
    * Returns whether each item that the device had when it asked has been listed by a replica of the
    * quorum. Any other goes back to the outbox, where only receipts can clear it.
+   *
+   * @param offered what the same round has offered
    */
-  boolean accountForAll() {
+  boolean accountForAll(List<Outbox.Entry> offered) {
     if (!quorumEnded(Outcome.COMPLETE)) {
       return true;
     }
@@ -161,9 +164,9 @@ final class SpaceDownload {
       return false;
     }
     List<Hash> unlisted = unlisted(listed, lengthWhenAsked).collect(toList());
-    unlisted.forEach(id -> round.host.outbox().doubt(space, id));
+    intake.acks.unlisted(space, unlisted, offered);
     if (download.followsAllAcks()) {
-      intake.acks.unlisted(space, unlisted);
+      intake.acks.unlistedAfterAcks(space, unlisted);
     }
     return unlisted.isEmpty();
   }
@@ -184,12 +187,29 @@ final class SpaceDownload {
         || (listed > passed && answer.listing.getStatus() == Listing.Status.DIVERGED);
   }
 
-  /** Once it is complete, whether each replica of the quorum has all that the device has. */
-  boolean isAllOnTwoReplicas() {
-    return topic == null
-        && !isTurnedAway()
-        && chosen.stream()
-            .allMatch(one -> !unlisted(reached(one).listed(), length()).findAny().isPresent());
+  /**
+   * Once it is complete, records as saved what each replica of the quorum has listed. Returns
+   * whether it did: only first pages are signed, so more count only in a round that may be the
+   * last.
+   */
+  boolean vouch(boolean mayBeLast) {
+    boolean signed =
+        chosen.stream()
+            .allMatch(
+                one -> one.listing.getStatus() == Listing.Status.FOLLOWS && !one.listing.getMore());
+    if (!quorumEnded(Outcome.COMPLETE)
+        || !(signed || mayBeLast)
+        || !chosen.stream().allMatch(this::isSound)) {
+      return false;
+    }
+    PositionSet lacking = new PositionSet();
+    chosen.forEach(one -> lacking.addAll(PositionSet.upTo(length(), reached(one).listed())));
+    round.host.outbox().saved().vouch(space, PositionSet.upTo(length(), lacking));
+    return true;
+  }
+
+  long lengthWhenAsked() {
+    return lengthWhenAsked;
   }
 
   /** Caches are left out, since nothing depends on them and no device uploads another's. */
@@ -295,12 +315,27 @@ final class SpaceDownload {
       chosen = List.copyOf(heard);
     }
     decided = true;
+    if (hasQuorum) {
+      intake.listedByQuorum(space, namedByAll());
+    }
     chosen.stream()
         .sorted(
             Comparator.comparing((Heard one) -> one.listing.getStatus() != Listing.Status.FOLLOWS)
                 .thenComparing(one -> replicas.get(one.slot) != round.gateway))
         .forEach(toPull::add);
     download.ready(this);
+  }
+
+  private Set<Hash> namedByAll() {
+    Set<Hash> named = new LinkedHashSet<>(ids(chosen.get(0)));
+    chosen.forEach(one -> named.retainAll(new HashSet<>(ids(one))));
+    return named;
+  }
+
+  /** A malformed listing fails when it is pulled. */
+  private static List<Hash> ids(Heard answer) {
+    ByteString ids = answer.listing.getIds();
+    return ids.size() % Hash.BYTES == 0 ? Wire.hashes(ids) : List.of();
   }
 
   /** Two answers that disagree satisfy the gateway. The next round asks all three. */

@@ -127,7 +127,7 @@ final class SpaceUpload {
   }
 
   private boolean wasSaved(Entry entry) {
-    return entry.saved() || upload.acks.isHearsay(entry);
+    return !entry.isToBeSent() || upload.acks.isHearsay(entry);
   }
 
   private void prepareOffers() {

@@ -113,7 +113,7 @@ final class Remote extends Extra {
 
   private BitSet unsaved(Space space) {
     Core core = tablet.device().core();
-    return core.transact(() -> core.outbox().unsavedPositions(space.id()));
+    return core.transact(() -> core.outbox().saved().unsavedPositions(space.id()));
   }
 
   @Override

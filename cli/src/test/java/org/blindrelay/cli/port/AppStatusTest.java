@@ -12,16 +12,12 @@ import org.blindrelay.app.App;
 import org.blindrelay.app.Browser;
 import org.blindrelay.client.Device;
 import org.blindrelay.client.Document;
-import org.blindrelay.client.DocumentStatus;
 import org.blindrelay.client.SyncState;
 import org.blindrelay.fleet.net.DeviceNetwork;
 import org.blindrelay.fleet.net.Line;
 import org.blindrelay.fleet.net.Traffic;
 import org.blindrelay.fleet.workload.Workload;
 import org.blindrelay.format.ClusterMap;
-import org.blindrelay.format.Hash;
-import org.blindrelay.store.Cursor;
-import org.blindrelay.store.SpaceStore;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -133,18 +129,5 @@ class AppStatusTest {
         assertThat(bytes.size()).isEqualTo(100_000);
       }
     }
-  }
-
-  @Test
-  void anAckedEditStaysSavedThoughItsSyncCannotVouchForTheWholeSpace() {
-    Device tablet = port.writer("mark");
-    SpaceStore stored = tablet.core().holdings().store().space(tablet.space("mark").id());
-    Cursor mark = tablet.core().transact(() -> stored.cursor(Hash.ZERO));
-    Document report = tablet.space("mark").document("report");
-    report.edit(edit -> edit.set("/hours", 2));
-    Port.sync(tablet);
-    // As when a shipmate's edit is pushed while the sync runs.
-    tablet.core().run(() -> stored.saveCursor(Hash.ZERO, mark));
-    assertThat(report.status()).isEqualTo(DocumentStatus.SAVED);
   }
 }

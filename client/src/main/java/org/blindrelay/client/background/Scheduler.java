@@ -84,7 +84,8 @@ public final class Scheduler implements BackgroundSync {
     Online current = connection;
     boolean nothingToDo = current != null && current.isOpen();
     try {
-      unackedChanges = core.with(parts -> parts.standing().unackedChanges());
+      unackedChanges = core.with(parts -> parts.standing().unsaved().changes());
+      nothingToDo &= !core.with(parts -> parts.standing().hasUnsaved());
     } catch (BlindrelayException e) {
       nothingToDo = false; // The device is closed or its disk has failed. The last count stands.
     }
@@ -188,6 +189,11 @@ public final class Scheduler implements BackgroundSync {
     @Override
     public boolean hasUnsent() {
       return core.with(parts -> parts.standing().hasUnsent());
+    }
+
+    @Override
+    public boolean hasUnsaved() {
+      return core.with(parts -> parts.standing().hasUnsaved());
     }
 
     @Override

@@ -114,7 +114,7 @@ public final class SpaceReader {
     }
     BitSet held = new BitSet();
     shared.keyring().heldBundles(space).forEach(bundle -> held.set(position(bundle)));
-    BitSet unsaved = shared.outbox().unsavedPositions(space);
+    BitSet unsaved = shared.outbox().saved().unsavedPositions(space);
     unsaved.andNot(held);
     List<Hash> lacked = new ArrayList<>();
     shared.holdings().access(space).epochs().forEach(epoch -> lacked.add(epoch.id()));

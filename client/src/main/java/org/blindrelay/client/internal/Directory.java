@@ -143,10 +143,19 @@ final class Directory {
     return batch.put(PRIVATE, Rows.UNSHARED.key(entry.keys().id()), merged);
   }
 
+  /** How many entries are on this device alone. */
+  int unsharedCount() {
+    return Rows.UNSHARED.values(engine).size();
+  }
+
+  boolean canShare() {
+    return !workspace.holdings.isAccessDamaged(space) && isAdministrator();
+  }
+
   /** Publishes the entries made here since the last call. */
   void share() {
     List<DirectoryEntry> unshared = decode(Rows.UNSHARED.values(engine));
-    if (unshared.isEmpty() || workspace.holdings.isAccessDamaged(space) || !isAdministrator()) {
+    if (unshared.isEmpty() || !canShare()) {
       return;
     }
     Hash epoch = workspace.keyring.writeContext(space).epoch();

@@ -41,13 +41,13 @@ public final class Erasure {
           "This device has not been removed from "
               + state.label()
               + ", so its next sync would fetch it again. Have it removed first, and sync.");
-    } else if (!force && unsaved(space) > 0) {
+    } else if (!force && !isAllSaved(space)) {
+      long changes = unsavedChanges(space);
       throw new BlindrelayException(
           state.label()
-              + " has changes ("
-              + unsaved(space)
-              + ") that may exist only on this device. Look at them with 'space held --show';"
-              + " 'space erase --force' destroys them.");
+              + (changes > 0 ? " has changes (" + changes + ")" : " has grants, removals or keys")
+              + " that may exist only on this device. Sync, or look at them with 'status' and"
+              + " 'space held --show'; 'space erase --force' destroys them.");
     }
     List<Hash> removals = new ArrayList<>();
     workspace.holdings.access(space).rights().removals().forEach(each -> removals.add(each.id()));
@@ -66,20 +66,22 @@ public final class Erasure {
     engine.shrink(); // Until then the old pages lie in the file beside its log.
   }
 
-  /** Erases the spaces whose removals ask for it and that hold no unsaved work. Names them. */
+  /** Erases the spaces whose removals ask for it and that hold no unsaved work. Says so. */
   public List<String> obeyRemovals() {
-    List<String> erased = new ArrayList<>();
+    List<String> warnings = new ArrayList<>();
     Erase asked = askedByRevocation();
     for (SpaceState state : workspace.spaces.all()) {
       boolean ordered =
           asked != Erase.NO
               || (wasRemoved(state) && isOrdered(state.id(), workspace.identity.id()));
-      if (ordered && (asked == Erase.ALWAYS || unsaved(state.id()) == 0)) {
+      if (ordered && (asked == Erase.ALWAYS || isAllSaved(state.id()))) {
+        warnings.addAll(RevocationNotices.ofUnsavedRemovals(workspace, state));
         erase(state.id(), true);
-        erased.add(state.label());
+        warnings.add(
+            "This device was removed from " + state.label() + ", and erased it as was asked.");
       }
     }
-    return erased;
+    return warnings;
   }
 
   /** Whether the space was erased here, and this device has not become a member again. */
@@ -129,7 +131,12 @@ public final class Erasure {
                 each -> ((Action.Remove) each.action()).erase() && !rights.isInCycle(each.id()));
   }
 
-  private long unsaved(Hash space) {
-    return workspace.outbox.unackedChanges(space) + workspace.documents.unsealedChanges(space);
+  private boolean isAllSaved(Hash space) {
+    return workspace.outbox.saved().unsaved(space).items() == 0 && unsavedChanges(space) == 0;
+  }
+
+  private long unsavedChanges(Hash space) {
+    return workspace.outbox.saved().unsaved(space).changes()
+        + workspace.documents.unsealedChanges(space);
   }
 }

@@ -21,7 +21,7 @@ import org.blindrelay.sync.Coverage;
 
 /**
  * Deletes a space's documents from a device that stays its member. Its access records and keys
- * remain. Nothing goes while any of the space's work is in the outbox.
+ * remain. Nothing goes while any of the space's work awaits the cluster.
  *
  * <p>After a crash at any point the space is whole, or is unfollowed and lacks only what a sync
  * would fetch: its cursors go in the same write as its items.
@@ -52,12 +52,12 @@ public final class Freeing {
           "This device is no member of that space, and could not fetch it again. 'space erase'"
               + " deletes it for good.");
     } else if (workspace.documents.unsealedChanges(space) > 0
-        || workspace.outbox.awaitsCluster(space)
+        || workspace.outbox.saved().awaitsCluster(space)
         || workspace.holdings.isAccessDamaged(space)) {
       throw new BlindrelayException(
           state.label()
               + " holds work that no complete sync has covered, so nothing was deleted. Sync with"
-              + " the cluster first.");
+              + " the cluster first. To download no more of it, unfollow it before that.");
     }
     workspace.keyring.setFollowed(space, false);
     coverage.outdateRunningSyncs();
@@ -118,6 +118,7 @@ public final class Freeing {
     workspace.holdings.store().erase(space, batch);
     sheets.forEach(stored()::addPart);
     records.forEach(record -> stored().add(record, new Batch()));
+    workspace.outbox.saved().vouchForAll(space);
     workspace.reload();
   }
 }

@@ -60,7 +60,7 @@ final class KeptBundles {
 
   private Map<PublicKey, List<Hash>> of(Collection<PublicKey> devices, Collection<Hash> leftOut) {
     Map<PublicKey, Set<Hash>> heads = heads(devices, leftOut);
-    BitSet unsaved = workspace.outbox.unsavedPositions(store.id());
+    BitSet unsaved = workspace.outbox.saved().unsavedPositions(store.id());
     List<Hash> damaged = damaged();
     Map<PublicKey, List<Hash>> kept = new TreeMap<>();
     heads.forEach(

@@ -60,23 +60,28 @@ final class RevocationNotices {
         unsent.add("revocation of " + (named == null ? revoke.device() : named.name()));
       }
     }
-    for (SpaceState space : workspace.spaces.list()) {
-      BitSet unsaved = workspace.outbox.unsavedPositions(space.id());
-      SpaceStore store = workspace.holdings.store().space(space.id());
-      for (AccessRecord removal : workspace.holdings.access(space.id()).rights().removals()) {
-        if (removal.author().equals(self)
-            && unsaved.get(Math.toIntExact(store.position(removal.id())))) {
-          PublicKey removed = ((Action.Remove) removal.action()).device();
-          unsent.add(
-              ("removal of " + workspace.keyring.deviceName(space.id(), removed))
-                  + (" from " + space.label()));
-        }
+    unsent.forEach(decision -> notices.add(neverSaved(decision)));
+    workspace.spaces.list().forEach(space -> notices.addAll(ofUnsavedRemovals(workspace, space)));
+  }
+
+  /** Names the removals that this device has made in a space, and that are not saved. */
+  static Set<String> ofUnsavedRemovals(Workspace workspace, SpaceState space) {
+    Set<String> notices = new TreeSet<>();
+    BitSet unsaved = workspace.outbox.saved().unsavedPositions(space.id());
+    SpaceStore store = workspace.holdings.store().space(space.id());
+    for (AccessRecord removal : workspace.holdings.access(space.id()).rights().removals()) {
+      if (removal.author().equals(workspace.identity.id())
+          && unsaved.get(Math.toIntExact(store.position(removal.id())))) {
+        PublicKey removed = ((Action.Remove) removal.action()).device();
+        String name = workspace.keyring.deviceName(space.id(), removed);
+        notices.add(neverSaved("removal of " + name + " from " + space.label()));
       }
     }
-    for (String decision : unsent) {
-      notices.add(
-          "This device's " + decision + " was never saved. Ask an administrator to repeat it.");
-    }
+    return notices;
+  }
+
+  private static String neverSaved(String decision) {
+    return "This device's " + decision + " was never saved. Ask an administrator to repeat it.";
   }
 
   private static void reportDoubtedDevices(

@@ -12,6 +12,7 @@ import org.blindrelay.client.DeviceStatus;
 import org.blindrelay.client.HeldEdits;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.PublicKey;
+import org.blindrelay.sync.Saved;
 
 /** Tells the user of removals, held edits, disputes and missing keys. */
 public final class Standing {
@@ -42,20 +43,36 @@ public final class Standing {
       }
     }
     int spaces = workspace.spaces.list().size();
-    return new DeviceStatus(unackedChanges(), unackedItems(), spaces, held, notices);
+    if (workspace.directory.unsharedCount() > 0 && !workspace.directory.canShare()) {
+      notices.add(
+          "Enrolments or promotions made here were never saved, and this device cannot send them"
+              + " now. Ask an administrator to repeat them.");
+    }
+    Saved.Count unsaved = unsaved();
+    return new DeviceStatus(unsaved.changes(), unsaved.items(), spaces, held, notices);
   }
 
-  public long unackedChanges() {
-    return workspace.outbox.unackedChanges() + workspace.documents.unsealedChanges();
+  /** All that is not saved. Unsealed changes, revocations and enrolments are no items yet. */
+  public Saved.Count unsaved() {
+    Saved.Count stored = workspace.outbox.saved().unsaved();
+    return new Saved.Count(
+        stored.items()
+            + workspace.revocations.unacked().size()
+            + workspace.directory.unsharedCount(),
+        stored.changes() + workspace.documents.unsealedChanges());
   }
 
-  private long unackedItems() {
-    return workspace.outbox.unackedItems() + workspace.revocations.unacked().size();
-  }
-
-  /** Whether an edit, a grant or a shipmate's work waits for an ack. */
+  /** Whether an edit, a grant, an enrolment or a shipmate's work waits to be sent. */
   public boolean hasUnsent() {
-    return workspace.documents.unsealedChanges() > 0 || unackedItems() > 0;
+    return workspace.documents.unsealedChanges() > 0
+        || workspace.outbox.unsentItems() > 0
+        || !workspace.revocations.unacked().isEmpty()
+        || (workspace.directory.unsharedCount() > 0 && workspace.directory.canShare());
+  }
+
+  /** Whether a sync would save anything, if only by a quorum's word for what came from one node. */
+  public boolean hasUnsaved() {
+    return hasUnsent() || workspace.outbox.saved().unsaved().items() > 0;
   }
 
   /** One message for each key that this device needs and lacks. */

@@ -48,7 +48,7 @@ public final class Workspace {
     this.random = random;
     knownKeys = new KnownKeys(engine);
     holdings = new Holdings(new Store(engine, 0), organization, new Verifier(knownKeys));
-    outbox = new Outbox(holdings);
+    outbox = new Outbox(holdings, identity.id());
     revocations = new RevocationStore(holdings);
     trust = new Trust(holdings, revocations, identity.id());
     revokedMembers = new RevokedMembers(this);
@@ -111,6 +111,7 @@ public final class Workspace {
   /** Forgets everything that is cached in memory. */
   void reload() {
     holdings.reload();
+    outbox.saved().reload();
     revocations.reload();
     keyring.reload();
     documents.reload();

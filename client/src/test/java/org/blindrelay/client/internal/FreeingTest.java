@@ -45,6 +45,7 @@ class FreeingTest {
         .forEach(id -> stored(tablet).addPart(Part.decode(stored(office.admin).part(id))));
     stored(tablet).saveCursor(office.admin.identity().id(), stored(office.admin).end());
 
+    tablet.outbox().saved().vouchForAll(space);
     crashes.clear();
     tablet.run(() -> new Freeing(tablet.workspace(), space).run());
     assertThat(office.fields(tablet)).isEmpty();

@@ -196,7 +196,7 @@ final class Tablets implements AutoCloseable {
           throw new BlindrelayException(
               "set-up failed: device " + tablet.number() + " cannot sync: " + result.problems());
         }
-      } while (tablet.device().core().transact(tablet.device().core().outbox()::unackedItems) > 0);
+      } while (tablet.device().core().transact(tablet.device().core().outbox()::unsentItems) > 0);
     }
   }
 }

@@ -18,6 +18,7 @@ import org.blindrelay.format.Statement;
 import org.blindrelay.reconcile.Wire;
 import org.blindrelay.simulation.machine.Violation;
 import org.bouncycastle.math.ec.rfc8032.Ed25519;
+import org.jspecify.annotations.Nullable;
 
 /** Every item that any device has stored, and which of them were acked, in what order. */
 public final class Ledger {
@@ -51,6 +52,10 @@ public final class Ledger {
 
   public boolean knows(Hash item) {
     return entries.containsKey(item);
+  }
+
+  public @Nullable Entry get(Hash item) {
+    return entries.get(item);
   }
 
   /** For traces. */
