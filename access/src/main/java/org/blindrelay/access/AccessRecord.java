@@ -125,7 +125,14 @@ public final class AccessRecord {
 
   /** The device's wrap, or null if it has none or the parts that lead to it are not at hand. */
   public byte @Nullable [] wrapFor(PublicKey device, Function<Hash, @Nullable Part> store) {
-    return mayWrapTo(device) ? Wraps.find(device, parts, wrapRoot, store) : null;
+    byte[] sheet = mayWrapTo(device) ? Wraps.sheetFor(device, parts, wrapRoot, store) : null;
+    return sheet == null ? null : Wraps.find(device, sheet);
+  }
+
+  /** False only if the parts at hand show that the record wraps no key to the device. */
+  public boolean mayDeliverTo(PublicKey device, Function<Hash, @Nullable Part> store) {
+    byte[] sheet = mayWrapTo(device) ? Wraps.sheetFor(device, parts, wrapRoot, store) : new byte[0];
+    return sheet == null || Wraps.find(device, sheet) != null;
   }
 
   /** The sheets of its wrapped keys, or the nodes above them. None if they lie in the record. */

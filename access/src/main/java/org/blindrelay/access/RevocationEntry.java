@@ -55,6 +55,18 @@ public final class RevocationEntry {
       return all;
     }
 
+    /**
+     * Revokes nobody, but reports that the device's credential is cut, which only those who hold
+     * the directory can see. It is marked late, so that version 0.2.0 also only withholds keys.
+     */
+    public static Revoke report(PublicKey device) {
+      return new Revoke(device, Erase.NO, 0, 1, List.of(Hash.ZERO));
+    }
+
+    boolean isReport() {
+      return kept.equals(List.of(Hash.ZERO));
+    }
+
     boolean cuts(Hash made) {
       return partOf(made, parts) == part && Collections.binarySearch(kept, made) < 0;
     }
@@ -111,7 +123,8 @@ public final class RevocationEntry {
       Credential credential,
       int sequence,
       Content content) {
-    Encoder out = new Encoder().varint(0).varint(sequence).bytes(credential.encode());
+    int late = content instanceof Revoke revoke && revoke.isReport() ? 1 : 0;
+    Encoder out = new Encoder().varint(late).varint(sequence).bytes(credential.encode());
     encode(content, out);
     Hash id = idOf(organization.recovery().id(), out.toBytes(), out.size());
     return new RevocationEntry(organization, out.raw(issuer.sign(id)).toBytes());

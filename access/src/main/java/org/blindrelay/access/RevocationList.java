@@ -33,6 +33,7 @@ public final class RevocationList {
   private final List<Hash> runningHashes = new ArrayList<>();
   private final Map<PublicKey, List<RevocationEntry>> inForce = new HashMap<>();
   private final Map<PublicKey, List<RevocationEntry>> doubts = new HashMap<>();
+  private final Map<PublicKey, List<RevocationEntry>> reports = new HashMap<>();
   private final Map<PublicKey, Integer> reinstatements = new HashMap<>();
   private final Map<Hash, List<Credential>> vouchers = new HashMap<>();
   private final Set<PublicKey> named = new HashSet<>();
@@ -66,7 +67,11 @@ public final class RevocationList {
       }
     }
     for (RevocationEntry entry : ordered) {
-      if (entry.content() instanceof Revoke revoke) {
+      if (entry.content() instanceof Revoke report && report.isReport()) {
+        if (!vouchers.containsKey(entry.id())) {
+          reports.computeIfAbsent(report.device(), id -> new ArrayList<>()).add(entry);
+        }
+      } else if (entry.content() instanceof Revoke revoke) {
         named.add(revoke.device());
         if (!annulled.contains(entry.id())) {
           (entry.isLate() ? doubts : inForce)
@@ -137,15 +142,33 @@ public final class RevocationList {
     return null;
   }
 
+  /** Whether a revocation cuts any certificate in a credential. */
+  public boolean isCut(Credential credential) {
+    return cutBy(credential) != null;
+  }
+
+  /** Whether every revocation of a device, if it has any, keeps something that it made. */
+  public boolean keeps(PublicKey maker, Hash made) {
+    return cutBy(maker, made) == null;
+  }
+
+  /** Whether any administrator's word for something still counts. */
+  boolean isVouchedFor(Hash subject) {
+    return vouchers.getOrDefault(subject, List.of()).stream().anyMatch(by -> counts(by, subject));
+  }
+
+  private boolean counts(Credential word, Hash subject) {
+    return !isCut(word) && keeps(word.holder(root()), subject);
+  }
+
   /** The administrators on whose word a space may be written to: its founder, and any voucher. */
   public List<PublicKey> sponsors(Hash space, Credential founder) {
     List<Credential> all = new ArrayList<>(vouchers.getOrDefault(space, List.of()));
     all.add(founder);
     List<PublicKey> sponsors = new ArrayList<>();
     for (Credential credential : all) {
-      PublicKey sponsor = credential.holder(root());
-      if (cutBy(credential) == null && cutBy(sponsor, space) == null) {
-        sponsors.add(sponsor);
+      if (counts(credential, space)) {
+        sponsors.add(credential.holder(root()));
       }
     }
     return sponsors;
@@ -168,8 +191,22 @@ public final class RevocationList {
     return Collections.unmodifiableMap(doubts);
   }
 
+  /** By device, the {@linkplain Revoke#report reports} that no administrator has dismissed. */
+  public Map<PublicKey, List<RevocationEntry>> reports() {
+    return Collections.unmodifiableMap(reports);
+  }
+
   public boolean withholdsKeysFrom(PublicKey device) {
-    return isRevoked(device) || doubts.containsKey(device);
+    return isRevoked(device) || doubts.containsKey(device) || reports.containsKey(device);
+  }
+
+  public boolean wasReinstated(PublicKey device) {
+    return reinstatements.containsKey(device);
+  }
+
+  /** The id by which a revocation keeps a device, and by which an administrator vouches for it. */
+  public Hash enrolmentOf(PublicKey device) {
+    return Credential.certificateId(root(), device, false);
   }
 
   /** Whether any revocation names the device, in force or not. */

@@ -93,22 +93,30 @@ public final class Wraps {
     return best;
   }
 
-  /** The device's wrap, or null if it or a part on the way is missing or malformed. */
-  static byte @Nullable [] find(
+  /** The sheet on which the device's wrap would be, or null if a part on the way is missing. */
+  static byte @Nullable [] sheetFor(
       PublicKey device, List<Hash> top, byte[] root, Function<Hash, @Nullable Part> parts) {
     List<Hash> children = top;
     byte[] node = root;
     for (int depth = 0; !children.isEmpty(); depth++) {
       List<Hash> next = route(device, children, node);
-      Part part = next.isEmpty() || depth == MAX_DEPTH ? null : parts.apply(next.get(0));
+      if (next.isEmpty() || depth == MAX_DEPTH) {
+        return new byte[0];
+      }
+      Part part = parts.apply(next.get(0));
       if (part == null) {
         return null;
       }
       children = part.children();
       node = part.payload();
     }
+    return node;
+  }
+
+  /** The device's wrap on a sheet, or null if it has none or the sheet is malformed. */
+  static byte @Nullable [] find(PublicKey device, byte[] sheet) {
     try {
-      for (Decoder in = new Decoder(node); in.remaining() > 0; in.skip(in.count())) {
+      for (Decoder in = new Decoder(sheet); in.remaining() > 0; in.skip(in.count())) {
         if (in.fixed(Long.BYTES) == tag(device)) {
           return in.bytes();
         }

@@ -10,11 +10,14 @@ public interface Removals {
   /** A revoked device that a space's records have yet to remove. */
   record Due(Hash space, PublicKey device) {}
 
+  /** Whether there is a device that only the directory says is revoked. */
+  boolean hasUnlisted();
+
   /**
-   * Lists the devices that only the directory says are revoked. Every space must have just been
-   * read.
+   * Lists any such device, and mends what else the list and the directory disagree on. Every space
+   * must have just been read.
    */
-  void listRevokedInDirectory();
+  void matchDirectory();
 
   List<Due> due();
 

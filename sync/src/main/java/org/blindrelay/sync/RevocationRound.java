@@ -26,6 +26,7 @@ final class RevocationRound {
   private @Nullable Runnable afterComparison;
   private boolean level = true;
   private boolean failed;
+  private boolean comparedAgain;
   private List<Removals.Due> due = List.of();
   private int started;
   private int ended;
@@ -81,7 +82,14 @@ final class RevocationRound {
     }
     Removals removals = round.host.removals();
     if (unread.isEmpty() && read.contains(round.host.holdings().organization().directory())) {
-      removals.listRevokedInDirectory();
+      if (!comparedAgain && removals.hasUnlisted()) {
+        // The entry may have reached the cluster during the read.
+        comparedAgain = true;
+        afterComparison = () -> afterDownload(downloads, done);
+        new RevocationSync(store, round.calls, this::compared).start(List.of());
+        return;
+      }
+      removals.matchDirectory();
     }
     if (!read.isEmpty() && store.unacked().isEmpty()) {
       due = removals.due();

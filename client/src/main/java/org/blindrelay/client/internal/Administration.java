@@ -1,5 +1,6 @@
 package org.blindrelay.client.internal;
 
+import org.blindrelay.access.SpaceAccess;
 import static java.util.stream.Collectors.toList;
 
 import java.util.ArrayList;
@@ -104,6 +105,22 @@ public final class Administration {
     return spaces.size();
   }
 
+  /**
+   * Only a revocation unmakes an administrator, so any that a removal alone keeps out of the
+   * directory is granted it again. One that was reinstated waits to be promoted.
+   */
+  void readmitAdministrators() {
+    Hash space = workspace.organization.directory();
+    SpaceAccess access = workspace.holdings.access(space);
+    List<Grantee> out = directory.administrators();
+    out.removeIf(
+        each ->
+            access.isMember(each.keys().id())
+                || workspace.trust.withholdsKeysFrom(each.keys().id())
+                || workspace.trust.list().wasReinstated(each.keys().id()));
+    workspace.membership(space).grant(out);
+  }
+
   /** Every enrolled device, in order of name. */
   public List<EnrolledDevice> devices() {
     directory.requireAdministrator();
@@ -140,22 +157,20 @@ public final class Administration {
 
   /** The enrolled device with that name. Throws if there is none, or if it is revoked. */
   DirectoryEntry active(String name) {
-    DirectoryEntry entry = enrolled(name);
-    if (entry.revoked()) {
+    DirectoryEntry entry = directory.find(name);
+    if (entry == null) {
+      throw notEnrolled(name);
+    } else if (entry.revoked()) {
       throw revoked(entry);
     }
     return entry;
   }
 
-  DirectoryEntry enrolled(String name) {
-    DirectoryEntry entry = directory.find(name);
-    if (entry == null) {
-      throw new BlindrelayException(
-          "No device called "
-              + name
-              + " is enrolled. Enrol it with 'device enroll', or sync if another administrator did.");
-    }
-    return entry;
+  static BlindrelayException notEnrolled(String name) {
+    return new BlindrelayException(
+        "No device called "
+            + name
+            + " is enrolled. Enrol it with 'device enroll', or sync if another administrator did.");
   }
 
   private static BlindrelayException revoked(DirectoryEntry entry) {

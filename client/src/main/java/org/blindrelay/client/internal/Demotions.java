@@ -28,7 +28,10 @@ final class Demotions {
     for (PublicKey device : rights.everGranted()) {
       List<AccessRecord> open =
           rights.allGrants(device).size() > 1 ? rights.openDemotions(device) : List.of();
-      if (!open.isEmpty() && isCloser(workspace.identity.id(), open, rights)) {
+      // Closing grants anew, which would uphold a stranger.
+      if (!open.isEmpty()
+          && isCloser(workspace.identity.id(), open, rights)
+          && !workspace.trust.strangers(access).contains(device)) {
         AccessRecord grant = open.get(0);
         DeviceKeys keys = grant.grants().get(grant.indexOf(device)).device();
         String name = Names.base(workspace.keyring.deviceName(access.space(), device));

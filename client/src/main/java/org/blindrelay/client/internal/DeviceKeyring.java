@@ -20,7 +20,8 @@ import org.blindrelay.sync.Coverage;
 import org.jspecify.annotations.Nullable;
 
 /**
- * This device's {@link Keyring}. It writes only under an epoch that follows every known removal.
+ * This device's {@link Keyring}. It writes only under an epoch that follows every known removal
+ * and revocation.
  */
 public final class DeviceKeyring implements Keyring {
   private static final int MAX_CACHED_SPACES = 256;
@@ -87,17 +88,13 @@ public final class DeviceKeyring implements Keyring {
   }
 
   private @Nullable Hash currentEpoch(SpaceAccess access) {
-    List<AccessRecord> epochs = trust.safeEpochs(access);
-    for (int i = epochs.size() - 1; i >= 0; i--) {
-      AccessRecord epoch = epochs.get(i);
-      if (access.rights().isLive(epoch.author(), epoch.authority())
-          && followsEveryRemoval(access, epoch.id())
-          && isWithheldFromTheSuspended(access, epoch)
-          && key(access.space(), epoch.id()) != null) {
-        return epoch.id();
-      }
-    }
-    return null;
+    return recorder.safeEpochs.newest(
+        access,
+        epoch ->
+            access.rights().isLive(epoch.author(), epoch.authority())
+                && followsEveryRemoval(access, epoch.id())
+                && isWithheldFromTheSuspended(access, epoch)
+                && key(access.space(), epoch.id()) != null);
   }
 
   private static boolean isWithheldFromTheSuspended(SpaceAccess access, AccessRecord epoch) {

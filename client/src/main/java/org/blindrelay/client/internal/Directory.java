@@ -1,5 +1,7 @@
 package org.blindrelay.client.internal;
 
+import java.util.Arrays;
+import java.util.TreeSet;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.toList;
 import static org.blindrelay.store.Engine.Table.PRIVATE;
@@ -32,10 +34,14 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Look-ups and additions use local rows, so they cost the same however many devices there are.
  * Before each sync, new entries are shared as encrypted notes in the directory space. The rows are
- * always the merge of the notes that stand and the entries not yet shared.
+ * always the merge of {@linkplain NoteJudge what counts} in the notes, and the entries not yet
+ * shared.
  */
 final class Directory {
   private static final byte[] ABSORBED = Rows.config("directory");
+
+  /** The devices of the entries that are cut. */
+  private static final byte[] CUT = Rows.config("cut");
 
   /** With the longest names and credentials, a note stays under the size limit of an item. */
   private static final int MAX_NOTE_ENTRIES = 128;
@@ -79,7 +85,7 @@ final class Directory {
     return row == null ? null : DirectoryEntry.decode(new Decoder(row));
   }
 
-  /** The device that a user means, preferring those that are not revoked; or null. */
+  /** The device that a user means, for what cannot be done to a revoked one; or null. */
   @Nullable DirectoryEntry find(String reference) {
     List<PublicKey> active = new ArrayList<>();
     List<PublicKey> revoked = new ArrayList<>();
@@ -106,16 +112,55 @@ final class Directory {
   /** The entries that an administrator has shared: those whom it enrolled or appointed. */
   List<DirectoryEntry> enteredBy(PublicKey administrator) {
     SpaceAccess access = workspace.holdings.access(space);
+    NoteJudge judge = judge(access);
     List<DirectoryEntry> entries = new ArrayList<>();
     for (AccessRecord record : access.records()) {
       if (record.author().equals(administrator)
           && record.action() instanceof Action.Note note
-          && access.rights().stands(record.id())) {
+          && judge.stands(record)) {
         ContentKey key = workspace.keys.key(space, note.epochs().get(0));
         entries.addAll(key == null ? List.of() : open(note, key));
       }
     }
     return entries;
+  }
+
+  /** A revoked administrator's grants of the directory to devices whose appointments are cut. */
+  List<Hash> cutPromotionsBy(PublicKey revoked) {
+    List<Hash> cut = new ArrayList<>();
+    for (AccessRecord record : workspace.holdings.access(space).records()) {
+      if (record.author().equals(revoked)
+          && record.action() instanceof Action.Add add
+          && add.grants().stream().noneMatch(grant -> isAppointed(grant.device().id()))) {
+        cut.add(record.id());
+      }
+    }
+    return cut;
+  }
+
+  private boolean isAppointed(PublicKey device) {
+    DirectoryEntry entry = stored(device);
+    return entry != null && entry.appointment() != null;
+  }
+
+  private NoteJudge judge(SpaceAccess access) {
+    return new NoteJudge(access, workspace.revocations.list(), this::isAppointed);
+  }
+
+  /** The devices whose only enrolments are cut. */
+  Set<PublicKey> shutOut() {
+    Set<PublicKey> shutOut = storedCut();
+    shutOut.removeIf(device -> stored(device) != null);
+    return shutOut;
+  }
+
+  private Set<PublicKey> storedCut() {
+    Set<PublicKey> cut = new TreeSet<>();
+    byte[] row = engine.get(PRIVATE, CUT);
+    for (Decoder in = new Decoder(row == null ? new byte[0] : row); in.remaining() > 0; ) {
+      cut.add(in.publicKey());
+    }
+    return cut;
   }
 
   private static List<DirectoryEntry> open(Action.Note note, ContentKey key) {
@@ -130,7 +175,7 @@ final class Directory {
     return administrators;
   }
 
-  /** The devices whose entries say that they were revoked, even if reinstated since. */
+  /** The devices that older versions' entries say were revoked, even if reinstated since. */
   Set<PublicKey> revoked() {
     return Rows.REVOKED.values(engine).stream()
         .map(PublicKey::fromBytes)
@@ -171,36 +216,51 @@ final class Directory {
     }
   }
 
-  /** Takes in new notes. After a removal, which can undo notes, it starts again from the first. */
+  /** Takes in new notes. After whatever can undo notes, it starts again from the first. */
   void absorb(SpaceAccess access) {
-    int removals = access.rights().removals().size();
+    NoteJudge judge = judge(access);
     byte[] row = engine.get(PRIVATE, ABSORBED);
-    Decoder in = new Decoder(row == null ? new byte[2] : row);
+    Decoder in = new Decoder(row == null ? new byte[1] : row);
     int from = in.varint(Integer.MAX_VALUE);
-    if (in.varint() != removals) {
+    byte[] grounds = judge.grounds();
+    if (!Arrays.equals(in.raw(in.remaining()), grounds)) {
       from = 0;
       startOver();
     }
+    Set<PublicKey> cut = storedCut();
+    boolean moreAreCut = false;
     List<AccessRecord> records = access.records();
     int done = records.size();
     for (int i = from; i < records.size(); i++) {
       AccessRecord record = records.get(i);
-      if (record.action() instanceof Action.Note note && access.rights().stands(record.id())) {
+      if (record.action() instanceof Action.Note note) {
         ContentKey key = workspace.keys.key(space, note.epochs().get(0));
-        if (key == null) {
+        boolean stands = judge.stands(record);
+        if (key == null && stands) {
           done = Math.min(done, i);
-        } else {
-          open(note, key).forEach(this::absorb);
+        }
+        for (DirectoryEntry entry : key == null ? List.<DirectoryEntry>of() : open(note, key)) {
+          if (judge.isCut(record, entry)) {
+            moreAreCut |= cut.add(entry.keys().id());
+          } else if (stands) {
+            absorb(judge.believed(record, entry));
+          }
         }
       }
     }
-    byte[] absorbed = new Encoder().varint(done).varint(removals).toBytes();
-    engine.write(new Batch().put(PRIVATE, ABSORBED, absorbed));
+    Batch batch = new Batch();
+    if (moreAreCut) {
+      Encoder out = new Encoder();
+      cut.forEach(out::id);
+      // Any space may have one of them as a member.
+      batch.put(PRIVATE, CUT, out.toBytes()).delete(PRIVATE, Spaces.REVOCATIONS_SEEN);
+    }
+    engine.write(batch.put(PRIVATE, ABSORBED, new Encoder().varint(done).raw(grounds).toBytes()));
   }
 
   /** Keeps only the entries not yet shared, so that every note is taken in again. */
   void startOver() {
-    Batch batch = new Batch().delete(PRIVATE, ABSORBED);
+    Batch batch = new Batch().delete(PRIVATE, ABSORBED).delete(PRIVATE, CUT);
     for (Rows rows : List.of(Rows.DEVICE, Rows.DEVICE_NAME, Rows.ADMINISTRATOR, Rows.REVOKED)) {
       rows.deleteAll(engine, batch);
     }
@@ -208,7 +268,8 @@ final class Directory {
     decode(Rows.UNSHARED.values(engine)).forEach(this::absorb);
   }
 
-  private void absorb(DirectoryEntry entry) {
+  private void absorb(DirectoryEntry noted) {
+    DirectoryEntry entry = noted.withoutCutAppointment(workspace.revocations.list());
     Batch batch = new Batch();
     Credential appointment = entry.appointment();
     if (appointment != null && entry.keys().id().equals(workspace.identity.id())) {

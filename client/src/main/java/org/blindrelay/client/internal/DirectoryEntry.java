@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * One enrolled device. Entries for one device merge: appointment and revocation both stick.
  *
  * @param appointment its credential as an administrator of the organization, if it is one
+ * @param revoked in a note, set only by versions up to 0.2.0
  */
 record DirectoryEntry(
     String name, DeviceKeys keys, @Nullable Credential appointment, boolean revoked) {
@@ -44,6 +45,12 @@ record DirectoryEntry(
   DirectoryEntry under(RevocationList list) {
     boolean out = list.isRevoked(keys.id()) || (revoked && !list.names(keys.id()));
     return new DirectoryEntry(name, keys, appointment, out);
+  }
+
+  DirectoryEntry withoutCutAppointment(RevocationList list) {
+    return appointment != null && list.isCut(appointment)
+        ? new DirectoryEntry(name, keys, null, revoked)
+        : this;
   }
 
   boolean administers() {

@@ -1,5 +1,6 @@
 package org.blindrelay.client.internal;
 
+import java.util.function.Predicate;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.toList;
 import static org.blindrelay.store.Engine.Table.PRIVATE;
@@ -60,15 +61,15 @@ final class EpochKeys {
     return epochs.stream().map(epoch -> requireNonNull(key(space, epoch))).collect(toList());
   }
 
-  /** The newest epochs with keys here, from which the earlier keys here can be opened. */
-  List<Hash> newest(SpaceAccess access) {
+  /** The newest of the allowed epochs with keys here, from which the earlier can be opened. */
+  List<Hash> newest(SpaceAccess access, Predicate<AccessRecord> allowed) {
     List<Hash> newest = new ArrayList<>();
     Set<Hash> reached = new HashSet<>();
     List<AccessRecord> epochs = access.epochs();
     for (int i = epochs.size() - 1; i >= 0 && newest.size() < Action.MAX_EPOCHS; i--) {
       AccessRecord epoch = epochs.get(i);
       if (!reached.contains(epoch.id())) {
-        if (key(access.space(), epoch.id()) == null) {
+        if (key(access.space(), epoch.id()) == null || !allowed.test(epoch)) {
           continue;
         }
         newest.add(epoch.id());

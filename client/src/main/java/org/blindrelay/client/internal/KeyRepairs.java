@@ -40,7 +40,8 @@ final class KeyRepairs {
 
   /** Publishes what this device, a member, can mend, and asks for what it lacks. */
   void run() {
-    List<Hash> newest = workspace.keys.newest(access);
+    SafeEpochs safeEpochs = workspace.recorder.safeEpochs;
+    List<Hash> newest = safeEpochs.toHandOn(access);
     Set<Hash> asked = new HashSet<>();
     for (AccessRecord record : new ArrayList<>(access.records())) {
       if (record.action() instanceof Action.Add) {
@@ -50,7 +51,10 @@ final class KeyRepairs {
         if (record.author().equals(workspace.identity.id())) {
           asked.addAll(open);
         } else if (!open.isEmpty() && access.isMember(record.author())) {
-          open.removeIf(epoch -> workspace.keys.key(space, epoch) == null);
+          open.removeIf(
+              epoch ->
+                  workspace.keys.key(space, epoch) == null
+                      || !safeEpochs.mayHandOn(access, access.record(epoch)));
           send(record, open, List.of(new DeviceKeys(record.author(), request.encryptionKey())));
         }
       }
@@ -81,9 +85,10 @@ final class KeyRepairs {
     return unsent;
   }
 
-  private void send(AccessRecord repaired, List<Hash> epochs, List<DeviceKeys> to) {
-    if (!epochs.isEmpty()
-        && !to.stream().allMatch(each -> workspace.trust.withholdsKeysFrom(each.id()))) {
+  private void send(AccessRecord repaired, List<Hash> epochs, List<DeviceKeys> lacking) {
+    List<DeviceKeys> to = new ArrayList<>(lacking);
+    to.removeIf(each -> workspace.trust.bars(access, each.id()));
+    if (!epochs.isEmpty() && !to.isEmpty()) {
       Wraps wraps = workspace.recorder.wrap(space, workspace.keys.keys(space, epochs), to);
       workspace.recorder.record(
           space, new Action.Repair(epochs, repaired.id()), wraps, new Batch());

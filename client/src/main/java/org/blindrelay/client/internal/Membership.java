@@ -67,15 +67,19 @@ public final class Membership {
     grant(grantees);
   }
 
-  /** A lower role holds nothing until {@link #closeDemotions}. */
+  /** A lower role holds nothing until {@link #closeDemotions}. A stranger is one no more. */
   void grant(List<Grantee> wanted) {
     SpaceAccess access = access();
     List<Grantee> grantees = Grantee.sorted(wanted);
-    grantees.removeIf(each -> access.rights().role(each.keys().id()) == each.role());
+    Set<PublicKey> strangers = workspace.trust.strangers(access);
+    grantees.removeIf(
+        each ->
+            access.rights().role(each.keys().id()) == each.role()
+                && !strangers.contains(each.keys().id()));
     List<PublicKey> demoted = new ArrayList<>();
     for (Grantee grantee : grantees) {
       Role now = access.rights().role(grantee.keys().id());
-      if (now != null && now.includes(grantee.role())) {
+      if (now != null && !grantee.role().includes(now)) {
         demoted.add(grantee.keys().id());
       }
     }
@@ -160,6 +164,10 @@ public final class Membership {
     List<Hash> kept = new KeptBundles(workspace, space).before(device, late, replicasHeads);
     Set<Hash> overruled = new LinkedHashSet<>(late);
     overruled.removeIf(id -> !access().has(id));
+    if (space.equals(workspace.organization.directory())) {
+      overruled.removeIf(id -> workspace.trust.list().keeps(device, id));
+      overruled.addAll(workspace.directory.cutPromotionsBy(device));
+    }
     overruled.addAll(disputedRecords(device));
     Action removal =
         new Action.Remove(device, kept, lastOf(new ArrayList<>(overruled), MAX_LISTED_IDS), false);

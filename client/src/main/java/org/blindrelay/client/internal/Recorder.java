@@ -32,6 +32,7 @@ final class Recorder {
   private final Outbox outbox;
   private final EpochKeys keys;
   private final Trust trust;
+  final SafeEpochs safeEpochs;
   private final Signer signer;
   private final Random random;
 
@@ -41,6 +42,7 @@ final class Recorder {
     this.holdings = holdings;
     this.outbox = outbox;
     this.keys = keys;
+    this.safeEpochs = new SafeEpochs(holdings, keys, trust);
     this.signer = signer;
     this.random = random;
   }
@@ -77,7 +79,7 @@ final class Recorder {
 
   /** The newest keys here, to hand on. Throws if there are none. */
   List<Hash> epochsToHandOn(SpaceAccess access) {
-    List<Hash> epochs = keys.newest(access);
+    List<Hash> epochs = safeEpochs.toHandOn(access);
     if (epochs.isEmpty()) {
       throw noKey();
     }
@@ -101,9 +103,11 @@ final class Recorder {
     SpaceAccess access = holdings.access(space);
     List<Hash> earlier = epochsToHandOn(access);
     ContentKey key = ContentKey.generate(random);
-    byte[] sealed =
-        Sealed.EARLIER_KEYS.seal(key, ContentKey.join(keys.keys(space, earlier)), random);
-    Wraps wraps = wrap(space, List.of(key), currentKeys(access, access.rights().everGranted()));
+    byte[] plain = safeEpochs.toSeal(keys.keys(space, earlier));
+    byte[] sealed = Sealed.EARLIER_KEYS.seal(key, plain, random);
+    List<DeviceKeys> members = currentKeys(access, access.rights().everGranted());
+    members.removeIf(member -> trust.bars(access, member.id()));
+    Wraps wraps = wrap(space, List.of(key), members);
     boolean withheld = !access.rights().suspended().isEmpty();
     Action rotate = new Action.Rotate(key.commitment(), earlier, sealed, withheld);
     return record(space, rotate, wraps, new Batch());

@@ -48,6 +48,7 @@ final class RevocationNotices {
       }
     }
     reportDoubtedDevices(workspace, list, notices);
+    new Suspects(workspace).report(notices);
   }
 
   /** No server takes these now, so only this device's user can pass them on. */

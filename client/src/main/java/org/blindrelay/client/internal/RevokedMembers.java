@@ -1,5 +1,6 @@
 package org.blindrelay.client.internal;
 
+import static java.util.stream.Collectors.toList;
 import static org.blindrelay.store.Engine.Table.PRIVATE;
 
 import java.util.ArrayList;
@@ -19,7 +20,10 @@ import org.blindrelay.format.PublicKey;
 import org.blindrelay.store.Batch;
 import org.blindrelay.sync.Removals;
 
-/** Keeps track of the revoked devices that this one must still remove from its spaces. */
+/**
+ * Keeps track of the revoked devices that this one must still remove from its spaces, and of the
+ * spaces that have {@link Suspects}.
+ */
 final class RevokedMembers implements Removals {
   private final Workspace workspace;
 
@@ -33,7 +37,7 @@ final class RevokedMembers implements Removals {
     if (!list.entries().isEmpty()) {
       Set<PublicKey> due = dueIn(access, list);
       byte[] key = Rows.REVOKED_MEMBERS.key(access.space());
-      if (due.isEmpty()) {
+      if (due.isEmpty() && new Suspects(workspace).in(access).isEmpty()) {
         batch.delete(PRIVATE, key);
       } else {
         batch.put(PRIVATE, key, new Encoder().id(access.space()).ids(due).toBytes());
@@ -48,7 +52,7 @@ final class RevokedMembers implements Removals {
     PublicKey self = workspace.identity.id();
     if (rights.role(self) == Role.ADMIN
         && !list.isRevoked(self)
-        && !workspace.keys.newest(access).isEmpty()) {
+        && !workspace.recorder.safeEpochs.toHandOn(access).isEmpty()) {
       for (PublicKey device : rights.everGranted()) {
         if (list.isRevoked(device)
             && (access.isMember(device) || rights.suspension(device) != null)) {
@@ -65,25 +69,41 @@ final class RevokedMembers implements Removals {
   }
 
   @Override
-  public void listRevokedInDirectory() {
+  public boolean hasUnlisted() {
     workspace.spaces.catchUp();
-    workspace.revoker().listRevokedInDirectory();
+    return !workspace.revoker().unlisted().isEmpty();
+  }
+
+  @Override
+  public void matchDirectory() {
+    workspace.spaces.catchUp();
+    workspace.revoker().matchDirectory();
   }
 
   @Override
   public List<Due> due() {
     List<Due> due = new ArrayList<>();
-    if (!workspace.revocations.list().entries().isEmpty()) {
-      workspace.spaces.catchUp();
-      for (byte[] row : Rows.REVOKED_MEMBERS.values(workspace.engine)) {
-        Decoder in = new Decoder(row);
-        Hash space = in.hash();
-        for (int left = in.count(); left > 0; left--) {
-          due.add(new Due(space, in.publicKey()));
-        }
+    for (byte[] row : rows()) {
+      Decoder in = new Decoder(row);
+      Hash space = in.hash();
+      for (int left = in.count(); left > 0; left--) {
+        due.add(new Due(space, in.publicKey()));
       }
     }
     return due;
+  }
+
+  /** The spaces with a removal that is due, or with a suspect. */
+  List<Hash> spacesUnderReview() {
+    return rows().stream().map(row -> new Decoder(row).hash()).collect(toList());
+  }
+
+  private List<byte[]> rows() {
+    if (workspace.revocations.list().entries().isEmpty()) {
+      return List.of();
+    }
+    workspace.spaces.catchUp();
+    return Rows.REVOKED_MEMBERS.values(workspace.engine);
   }
 
   @Override

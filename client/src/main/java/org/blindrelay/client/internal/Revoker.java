@@ -1,5 +1,8 @@
 package org.blindrelay.client.internal;
 
+import org.blindrelay.access.AccessRecord;
+import org.blindrelay.access.SpaceAccess;
+import java.util.stream.Stream;
 import static java.util.stream.Collectors.toList;
 
 import java.util.ArrayList;
@@ -32,21 +35,13 @@ public final class Revoker {
   /** Returns the names of the spaces that this device will remove it from, once it has synced. */
   public List<String> revoke(String name, Erase erase) {
     directory.requireAdministrator();
-    DirectoryEntry entry = workspace.administration.enrolled(name);
-    PublicKey device = entry.keys().id();
+    PublicKey device = meant(name);
     if (device.equals(workspace.identity.id())) {
       throw new BlindrelayException("A device cannot revoke itself. Ask another administrator.");
     }
     if (list().revocationsOf(device).stream().noneMatch(each -> isOwn(each, erase))) {
       publish(Revoke.keeping(device, erase, madeBy(device, true)));
     }
-    // The directory has no work to keep, and its next notes go under a key that the device lacks.
-    Membership administrators = workspace.membership(workspace.organization.directory());
-    if (administrators.isWorthRemoving(device)) {
-      administrators.removeDevices(List.of(device), erase != Erase.NO);
-    }
-    DirectoryEntry revoked = new DirectoryEntry(entry.name(), entry.keys(), null, true);
-    workspace.engine.write(directory.put(revoked, new Batch()));
     return workspace.revokedMembers.due().stream()
         .filter(due -> due.device().equals(device))
         .map(due -> workspace.spaces.stored(due.space()))
@@ -54,6 +49,17 @@ public final class Revoker {
         .filter(label -> !label.isEmpty())
         .sorted()
         .collect(toList());
+  }
+
+  /** The only device that has this name, revoked or not: a replacement may have the same. */
+  private PublicKey meant(String reference) {
+    List<PublicKey> namesakes = new Suspects(workspace).named(Names.base(reference));
+    directory.named(Names.base(reference)).forEach(entry -> namesakes.add(entry.keys().id()));
+    PublicKey device = Names.pick(reference, namesakes);
+    if (device == null) {
+      throw Administration.notEnrolled(reference);
+    }
+    return device;
   }
 
   public boolean isShutOut() {
@@ -67,7 +73,8 @@ public final class Revoker {
 
   /** The other administrators whom a device appointed. Its revocation leaves them in place. */
   public List<String> appointedBy(String name) {
-    PublicKey device = workspace.administration.enrolled(name).keys().id();
+    DirectoryEntry appointer = directory.find(name);
+    PublicKey device = appointer == null ? null : appointer.keys().id();
     List<String> names = new ArrayList<>();
     for (Grantee each : directory.administrators()) {
       DirectoryEntry entry = directory.get(each.keys().id());
@@ -81,20 +88,42 @@ public final class Revoker {
     return names;
   }
 
-  /** Lists the devices that were revoked by a version that kept no list. */
-  void listRevokedInDirectory() {
+  /** The devices that were revoked by a version that kept no list. */
+  Set<PublicKey> unlisted() {
+    Set<PublicKey> unlisted = new TreeSet<>(directory.revoked());
+    unlisted.removeIf(
+        device ->
+            list().names(device) || device.equals(workspace.identity.id()) || device.equals(root));
+    return unlisted;
+  }
+
+  /** Lists those, judges the {@link Suspects}, and lets rightful administrators back in. */
+  void matchDirectory() {
     SpaceState state = workspace.spaces.current(workspace.organization.directory());
     if (directory.isAdministrator() && state != null && !state.lacksKeys()) {
       List<Revoke> unlisted = new ArrayList<>();
-      for (PublicKey device : directory.revoked()) {
-        if (!list().names(device)
-            && !device.equals(workspace.identity.id())
-            && !device.equals(root)) {
-          unlisted.addAll(Revoke.keeping(device, erasureAsked(device), madeBy(device, false)));
-        }
+      for (PublicKey device : unlisted()) {
+        Set<Hash> made = madeBy(device, !wasRemovedAnywhere(device));
+        unlisted.addAll(Revoke.keeping(device, erasureAsked(device), made));
       }
       publish(unlisted);
+      if (directory.isAdministrator()) {
+        publish(new Suspects(workspace).verdicts());
+        workspace.administration.readmitAdministrators();
+      }
     }
+  }
+
+  /**
+   * Version 0.1.0 removed a device from its spaces as it revoked it. If that was not done, the note
+   * is of version 0.2.0, and has overtaken an entry that keeps the device's spaces.
+   */
+  private boolean wasRemovedAnywhere(PublicKey device) {
+    return workspace.spaces.all().stream()
+        .filter(SpaceState::hasRemovals)
+        .map(state -> workspace.holdings.access(state.id()))
+        .anyMatch(
+            access -> !access.rights().allGrants(device).isEmpty() && !access.isMember(device));
   }
 
   /** Such a device can no longer read the removal that asks it to erase. */
@@ -107,34 +136,43 @@ public final class Revoker {
   }
 
   /**
-   * The certificates and spaces that a device is known to have made.
+   * The certificates, spaces and directory records that a device is known to have made, and the
+   * listed devices that it let into a space.
    *
    * @param now whether it is being revoked only now. Otherwise it may have founded spaces since,
    *     which are those that it was never removed from.
    */
   private Set<Hash> madeBy(PublicKey device, boolean now) {
     Set<Hash> made = new HashSet<>(workspace.identity.credential().signedBy(device, root));
-    if (workspace
-        .holdings
-        .access(workspace.organization.directory())
-        .rights()
-        .allGrants(device)
-        .isEmpty()) {
+    SpaceAccess notes = workspace.holdings.access(workspace.organization.directory());
+    if (notes.rights().allGrants(device).isEmpty()) {
       return made;
     }
+    standingRecords(notes, device).forEach(record -> made.add(record.id()));
     for (DirectoryEntry entry : directory.enteredBy(device)) {
-      made.add(Credential.certificateId(root, entry.keys().id(), false));
+      made.add(list().enrolmentOf(entry.keys().id()));
       if (entry.appointment() != null) {
         made.addAll(entry.appointment().signedBy(device, root));
       }
     }
     for (SpaceState state : workspace.spaces.all()) {
+      SpaceAccess access = workspace.holdings.access(state.id());
       if (workspace.trust.sponsors(state.id()).contains(device)
-          && (now || !workspace.holdings.access(state.id()).isMember(device))) {
+          && (now || !access.isMember(device))) {
         made.add(state.id());
       }
+      standingRecords(access, device)
+          .flatMap(record -> record.grants().stream())
+          .map(grant -> grant.device().id())
+          .filter(grantee -> directory.get(grantee) != null)
+          .forEach(grantee -> made.add(list().enrolmentOf(grantee)));
     }
     return made;
+  }
+
+  private static Stream<AccessRecord> standingRecords(SpaceAccess access, PublicKey author) {
+    return access.records().stream()
+        .filter(record -> record.author().equals(author) && access.rights().stands(record.id()));
   }
 
   /** Annuls a device's revocations. It must then be granted its roles again. */
@@ -144,15 +182,18 @@ public final class Revoker {
       throw new BlindrelayException(
           "Only the recovery key can reinstate a device. Run this where 'recovery use' was run.");
     }
-    PublicKey device = workspace.administration.enrolled(name).keys().id();
+    List<PublicKey> out = new ArrayList<>();
+    directory.named(Names.base(name)).forEach(entry -> out.add(entry.keys().id()));
+    out.removeIf(each -> !list().withholdsKeysFrom(each));
+    PublicKey device = Names.pick(name, out);
+    if (device == null) {
+      throw new BlindrelayException(name + " is not revoked, as far as this device knows. Sync.");
+    }
     List<Hash> annulled = new ArrayList<>();
     for (RevocationEntry entry : list().entries()) {
       if (entry.content() instanceof Revoke revoke && revoke.device().equals(device)) {
         annulled.add(entry.id());
       }
-    }
-    if (!list().withholdsKeysFrom(device)) {
-      throw new BlindrelayException(name + " is not revoked, as far as this device knows. Sync.");
     }
     publish(List.of(new RevocationEntry.Reinstate(device, annulled)));
   }
@@ -196,8 +237,10 @@ public final class Revoker {
               list().entries().size(),
               content));
     }
-    workspace.revocations.queue(entries);
-    workspace.spaces.catchUp();
+    if (!entries.isEmpty()) {
+      workspace.revocations.queue(entries);
+      workspace.spaces.catchUp();
+    }
   }
 
   private RevocationList list() {

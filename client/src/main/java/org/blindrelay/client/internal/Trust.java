@@ -1,5 +1,9 @@
 package org.blindrelay.client.internal;
 
+import org.blindrelay.format.LruMap;
+import java.util.Map;
+import java.util.Set;
+import org.blindrelay.access.Strangers;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
@@ -18,8 +22,13 @@ import org.blindrelay.store.SpaceStore;
 import org.blindrelay.sync.RevocationStore;
 import org.jspecify.annotations.Nullable;
 
-/** Which spaces and keys the revocation list leaves this device to write with. */
+/** Which spaces and devices the revocation list leaves this device to trust. */
 final class Trust {
+  private static final int MAX_CACHED_SPACES = 256;
+
+  private record Found(Object stamp, Hash list, Set<PublicKey> devices) {}
+
+  private final Map<Hash, Found> strangers = new LruMap<>(MAX_CACHED_SPACES);
   private final Holdings holdings;
   private final RevocationStore revocations;
   private final PublicKey self;
@@ -86,40 +95,19 @@ final class Trust {
     }
   }
 
-  /**
-   * Of a space's epochs, in their order, those whose keys are known to have been kept from the
-   * members that are to get none. A key opens all earlier ones, so the last to reach such a member
-   * spoils those too.
-   */
-  List<AccessRecord> safeEpochs(SpaceAccess access) {
-    List<PublicKey> barred = new ArrayList<>();
-    for (PublicKey device :
-        list().entries().isEmpty() ? List.<PublicKey>of() : access.rights().everGranted()) {
-      if (withholdsKeysFrom(device) && access.isMember(device)) {
-        barred.add(device);
-      }
+  /** The members that are in a space only on a revoked administrator's word. */
+  Set<PublicKey> strangers(SpaceAccess access) {
+    Found found = strangers.get(access.space());
+    if (found == null || !found.stamp.equals(access.stamp()) || !found.list.equals(list().hash())) {
+      found = new Found(access.stamp(), list().hash(), Strangers.in(access, list()));
+      strangers.put(access.space(), found);
     }
-    if (barred.isEmpty()) {
-      return access.epochs();
-    }
-    SpaceStore store = holdings.store().space(access.space());
-    Function<Hash, @Nullable Part> parts =
-        id -> {
-          byte[] encoded = store.part(id);
-          return encoded == null ? null : Part.decode(encoded);
-        };
-    List<AccessRecord> safe = new ArrayList<>();
-    List<AccessRecord> records = access.records();
-    for (int i = records.size() - 1; i >= 0; i--) {
-      AccessRecord record = records.get(i);
-      if (barred.stream().anyMatch(device -> record.wrapFor(device, parts) != null)) {
-        break;
-      } else if (record.action() instanceof Action.StartsEpoch
-          && !barred.contains(record.author())
-          && holdings.missingParts(access.space(), record.parts()).isEmpty()) {
-        safe.add(0, record);
-      }
-    }
-    return safe;
+    return found.devices;
+  }
+
+  /** Whether a member of the space is to get no key of it. */
+  boolean bars(SpaceAccess access, PublicKey device) {
+    return withholdsKeysFrom(device)
+        || (strangers(access).contains(device) && !device.equals(self));
   }
 }

@@ -53,7 +53,7 @@ final class Wrapping {
     return wrap == null ? List.of() : new KeyWrapper().unwrap(wrap, device, context);
   }
 
-  private static @Nullable Part part(SpaceStore store, Hash id) {
+  static @Nullable Part part(SpaceStore store, Hash id) {
     byte[] encoded = store.part(id);
     return encoded == null ? null : Part.decode(encoded);
   }

@@ -59,7 +59,7 @@ class AdministrationTest {
     office.enrol("backdated");
     office.carryDirectory(admin, deputy);
     office.carryDirectory(deputy, admin);
-    assertThat(names(deputy)).containsExactly("admin", "deputy", "fresh", "tablet");
+    assertThat(Office.enrolled(deputy)).containsExactly("admin", "deputy", "fresh", "tablet");
     assertThatThrownBy(() -> admin.createSpace("x")).hasMessageContaining("not an administrator");
   }
 
@@ -101,7 +101,7 @@ class AdministrationTest {
     deputy.grant(office.space, Map.of("tablet", Role.WRITER));
     office.carry(deputy, admin);
     assertThat(admin.status().notices()).singleElement().asString().contains("it from aurora");
-    completeRemovals(admin);
+    Office.finishSync(admin);
     assertThat(admin.status().notices()).isEmpty();
   }
 
@@ -155,21 +155,8 @@ class AdministrationTest {
   }
 
   private static List<String> revoke(Core by, String name) {
-    List<String> spaces = by.with(parts -> parts.revoker().revoke(name, Erase.NO));
-    completeRemovals(by);
+    List<String> spaces = Office.revoke(by, name);
+    Office.finishSync(by);
     return spaces;
-  }
-
-  /** As a sync would in which the replicas call nothing late. */
-  private static void completeRemovals(Core by) {
-    by.run(
-        () ->
-            by.removals().due().forEach(due -> by.removals().complete(due, List.of(), List.of())));
-  }
-
-  private static List<String> names(Core device) {
-    return device.with(parts -> parts.administration.devices()).stream()
-        .map(EnrolledDevice::name)
-        .toList();
   }
 }

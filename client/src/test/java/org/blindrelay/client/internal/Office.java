@@ -1,5 +1,8 @@
 package org.blindrelay.client.internal;
 
+import org.blindrelay.client.EnrolledDevice;
+import org.blindrelay.access.RevocationEntry.Erase;
+import org.blindrelay.access.RevocationEntry;
 import com.google.gson.JsonObject;
 import java.util.ArrayList;
 import java.util.List;
@@ -40,9 +43,39 @@ public final class Office {
   }
 
   Core enrol(String name) {
+    return enrol(admin, name);
+  }
+
+  Core enrol(Core by, String name) {
     Core device = Core.request(new MemoryEngine(), fork(), BUNDLE_LIMIT, name);
-    device.join(admin.enroll(device.enrolmentRequest()));
+    device.join(by.enroll(device.enrolmentRequest()));
     return device;
+  }
+
+  static List<String> revoke(Core by, String name) {
+    return by.with(parts -> parts.revoker().revoke(name, Erase.NO));
+  }
+
+  /** Passes on the revocation list, with which every sync and every file begins. */
+  static void inform(Core from, Core to) {
+    List<RevocationEntry> entries = from.with(parts -> parts.revocations.list().entries());
+    to.run(() -> to.revocations().take(entries));
+    to.afterDownload();
+  }
+
+  /** What an administrator does at the end of a sync in which the replicas call nothing late. */
+  static void finishSync(Core by) {
+    by.run(
+        () -> {
+          by.removals().matchDirectory();
+          by.removals().due().forEach(due -> by.removals().complete(due, List.of(), List.of()));
+        });
+  }
+
+  static List<String> enrolled(Core administrator) {
+    return administrator.with(parts -> parts.administration.devices()).stream()
+        .map(EnrolledDevice::name)
+        .toList();
   }
 
   /** Enrols a device, grants it the space, and brings it up to date with the administrator. */

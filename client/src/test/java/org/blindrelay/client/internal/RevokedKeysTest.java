@@ -1,5 +1,10 @@
 package org.blindrelay.client.internal;
 
+import org.blindrelay.access.Action;
+import org.blindrelay.secrets.ContentKey;
+import org.blindrelay.access.Wraps;
+import java.util.ArrayList;
+import java.util.Comparator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.HashMap;
@@ -49,11 +54,129 @@ class RevokedKeysTest {
       }
     }
     assertThat(office.fields(ben)).hasSize(6);
-    assertThat(ben.holdings().access(office.space).epochs()).hasSizeBetween(2, crowd == 0 ? 2 : 3);
+    assertThat(ben.holdings().access(office.space).epochs()).hasSize(2);
   }
 
   @Test
-  void aKeyThatAnUninformedMemberPassesOnIsGivenUp() {
+  void aGrantOnASheetThatTheWriterLacksCountsAsDelivered() {
+    List<Core> batch = new ArrayList<>();
+    Map<String, Role> roles = new HashMap<>();
+    for (int i = 0; i < 70; i++) {
+      batch.add(office.enrol("tablet-" + i));
+      roles.put("tablet-" + i, Role.WRITER);
+    }
+    batch.sort(Comparator.comparing(device -> device.identity().id()));
+    Core mate = batch.get(0);
+    Core lost = batch.get(69);
+    admin.grant(office.space, roles);
+    office.carry(admin, mate);
+    office.carry(admin, lost);
+    Office.revoke(admin, lost.identity().name());
+    inform(mate);
+
+    assertWritesOutOfReach(mate, lost);
+  }
+
+  @Test
+  void aWriterThatNeverSawTheGrantStartsANewKeyToo() {
+    Core mate = office.member("mate", Role.WRITER);
+    Core lost = office.member("lost", Role.WRITER);
+    Office.revoke(admin, "lost");
+    inform(mate);
+
+    assertWritesOutOfReach(mate, lost);
+  }
+
+  @Test
+  void aThiefsOwnDeviceGetsNoKeyAndIsNamedAndCanBeRevoked() {
+    Core thief = office.administrator("thief");
+    Core mate = office.member("mate", Role.WRITER);
+    Office.revoke(admin, "thief");
+    Core spy = office.enrol(thief, "spy");
+    thief.grant(office.space, Map.of("spy", Role.WRITER));
+    thief.grant(office.space, Map.of("spy", Role.READER));
+    office.settle(thief, spy, mate, admin);
+    inform(mate);
+    assertWritesOutOfReach(mate, spy);
+
+    Office.finishSync(admin);
+    admin.caughtUp(office.space);
+    assertWritesOutOfReach(admin, spy);
+    assertThat(admin.status().notices()).singleElement().asString().contains("spy", "org revoke");
+    Office.revoke(admin, "spy");
+    Office.finishSync(admin);
+    assertThat(office.memberNames(admin)).containsExactly("admin", "mate");
+    assertThat(admin.status().notices()).isEmpty();
+  }
+
+  @Test
+  void aCutDeviceThatAnHonestAdministratorAddedGetsNoKeyUntilItIsEnrolledAgain() {
+    Core deputy = office.administrator("deputy");
+    Core third = office.administrator("third");
+    Core tablet = office.enrol(deputy, "tablet");
+    office.carryDirectory(deputy, third);
+    third.grant(office.space, Map.of("tablet", Role.WRITER));
+    office.settle(third, tablet, admin);
+    Office.revoke(admin, "deputy");
+    office.carryDirectory(third, admin);
+    Office.finishSync(admin);
+    assertWritesOutOfReach(admin, tablet);
+    assertThat(admin.status().notices()).singleElement().asString().contains("tablet", "enrol");
+
+    admin.enroll(tablet.enrolmentRequest());
+    Office.finishSync(admin);
+    office.settle(admin, tablet);
+    assertThat(office.fields(tablet)).isEqualTo(office.fields(admin)).isNotEmpty();
+    assertThat(admin.status().notices()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anEnrolledDeviceThatTheRevokedAdministratorAddedKeepsItsKeys(boolean revokerKnewTheGrant) {
+    Core tablet = office.enrol("tablet");
+    Core deputy = office.administrator("deputy");
+    deputy.grant(office.space, Map.of("tablet", Role.WRITER));
+    if (revokerKnewTheGrant) {
+      office.carry(deputy, admin);
+    }
+    Office.revoke(admin, "deputy");
+    if (!revokerKnewTheGrant) {
+      office.carry(deputy, admin);
+      Office.finishSync(admin);
+    }
+    office.write(admin, "later");
+    office.carry(admin, tablet);
+
+    assertThat(office.fields(tablet)).containsExactly("later");
+  }
+
+  @Test
+  void aSpacesAdminLetsAStrangerInByAddingIt() {
+    Core chief = office.member("chief", Role.ADMIN);
+    Core deputy = office.administrator("deputy");
+    Office.revoke(admin, "deputy");
+    Core tablet = office.enrol(deputy, "tablet");
+    deputy.grant(office.space, Map.of("tablet", Role.WRITER));
+    office.settle(deputy, tablet, chief);
+    inform(chief);
+    assertWritesOutOfReach(chief, tablet);
+    assertThat(chief.status().notices()).anyMatch(notice -> notice.contains("'space add'"));
+
+    chief.grant(office.space, Map.of("tablet", Role.WRITER));
+    office.carry(chief, tablet);
+    assertThat(office.fields(tablet)).isNotEmpty();
+  }
+
+  /** The other device gets every record, and has every chance to ask for the key. */
+  private void assertWritesOutOfReach(Core writer, Core other) {
+    office.write(writer, writer.identity().name());
+    Hash epoch = office.context(writer).epoch();
+    office.settle(writer, other);
+    assertThat(office.hasKey(other, epoch)).isFalse();
+  }
+
+  @Test
+  void anUninformedMemberPassesOnNoNewKeyAndOneThatAnOlderBuildPassesOnIsGivenUp() {
     Core lost = office.member("lost", Role.WRITER);
     Core anna = office.member("anna", Role.WRITER);
     Core uninformed = office.member("ben", Role.READER);
@@ -64,6 +187,17 @@ class RevokedKeysTest {
     Hash first = office.context(anna).epoch();
     office.carry(anna, uninformed);
     office.settle(uninformed, lost);
+    assertThat(office.hasKey(lost, first)).isFalse();
+
+    Hash grant = lost.holdings().access(office.space).rights().allGrants(lost.identity().id()).get(0).id();
+    uninformed.with(
+        parts -> {
+          List<ContentKey> keys = parts.keys.keys(office.space, List.of(first));
+          Wraps wraps = parts.recorder.wrap(office.space, keys, List.of(lost.identity().keys()));
+          Action repair = new Action.Repair(List.of(first), grant);
+          return parts.recorder.record(office.space, repair, wraps, new Batch());
+        });
+    office.carry(uninformed, lost);
     assertThat(office.hasKey(lost, first)).isTrue();
 
     office.carry(uninformed, anna);
@@ -88,8 +222,8 @@ class RevokedKeysTest {
     Hash later = thief.createSpace("later");
     Office.deliver(thief, Office.items(thief, later), admin);
 
-    admin.run(() -> admin.removals().listRevokedInDirectory());
-    admin.run(() -> admin.removals().listRevokedInDirectory());
+    admin.run(() -> admin.removals().matchDirectory());
+    admin.run(() -> admin.removals().matchDirectory());
     RevocationList list = admin.with(parts -> parts.revocations.list());
     assertThat(list.entries()).hasSize(1);
     assertThat(list.isRevoked(id)).isTrue();

@@ -1,0 +1,16 @@
+# A device that was enrolled again took its cut credential back
+
+Status: fixed.
+
+The tester of access had a tablet promoted by an administrator whose revocation then cut that. Enrolled again, the tablet
+synced once and was turned away again, and `org promote` never worked for it.
+
+**Cause.** The note with the cut appointment still stood. The tablet adopted it whenever it read the directory anew, and
+`promote` issued none while the entry had one.
+
+**Fix.** The directory drops an appointment that the list cuts, as part of [following the list](bug-access-4-two-authorities.md).
+The revoked administrator's removal from the directory also overrules its grants to devices that have no other appointment.
+
+**Cost.** None measured.
+
+**Test.** `DirectoryTest.aCutAppointmentIsNeitherTakenBackNorInTheWayOfANewOne`.
