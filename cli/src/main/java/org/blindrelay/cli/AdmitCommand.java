@@ -1,5 +1,6 @@
 package org.blindrelay.cli;
 
+import org.blindrelay.client.Device;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -39,13 +40,16 @@ final class AdmitCommand implements Runnable {
     if (Stream.of(!ids.isEmpty(), author != null, all).filter(given -> given).count() != 1) {
       throw new Exit.UsageException("admit what? Give one of: bundle ids, --author, --all.");
     }
-    home.run(device -> admit(device.space(name.space)));
+    home.run(device -> admit(device, device.space(name.space)));
   }
 
-  private void admit(Space space) {
+  private void admit(Device device, Space space) {
     List<HeldEdits> held = space.held();
-    Set<HeldEdits> chosen = new LinkedHashSet<>();
-    held.stream().filter(each -> all || each.author().equals(author)).forEach(chosen::add);
+    Set<HeldEdits> chosen = new LinkedHashSet<>(all ? held : List.of());
+    String by = author;
+    if (by != null) {
+      chosen.addAll(device.core().with(parts -> parts.membership(space.id()).heldBy(by)));
+    }
     ids.forEach(id -> chosen.add(only(held, id)));
     if (chosen.isEmpty() && !all) {
       throw new BlindrelayException("nothing by " + author + " is held. See 'space held'.");

@@ -8,6 +8,7 @@ import java.util.List;
 import org.blindrelay.access.RevocationEntry.Erase;
 import org.blindrelay.client.Device;
 import org.blindrelay.client.OrganizationView;
+import org.blindrelay.client.internal.Names;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.Hash;
 import org.jspecify.annotations.Nullable;
@@ -91,7 +92,7 @@ final class OrgCommand {
       OrganizationView organization = device.organization();
       if (!removal.trySync(device)
           && organization.devices().stream()
-              .anyMatch(each -> each.administrator() && each.name().equals(name))) {
+              .anyMatch(each -> each.administrator() && each.name().equals(Names.base(name)))) {
         Output.warn(
             "this device has not just synced. Devices and spaces that it does not know "
                 + (name + " to have set up are shut out too."));

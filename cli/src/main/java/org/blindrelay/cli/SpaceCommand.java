@@ -1,5 +1,6 @@
 package org.blindrelay.cli;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import org.blindrelay.access.Role;
@@ -74,8 +75,12 @@ final class SpaceCommand {
       @Mixin Removal removal) {
     try (Device device = home.open()) {
       Space space = device.space(name.space);
+      List<String> meant = new ArrayList<>(members);
+      meant.replaceAll(
+          member ->
+              device.core().with(parts -> parts.membership(space.id()).pinned(member, removal.erase)));
       removal.syncFirst(device);
-      space.remove(members, removal.erase);
+      space.remove(meant, removal.erase);
     }
     Output.note("Removed " + String.join(", ", members) + " from " + name.space + "." + SYNC_NEXT);
   }

@@ -25,6 +25,7 @@ class AccessCommandsTest {
     shell = new Shell(dir);
     enrolFromARoster();
     removeAndAdmit();
+    aNameKeepsItsMeaning();
     recoverFromALostAdministrator();
   }
 
@@ -75,6 +76,27 @@ class AccessCommandsTest {
         .isEqualToIgnoringNewLines("{\"late\":2,\"saved\":1}");
     assertThat(ok("as t1 space erase aurora; as t1 sync >&2; as t1 space list"))
         .doesNotContain("aurora");
+  }
+
+  private void aNameKeepsItsMeaning() {
+    ok(
+        """
+        enrol() {
+          as $2 device request $1 > request.json
+          as admin device enroll request.json > invite.json
+          as $2 device join invite.json
+          as admin space add aurora $1 --role $3
+        }
+        enrol chief chief admin
+        enrol deck lost writer
+        for t in admin chief lost; do as $t sync; done
+        as admin org revoke deck --offline
+        enrol deck spare writer
+        as admin sync
+        """);
+    fails("as chief space remove aurora deck", "deck~", "not a member");
+    fails("as admin org revoke deck --offline --erase --force", "Several devices");
+    fails("as admin space admit aurora --author deck", "Several devices");
   }
 
   private void recoverFromALostAdministrator() {

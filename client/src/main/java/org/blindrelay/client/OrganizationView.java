@@ -96,6 +96,7 @@ public final class OrganizationView {
    * first if it is an administrator: only those of its enrolments and spaces that are known here
    * stay in good standing. Returns the names of the spaces that this device will remove it from.
    *
+   * @param deviceName as {@code name~id} if any other device has that name, revoked or not
    * @param erase whether to ask the device to erase its spaces, unless they have unsent work
    */
   public List<String> revoke(String deviceName, boolean erase) {

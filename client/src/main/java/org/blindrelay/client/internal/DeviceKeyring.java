@@ -1,5 +1,6 @@
 package org.blindrelay.client.internal;
 
+import java.util.function.Predicate;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
@@ -163,8 +164,8 @@ public final class DeviceKeyring implements Keyring {
     return holds.held(space);
   }
 
-  @Nullable PublicKey findDevice(Hash space, String reference) {
-    return names.find(holdings.access(space), reference);
+  @Nullable PublicKey findDevice(Hash space, String reference, Predicate<PublicKey> isCandidate) {
+    return names.find(holdings.access(space), reference, isCandidate);
   }
 
   void reload() {

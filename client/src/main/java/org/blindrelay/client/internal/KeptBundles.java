@@ -1,5 +1,7 @@
 package org.blindrelay.client.internal;
 
+import java.util.HashSet;
+import org.blindrelay.access.SpaceAccess;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -39,7 +41,7 @@ final class KeptBundles {
   }
 
   /**
-   * All of a device's bundles but the late ones. If this device lacks the space's bundles, the
+   * All of a device's bundles but the late ones, readable here or not. If this device lacks the space's bundles, the
    * replicas' heads are named.
    */
   List<Hash> before(PublicKey device, Collection<Hash> late, Collection<Hash> replicasHeads) {
@@ -55,7 +57,8 @@ final class KeptBundles {
   }
 
   Map<PublicKey, List<Hash>> of(Collection<PublicKey> devices) {
-    return of(devices, Set.of());
+    SpaceAccess access = workspace.holdings.access(store.id());
+    return of(devices, new KeyGaps(workspace, access).hopelessBundles(devices));
   }
 
   private Map<PublicKey, List<Hash>> of(Collection<PublicKey> devices, Collection<Hash> leftOut) {
@@ -71,22 +74,21 @@ final class KeptBundles {
     return kept;
   }
 
-  /** For each device, the heads of its bundles that are in effect here and can be read. */
+  /** For each device, the heads of its bundles in effect, short of those left out or after one. */
   private Map<PublicKey, Set<Hash>> heads(Collection<PublicKey> devices, Collection<Hash> leftOut) {
     Map<PublicKey, Set<Hash>> heads = new TreeMap<>();
     devices.forEach(device -> heads.put(device, new LinkedHashSet<>()));
-    Set<Hash> unreadable =
-        new KeyGaps(workspace, workspace.holdings.access(store.id())).waitingBundles();
+    Set<Hash> dropped = new HashSet<>(leftOut);
     StoredBundles.forEach(
         store,
         0,
         (id, header) -> {
           Set<Hash> own = heads.get(header.context().author());
-          if (own == null || leftOut.contains(id) || workspace.keyring.isHeld(id, header)) {
+          if (own == null || workspace.keyring.isHeld(id, header)) {
             return;
           }
-          if (unreadable.contains(id) || unreadable.contains(header.previous())) {
-            unreadable.add(id);
+          if (dropped.contains(id) || dropped.contains(header.previous())) {
+            dropped.add(id);
           } else {
             own.remove(header.previous());
             own.add(id);

@@ -1,5 +1,9 @@
 package org.blindrelay.client.internal;
 
+import org.blindrelay.format.ChangeContext;
+import java.util.Collection;
+import org.blindrelay.format.PublicKey;
+import org.blindrelay.access.Rights;
 import static java.util.stream.Collectors.toList;
 
 import java.util.ArrayList;
@@ -61,11 +65,43 @@ final class KeyGaps {
     return needed;
   }
 
-  /** The bundles with a change that is under a missing key, or depends on one that is. */
-  Set<Hash> waitingBundles() {
-    Set<Hash> waiting = new HashSet<>();
-    visitWaiting((bundle, waitsFor) -> waiting.add(bundle.id()));
-    return waiting;
+  /** The authors of the bundles in effect that wait for a key. */
+  Set<PublicKey> waitingAuthors() {
+    Set<PublicKey> authors = new HashSet<>();
+    visitWaiting(
+        (bundle, waitsFor) -> {
+          if (!workspace.keyring.isHeld(bundle.id(), bundle.header())) {
+            authors.add(bundle.context().author());
+          }
+        });
+    return authors;
+  }
+
+  /**
+   * The waiting bundles that a removal of these devices gives up, so that a useless key does not
+   * keep everyone waiting: those whose key should have come with its epoch, from an author who is
+   * or will be out; and all of a device that is removed again.
+   */
+  Set<Hash> hopelessBundles(Collection<PublicKey> removed) {
+    Rights rights = access.rights();
+    List<AccessRecord> own = rights.currentGrants(workspace.identity.id());
+    Set<Hash> useless = new HashSet<>();
+    for (AccessRecord epoch : epochs) {
+      if ((removed.contains(epoch.author()) || !rights.isLive(epoch.author(), epoch.authority()))
+          && own.stream().anyMatch(grant -> access.follows(epoch.id(), grant.id()))) {
+        useless.add(epoch.id());
+      }
+    }
+    Set<Hash> hopeless = new HashSet<>();
+    visitWaiting(
+        (bundle, waitsFor) -> {
+          ChangeContext context = bundle.context();
+          if (!Collections.disjoint(useless, waitsFor)
+              || !rights.endings(context.author(), context.grant()).isEmpty()) {
+            hopeless.add(bundle.id());
+          }
+        });
+    return hopeless;
   }
 
   /**

@@ -1,5 +1,8 @@
 package org.blindrelay.client.internal;
 
+import java.util.HashSet;
+import java.util.function.Predicate;
+import java.util.Set;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -17,16 +20,26 @@ import org.jspecify.annotations.Nullable;
 /** The names that a space's grants give its devices. */
 final class MemberNames {
   private static final int MAX_CACHED_RECORDS = 256;
+  private static final int MAX_CACHED_SPACES = 256;
+
+  private record Shared(Object stamp, Set<String> names) {}
 
   private final EpochKeys keys;
+  private final Map<Hash, Shared> shared = new LruMap<>(MAX_CACHED_SPACES);
   private final Map<Hash, List<String>> byRecord = new LruMap<>(MAX_CACHED_RECORDS);
 
   MemberNames(EpochKeys keys) {
     this.keys = keys;
   }
 
-  /** The name in the device's grant of lowest id, among those that stand if any do. */
+  /** The device's name, with the start of its id if any other ever had that name in the space. */
   String of(SpaceAccess access, PublicKey device) {
+    String name = plain(access, device);
+    return sharedNames(access).contains(name) ? Names.qualified(name, device) : name;
+  }
+
+  /** The name in the device's grant of lowest id, among those that stand if any do. */
+  private String plain(SpaceAccess access, PublicKey device) {
     Comparator<AccessRecord> standingFirst =
         Comparator.comparing(grant -> !access.rights().stands(grant.id()));
     return access.rights().allGrants(device).stream()
@@ -35,18 +48,28 @@ final class MemberNames {
         .orElse(device.brief());
   }
 
-  /** The device that a user means, preferring current members to former ones; or null. */
-  @Nullable PublicKey find(SpaceAccess access, String reference) {
-    String name = Names.base(reference);
-    List<PublicKey> members = new ArrayList<>();
-    List<PublicKey> former = new ArrayList<>();
-    for (PublicKey device : access.rights().everGranted()) {
-      if (of(access, device).equals(name)) {
-        (access.isMember(device) ? members : former).add(device);
+  private Set<String> sharedNames(SpaceAccess access) {
+    Shared known = shared.get(access.space());
+    if (known == null || !known.stamp.equals(access.stamp())) {
+      known = new Shared(access.stamp(), new HashSet<>());
+      Set<String> seen = new HashSet<>();
+      for (PublicKey device : access.rights().everGranted()) {
+        String name = plain(access, device);
+        if (!seen.add(name)) {
+          known.names.add(name);
+        }
       }
+      shared.put(access.space(), known);
     }
-    PublicKey member = Names.pick(reference, members);
-    return member != null ? member : Names.pick(reference, former);
+    return known.names;
+  }
+
+  /** The one candidate that a user means, or null. Throws if the reference fits several. */
+  @Nullable PublicKey find(SpaceAccess access, String reference, Predicate<PublicKey> isCandidate) {
+    String name = Names.base(reference);
+    List<PublicKey> namesakes = new ArrayList<>(access.rights().everGranted());
+    namesakes.removeIf(device -> !plain(access, device).equals(name) || !isCandidate.test(device));
+    return Names.pick(reference, namesakes);
   }
 
   private String nameIn(Hash space, AccessRecord grant, PublicKey device) {

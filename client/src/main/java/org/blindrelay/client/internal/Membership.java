@@ -1,5 +1,6 @@
 package org.blindrelay.client.internal;
 
+import org.jspecify.annotations.Nullable;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -132,8 +133,8 @@ public final class Membership {
     workspace.recorder.authority(access(), Role.ADMIN);
     Set<PublicKey> devices = new TreeSet<>();
     for (String name : names) {
-      PublicKey device = workspace.keyring.findDevice(space, name);
-      if (device == null || !(erase || isWorthRemoving(device))) {
+      PublicKey device = toRemove(name, erase);
+      if (device == null) {
         throw new BlindrelayException(
             name + " is not a member of that space. 'space members' lists those that are.");
       }
@@ -142,11 +143,36 @@ public final class Membership {
     removeDevices(devices, erase);
   }
 
-  /** A former administrator can be removed again, which overrules what it did in a dispute. */
-  boolean isWorthRemoving(PublicKey device) {
-    return access().isMember(device)
-        || access().rights().suspension(device) != null
-        || access().rights().allGrants(device).stream().anyMatch(g -> g.gives(device, Role.ADMIN));
+  /**
+   * Removing a device again overrules what it did in a dispute, and gives up those of its edits
+   * that wait for a key.
+   */
+  private boolean isWorthRemoving(PublicKey device) {
+    return isMemberOrSuspended(device)
+        || access().rights().allGrants(device).stream().anyMatch(g -> g.gives(device, Role.ADMIN))
+        || new KeyGaps(workspace, access()).waitingAuthors().contains(device);
+  }
+
+  private boolean isMemberOrSuspended(PublicKey device) {
+    return access().isMember(device) || access().rights().suspension(device) != null;
+  }
+
+  /** A reference that goes on meaning the device that this one means now, whatever a sync brings. */
+  public String pinned(String reference, boolean erase) {
+    PublicKey device = toRemove(reference, erase);
+    return device == null ? reference : Names.qualified(Names.base(reference), device);
+  }
+
+  private @Nullable PublicKey toRemove(String reference, boolean erase) {
+    return workspace.keyring.findDevice(space, reference, each -> erase || isWorthRemoving(each));
+  }
+
+  /** The held bundles of one device. Throws if another ever had its name in the space. */
+  public List<HeldEdits> heldBy(String reference) {
+    PublicKey device = workspace.keyring.findDevice(space, reference, each -> true);
+    List<HeldEdits> held = held();
+    held.removeIf(each -> !each.authorId().equals(device));
+    return held;
   }
 
   void removeDevices(Collection<PublicKey> devices, boolean erase) {
@@ -256,7 +282,7 @@ public final class Membership {
     if (workspace.directory.isAdministrator()) {
       return workspace.administration.active(name).as(role);
     }
-    PublicKey device = workspace.keyring.findDevice(space, name);
+    PublicKey device = workspace.keyring.findDevice(space, name, this::isMemberOrSuspended);
     List<DeviceKeys> keys =
         Recorder.currentKeys(access(), device == null ? Set.of() : Set.of(device));
     if (keys.isEmpty()) {

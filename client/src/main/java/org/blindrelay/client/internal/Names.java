@@ -77,7 +77,7 @@ public final class Names {
   }
 
   /** The name in a reference that may be qualified. */
-  static String base(String reference) {
+  public static String base(String reference) {
     int at = reference.indexOf(QUALIFIER);
     return normalized(at < 0 ? reference : reference.substring(0, at));
   }
@@ -94,7 +94,7 @@ public final class Names {
               .map(id -> base(reference) + QUALIFIER + id)
               .collect(Collectors.joining(", "));
       throw new BlindrelayException(
-          "Several devices are called " + base(reference) + ". Name one of: " + choices);
+          "Several devices are called " + base(reference) + ". Name one of: " + choices + ". 'device list' and 'space members' show which is which.");
     }
     return matches.isEmpty() ? null : matches.get(0);
   }

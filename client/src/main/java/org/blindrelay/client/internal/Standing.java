@@ -86,7 +86,10 @@ public final class Standing {
                 + state.label()
                 + " that "
                 + workspace.keyring.deviceName(space, epoch.author())
-                + " made. Any member that holds it sends it at its next sync.");
+                + " made. Any member that holds it sends it at its next sync."
+                + (state.role() == Role.ADMIN
+                    ? " If none does, 'space remove' its maker, even a second time."
+                    : ""));
       }
     }
     return messages;

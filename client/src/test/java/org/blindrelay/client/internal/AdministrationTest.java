@@ -1,5 +1,6 @@
 package org.blindrelay.client.internal;
 
+import org.blindrelay.client.HeldEdits;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -90,6 +91,26 @@ class AdministrationTest {
     office.member("tablet", Role.READER);
     assertThat(admin.holdings().access(office.space).isMember(lost.identity().id())).isFalse();
     admin.remove(office.space, "tablet");
+    assertThat(office.memberNames(admin)).containsExactly("admin");
+  }
+
+  @Test
+  void aNameThatAReplacementSharesNeitherRevokesNorErasesNorAdmits() {
+    Core lost = office.member("tablet", Role.WRITER);
+    revoke(admin, "tablet");
+    office.write(lost, "forged");
+    office.carry(lost, admin);
+    Core replacement = office.member("tablet", Role.WRITER);
+    String older = "tablet~" + lost.identity().id().brief();
+    String newer = "tablet~" + replacement.identity().id().brief();
+
+    assertThatThrownBy(() -> revoke(admin, "tablet")).hasMessageContainingAll(older, newer);
+    assertThatThrownBy(
+            () -> admin.run(() -> admin.workspace().membership(office.space).remove(List.of("tablet"), true)))
+        .hasMessageContainingAll(older, newer);
+    assertThat(office.memberNames(admin)).containsExactly("admin", newer);
+    assertThat(office.held(admin)).extracting(HeldEdits::author).containsExactly(older);
+    revoke(admin, newer);
     assertThat(office.memberNames(admin)).containsExactly("admin");
   }
 

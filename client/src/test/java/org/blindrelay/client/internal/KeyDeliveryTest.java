@@ -1,5 +1,7 @@
 package org.blindrelay.client.internal;
 
+import org.blindrelay.secrets.ContentKey;
+import org.blindrelay.access.Wraps;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -14,6 +16,8 @@ import org.blindrelay.format.Hash;
 import org.blindrelay.format.Item;
 import org.blindrelay.store.Batch;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class KeyDeliveryTest {
   private final Office office = new Office(2);
@@ -96,6 +100,51 @@ class KeyDeliveryTest {
     admin.remove(space, "vandal");
     assertThat(admin.missingKeys(space)).isEmpty();
     assertThat(office.fields(office.member("late", Role.READER))).containsExactly("still-writing");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anAdministratorWhoseGrantRacedAKeyKeepsTheWorkUnderIt(boolean revokes) {
+    Core tablet = office.member("tablet", Role.WRITER);
+    Core mate = office.member("mate", Role.WRITER);
+    office.carry(admin, tablet);
+    tablet.with(parts -> parts.recorder.rotate(space));
+    office.write(tablet, "saved");
+    office.carry(tablet, mate);
+    Core deputy = office.administrator("deputy");
+    office.carry(tablet, deputy);
+    assertThat(deputy.missingKeys(space)).hasSize(1);
+
+    if (revokes) {
+      Office.revoke(deputy, "tablet");
+      Office.finishSync(deputy);
+    } else {
+      deputy.remove(space, "tablet");
+    }
+    office.settle(deputy, mate);
+    assertThat(office.memberNames(mate)).doesNotContain("tablet");
+    assertThat(office.fields(deputy)).containsExactly("saved");
+  }
+
+  @Test
+  void removingARevokedDeviceAgainGivesUpItsWorkUnderAKeyThatNobodyHas() {
+    Core vandal = office.member("vandal", Role.WRITER);
+    ContentKey key = ContentKey.generate(office.random);
+    vandal.with(
+        parts -> {
+          Wraps own = parts.recorder.wrap(space, List.of(key), List.of(vandal.identity().keys()));
+          Action selfish = new Action.Rotate(key.commitment(), List.of(space), new byte[0]);
+          return parts.recorder.record(space, selfish, own, new Batch());
+        });
+    office.write(vandal, "unreadable");
+    office.carry(vandal, admin);
+    Office.revoke(admin, "vandal");
+    Office.finishSync(admin);
+    assertThat(admin.missingKeys(space)).singleElement().asString().contains("space remove");
+
+    admin.remove(space, "vandal");
+    assertThat(admin.missingKeys(space)).isEmpty();
+    assertThat(office.held(admin)).hasSize(1);
   }
 
   @Test
