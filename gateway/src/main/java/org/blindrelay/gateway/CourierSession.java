@@ -9,15 +9,15 @@ import org.blindrelay.reconcile.Wire;
 import org.blindrelay.wire.Frame;
 import org.blindrelay.wire.Refusal;
 
-/** A courier's connection. Only Puts that the device signed get through; all else ends it. */
+/** A courier's connection. Only revocations and Puts that the device signed get through. */
 final class CourierSession implements Link.Listener {
-  private final PublicKey device;
+  private final Waybills.Sender sender;
   private final Link.Listener session;
   private final Verifier verifier;
   private boolean turnedAway;
 
-  CourierSession(PublicKey device, Link.Listener session, Verifier verifier) {
-    this.device = device;
+  CourierSession(Waybills.Sender sender, Link.Listener session, Verifier verifier) {
+    this.sender = sender;
     this.session = session;
     this.verifier = verifier;
   }
@@ -32,7 +32,7 @@ final class CourierSession implements Link.Listener {
     if (turnedAway) {
       return;
     }
-    if (Waybills.covers(frame, device, verifier)) {
+    if (frame.getRevocations().getEntriesCount() > 0 || Waybills.covers(frame, sender, verifier)) {
       session.received(link, frame);
     } else {
       turnedAway = true;

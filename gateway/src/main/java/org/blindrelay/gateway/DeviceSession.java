@@ -255,7 +255,7 @@ final class DeviceSession implements Link.Listener {
   private void compareRevocations(Frame request) {
     awaitedAcks++;
     revocations.serveDevice(
-        account,
+        device,
         request.getRevocations(),
         reply -> {
           awaitedAcks--;

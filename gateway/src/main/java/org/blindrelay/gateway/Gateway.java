@@ -118,13 +118,14 @@ public final class Gateway {
 
   /** A courier acts as the device, but has limits of its own. */
   private Link.Listener openForCourier(Frame first, Link link, Hash tlsPin) {
-    PublicKey device = Waybills.sender(first.getHello(), organization, verifier);
+    Waybills.Sender sender = Waybills.sender(first, organization, verifier);
+    PublicKey device = sender.device();
     PublicKey account = Waybills.account(device);
     NoticeGate gate =
         new NoticeGate(
             maps::current, link, back -> new DeviceSession(this, device, account, first, back));
     Link.Listener onLoop = new LoopListener(loop, gate);
-    Link.Listener session = new CourierSession(device, onLoop, verifier);
+    Link.Listener session = new CourierSession(sender, onLoop, verifier);
     session.opened(link, tlsPin);
     if (first.getKnownRevocations().getEntriesCount() > 0) {
       onLoop.received(link, Frame.newBuilder().setRevocations(first.getKnownRevocations()).build());

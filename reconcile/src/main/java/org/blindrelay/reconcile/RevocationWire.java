@@ -22,7 +22,6 @@ import org.blindrelay.wire.Revocations;
 public final class RevocationWire {
   private static final int MARK_BYTES = 16;
   private static final int MARK_SPACING = 4;
-  private static final int FIRST_FRAME_BYTES = 48 * 1024;
 
   private RevocationWire() {}
 
@@ -71,20 +70,6 @@ public final class RevocationWire {
       pages.add(Frame.newBuilder().setRevocations(page));
     }
     return pages;
-  }
-
-  /** The newest entries that fit in a connection's first frame. */
-  public static Revocations.Builder newest(RevocationList list) {
-    Revocations.Builder message = Revocations.newBuilder();
-    int room = FIRST_FRAME_BYTES;
-    for (int i = list.entries().size() - 1; i >= 0; i--) {
-      byte[] encoded = list.entries().get(i).encoded();
-      if (encoded.length <= room) {
-        room -= encoded.length;
-        message.addEntries(Wire.bytes(encoded));
-      }
-    }
-    return message;
   }
 
   /** The reply to a request. Any entries that it brought must have been taken. */

@@ -1,5 +1,6 @@
 package org.blindrelay.sync;
 
+import org.blindrelay.access.RevocationList;
 import static java.util.Objects.requireNonNull;
 import static org.blindrelay.format.FormatException.check;
 
@@ -31,6 +32,7 @@ import org.blindrelay.reconcile.Wire;
 import org.blindrelay.store.SpaceStore;
 import org.blindrelay.wire.Frame;
 import org.blindrelay.wire.Put;
+import org.blindrelay.wire.Revocations;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -50,7 +52,8 @@ public final class FileIntake {
   private final Map<Hash, Integer> recordsEnd = new HashMap<>();
 
   private final Set<String> problems = new LinkedHashSet<>();
-  private @Nullable PublicKey sender;
+  private final Revocations.Builder listed = Revocations.newBuilder();
+  private Waybills.@Nullable Sender sender;
   private int number;
   private long changes;
 
@@ -85,7 +88,7 @@ public final class FileIntake {
             () -> {
               RevocationStore revocations = host.revocations();
               if (revocations.list().shutOutBy(writer) == null) {
-                revocations.takeFromShipmate(pass.getKnownRevocations());
+                revocations.takeFromShipmate(listed.mergeFrom(pass.getKnownRevocations()).build());
               }
               return revocations.list().shutOutBy(writer) != null;
             });
@@ -100,7 +103,9 @@ public final class FileIntake {
     try (Frames reader = file.get()) {
       for (Frame frame = reader.next(); frame != null; frame = reader.next()) {
         if (sender == null) {
-          sender = Waybills.sender(frame.getHello(), host.holdings().organization(), verifier);
+          sender = Waybills.sender(frame, host.holdings().organization(), verifier);
+        } else if (frame.hasRevocations()) {
+          listed.addAllEntries(frame.getRevocations().getEntriesList());
         } else {
           check(Waybills.covers(frame, sender, verifier), "its writer did not sign all of it");
           number++;
@@ -108,6 +113,12 @@ public final class FileIntake {
         }
       }
     }
+    RevocationList none = new RevocationList(host.holdings().organization());
+    check(
+        none.with(RevocationWire.entries(listed.build(), none))
+            .hash()
+            .equals(requireNonNull(sender).list()),
+        "its revocations are not those that its writer signed");
   }
 
   private void noteRecords(Put put) {
@@ -168,7 +179,7 @@ public final class FileIntake {
     if (wanted && !holdings.store().space(item.space()).holds(item.id())) {
       // A suspended device's edits would take effect, where a removed device's are held.
       check(
-          holdings.access(item.space()).rights().suspension(requireNonNull(sender)) == null,
+          holdings.access(item.space()).rights().suspension(requireNonNull(sender).device()) == null,
           "the device that wrote the file was removed, and no administrator has let it back in");
       Verified verified = holdings.verifier().verify(item);
       check(

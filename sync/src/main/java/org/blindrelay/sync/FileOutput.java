@@ -25,10 +25,11 @@ import org.blindrelay.store.SpaceStore;
 import org.blindrelay.sync.Outbox.Entry;
 import org.blindrelay.wire.Frame;
 import org.blindrelay.wire.Put;
+import org.blindrelay.wire.Revocations;
 
 /**
  * Writes a device's work as the Puts that would upload it, each with a waybill: notices first, and
- * in each space the access records first. Ahead of those go the removals that the cluster has, in
+ * in each space the access records first. Ahead of those go the revocation list, and the removals that the cluster has, in
  * case its host hides them from the reader. Call it without the lock, which it takes in short
  * turns.
  */
@@ -38,6 +39,7 @@ public final class FileOutput {
   private final SyncHost host;
   private final Consumer<Frame> out;
   private final Set<String> problems = new LinkedHashSet<>();
+  private Hash listHash = Hash.ZERO;
   private long changes;
 
   public FileOutput(SyncHost host, Consumer<Frame> out) {
@@ -48,9 +50,11 @@ public final class FileOutput {
   /** Writes what no complete sync has covered, and all of some spaces. */
   public FileOutcome write(List<Hash> whole) {
     host.seal();
-    Frame.Builder pass = Waybills.pass(host.credential(), host.signer()).toBuilder();
     RevocationList list = host.transact(() -> host.revocations().list());
-    out.accept(pass.setKnownRevocations(RevocationWire.newest(list)).build());
+    listHash = list.hash();
+    out.accept(Waybills.pass(host.credential(), host.signer(), list));
+    RevocationWire.pagesFor(Revocations.getDefaultInstance(), list)
+        .forEach(page -> out.accept(page.build()));
     host.transact(this::savedRemovals).forEach((space, ids) -> writeSpace(space, ids, true));
     host.transact(() -> select(whole)).forEach((space, ids) -> writeSpace(space, ids, false));
     return new FileOutcome(changes, List.copyOf(problems));
@@ -107,7 +111,7 @@ public final class FileOutput {
       while (!plan.isEmpty()) {
         Put.Builder put = Put.newBuilder().setSpace(Wire.bytes(space)).setFromCluster(fromCluster);
         host.transact(() -> plan.next(put, new ArrayList<>(), true));
-        out.accept(Waybills.sign(put, host.signer()));
+        out.accept(Waybills.sign(put, host.signer(), listHash));
       }
     }
   }

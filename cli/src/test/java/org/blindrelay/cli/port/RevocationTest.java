@@ -1,5 +1,13 @@
 package org.blindrelay.cli.port;
 
+import java.util.ArrayList;
+import org.blindrelay.client.internal.Core;
+import org.blindrelay.client.files.FrameReader;
+import org.blindrelay.client.files.FrameWriter;
+import java.util.List;
+import org.blindrelay.store.MemoryEngine;
+import java.util.Optional;
+import java.util.Random;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.blindrelay.cli.port.Port.SYNC;
@@ -25,6 +33,8 @@ import org.blindrelay.client.Subscription;
 import org.blindrelay.client.SyncListener;
 import org.blindrelay.client.SyncResult;
 import org.blindrelay.client.Unlock;
+import java.util.function.UnaryOperator;
+import org.blindrelay.wire.Frame;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -141,6 +151,46 @@ class RevocationTest {
     port.admin.files().write(dir.resolve("post"));
     Courier.deliver(dir.resolve("post"), port.cluster.clusterJson(), dir.resolve("signed"), null);
     assertShutOut(lost);
+  }
+
+  @Test
+  void aFileCarriesARevocationOfAnySizeAndIsOfNoUseWithoutIt() {
+    Device lost = deputy("large");
+    Device mate = port.writer("large");
+    sync(mate);
+    List<String> requests = new ArrayList<>();
+    Random random = new Random(1);
+    for (int i = 0; i < 1600; i++) {
+      requests.add(Core.request(new MemoryEngine(), random, 1, "crowd-" + i).enrolmentRequest());
+    }
+    lost.organization().enroll(requests);
+    meet(lost, port.admin);
+    port.admin.organization().revoke(lost.name(), false);
+    put(port.admin, "large", "report");
+    Path file = dir.resolve("large");
+    port.admin.files().write(file);
+
+    Path noPages = copy(file, "no-pages", frame -> frame.hasRevocations() ? null : frame);
+    assertThatThrownBy(() -> mate.files().read(noPages)).hasMessageContaining("altered");
+    Path asIfOld =
+        copy(noPages, "as-if-old", frame -> frame.toBuilder().clearKnownRevocations().build());
+    assertThatThrownBy(() -> mate.files().read(asIfOld)).hasMessageContaining("altered");
+    mate.files().read(file);
+    assertThat(members(mate, "large")).doesNotContain(lost.name());
+    Courier.deliver(file, port.cluster.clusterJson(), dir.resolve("large-signed"), null);
+    assertShutOut(lost);
+  }
+
+  /** With a new checksum, and without the frames that the change makes null. */
+  private static Path copy(Path file, String name, UnaryOperator<Frame> change) {
+    try (FrameReader in = new FrameReader(file);
+        FrameWriter out = new FrameWriter(dir.resolve(name))) {
+      for (Frame frame = in.next(); frame != null; frame = in.next()) {
+        Optional.ofNullable(change.apply(frame)).ifPresent(out);
+      }
+      out.finish();
+    }
+    return dir.resolve(name);
   }
 
   @Test

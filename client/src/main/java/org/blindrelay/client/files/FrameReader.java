@@ -26,7 +26,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class FrameReader implements Frames {
   private static final String NAME = "blindrelay sync file ";
-  private static final String VERSION = "1\n";
 
   private final Path file;
   private final MessageDigest digest = newDigest();
@@ -87,10 +86,10 @@ public final class FrameReader implements Frames {
   }
 
   private void checkFirstLine() throws IOException {
-    String line = new String(read(magic().length), US_ASCII);
+    String line = new String(read(firstLine(false).length()), US_ASCII);
     if (!line.startsWith(NAME)) {
       throw new BlindrelayException(file + " is no sync file of blindrelay.");
-    } else if (!line.equals(NAME + VERSION)) {
+    } else if (!line.equals(firstLine(false)) && !line.equals(firstLine(true))) {
       boolean numbered = line.substring(NAME.length()).matches("[1-9][0-9\n]");
       throw numbered ? new NewerFormatException(file.toString()) : spoilt("is damaged");
     }
@@ -120,8 +119,9 @@ public final class FrameReader implements Frames {
     }
   }
 
-  static byte[] magic() {
-    return (NAME + VERSION).getBytes(US_ASCII);
+  /** A file with a revocation list is of version 2, which tells older builds to upgrade. */
+  static String firstLine(boolean hasList) {
+    return NAME + (hasList ? "2\n" : "1\n");
   }
 
   static MessageDigest newDigest() {

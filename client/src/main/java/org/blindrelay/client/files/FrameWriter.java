@@ -1,5 +1,6 @@
 package org.blindrelay.client.files;
 
+import org.blindrelay.reconcile.Waybills;
 import java.io.BufferedOutputStream;
 import java.io.DataOutputStream;
 import java.io.FileOutputStream;
@@ -33,7 +34,6 @@ public final class FrameWriter implements Consumer<Frame>, AutoCloseable {
     try {
       disk = new FileOutputStream(draft.toFile());
       out = new DataOutputStream(new DigestOutputStream(new BufferedOutputStream(disk), digest));
-      out.write(FrameReader.magic());
     } catch (IOException e) {
       throw unwritable(e);
     }
@@ -42,6 +42,9 @@ public final class FrameWriter implements Consumer<Frame>, AutoCloseable {
   @Override
   public void accept(Frame frame) {
     try {
+      if (out.size() == 0) {
+        out.writeBytes(FrameReader.firstLine(Waybills.announcesList(frame)));
+      }
       out.writeInt(frame.getSerializedSize());
       frame.writeTo(out);
     } catch (IOException e) {

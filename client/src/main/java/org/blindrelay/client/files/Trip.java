@@ -25,7 +25,7 @@ import org.blindrelay.wire.Stored;
 
 /**
  * One pass of a courier over a file, on one connection and under one map. It sends the Puts that
- * are not yet delivered, and passes on the receipts that form quorums. No grant goes before every
+ * are not yet delivered, and passes on the receipts that form quorums. Revocations go first, and no grant goes before every
  * notice is acked. Trouble with the connection throws {@link FormatException}.
  */
 final class Trip {
@@ -41,6 +41,7 @@ final class Trip {
   private int firstOfRun = 1;
 
   private boolean failed;
+  private boolean revocationsFailed;
   private boolean lasting = true;
 
   Trip(Delivery delivery, ClusterMap map, Line line, long patienceMillis) {
@@ -52,7 +53,7 @@ final class Trip {
 
   /** Whether all that failed was refused, rather than lost or put off. */
   boolean wasRefused() {
-    return failed && lasting;
+    return (failed || revocationsFailed) && lasting;
   }
 
   /** Returns whether everything has now been delivered. */
@@ -62,6 +63,16 @@ final class Trip {
     for (Frame frame = reader.next(); frame != null; frame = reader.next(), number++) {
       if (number == 0) {
         line.send(frame.toBuilder().setMapVersion(map.version()));
+        if (frame.getKnownRevocations().getEntriesCount() > 0) {
+          awaitRevocationsAck(number); // Files of version 0.2.0 have them in the first frame.
+        }
+        continue;
+      } else if (frame.hasRevocations()) {
+        if (!delivered.get(number)) {
+          line.send(frame.toBuilder().setRequest(number));
+          delivered.set(number, awaitRevocationsAck(number));
+        }
+        firstOfRun = number + 1;
         continue;
       } else if (frame.getPut().getFromCluster()) {
         continue;
@@ -83,32 +94,54 @@ final class Trip {
       }
     }
     awaitFewerThan(1);
-    return !failed;
+    return !failed && !revocationsFailed;
+  }
+
+  /** Returns whether they are saved. If not, the work is tried all the same. */
+  private boolean awaitRevocationsAck(int request) {
+    long since = System.nanoTime();
+    Frame reply = next(since);
+    while (!reply.hasRevocations() && !reply.hasRefusal()) {
+      reply = next(since);
+    }
+    if (reply.hasRefusal()) {
+      check(reply.getRequest() == request && request != 0, Wire.detail(reply.getRefusal()));
+      revocationsFailed = true;
+      lasting &= Wire.isFinal(reply.getRefusal().getReason());
+      delivery.trouble("a revocation is not saved: " + Wire.detail(reply.getRefusal()));
+    }
+    return reply.hasRevocations();
   }
 
   private void awaitFewerThan(int limit) {
     long since = System.nanoTime();
     while (open.size() >= limit) {
-      long left = patienceMillis - TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - since);
-      left = Math.min(left, delivery.millisLeft());
-      Frame frame = left > 0 ? line.next(left) : null;
-      if (frame == null) {
-        throw new FormatException("no quorum of replicas answered in time");
-      }
+      Frame frame = next(since);
       Parcel parcel = open.get(frame.getRequest());
-      if (frame.hasMapUpdate()) {
-        delivery.learn(frame);
-        throw new FormatException("the cluster's map has changed");
-      } else if (frame.getRefusal().getReason() == Refusal.Reason.UNAUTHENTICATED) {
-        throw new BlindrelayException(
-            ("the cluster does not accept that file (" + Wire.detail(frame.getRefusal()) + ").")
-                + " Its writer is revoked or of another organization, or it was altered.");
-      } else if (parcel != null) {
+      if (parcel != null) {
         parcel.heard(frame);
       } else {
         check(!frame.hasRefusal() || frame.getRequest() != 0, Wire.detail(frame.getRefusal()));
       }
     }
+  }
+
+  /** The next frame of a wait that began then. Throws if it ends the trip. */
+  private Frame next(long sinceNanos) {
+    long left = patienceMillis - TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - sinceNanos);
+    left = Math.min(left, delivery.millisLeft());
+    Frame frame = left > 0 ? line.next(left) : null;
+    if (frame == null) {
+      throw new FormatException("no quorum of replicas answered in time");
+    } else if (frame.hasMapUpdate()) {
+      delivery.learn(frame);
+      throw new FormatException("the cluster's map has changed");
+    } else if (frame.getRefusal().getReason() == Refusal.Reason.UNAUTHENTICATED) {
+      throw new BlindrelayException(
+          ("the cluster does not accept that file (" + Wire.detail(frame.getRefusal()) + ").")
+              + " Its writer is revoked or of another organization, or it was altered.");
+    }
+    return frame;
   }
 
   /** One Put, until its items are acked or, if it has none, a quorum has stored its parts. */
