@@ -11,6 +11,8 @@ rightly late, yet the winner could found no more spaces, and nobody was told.
 **Fix.** It no longer does. Such removals by 0.2.0 are stored and may still arrive, so each administrator's complete sync
 grants the directory again to any administrator that the list has nothing against. If none is left in it, the recovery key's sync does.
 
+Seed 500 of the simulation crashed my first version, which tried that grant while a record of the directory was damaged.
+
 **Cost.** None measured.
 
 **Test.** `DirectoryTest.theFirstAtTheClusterStaysAnAdministrator`, with a loser of either build.

@@ -100,7 +100,10 @@ public final class Revoker {
   /** Lists those, judges the {@link Suspects}, and lets rightful administrators back in. */
   void matchDirectory() {
     SpaceState state = workspace.spaces.current(workspace.organization.directory());
-    if (directory.isAdministrator() && state != null && !state.lacksKeys()) {
+    if (directory.isAdministrator()
+        && state != null
+        && !state.lacksKeys()
+        && !workspace.holdings.isAccessDamaged(state.id())) {
       List<Revoke> unlisted = new ArrayList<>();
       for (PublicKey device : unlisted()) {
         Set<Hash> made = madeBy(device, !wasRemovedAnywhere(device));
