@@ -1,10 +1,11 @@
 package org.blindrelay.access;
 
-import org.blindrelay.format.Hash;
 import java.util.HashSet;
-import org.blindrelay.format.PublicKey;
 import java.util.Set;
 import java.util.TreeSet;
+import org.blindrelay.format.Hash;
+import org.blindrelay.format.PublicKey;
+
 /**
  * Finds the members of a space that are in it only on a revoked administrator's word. Any may be a
  * thief's own device, so none is given a key. The answer depends only on the set of records and on

@@ -1,11 +1,11 @@
 package org.blindrelay.cli;
 
-import org.blindrelay.client.Device;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.blindrelay.client.Device;
 import org.blindrelay.client.HeldEdits;
 import org.blindrelay.client.Space;
 import org.blindrelay.format.BlindrelayException;

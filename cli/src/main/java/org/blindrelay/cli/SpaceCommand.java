@@ -78,7 +78,9 @@ final class SpaceCommand {
       List<String> meant = new ArrayList<>(members);
       meant.replaceAll(
           member ->
-              device.core().with(parts -> parts.membership(space.id()).pinned(member, removal.erase)));
+              device
+                  .core()
+                  .with(parts -> parts.membership(space.id()).pinned(member, removal.erase)));
       removal.syncFirst(device);
       space.remove(meant, removal.erase);
     }

@@ -87,16 +87,16 @@ class AccessCommandsTest {
           as $2 device join invite.json
           as admin space add aurora $1 --role $3
         }
-        enrol chief chief admin
-        enrol deck lost writer
-        for t in admin chief lost; do as $t sync; done
-        as admin org revoke deck --offline
-        enrol deck spare writer
+        enrol warden warden admin
+        enrol wheel lost writer
+        for t in admin warden lost; do as $t sync; done
+        as admin org revoke wheel --offline
+        enrol wheel spare writer
         as admin sync
         """);
-    fails("as chief space remove aurora deck", "deck~", "not a member");
-    fails("as admin org revoke deck --offline --erase --force", "Several devices");
-    fails("as admin space admit aurora --author deck", "Several devices");
+    fails("as warden space remove aurora wheel", "wheel~", "not a member");
+    fails("as admin org revoke wheel --offline --erase --force", "Several devices");
+    fails("as admin space admit aurora --author wheel", "Several devices");
   }
 
   private void recoverFromALostAdministrator() {

@@ -1,7 +1,6 @@
 package org.blindrelay.gateway;
 
 import org.blindrelay.format.Hash;
-import org.blindrelay.format.PublicKey;
 import org.blindrelay.format.Verifier;
 import org.blindrelay.reconcile.Link;
 import org.blindrelay.reconcile.Waybills;

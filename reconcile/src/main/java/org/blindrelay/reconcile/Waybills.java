@@ -1,11 +1,11 @@
 package org.blindrelay.reconcile;
 
-import org.blindrelay.access.RevocationList;
 import static org.blindrelay.format.FormatException.check;
 
 import com.google.protobuf.ByteString;
 import java.util.List;
 import org.blindrelay.access.Organization;
+import org.blindrelay.access.RevocationList;
 import org.blindrelay.format.Domain;
 import org.blindrelay.format.Encoder;
 import org.blindrelay.format.Hash;

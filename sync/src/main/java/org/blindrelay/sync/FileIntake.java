@@ -1,6 +1,5 @@
 package org.blindrelay.sync;
 
-import org.blindrelay.access.RevocationList;
 import static java.util.Objects.requireNonNull;
 import static org.blindrelay.format.FormatException.check;
 
@@ -14,6 +13,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Supplier;
 import org.blindrelay.access.Credential;
+import org.blindrelay.access.RevocationList;
 import org.blindrelay.access.SpaceAccess;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.Bundle;
@@ -21,7 +21,6 @@ import org.blindrelay.format.FormatException;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.Item;
 import org.blindrelay.format.Part;
-import org.blindrelay.format.PublicKey;
 import org.blindrelay.format.Statement;
 import org.blindrelay.format.Verified;
 import org.blindrelay.format.Verifier;
@@ -179,7 +178,8 @@ public final class FileIntake {
     if (wanted && !holdings.store().space(item.space()).holds(item.id())) {
       // A suspended device's edits would take effect, where a removed device's are held.
       check(
-          holdings.access(item.space()).rights().suspension(requireNonNull(sender).device()) == null,
+          holdings.access(item.space()).rights().suspension(requireNonNull(sender).device())
+              == null,
           "the device that wrote the file was removed, and no administrator has let it back in");
       Verified verified = holdings.verifier().verify(item);
       check(

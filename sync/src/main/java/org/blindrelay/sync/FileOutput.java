@@ -29,9 +29,9 @@ import org.blindrelay.wire.Revocations;
 
 /**
  * Writes a device's work as the Puts that would upload it, each with a waybill: notices first, and
- * in each space the access records first. Ahead of those go the revocation list, and the removals that the cluster has, in
- * case its host hides them from the reader. Call it without the lock, which it takes in short
- * turns.
+ * in each space the access records first. Ahead of those go the revocation list, and the removals
+ * that the cluster has, in case its host hides them from the reader. Call it without the lock,
+ * which it takes in short turns.
  */
 public final class FileOutput {
   private static final int ITEMS_PER_TURN = 64;

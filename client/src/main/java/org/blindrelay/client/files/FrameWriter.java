@@ -1,6 +1,5 @@
 package org.blindrelay.client.files;
 
-import org.blindrelay.reconcile.Waybills;
 import java.io.BufferedOutputStream;
 import java.io.DataOutputStream;
 import java.io.FileOutputStream;
@@ -12,6 +11,7 @@ import java.security.MessageDigest;
 import java.util.function.Consumer;
 import org.blindrelay.client.internal.PrivateFiles;
 import org.blindrelay.format.BlindrelayException;
+import org.blindrelay.reconcile.Waybills;
 import org.blindrelay.wire.Frame;
 
 /**

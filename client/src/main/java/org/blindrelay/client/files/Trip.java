@@ -25,8 +25,9 @@ import org.blindrelay.wire.Stored;
 
 /**
  * One pass of a courier over a file, on one connection and under one map. It sends the Puts that
- * are not yet delivered, and passes on the receipts that form quorums. Revocations go first, and no grant goes before every
- * notice is acked. Trouble with the connection throws {@link FormatException}.
+ * are not yet delivered, and passes on the receipts that form quorums. Revocations go first, and no
+ * grant goes before every notice is acked. Trouble with the connection throws {@link
+ * FormatException}.
  */
 final class Trip {
   private static final int WINDOW_PUTS = 10;

@@ -1,6 +1,5 @@
 package org.blindrelay.client.internal;
 
-import org.blindrelay.access.SpaceAccess;
 import static java.util.stream.Collectors.toList;
 
 import java.util.ArrayList;
@@ -12,6 +11,7 @@ import java.util.Map;
 import java.util.Set;
 import org.blindrelay.access.Credential;
 import org.blindrelay.access.Role;
+import org.blindrelay.access.SpaceAccess;
 import org.blindrelay.client.EnrolledDevice;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.Hash;

@@ -1,9 +1,9 @@
 package org.blindrelay.client.internal;
 
-import java.util.function.Predicate;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.blindrelay.access.AccessRecord;
 import org.blindrelay.access.Action;
 import org.blindrelay.access.Role;
@@ -21,8 +21,8 @@ import org.blindrelay.sync.Coverage;
 import org.jspecify.annotations.Nullable;
 
 /**
- * This device's {@link Keyring}. It writes only under an epoch that follows every known removal
- * and revocation.
+ * This device's {@link Keyring}. It writes only under an epoch that follows every known removal and
+ * revocation.
  */
 public final class DeviceKeyring implements Keyring {
   private static final int MAX_CACHED_SPACES = 256;

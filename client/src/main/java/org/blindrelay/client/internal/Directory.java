@@ -1,14 +1,14 @@
 package org.blindrelay.client.internal;
 
-import java.util.Arrays;
-import java.util.TreeSet;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.toList;
 import static org.blindrelay.store.Engine.Table.PRIVATE;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.Collectors;
 import org.blindrelay.access.AccessRecord;
 import org.blindrelay.access.Action;

@@ -1,12 +1,11 @@
 package org.blindrelay.client.internal;
 
-import java.util.HashSet;
-import org.blindrelay.access.SpaceAccess;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -14,6 +13,7 @@ import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import org.blindrelay.access.SpaceAccess;
 import org.blindrelay.format.Bundle;
 import org.blindrelay.format.BundleHeader;
 import org.blindrelay.format.Hash;
@@ -41,8 +41,8 @@ final class KeptBundles {
   }
 
   /**
-   * All of a device's bundles but the late ones, readable here or not. If this device lacks the space's bundles, the
-   * replicas' heads are named.
+   * All of a device's bundles but the late ones, readable here or not. If this device lacks the
+   * space's bundles, the replicas' heads are named.
    */
   List<Hash> before(PublicKey device, Collection<Hash> late, Collection<Hash> replicasHeads) {
     if (!workspace.coverage.isBehind(store.id())) {

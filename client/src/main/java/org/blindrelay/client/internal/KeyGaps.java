@@ -1,12 +1,9 @@
 package org.blindrelay.client.internal;
 
-import org.blindrelay.format.ChangeContext;
-import java.util.Collection;
-import org.blindrelay.format.PublicKey;
-import org.blindrelay.access.Rights;
 import static java.util.stream.Collectors.toList;
 
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -15,11 +12,14 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import org.blindrelay.access.AccessRecord;
+import org.blindrelay.access.Rights;
 import org.blindrelay.access.SpaceAccess;
 import org.blindrelay.format.Bundle;
 import org.blindrelay.format.Change;
+import org.blindrelay.format.ChangeContext;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.Item;
+import org.blindrelay.format.PublicKey;
 import org.blindrelay.store.SpaceStore;
 
 /** The keys that this device lacks in a space, and the bundles that wait for them. */

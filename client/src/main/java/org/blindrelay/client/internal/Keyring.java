@@ -47,7 +47,9 @@ public interface Keyring {
   /** Whether the space is not followed, or has not been synced since it was not. */
   boolean isBehind(Hash space);
 
-  /** The name under which a device was granted access, or else the start of its id. Namesakes are
-   * {@code name~id}. */
+  /**
+   * The name under which a device was granted access, or else the start of its id. Namesakes are
+   * {@code name~id}.
+   */
   String deviceName(Hash space, PublicKey device);
 }

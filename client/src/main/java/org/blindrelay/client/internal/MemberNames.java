@@ -1,12 +1,12 @@
 package org.blindrelay.client.internal;
 
-import java.util.HashSet;
-import java.util.function.Predicate;
-import java.util.Set;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
 import org.blindrelay.access.AccessRecord;
 import org.blindrelay.access.Action;
 import org.blindrelay.access.SpaceAccess;

@@ -1,6 +1,5 @@
 package org.blindrelay.client.internal;
 
-import org.jspecify.annotations.Nullable;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -29,6 +28,7 @@ import org.blindrelay.format.Hash;
 import org.blindrelay.format.PublicKey;
 import org.blindrelay.secrets.ContentKey;
 import org.blindrelay.store.Batch;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Grants, removals and admissions in one space. Each is checked in full before anything is written.
@@ -157,7 +157,9 @@ public final class Membership {
     return access().isMember(device) || access().rights().suspension(device) != null;
   }
 
-  /** A reference that goes on meaning the device that this one means now, whatever a sync brings. */
+  /**
+   * A reference that goes on meaning the device that this one means now, whatever a sync brings.
+   */
   public String pinned(String reference, boolean erase) {
     PublicKey device = toRemove(reference, erase);
     return device == null ? reference : Names.qualified(Names.base(reference), device);

@@ -94,7 +94,11 @@ public final class Names {
               .map(id -> base(reference) + QUALIFIER + id)
               .collect(Collectors.joining(", "));
       throw new BlindrelayException(
-          "Several devices are called " + base(reference) + ". Name one of: " + choices + ". 'device list' and 'space members' show which is which.");
+          "Several devices are called "
+              + base(reference)
+              + ". Name one of: "
+              + choices
+              + ". 'device list' and 'space members' show which is which.");
     }
     return matches.isEmpty() ? null : matches.get(0);
   }

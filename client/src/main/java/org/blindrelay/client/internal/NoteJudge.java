@@ -1,13 +1,13 @@
 package org.blindrelay.client.internal;
 
-import org.blindrelay.access.AccessRecord;
-import org.blindrelay.format.Encoder;
-import org.jspecify.annotations.Nullable;
+import java.util.TreeSet;
 import java.util.function.Predicate;
-import org.blindrelay.format.PublicKey;
+import org.blindrelay.access.AccessRecord;
 import org.blindrelay.access.RevocationList;
 import org.blindrelay.access.SpaceAccess;
-import java.util.TreeSet;
+import org.blindrelay.format.Encoder;
+import org.blindrelay.format.PublicKey;
+
 /**
  * Says what counts in the directory's notes. The revocation list decides, so that the directory
  * lists a device just when servers would let it in.

@@ -1,8 +1,5 @@
 package org.blindrelay.client.internal;
 
-import org.blindrelay.access.AccessRecord;
-import org.blindrelay.access.SpaceAccess;
-import java.util.stream.Stream;
 import static java.util.stream.Collectors.toList;
 
 import java.util.ArrayList;
@@ -10,15 +7,17 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.Stream;
+import org.blindrelay.access.AccessRecord;
 import org.blindrelay.access.Credential;
 import org.blindrelay.access.RevocationEntry;
 import org.blindrelay.access.RevocationEntry.Erase;
 import org.blindrelay.access.RevocationEntry.Revoke;
 import org.blindrelay.access.RevocationList;
+import org.blindrelay.access.SpaceAccess;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.PublicKey;
-import org.blindrelay.store.Batch;
 
 /** Makes an administrator's entries in the revocation list. */
 public final class Revoker {

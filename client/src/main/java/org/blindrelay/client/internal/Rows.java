@@ -33,7 +33,10 @@ enum Rows {
   ADMINISTRATOR('a'),
   /** A device that was revoked. */
   REVOKED('v'),
-  /** A space, to the revoked devices that this one must remove from it; none if it has only suspects. */
+  /**
+   * A space, to the revoked devices that this one must remove from it; none if it has only
+   * suspects.
+   */
   REVOKED_MEMBERS('M'),
   /** A device, to a directory entry that has not been shared yet. */
   UNSHARED('p');

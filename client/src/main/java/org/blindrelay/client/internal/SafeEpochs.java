@@ -1,22 +1,21 @@
 package org.blindrelay.client.internal;
 
-import org.blindrelay.format.Decoder;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Predicate;
 import org.blindrelay.access.AccessRecord;
 import org.blindrelay.access.Action;
-import java.util.Arrays;
-import org.blindrelay.secrets.ContentKey;
+import org.blindrelay.access.SpaceAccess;
+import org.blindrelay.format.Decoder;
 import org.blindrelay.format.Encoder;
 import org.blindrelay.format.Hash;
-import java.util.HashSet;
-import org.blindrelay.reconcile.Holdings;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import java.util.function.Predicate;
 import org.blindrelay.format.PublicKey;
-import org.blindrelay.access.RevocationList;
-import java.util.Set;
-import org.blindrelay.access.SpaceAccess;
+import org.blindrelay.reconcile.Holdings;
+import org.blindrelay.secrets.ContentKey;
 import org.blindrelay.store.SpaceStore;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Finds an epoch whose key is known to have been kept from all whom the revocation list bars.
  *
@@ -73,7 +72,8 @@ final class SafeEpochs {
     List<AccessRecord> records = barred.isEmpty() ? access.epochs() : access.records();
     for (int i = records.size() - 1; i >= 0; i--) {
       AccessRecord record = records.get(i);
-      if (allAreSafe || (!barred.contains(record.author()) && ownList().equals(listOf(access, record)))) {
+      if (allAreSafe
+          || (!barred.contains(record.author()) && ownList().equals(listOf(access, record)))) {
         if (usable.test(record)) {
           return record.id();
         }

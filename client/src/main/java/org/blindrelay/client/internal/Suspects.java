@@ -1,19 +1,21 @@
 package org.blindrelay.client.internal;
 
-import org.blindrelay.access.AccessRecord;
+import static java.util.stream.Collectors.toList;
+
 import java.util.ArrayList;
-import org.blindrelay.format.Hash;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import org.blindrelay.format.PublicKey;
+import java.util.Set;
+import java.util.TreeSet;
+import org.blindrelay.access.AccessRecord;
 import org.blindrelay.access.RevocationEntry;
 import org.blindrelay.access.RevocationList;
 import org.blindrelay.access.Role;
-import java.util.Set;
 import org.blindrelay.access.SpaceAccess;
-import java.util.TreeSet;
-import static java.util.stream.Collectors.toList;
+import org.blindrelay.format.Hash;
+import org.blindrelay.format.PublicKey;
+
 /**
  * The members that a revocation leaves in doubt, and that get no new keys: {@link Strangers}, and
  * devices whose enrolment is cut. Only the directory can tell which of them are in good standing,

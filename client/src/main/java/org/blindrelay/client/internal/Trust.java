@@ -1,24 +1,20 @@
 package org.blindrelay.client.internal;
 
-import org.blindrelay.format.LruMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import org.blindrelay.access.Strangers;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.function.Function;
 import org.blindrelay.access.AccessRecord;
 import org.blindrelay.access.Action;
 import org.blindrelay.access.Credential;
 import org.blindrelay.access.RevocationList;
 import org.blindrelay.access.SpaceAccess;
+import org.blindrelay.access.Strangers;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.Hash;
-import org.blindrelay.format.Part;
+import org.blindrelay.format.LruMap;
 import org.blindrelay.format.PublicKey;
 import org.blindrelay.format.Statement;
 import org.blindrelay.reconcile.Holdings;
-import org.blindrelay.store.SpaceStore;
 import org.blindrelay.sync.RevocationStore;
 import org.jspecify.annotations.Nullable;
 

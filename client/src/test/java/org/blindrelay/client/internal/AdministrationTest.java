@@ -1,6 +1,5 @@
 package org.blindrelay.client.internal;
 
-import org.blindrelay.client.HeldEdits;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -8,9 +7,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import org.blindrelay.access.RevocationEntry.Erase;
 import org.blindrelay.access.Role;
-import org.blindrelay.client.EnrolledDevice;
+import org.blindrelay.client.HeldEdits;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.FormatException;
 import org.blindrelay.format.Hash;
@@ -106,7 +104,10 @@ class AdministrationTest {
 
     assertThatThrownBy(() -> revoke(admin, "tablet")).hasMessageContainingAll(older, newer);
     assertThatThrownBy(
-            () -> admin.run(() -> admin.workspace().membership(office.space).remove(List.of("tablet"), true)))
+            () ->
+                admin.run(
+                    () ->
+                        admin.workspace().membership(office.space).remove(List.of("tablet"), true)))
         .hasMessageContainingAll(older, newer);
     assertThat(office.memberNames(admin)).containsExactly("admin", newer);
     assertThat(office.held(admin)).extracting(HeldEdits::author).containsExactly(older);

@@ -1,14 +1,15 @@
 package org.blindrelay.client.internal;
 
-import org.blindrelay.store.Batch;
-import org.blindrelay.format.Hash;
-import org.blindrelay.format.Item;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.util.List;
-import org.blindrelay.store.MemoryEngine;
 import org.blindrelay.access.RevocationEntry;
 import org.blindrelay.access.RevocationList;
+import org.blindrelay.format.Hash;
+import org.blindrelay.format.Item;
+import org.blindrelay.store.Batch;
+import org.blindrelay.store.MemoryEngine;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 

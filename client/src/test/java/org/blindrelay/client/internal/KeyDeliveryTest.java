@@ -1,7 +1,5 @@
 package org.blindrelay.client.internal;
 
-import org.blindrelay.secrets.ContentKey;
-import org.blindrelay.access.Wraps;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -11,9 +9,11 @@ import java.util.TreeMap;
 import org.blindrelay.access.Action;
 import org.blindrelay.access.DeviceKeys;
 import org.blindrelay.access.Role;
+import org.blindrelay.access.Wraps;
 import org.blindrelay.format.Bundle;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.Item;
+import org.blindrelay.secrets.ContentKey;
 import org.blindrelay.store.Batch;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;

@@ -1,17 +1,17 @@
 package org.blindrelay.client.internal;
 
-import org.blindrelay.client.EnrolledDevice;
-import org.blindrelay.access.RevocationEntry.Erase;
-import org.blindrelay.access.RevocationEntry;
 import com.google.gson.JsonObject;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
+import org.blindrelay.access.RevocationEntry;
+import org.blindrelay.access.RevocationEntry.Erase;
 import org.blindrelay.access.Role;
 import org.blindrelay.access.SpaceAccess;
 import org.blindrelay.client.Document;
+import org.blindrelay.client.EnrolledDevice;
 import org.blindrelay.client.HeldEdits;
 import org.blindrelay.client.Member;
 import org.blindrelay.format.ChangeContext;

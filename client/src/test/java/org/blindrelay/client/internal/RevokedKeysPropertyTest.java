@@ -1,16 +1,18 @@
 package org.blindrelay.client.internal;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.util.ArrayList;
-import org.blindrelay.format.Hash;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.stream.Stream;
 import org.blindrelay.access.RevocationList;
 import org.blindrelay.access.Role;
-import java.util.stream.Stream;
+import org.blindrelay.format.Hash;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
+
 /**
  * An administrator grants and revokes, and a stolen administrator's tablet adds devices of its own,
  * while writers hear of all that late and in part. In the end the thieves get every byte.

@@ -1,21 +1,21 @@
 package org.blindrelay.client.internal;
 
-import org.blindrelay.access.Action;
-import org.blindrelay.secrets.ContentKey;
-import org.blindrelay.access.Wraps;
-import java.util.ArrayList;
-import java.util.Comparator;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.blindrelay.access.Action;
 import org.blindrelay.access.RevocationEntry;
 import org.blindrelay.access.RevocationEntry.Erase;
 import org.blindrelay.access.RevocationList;
 import org.blindrelay.access.Role;
+import org.blindrelay.access.Wraps;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.PublicKey;
+import org.blindrelay.secrets.ContentKey;
 import org.blindrelay.store.Batch;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -189,7 +189,8 @@ class RevokedKeysTest {
     office.settle(uninformed, lost);
     assertThat(office.hasKey(lost, first)).isFalse();
 
-    Hash grant = lost.holdings().access(office.space).rights().allGrants(lost.identity().id()).get(0).id();
+    Hash grant =
+        lost.holdings().access(office.space).rights().allGrants(lost.identity().id()).get(0).id();
     uninformed.with(
         parts -> {
           List<ContentKey> keys = parts.keys.keys(office.space, List.of(first));
