@@ -1,5 +1,6 @@
 package org.blindrelay.reconcile;
 
+import org.blindrelay.store.LogOrder;
 import static org.blindrelay.format.FormatException.check;
 
 import com.google.protobuf.ByteString;
@@ -49,6 +50,9 @@ final class Fetcher {
 
     private boolean settled;
     private boolean rechecked;
+
+    /** Whether the source says that the item, which it cannot read, is an access record. */
+    private boolean isRecord;
     private @Nullable Verified verified;
     private String failure = "";
 
@@ -93,6 +97,9 @@ final class Fetcher {
 
   /** What the source has never heard of. It may have lost its disk since it listed them. */
   private final Set<Hash> unknown = new HashSet<>();
+
+  /** Parts that the source has given up. */
+  private final Set<Hash> givenUp = new HashSet<>();
 
   private long itemsAdded;
   private long itemsDone;
@@ -236,10 +243,7 @@ final class Fetcher {
   }
 
   private List<Hash> missingParts(Item item) {
-    return holdings.missingParts(
-        space,
-        withParts || item instanceof Bundle ? intake.wantedParts(item) : List.of(),
-        (part, children) -> intake.wantedChildren(item, part, children));
+    return withParts || item instanceof Bundle ? intake.missingParts(item) : List.of();
   }
 
   private void queuePart(Want part) {
@@ -313,8 +317,11 @@ final class Fetcher {
     ByteString encoded = body.getEncoded();
     if (encoded.isEmpty() && !body.getDamaged()) {
       unknown.add(want.id);
+    } else if (body.getGivenUp()) {
+      givenUp.add(want.id);
     }
-    try {
+    want.isRecord = body.getDamaged() && body.getAccess();
+ try {
       check(!encoded.isEmpty(), "the source has no readable copy");
       if (want.isPart) {
         Part part = Part.decode(encoded.toByteArray());
@@ -370,6 +377,9 @@ final class Fetcher {
           !unknown.contains(want.id) || stored().knows(want.id),
           "the source no longer has what it listed");
       passable &= intake.giveUpOnItem(space, want.id, want.failure);
+      if (want.isRecord || (verified != null && isRecordAfterHole(verified.item()))) {
+        intake.lacksRecord(space, want.id);
+      }
     }
     want.verified = null;
     askedBytes -= asked.remove().weight;
@@ -377,16 +387,25 @@ final class Fetcher {
     return true;
   }
 
+  private boolean isRecordAfterHole(Item item) {
+    return item instanceof Statement record
+        && record.isAccessRecord()
+        && !holdings.missingNeeds(item).isEmpty();
+  }
+
   /** {@code missing} are the parts that the source could not supply. */
   private void store(Verified verified, List<Hash> missing) {
     Item item = verified.item();
-    for (Hash need : item.needs()) {
-      check(stored().knows(need) || intake.excuses(need), "it needs an item that was not sent");
-    }
+    List<Hash> holes = new ArrayList<>(item.needs());
+    holes.removeIf(stored()::knows);
+    check(
+        holes.isEmpty() || (item instanceof Bundle && holes.stream().allMatch(intake::excuses)),
+        "it needs an item that was not sent");
     if (intake.mayLackParts(item)) {
       missing.clear();
     } else if (item instanceof Statement) {
-      missing.removeIf(unknown::contains); // A relayed record may have come without its sheets.
+      // A record may come without its sheets, and a snapshot's body may have been reclaimed.
+      missing.removeIf(unknown::contains);
     }
     if (!Collections.disjoint(unknown, missing)) {
       if (!intake.sourceMayLackParts()) {
@@ -395,8 +414,9 @@ final class Fetcher {
       throw new FormatException("the source lacks one of its attachments");
     }
     for (Hash part : missing) {
-      check(intake.giveUpOnPart(item, part), "the source has no readable copy of one of its parts");
+      check(givenUp.contains(part) ? intake.doWithoutPart(item, part) : intake.giveUpOnPart(item, part), "the source has no readable copy of one of its parts");
     }
+    holes.forEach(need -> new LogOrder(holdings.store()).await(space, need));
     intake.store(verified);
   }
 

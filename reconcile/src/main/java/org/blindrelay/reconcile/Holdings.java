@@ -1,5 +1,6 @@
 package org.blindrelay.reconcile;
 
+import org.blindrelay.format.PublicKey;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -93,14 +94,46 @@ public final class Holdings {
     return !rights.computeIfAbsent(space, this::loadRights).whole;
   }
 
+  /** Records that an access record belongs here but is unreadable. The rights then have a hole. */
+  public void markRecordDamaged(Hash space, Hash record) {
+    SpaceStore stored = store.space(space);
+    if (!stored.isDamaged(record) || !stored.isRecord(stored.position(record))) {
+      stored.markRecordDamaged(record);
+      reloadAccess(space);
+    }
+  }
+
+  /** Has a space's records read again, with their sheets of keys. */
+  public void reloadAccess(Hash space) {
+    accessVersion++;
+    rights.remove(space);
+  }
+
+  /** Whether a device is a member, and no damage could hide its removal. */
+  public boolean isSurelyMember(Hash space, PublicKey device) {
+    return !isAccessDamaged(space) && access(space).isMember(device);
+  }
+
+  /** Throws {@link Refused} unless it {@link #isSurelyMember}. */
+  public void requireMember(Hash space, PublicKey device) {
+    if (isAccessDamaged(space)) {
+      throw Refused.accessDamaged();
+    } else if (!access(space).isMember(device)) {
+      throw Refused.notAMember();
+    }
+  }
+
   private Rights loadRights(Hash space) {
     SpaceAccess access = new SpaceAccess(organization, space);
     Set<Hash> loaded = new HashSet<>();
     List<Long> positions = store.space(space).positions(Topic.ACCESS, 0, Integer.MAX_VALUE);
     for (long position : positions) {
-      if (item(space, position) instanceof Statement record && loaded.containsAll(record.needs())) {
+      Item item = item(space, position);
+      if (item instanceof Statement record && loaded.containsAll(record.needs())) {
         access.add(record);
         loaded.add(record.id());
+      } else if (item instanceof Notice) {
+        loaded.add(item.id());
       }
     }
     boolean whole = loaded.size() == positions.size();
@@ -159,7 +192,11 @@ public final class Holdings {
     if (!space.isDamaged(damage.id())) {
       return true;
     } else if (damage.isPart()) {
-      return space.part(damage.id()) != null;
+      boolean sound = space.part(damage.id()) != null;
+      if (sound) {
+        reloadAccess(space.id()); // It may be a sheet of keys.
+      }
+      return sound;
     }
     byte[] body = space.doubtedBody(damage.id());
     Item item = body == null ? null : parseOrNull(space.id(), body);
@@ -223,8 +260,7 @@ public final class Holdings {
 
   private void tookOnTrust(Item item) {
     if (item.topics().contains(Topic.ACCESS)) {
-      accessVersion++;
-      rights.remove(item.space());
+      reloadAccess(item.space());
     }
     observers.forEach(observer -> observer.accept(item));
   }
@@ -286,8 +322,7 @@ public final class Holdings {
   }
 
   /** The parts that are not here, among the roots and those of their children that are wanted. */
-  List<Hash> missingParts(
-      Hash space, List<Hash> roots, BiFunction<Hash, List<Hash>, List<Hash>> wanted) {
+  List<Hash> missingParts(Hash space, List<Hash> roots, BiFunction<Hash, List<Hash>, List<Hash>> wanted) {
     List<Hash> missing = reachableParts(space, roots, wanted);
     missing.removeIf(store.space(space)::holdsPart);
     return missing;

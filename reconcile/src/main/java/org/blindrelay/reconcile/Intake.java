@@ -44,9 +44,9 @@ public interface Intake {
     return item.parts();
   }
 
-  /** Whether to store an item without those of its wanted parts that the source lacks. */
+  /** Whether to store an item without its wanted parts, whatever keeps them away. */
   default boolean mayLackParts(Item item) {
-    return item.isCache();
+    return false;
   }
 
   /** Whether a source that never had an item's parts can still be read on from. */
@@ -58,7 +58,14 @@ public interface Intake {
     return children;
   }
 
-  /** Whether an item may be stored although this need is unknown here. */
+  /** Those of an item's wanted parts that are not here. */
+  default List<Hash> missingParts(Item item) {
+    return holdings()
+        .missingParts(
+            item.space(), wantedParts(item), (part, children) -> wantedChildren(item, part, children));
+  }
+
+  /** Whether a bundle may be stored although this need is unknown here, which leaves a hole. */
   default boolean excuses(Hash need) {
     return false;
   }
@@ -66,8 +73,16 @@ public interface Intake {
   /** The source's copy of an item is damaged or invalid. Returns whether to read on past it. */
   boolean giveUpOnItem(Hash space, Hash item, String cause);
 
+  /** An item that was given up on is an access record. */
+  default void lacksRecord(Hash space, Hash record) {}
+
   /** The source's copy of a part is damaged. Returns whether to store its item all the same. */
   boolean giveUpOnPart(Item item, Hash part);
+
+  /** The same, for a part that was lost before its bundle was uploaded again without it. */
+  default boolean doWithoutPart(Item item, Hash part) {
+    return giveUpOnPart(item, part);
+  }
 
   /** Whether to keep, with each cursor, which items its source has listed. */
   default boolean notesListed() {

@@ -6,6 +6,8 @@ import org.blindrelay.wire.Refusal;
 
 /** A request will not be served. Whoever dispatched it sends {@link #frame} back. */
 public final class Refused extends BlindrelayException {
+  public static final String ACCESS_DAMAGED = "an access record is damaged, awaiting repair";
+
   private static final long serialVersionUID = 1;
 
   private final Refusal.Reason reason;
@@ -22,7 +24,11 @@ public final class Refused extends BlindrelayException {
   }
 
   public static Refused accessDamaged() {
-    return new Refused(Refusal.Reason.NOT_READY, "an access record is damaged, awaiting repair");
+    return new Refused(Refusal.Reason.NOT_READY, ACCESS_DAMAGED);
+  }
+
+  public static Refused notAMember() {
+    return new Refused(Refusal.Reason.NOT_A_MEMBER, "this device is not a member of the space");
   }
 
   public Frame.Builder frame() {

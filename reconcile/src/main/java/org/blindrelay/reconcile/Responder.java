@@ -201,14 +201,14 @@ public final class Responder {
   }
 
   private void requireMember(Hash space) {
-    if (!mayRead(space)) {
-      throw new Refused(Refusal.Reason.NOT_A_MEMBER, "this device is not a member of the space");
+    if (reader != null && !mayRead(space)) {
+      holdings.requireMember(space, reader);
     }
   }
 
   public boolean mayRead(Hash space) {
     return reader == null
         || space.equals(Notice.inboxOf(reader))
-        || holdings.access(space).isMember(reader);
+        || holdings.isSurelyMember(space, reader);
   }
 }

@@ -1,5 +1,6 @@
 package org.blindrelay.reconcile;
 
+import org.blindrelay.store.Store;
 import static org.blindrelay.format.FormatException.check;
 
 import java.util.ArrayList;
@@ -105,7 +106,9 @@ final class Shipment {
     frames.add((ofItems ? frame.setItemsOf(Wire.bytes(space.id())) : frame).build());
   }
 
+  /** A reader that asks again for a damaged item may be about to give it up, so it is read again. */
   private byte @Nullable [] item(Hash id) {
+    holdings.mendFromOwnCopy(new Store.Damage(space.id(), id, false));
     long position = space.position(id);
     return position == 0 || (recheck && holdings.recheckedItem(space.id(), position) == null)
         ? null
@@ -151,8 +154,9 @@ final class Shipment {
     if (encoded != null) {
       makeRoom(encoded.length);
       body.setEncoded(Wire.bytes(encoded));
-    } else {
-      body.setDamaged(space.isDamaged(id));
+    } else if (space.isDamaged(id)) {
+      body.setDamaged(true).setGivenUp(space.isGivenUp(id));
+ body.setAccess(space.knows(id) && space.isRecord(space.position(id)));
     }
     frame.addBodies(body);
   }

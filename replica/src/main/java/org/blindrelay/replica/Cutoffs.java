@@ -72,9 +72,8 @@ final class Cutoffs {
     SpaceStore space = holdings.store().space(Wire.hash(request.getSpace()));
     if (!replica.isVoting() || !list.isRevoked(device)) {
       throw new Refused(Refusal.Reason.NOT_READY, "the replica is catching up");
-    } else if (!holdings.access(space.id()).isMember(asker)) {
-      throw new Refused(Refusal.Reason.NOT_A_MEMBER, "this device is not a member of the space");
     }
+    holdings.requireMember(space.id(), asker);
     Cursor cursor = space.cursor(list.term(device));
     long firstLate = cursor == null ? space.end().position() + 1 : cursor.position();
     long from =

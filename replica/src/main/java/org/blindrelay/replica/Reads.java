@@ -1,5 +1,7 @@
 package org.blindrelay.replica;
 
+import org.blindrelay.store.SpaceStore;
+import org.blindrelay.store.Store;
 import static org.blindrelay.format.FormatException.check;
 
 import java.util.ArrayList;
@@ -21,6 +23,7 @@ import org.blindrelay.wire.Read;
 final class Reads {
   private static final int MAX_NONCE_BYTES = 32;
   private static final int MAX_IDS = 8192;
+ private static final int MAX_DAMAGED_IDS = 128;
   private static final int MAX_STREAM_BYTES = 8 * 1024 * 1024;
 
   private record Entry(Replica replica, Ask ask, Responder.Listed listed) {}
@@ -86,9 +89,22 @@ final class Reads {
     Responder.Listed listed =
         new Responder(replica.holdings, device).list(ask, replica.slot(), budget);
     idsLeft -= listed.listing().getWeightsCount();
+    nameDamage(replica.holdings.store().space(space), listed.listing());
     streamBytesLeft -= listed.listing().getStreamedBytes();
     entries.add(new Entry(replica, ask, listed));
     shown.putIfAbsent(space, replica.holdings.store().space(space).end().position());
+  }
+
+  /** A damaged item is listed like any other, but a device that has it must not call it saved. */
+  private void nameDamage(SpaceStore space, Listing.Builder listing) {
+    Listing.Status status = listing.getStatus();
+    if (status == Listing.Status.FOLLOWS || status == Listing.Status.DIVERGED) {
+      int limit = Math.max(0, Math.min(idsLeft, MAX_DAMAGED_IDS));
+      List<Store.Damage> damage = space.damage(limit + 1);
+      List<Hash> named = damage.stream().limit(limit).map(Store.Damage::id).toList();
+      listing.setDamaged(Wire.bytes(named)).setMoreDamaged(damage.size() > limit);
+      idsLeft -= named.size();
+    }
   }
 
   private List<JointAnswer.Entry> vouch() {

@@ -38,6 +38,17 @@ record ReplicaIntake(Holdings holdings) implements Intake {
   }
 
   @Override
+  public void lacksRecord(Hash space, Hash record) {
+    holdings.markRecordDamaged(space, record);
+  }
+
+  @Override
+  public boolean doWithoutPart(Item item, Hash part) {
+    holdings.store().space(item.space()).markPartGivenUp(part);
+    return true;
+  }
+
+  @Override
   public boolean giveUpOnPart(Item item, Hash part) {
     holdings.store().space(item.space()).markPartDamaged(part);
     return true;

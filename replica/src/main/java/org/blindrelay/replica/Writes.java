@@ -1,5 +1,7 @@
 package org.blindrelay.replica;
 
+import org.blindrelay.format.Bundle;
+import java.util.HashSet;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
@@ -46,6 +48,7 @@ final class Writes {
   private final Put put;
   private final Quota quota;
   private final Gaps gaps;
+ private final Set<Hash> withoutParts;
   private final Consumer<Frame.Builder> reply;
   private final Set<Hash> held = new LinkedHashSet<>();
   private final Set<Hash> missingItems = new LinkedHashSet<>();
@@ -63,7 +66,8 @@ final class Writes {
     this.quota =
         new Quota(holdings.store(), uploader, replica.shard.host.config().deviceQuotaBytes());
     this.gaps = new Gaps(holdings, space);
-    this.reply = reply;
+    this.withoutParts = new HashSet<>(Wire.hashes(put.getWithoutParts()));
+ this.reply = reply;
   }
 
   void accept() {
@@ -157,6 +161,7 @@ final class Writes {
       if (item == null || (!item.isCache() && lacksParts(item))) {
         return false;
       }
+      giveUpParts(item);
     }
     return addToReceipt(id, position);
   }
@@ -179,14 +184,26 @@ final class Writes {
 
   /** Whoever relays another's access record may have no way to get its sheets of keys. */
   private boolean lacksParts(Item item) {
-    if (item instanceof Statement record
+    if (comesWithoutParts(item) || (item instanceof Statement record
         && record.isAccessRecord()
-        && !record.author().equals(uploader)) {
+        && !record.author().equals(uploader))) {
       return false;
     }
     List<Hash> missing = holdings.missingParts(item);
     missingParts.addAll(missing);
     return !missing.isEmpty();
+  }
+
+  private boolean comesWithoutParts(Item item) {
+    return item instanceof Bundle && withoutParts.contains(item.id()) && isOrWasMember();
+  }
+
+  /** They stay marked, so that a peer or a device that has them still supplies them. */
+  private void giveUpParts(Item item) {
+    if (comesWithoutParts(item)) {
+      holdings.access(space.id()).check(item, holdings.verifier());
+      holdings.missingParts(item).forEach(space::markPartGivenUp);
+    }
   }
 
   private void takePart(Part part) {
@@ -208,7 +225,7 @@ final class Writes {
     // Access records and notices are how one becomes a member, so any enrolled device may bring
     // them.
     if (!item.topics().equals(List.of(Topic.ACCESS))) {
-      require(item.isCache() ? isMember() : isOrWasMember());
+      require(item.isCache() ? isMember() : isOrWasMember() && !holdings.isAccessDamaged(space.id()));
     }
     Verified verified = holdings.verifier().verify(item);
     List<Hash> needs = holdings.missingNeeds(item);
@@ -218,7 +235,10 @@ final class Writes {
       replica.pullNow(space.id());
       return;
     }
-    store(item.encoded(), () -> holdings.admit(verified, new Batch()));
+    store(item.encoded(), () -> {
+      giveUpParts(item);
+      holdings.admit(verified, new Batch());
+    });
     noteArrival(item);
     stored.addAdded(index);
     if (!addToReceipt(item.id(), space.position(item.id()))) {
@@ -231,7 +251,7 @@ final class Writes {
   }
 
   private boolean isMember() {
-    return holdings.access(space.id()).isMember(uploader);
+    return holdings.isSurelyMember(space.id(), uploader);
   }
 
   /**
@@ -246,7 +266,7 @@ final class Writes {
   private void require(boolean member) {
     if (!member) {
       replica.pullNow(space.id());
-      throw new Refused(Refusal.Reason.NOT_A_MEMBER, "this device is not a member of the space");
+      throw Refused.notAMember();
     }
   }
 

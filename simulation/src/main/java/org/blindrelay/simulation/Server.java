@@ -335,7 +335,7 @@ final class Server implements Durability.Replica {
       Hash tlsPin = config.map().nodes().get(node()).tlsPin();
       world.network.listen(new Network.Service(program, tlsPin, node::accept));
       node.start();
-      if (world.scheduler.chance(0.5)) {
+      if (world.scheduler.chance(0.5) && world.scrubs) {
         // So hasty that it meets uploads, pulls and repairs half way.
         node.scrub(
             new ScrubPolicy(
@@ -365,6 +365,8 @@ final class Server implements Durability.Replica {
           throw e;
         }
         exitAndRestart("server exit on a failed write");
+      } catch (Disk.Crash e) {
+        exitAndRestart("server exit on an error");
       }
     }
 

@@ -61,6 +61,9 @@ final class World {
   /** What the devices' calendars say. No duration is measured by it. */
   Instant date = Instant.EPOCH;
 
+  /** Whether half of the servers' processes scrub, and reclaim within a second. */
+  boolean scrubs = true;
+
   /** When every server last went back to a backup. */
   long rolledBackAt = -1;
 

@@ -1,5 +1,16 @@
 package org.blindrelay.simulation;
 
+import org.blindrelay.wire.Frame;
+import org.blindrelay.store.Engine;
+import org.blindrelay.store.Batch;
+import org.blindrelay.simulation.check.Edits;
+import org.blindrelay.reconcile.Wire;
+import org.blindrelay.reconcile.Holdings;
+import org.blindrelay.format.Item;
+import org.blindrelay.format.Bundle;
+import org.blindrelay.client.SyncResult;
+import org.blindrelay.client.Document;
+import java.util.Collections;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.blindrelay.simulation.Quay.core;
 import static org.blindrelay.simulation.machine.Disk.Rot.FAILS_CHECKSUM;
@@ -76,5 +87,146 @@ class DamageStoriesTest {
     quay.upToDate(quay.ben);
 
     assertThat(quay.ben.image().disk().bodies()).containsAll(bodies);
+  }
+
+  private void restartNodes() {
+    quay.world.servers.forEach(server -> server.kill(quay.scheduler.now()));
+    quay.awaitVoting();
+  }
+
+  private void rotEverywhere(ByteString body) {
+    disks.forEach(disk -> disk.rot(body, FAILS_CHECKSUM));
+    restartNodes();
+  }
+
+  private Document document(Tablet tablet, String name) {
+    return Reader.open(tablet.run(), new Edits.Place(space, name));
+  }
+
+  /** Two in a row, so that Ben never hears what the second needs until he has it. */
+  @Test
+  void bundlesThatNoReplicaCanReadComeBackFromTheirAuthorAndTakeTheirPlaces() {
+    List<ByteString> bundles = saved(() -> quay.edit(quay.anna, space, 6));
+    bundles.subList(1, 3).forEach(this::rotEverywhere);
+    assertThat(quay.sync(quay.ben).problems()).hasSize(2);
+    assertThat(quay.ben.image().disk().bodies()).containsAll(bundles.subList(3, 6));
+    document(quay.ben, "report").read();
+
+    SyncResult rescue = quay.upToDate(quay.anna);
+    quay.upToDate(quay.ben);
+
+    assertThat(rescue.losses()).hasSize(2);
+    assertThat(rescue.warnings()).isNotEmpty();
+    assertThat(Quay.inOrder(quay.ben, space)).hasSameSizeAs(Quay.inOrder(quay.anna, space));
+    assertThat(document(quay.ben, "report").read()).isEqualTo(document(quay.anna, "report").read());
+    quay.edit(quay.ben, space, 1);
+    assertThat(quay.upToDate(quay.ben).warnings()).isEmpty();
+    assertThat(quay.upToDate(quay.anna).changesReceived()).isOne();
+  }
+
+  @Test
+  void aChunkThatNoReplicaCanReadComesBackFromADevice() {
+    ByteString chunk = saved(this::photograph).get(0);
+    rotEverywhere(chunk);
+    assertThat(quay.sync(quay.ben).upToDate()).isFalse();
+
+    quay.upToDate(quay.anna);
+    quay.upToDate(quay.ben);
+
+    assertThat(quay.ben.image().disk().bodies()).contains(chunk);
+  }
+
+  @Test
+  void moreLossesThanAnAnswerCanNameAllComeBack() {
+    List<ByteString> bundles = saved(() -> quay.edit(quay.anna, space, 140));
+    bundles.forEach(body -> disks.forEach(disk -> disk.rot(body, FAILS_CHECKSUM)));
+    restartNodes();
+    assertThat(quay.sync(quay.ben).upToDate()).isFalse();
+
+    assertThat(quay.upToDate(quay.anna).losses()).hasSize(140);
+    assertThat(quay.upToDate(quay.ben).changesReceived()).isEqualTo(140);
+  }
+
+  @Test
+  void aRemovalThatNoReplicaCanReadStillKeepsTheDeviceOutAndComesBack() {
+    List<ByteString> records =
+        gained(
+            disks.get(0),
+            () -> {
+              core(quay.admin).remove(space, quay.ben.name);
+              quay.upToDate(quay.admin);
+            });
+    List<ByteString> later = saved(this::photograph);
+    rotEverywhere(records.get(0));
+    Server rebuilt = quay.world.servers.get(2);
+    rebuilt.replaceDisk(quay.world.newDisk(), quay.scheduler.now());
+    quay.awaitVoting();
+    List<Frame> served = new ArrayList<>();
+    quay.loses =
+        (from, frame) -> {
+          if (Quay.sends(quay.ben, from.other())
+              && frame.getObjects().getItemsOf().equals(Wire.bytes(space))) {
+            served.add(frame);
+          }
+          return false;
+        };
+
+    assertThat(quay.sync(quay.ben).upToDate()).isFalse();
+    assertThat(served.size()).isZero();
+
+    quay.upToDate(quay.anna);
+    quay.upToDate(quay.ben);
+    assertThat(Quay.isMember(quay.ben, space)).isFalse();
+    assertThat(quay.ben.image().disk().bodies()).doesNotContainAnyElementsOf(later);
+  }
+
+  @Test
+  void workThatBuildsOnALostPhotoIsSavedAndThePhotoMayStillComeBack() {
+    quay.scheduler.sleep(4 * SECOND);
+    Runnable restore = quay.backUp();
+    ByteString chunk = saved(this::photograph).get(0);
+    core(quay.ben).following().coverage().setMetered(true);
+    quay.upToDate(quay.ben);
+    document(quay.ben, quay.anna.name).edit(edit -> edit.set("/hull", "cracked"));
+    restore.run();
+
+    assertThat(quay.upToDate(quay.ben).warnings()).anyMatch(one -> one.contains("attachment"));
+    quay.upToDate(quay.admin);
+    assertThat(document(quay.admin, quay.anna.name).read().has("hull")).isTrue();
+    assertThat(core(quay.admin).following().coverage().bareAfter(null, 2)).hasSize(1);
+
+    quay.upToDate(quay.anna);
+    quay.scheduler.sleep(8 * SECOND);
+    assertThat(quay.world.servers).allMatch(server -> server.disk().holdsIntact(chunk));
+  }
+
+  /** Version 0.2.0 could store a bundle after its followers, or without its chunks. */
+  @Test
+  void aLogThatAnEarlierVersionSpoiledIsMendedWhenItIsOpened() {
+    quay.edit(quay.anna, space, 3);
+    photograph();
+    List<Item> bundles = new ArrayList<>(Quay.inOrder(quay.anna, space));
+    bundles.removeIf(item -> !(item instanceof Bundle));
+    Collections.reverse(bundles);
+    quay.upToDate(quay.anna);
+    Holdings holdings = core(quay.ben).holdings();
+    core(quay.ben)
+        .run(
+            () -> {
+              bundles.forEach(one -> holdings.admit(holdings.verifier().verify(one), new Batch()));
+              Batch note = holdings.store().putMeta(new Batch(), "logs read for holes", new byte[0]);
+              Engine engine = holdings.store().engine();
+              engine.write(new Batch().delete(Engine.Table.INDEX, note.writes().get(0).key()));
+            });
+
+    quay.ben.crash(quay.scheduler.now());
+    quay.scheduler.sleep(SECOND);
+
+    assertThat(Quay.inOrder(quay.ben, space)).hasSameSizeAs(Quay.inOrder(quay.anna, space));
+    assertThat(document(quay.ben, "report").read()).isEqualTo(document(quay.anna, "report").read());
+    assertThat(core(quay.ben).following().coverage().bareAfter(null, 2)).hasSize(1);
+    SyncResult next = quay.upToDate(quay.ben);
+    assertThat(next.warnings()).isEmpty();
+    assertThat(next.changesReceived() + next.changesSent()).isZero();
   }
 }

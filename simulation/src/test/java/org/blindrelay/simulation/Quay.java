@@ -1,5 +1,6 @@
 package org.blindrelay.simulation;
 
+import org.blindrelay.format.Item;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.blindrelay.simulation.machine.Scheduler.MILLI;
 import static org.blindrelay.simulation.machine.Scheduler.SECOND;
@@ -167,9 +168,20 @@ final class Quay {
     awaitVoting();
   }
 
-  private void awaitVoting() {
+  void awaitVoting() {
     assertThat(
             scheduler.await(60 * SECOND, () -> world.servers.stream().allMatch(Server::isVoting)))
         .isTrue();
+  }
+
+  /** A tablet's items of a space, each of which must come after those of its needs that are there. */
+  static List<Item> inOrder(Tablet tablet, Hash space) {
+    List<Item> items = new ArrayList<>();
+    core(tablet).run(() -> core(tablet).workspace().inventory(space, items::add));
+    List<Hash> ids = items.stream().map(Item::id).toList();
+    for (int i = 0; i < items.size(); i++) {
+      assertThat(items.get(i).needs()).noneMatch(ids.subList(i, ids.size())::contains);
+    }
+    return items;
   }
 }

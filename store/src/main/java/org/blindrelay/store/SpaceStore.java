@@ -1,5 +1,7 @@
 package org.blindrelay.store;
 
+import java.util.HashMap;
+import java.util.Map;
 import static org.blindrelay.store.Engine.Table.BODIES;
 import static org.blindrelay.store.Engine.Table.INDEX;
 import static org.blindrelay.store.Store.POSITION_BYTES;
@@ -21,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * One space's items, indexed by arrival, by id and by topic, and its parts.
  *
- * <p>The arrival log only grows, and an item's body and index rows are written in one batch. An
+ * <p>The arrival log only grows, unless {@link LogOrder} mends it, and an item's body and index rows are written in one batch. An
  * item whose body is damaged keeps its place in the log: it is still <em>known</em>, but no longer
  * <em>held</em>, until it is added again or proves sound after all. A mark of damage deletes
  * nothing, since the fault may pass and the copy may be the last. It takes only what a verifier has
@@ -29,6 +31,9 @@ import org.jspecify.annotations.Nullable;
  * caller to check.
  */
 public final class SpaceStore {
+  static final byte DAMAGED_ITEM = 0;
+  private static final byte DAMAGED_PART = 1;
+  private static final byte GIVEN_UP_PART = 2;
   private static final byte[] EMPTY = {};
   private static final int CACHE_FILTER_BITS = 2048;
 
@@ -49,6 +54,9 @@ public final class SpaceStore {
   private long feedPosition;
   private boolean grewSinceTidy;
 
+  /** Whether any item has been moved in the log. */
+  private boolean hasMoved;
+
   SpaceStore(Store store, Hash id, LogTails tails) {
     this.store = store;
     this.engine = store.engine();
@@ -61,6 +69,7 @@ public final class SpaceStore {
       number = in.varint(Integer.MAX_VALUE);
       end = Cursor.decode(in);
       feedPosition = in.varint();
+ hasMoved = in.remaining() > 0;
     }
   }
 
@@ -211,12 +220,12 @@ public final class SpaceStore {
 
   /** The bytes at a position from 1 to the end, or null if they are, or now get, marked damaged. */
   public byte @Nullable [] body(long position) {
-    return isMarked(position) ? null : orMarkDamaged(read(logKey(position)), position);
+    return isMarked(position) ? null : orMarkDamaged(read(bodyKey(position)), position);
   }
 
   /** As {@link #body(long)}, for a reader that verifies it. It may not have come from the disk. */
   public byte @Nullable [] bodyToSend(long position) {
-    return isMarked(position) ? null : orMarkDamaged(engine.bodyToSend(logKey(position)), position);
+    return isMarked(position) ? null : orMarkDamaged(engine.bodyToSend(bodyKey(position)), position);
   }
 
   private boolean isMarked(long position) {
@@ -226,7 +235,7 @@ public final class SpaceStore {
   /** What the disk now gives for an item that is marked damaged. Nothing vouches for it. */
   public byte @Nullable [] doubtedBody(Hash item) {
     long position = position(item);
-    return position == 0 ? null : read(logKey(position));
+    return position == 0 ? null : read(bodyKey(position));
   }
 
   /** Takes the mark off an item whose {@link #doubtedBody} has passed a verifier. */
@@ -269,7 +278,7 @@ public final class SpaceStore {
       }
     }
     putIdRow(batch, item.id(), position << 1);
-    writeBody(batch, logKey(position), item.encoded(), item.id(), mends);
+    writeBody(batch, bodyKey(position), item.encoded(), item.id(), mends);
   }
 
   /** The deletion tells the engine that a damaged copy's room can be given back. */
@@ -284,8 +293,21 @@ public final class SpaceStore {
       Batch batch = new Batch();
       long position = row == 0 ? append(batch, item, 0, 0) : row >> 1;
       putIdRow(batch, item, position << 1 | 1);
-      writeDamaged(batch, item, false);
+      writeDamaged(batch, item, DAMAGED_ITEM);
     }
+  }
+
+  /** As {@link #markDamaged}, for an item that is known to be an access record or a notice. */
+  public void markRecordDamaged(Hash item) {
+    markDamaged(item);
+    Batch batch = new Batch();
+    topics.add(batch, List.of(Topic.ACCESS), position(item));
+    engine.write(batch);
+  }
+
+  /** Whether the item at a position is an access record or a notice, even if it is damaged. */
+  public boolean isRecord(long position) {
+    return positions(Topic.ACCESS, position - 1, 1).contains(position);
   }
 
   /** A part's children, even if it is damaged now, or null if it has never been here. */
@@ -346,13 +368,23 @@ public final class SpaceStore {
   /** Records that a part belongs here but is unreadable. */
   public void markPartDamaged(Hash part) {
     if (!isDamaged(part)) {
-      writeDamaged(numbered(new Batch()), part, true);
+      writeDamaged(numbered(new Batch()), part, DAMAGED_PART);
     }
   }
 
-  private void writeDamaged(Batch batch, Hash object, boolean isPart) {
+  /** The same, for a part without which its bundle was acked. No reader waits for it. */
+  public void markPartGivenUp(Hash part) {
+    writeDamaged(numbered(new Batch()), part, GIVEN_UP_PART);
+  }
+
+  public boolean isGivenUp(Hash part) {
+    byte[] mark = engine.get(INDEX, damageKey(part));
+    return mark != null && mark[0] == GIVEN_UP_PART;
+  }
+
+  private void writeDamaged(Batch batch, Hash object, byte kind) {
     boolean wasDamaged = isDamaged(object);
-    engine.write(batch.put(INDEX, damageKey(object), new byte[] {(byte) (isPart ? 1 : 0)}));
+    engine.write(batch.put(INDEX, damageKey(object), new byte[] {kind}));
     store.countDamage(wasDamaged ? 0 : 1);
   }
 
@@ -448,8 +480,41 @@ public final class SpaceStore {
   }
 
   private void putHead(Batch batch) {
-    byte[] head = end.encode(new Encoder().varint(number)).varint(feedPosition).toBytes();
-    batch.put(INDEX, headKey(), head);
+    Encoder head = end.encode(new Encoder().varint(number)).varint(feedPosition);
+    batch.put(INDEX, headKey(), (hasMoved ? head.u8(1) : head).toBytes());
+  }
+
+  /** Writes the entries after a place in another order. See {@link LogOrder}. */
+  void rewriteLog(Cursor kept, List<LogEntry> entries, Batch batch) {
+    Map<Long, Long> moves = new HashMap<>();
+    Cursor after = kept;
+    for (LogEntry old : entries) {
+      after = after.then(old.id());
+      long position = after.position();
+      LogEntry entry = new LogEntry(old.id(), after, old.bytes(), old.partCount());
+      batch.put(INDEX, logKey(position), entry.encode());
+      if (position != old.position()) {
+        moves.put(old.position(), position);
+batch.put(INDEX, movedKey(position), bodyKey(old.position()));
+        putIdRow(batch, old.id(), position << 1 | (idRow(old.id()) & 1));
+      }
+    }
+    topics.move(batch, moves);
+ end = after;
+ hasMoved = true;
+    tail.clear();
+    putHead(batch);
+    engine.write(batch);
+  }
+
+  /** A body stays where it was first written. */
+  private byte[] bodyKey(long position) {
+    byte[] moved = hasMoved ? engine.get(INDEX, movedKey(position)) : null;
+    return moved == null ? logKey(position) : moved;
+  }
+
+  private byte[] movedKey(long position) {
+    return key(Row.MOVED).fixed(position, POSITION_BYTES).toBytes();
   }
 
   /** Twice the item's position, plus one if it is damaged. Zero if it is unknown. */

@@ -187,7 +187,7 @@ public final class Store {
         to,
         (key, value) -> {
           Decoder in = rest(key, prefix);
-          damage.add(new Damage(in.hash(), in.hash(), value[0] != 0));
+          damage.add(new Damage(in.hash(), in.hash(), value[0] != SpaceStore.DAMAGED_ITEM));
           return damage.size() < limit;
         });
     return damage;
@@ -240,6 +240,7 @@ public final class Store {
       batch.deleteAll(engine, Engine.Table.BODIES, space.key(row).toBytes());
     }
     batch.deleteAll(engine, INDEX, key(Row.DAMAGED).id(id).toBytes());
+batch.deleteAll(engine, INDEX, key(Row.AWAITED).id(id).toBytes());
     engine.write(batch.delete(INDEX, key(Row.SPACE).id(id).toBytes()));
     cache.remove(id);
     damageCount = -1;

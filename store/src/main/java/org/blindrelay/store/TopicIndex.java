@@ -1,5 +1,6 @@
 package org.blindrelay.store;
 
+import java.util.Map;
 import static java.util.stream.Collectors.toList;
 import static org.blindrelay.store.Engine.Table.INDEX;
 import static org.blindrelay.store.Store.POSITION_BYTES;
@@ -88,6 +89,24 @@ final class TopicIndex {
       }
       from = Keys.after(space.key(Row.TOPIC).id(topics.get(before)).toBytes());
     }
+  }
+
+  /** Adds to the batch the move of items from some positions to others. For devices only. */
+  void move(Batch batch, Map<Long, Long> moves) {
+    List<byte[]> added = new ArrayList<>();
+    byte[] prefix = space.key(Row.TOPIC).toBytes();
+    engine.scan(
+        INDEX,
+        prefix,
+        (key, value) -> {
+          Long to = moves.get(positionIn(key));
+          if (to != null) {
+            batch.delete(INDEX, key);
+            added.add(key(Store.rest(key, prefix).topic().toBytes(), to));
+          }
+          return true;
+        });
+    added.forEach(key -> batch.put(INDEX, key, EMPTY));
   }
 
   /** Sorts about so many topics. Returns the positions of the lists left that have this one. */

@@ -36,6 +36,7 @@ final class Acks {
   private final Set<Hash> rejectedOnce = new HashSet<>();
   private final Set<Hash> withheldOnce = new HashSet<>();
   private final Set<Hash> neverSent = new HashSet<>();
+ private final Map<Hash, Integer> absentAttachments = new HashMap<>();
   private final Set<Hash> warnedSpaces = new LinkedHashSet<>();
   private final Map<Hash, Item> kept = new HashMap<>();
   private long keptBytes;
@@ -163,6 +164,22 @@ final class Acks {
         refused.put(space, problem + "; tell your administrator");
       }
     }
+  }
+
+  /**
+   * Neither a quorum nor this device has a bundle's attachment. Returns whether it goes up without.
+   * It does the second time: at the first, the third replica may be about to pass it on.
+   */
+  boolean givesUpAttachment(Hash space, Hash bundle) {
+    int times = absentAttachments.merge(bundle, 1, Integer::sum);
+    if (times == 2) {
+      warn(
+          ("the host has lost an attachment of bundle " + bundle.brief() + " in space ")
+              + host.describe(space)
+              + ", and this device has no copy; the edits are saved without it, until a device"
+              + " that has it syncs");
+}
+ return times >= 2;
   }
 
   private void warn(String warning) {

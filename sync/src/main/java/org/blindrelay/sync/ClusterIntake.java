@@ -1,5 +1,6 @@
 package org.blindrelay.sync;
 
+import java.util.Set;
 import com.google.protobuf.ByteString;
 import java.util.Collection;
 import java.util.HashSet;
@@ -17,7 +18,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Takes items from the cluster during one round. One that a replica cannot supply is named and
- * passed over, so that all else still syncs, but no cursor moves past it.
+ * passed over, and no cursor moves past it. What needs it waits for another replica's copy. Only
+ * when a whole round has brought none is that stored too, so that all else still syncs.
  */
 final class ClusterIntake extends DeviceIntake {
   private static final int SHARED_WINDOW_BYTES = 16 * 1024 * 1024;
@@ -27,6 +29,7 @@ final class ClusterIntake extends DeviceIntake {
   final Acks acks;
   private final Tally tally;
   private final Shelf shelf;
+ private final Set<Hash> failedBefore;
   private final Forecheck forecheck;
   private final boolean linkHasDropped;
   private final boolean metered;
@@ -40,6 +43,7 @@ final class ClusterIntake extends DeviceIntake {
     this.acks = findings.acks;
     this.tally = findings.tally;
     this.shelf = findings.shelf;
+ this.failedBefore = findings.unobtained;
     this.linkHasDropped = linkHasDropped;
     this.metered = host.following().coverage().isMetered();
   }
@@ -132,7 +136,7 @@ final class ClusterIntake extends DeviceIntake {
 
   @Override
   public boolean excuses(Hash need) {
-    return failures.containsKey(need);
+    return failures.containsKey(need) && failedBefore.contains(need);
   }
 
   @Override
@@ -144,6 +148,13 @@ final class ClusterIntake extends DeviceIntake {
   @Override
   public boolean giveUpOnPart(Item item, Hash part) {
     holdings().store().space(item.space()).markPartDamaged(part);
+    return true;
+  }
+
+  @Override
+  public boolean doWithoutPart(Item item, Hash part) {
+    Coverage.Bare bare = new Coverage.Bare(item.space(), item.id());
+    holdings().store().engine().write(host.following().coverage().putBare(new Batch(), bare));
     return true;
   }
 

@@ -130,7 +130,7 @@ final class Download {
     for (Listing listing : answer.getListingsList()) {
       int index = listing.getIndex();
       int slot = index >= 0 && index < batch.size() ? batch.get(index).slotOf(node) : -1;
-      if (slot < 0) {
+      if (slot < 0 || listing.getDamaged().size() % Hash.BYTES != 0) {
         return false;
       }
       Vouching.addListing(signed, read.getAsks(index), batch.get(index).quorums(), slot, listing);

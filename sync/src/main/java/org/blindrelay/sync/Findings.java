@@ -1,6 +1,8 @@
 package org.blindrelay.sync;
 
 import java.util.HashMap;
+
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -27,11 +29,19 @@ final class Findings {
   /** How long each space's log was when this sync first asked about it. */
   final Map<Hash, Long> firstLengths = new HashMap<>();
 
+  /** The items that some whole round could not get. */
+  final Set<Hash> unobtained = new HashSet<>();
+
+  final KeySheets sheets;
+ final Rescue rescue;
+
   private final SyncHost host;
   private Set<Hash> lacking = Set.of();
 
   Findings(SyncHost host, SyncObserver listener) {
     this.host = host;
+ this.sheets = new KeySheets(host);
+ this.rescue = new Rescue(host);
     this.tally = new Tally(host.holdings().store().engine(), listener);
     this.acks = new Acks(host, tally, listener);
   }

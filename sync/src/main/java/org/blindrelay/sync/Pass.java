@@ -76,6 +76,7 @@ final class Pass implements Download.Events {
     host.holdings().mendFromOwnCopies();
     this.spaces = followed();
     this.damage = findings.damageIn(spaces);
+ damage.addAll(findings.sheets.due());
     this.intake = new ClusterIntake(round, findings, rounds.linkHasDropped());
     this.topic = topic;
     this.pending = acks.pending(false);
@@ -132,8 +133,16 @@ final class Pass implements Download.Events {
   }
 
   private void decide() {
+    findings.unobtained.addAll(intake.unobtained().keySet());
+    findings.sheets.asked();
+    int version = host.following().coverage().version();
     host.afterDownload();
-    boolean accounted = true;
+    if (version != host.following().coverage().version()) {
+      goOn(); // A log was put in order, so this round's positions mean nothing.
+      return;
+    }
+    download.spaces().forEach(each -> findings.rescue.queue(each.space(), each.copies()));
+ boolean accounted = true;
     for (SpaceDownload each : download.spaces()) {
       accounted &= acks.refused.containsKey(each.space()) || each.accountForAll(pending);
     }
@@ -198,14 +207,22 @@ final class Pass implements Download.Events {
     host.outbox().confirm(space, unvouched);
   }
 
+  private void goOn() {
+    release();
+    round.tally.makeDurable();
+    events.unfinished(round);
+  }
+
   private void tryToComplete() {
     if (publishesOnCatchingUp()) {
-      release();
-      round.tally.makeDurable();
-      events.unfinished(round);
+      goOn();
       return;
     }
     List<String> problems = lastingProblems();
+    if (!problems.isEmpty() && findings.sheets.find(spaces, intake)) {
+      goOn();
+      return;
+    }
     round.tally.makeDurable();
     boolean inTime = Pacing.stands(leaseMillis, round.nowMillis() - sentAt);
     if (inTime && problems.isEmpty()) {

@@ -1,5 +1,6 @@
 package org.blindrelay.sync;
 
+import org.blindrelay.store.SpaceStore;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -40,7 +41,10 @@ final class Repairs {
   }
 
   private void repair(Hash space, List<Store.Damage> objects, int slot) {
-    objects.removeIf(one -> !intake.holdings().store().space(space).isDamaged(one.id()));
+    SpaceStore stored = intake.holdings().store().space(space);
+    if (objects.removeIf(one -> one.isPart() ? stored.holdsPart(one.id()) : stored.holds(one.id()))) {
+      intake.holdings().reloadAccess(space); // A sheet of keys may have come.
+    }
     if (objects.isEmpty() || slot == round.replicas(space).size()) {
       spaceDone();
       return;

@@ -1,5 +1,6 @@
 package org.blindrelay.sync;
 
+import org.blindrelay.reconcile.Refused;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.toList;
 
@@ -46,6 +47,10 @@ final class SpaceDownload {
   private record Heard(int slot, Listing listing) {
     Vote vote() {
       return new Vote(slot, listing.getIncarnationsList());
+    }
+
+    boolean namesDamage() {
+      return !listing.getDamaged().isEmpty() || listing.getMoreDamaged();
     }
 
     boolean serves() {
@@ -229,6 +234,18 @@ final class SpaceDownload {
     return intake.holdings().store().space(space).end().position();
   }
 
+  /** What each replica of the quorum has. Nothing, unless one of them names damage. */
+  List<Rescue.Copy> copies() {
+    List<Rescue.Copy> copies = new ArrayList<>();
+    if (hasQuorum && chosen.stream().anyMatch(Heard::namesDamage)) {
+      for (Heard one : chosen) {
+        Set<Hash> damaged = new LinkedHashSet<>(Wire.hashes(one.listing.getDamaged()));
+        copies.add(new Rescue.Copy(reached(one).listed(), damaged, one.listing.getMoreDamaged()));
+      }
+    }
+    return copies;
+  }
+
   boolean isTurnedAway() {
     return quorumEnded(Outcome.TURNED_AWAY);
   }
@@ -312,6 +329,9 @@ final class SpaceDownload {
         return;
       }
       round.noQuorum(space, "vouch for", refusals);
+      if (refusals.stream().anyMatch(cause -> cause.contains(Refused.ACCESS_DAMAGED))) {
+        round.host.outbox().doubtAccessRecords(space); // This device may have the last copy.
+      }
       chosen = List.copyOf(heard);
     }
     decided = true;

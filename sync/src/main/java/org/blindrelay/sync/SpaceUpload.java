@@ -1,5 +1,6 @@
 package org.blindrelay.sync;
 
+import static java.util.stream.Collectors.toList;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -55,6 +56,10 @@ final class SpaceUpload {
   private final ReceiptCount receipts;
   private final Deque<Put.Builder> offers = new ArrayDeque<>();
   private final Set<Hash> lacked = new LinkedHashSet<>();
+  /** The parts that each replica has said that it lacks, when all were asked. */
+  private final Map<Vote, Set<Hash>> absentParts = new LinkedHashMap<>();
+
+  private final Set<Hash> withoutParts = new HashSet<>();
   private final List<Sent> open = new ArrayList<>();
   private final Set<Integer> failedNodes = new HashSet<>();
   private final Set<Integer> rejectingNodes = new HashSet<>();
@@ -162,7 +167,8 @@ final class SpaceUpload {
       boolean lacking = everything || lacked.contains(entry.id());
       Item item = lacking ? upload.acks.itemToSend(entry) : null;
       if (item instanceof Bundle
-          && holdings.missingParts(item).stream().anyMatch(lacked::contains)) {
+          && holdings.missingParts(item).stream().anyMatch(lacked::contains)
+          && !givesUpParts(item)) {
         refusals.add(
             ("neither they nor this device have the attachment of item " + entry.id())
                 + "; a device that has it must sync");
@@ -179,6 +185,28 @@ final class SpaceUpload {
     }
     lacked.clear();
     release();
+  }
+
+  /**
+   * An attachment that a quorum lacks, and that this device never had, must not keep the work that
+   * builds on its bundle from being saved. One that is only damaged here may yet be read.
+   */
+  private boolean givesUpParts(Item bundle) {
+    List<Hash> absent = holdings.missingParts(bundle);
+    SpaceStore stored = holdings.store().space(space);
+    if (absent.stream().anyMatch(stored::isDamaged)
+        || absent.stream().noneMatch(part -> quorumLacks(absentParts, part))
+        || !upload.acks.givesUpAttachment(space, bundle.id())) {
+      return false;
+    }
+    withoutParts.add(bundle.id());
+    return true;
+  }
+
+  private boolean quorumLacks(Map<Vote, Set<Hash>> absences, Hash id) {
+    List<Vote> lacking = new ArrayList<>(absences.keySet());
+    lacking.removeIf(vote -> !absences.getOrDefault(vote, Set.of()).contains(id));
+    return !quorums.find(lacking, vote -> vote).isEmpty();
   }
 
   /** What shipmates have sent is claimed at the end, since each claim costs three signatures. */
@@ -235,6 +263,7 @@ final class SpaceUpload {
     if (!plan.next(put, items, attachmentsToo) && put.getOfferedItems().isEmpty()) {
       return false;
     }
+    put.setWithoutParts(Wire.bytes(items.stream().filter(withoutParts::contains).collect(toList())));
     send(put.setAlone(!followsOthers), items);
     followsOthers = true;
     return true;
@@ -323,7 +352,11 @@ final class SpaceUpload {
       } else {
         noteAbsent(vote, isOffer ? missing : at(stored.getAddedList()));
       }
-      missing.addAll(Wire.hashes(stored.getMissingParts()));
+      List<Hash> missingParts = Wire.hashes(stored.getMissingParts());
+      if (isOffer && !isQuery && !missingParts.isEmpty()) {
+        absentParts.computeIfAbsent(vote, unused -> new HashSet<>()).addAll(missingParts);
+      }
+      missing.addAll(missingParts);
       lacked.addAll(missing);
       if (!isOffer && !missing.isEmpty()) {
         refusals.add("node " + node + " lacks what an item needs");
@@ -359,17 +392,13 @@ final class SpaceUpload {
       absences.put(vote, new HashSet<>(absent));
       for (Hash id : absent) {
         Entry entry = unacked.get(id);
-        if (entry != null && wasSaved(entry) && quorumLacks(id)) {
+        if (entry != null && wasSaved(entry) && quorumLacks(absences, id)) {
           unacked.put(id, upload.acks.lost(entry));
         }
       }
     }
 
-    private boolean quorumLacks(Hash id) {
-      List<Vote> lacking = new ArrayList<>(absences.keySet());
-      lacking.removeIf(vote -> !absences.getOrDefault(vote, Set.of()).contains(id));
-      return !quorums.find(lacking, vote -> vote).isEmpty();
-    }
+    
   }
 
   private void settled() {

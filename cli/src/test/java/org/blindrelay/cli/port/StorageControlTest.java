@@ -11,7 +11,6 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.Random;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
@@ -194,7 +193,7 @@ class StorageControlTest extends WithPort {
 
   @Test
   @Order(Integer.MAX_VALUE) // It empties the cluster.
-  void aHostThatLostAnAttachmentGetsNoAckForItUntilADeviceThatHasItSyncs() {
+  void aHostThatLostAnAttachmentIsReportedAndGetsItBackWhenADeviceThatHasItSyncs() {
     Device author = port.writer("heal");
     Device metered = port.writer("heal");
     author.space("heal").document("log").attach("photo", PHOTO);
@@ -206,13 +205,12 @@ class StorageControlTest extends WithPort {
     port.cluster.up();
 
     metered.space("heal").document("own").put("{\"n\": 1}");
-    String problems = "";
-    for (int seconds = 1; !problems.contains("a device that has it must sync"); seconds++) {
-      assertThat(seconds).as(problems).isLessThan(12);
-      SyncResult stuck = metered.sync(SYNC.withTimeout(Duration.ofSeconds(seconds)));
-      assertThat(stuck.upToDate()).isFalse();
-      problems = stuck.problems().toString();
-    }
+    SyncResult bare = metered.sync(SYNC);
+    assertThat(bare.problems()).isEmpty();
+    assertThat(bare.warnings()).anyMatch(warning -> warning.contains("has lost an attachment"));
+    assertThat(bare.leftOut()).contains("some attachments");
+    assertThatThrownBy(() -> metered.fetchAttachment("heal", "log", "photo", SYNC))
+        .hasMessageContaining("could not download the attachment");
     sync(author);
     assertThat(author.space("heal").document("own").exists()).isTrue();
     sync(metered);

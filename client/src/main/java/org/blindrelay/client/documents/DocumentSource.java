@@ -1,5 +1,6 @@
 package org.blindrelay.client.documents;
 
+import org.blindrelay.store.LogOrder;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -113,6 +114,11 @@ final class DocumentSource {
   /** Whether this device holds the bundles that it takes to tell which others are held. */
   boolean isAccessSettled() {
     return settledAccess().equals(SnapshotHeader.accessOf(accessVersion()));
+  }
+
+  /** Whether every stored bundle has its whole past before it. */
+  boolean isLogWhole() {
+    return new LogOrder(shared.holdings().store()).isWhole(address.space());
   }
 
   String nameOf(PublicKey device) {

@@ -147,6 +147,19 @@ public final class Documents {
     reload();
   }
 
+  /** Deletes what was worked out from the order of a space's log. Audits are done again. */
+  public void forgetPositions(Hash space) {
+    Engine engine = shared.holdings().store().engine();
+    Rows.documents(engine, Rows.VERDICT.key(space)).forEach(each -> Upkeep.markDue(engine, each));
+    Batch batch = new Batch();
+    for (Rows rows : List.of(Rows.SNAPSHOT, Rows.SECTION, Rows.VERDICT, Rows.OVERSIZE, Rows.CATALOG)) {
+      batch.deleteAll(engine, PRIVATE, rows.key(space).toBytes());
+    }
+    engine.write(batch);
+    upkeep.forget(space);
+    upkeep.takeUpDue();
+  }
+
   /** Forgets what is in memory, after a failed write. */
   public void reload() {
     reloads++;

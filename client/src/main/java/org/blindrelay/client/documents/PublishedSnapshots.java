@@ -191,7 +191,7 @@ final class PublishedSnapshots {
    * @param leftOut gives the positions to pass over, or null if it cannot tell
    */
   private @Nullable Replay replay(Hash purpose, Supplier<@Nullable List<Long>> leftOut) {
-    if (stopped || !source.isAccessSettled()) {
+    if (stopped || !source.isAccessSettled() || !source.isLogWhole()) {
       return null;
     }
     SnapshotShelf.Saved kept = shelf.load();

@@ -331,7 +331,8 @@ public final class Core implements LoopHost {
   public void afterDownload() {
     run(
         () -> {
-          workspace().spaces.catchUp();
+          new LogMending(workspace()).run();
+ workspace().spaces.catchUp();
           workspace().knownKeys.save();
         });
   }
@@ -413,6 +414,7 @@ public final class Core implements LoopHost {
                 + " 'device join INVITE_FILE'.");
       }
       workspace = new Workspace(engine, identity, organization, random, bundleLimit);
+      workspace.mend();
     }
     return workspace;
   }

@@ -63,6 +63,12 @@ public final class Workspace {
     administration = new Administration(this);
   }
 
+  /** Makes good what damage has left, as far as this device can by itself. */
+  void mend() {
+    holdings.mendFromOwnCopies();
+    new LogMending(this).run();
+  }
+
   public Spaces spaces() {
     return spaces;
   }

@@ -19,12 +19,16 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Scrub {
   private static final String PROGRESS = "scrub";
+  /** Set once a pass has begun that looks for absent parts, as those up to version 0.2.0 did not. */
+  private static final String SEEKS_ABSENT = "scrub seeks absent parts";
+
   private static final double HASH_RANGE = 0x1p63;
 
   private final Holdings holdings;
   private final Store store;
   private final NodeEvents events;
-  private long clock;
+  private boolean seeksAbsent;
+ private long clock;
   private long passes;
   private long passStart;
   private long lastPassEnd;
@@ -34,14 +38,15 @@ public final class Scrub {
     this.holdings = holdings;
     this.store = holdings.store();
     this.events = events;
-    byte[] saved = store.meta(PROGRESS);
+    seeksAbsent = store.meta(SEEKS_ABSENT) != null;
+ byte[] saved = store.meta(PROGRESS);
     if (saved != null) {
       Decoder in = new Decoder(saved);
       clock = in.varint();
       passes = in.varint();
       passStart = in.varint();
       lastPassEnd = in.varint();
-      place = in.remaining() == 0 ? null : Place.decode(in);
+      place = in.remaining() == 0 || !seeksAbsent ? null : Place.decode(in);
     }
   }
 
@@ -62,7 +67,7 @@ public final class Scrub {
   }
 
   boolean isDue(ScrubPolicy policy) {
-    return place != null || passes == 0 || clock - passStart >= policy.periodMillis();
+    return place != null || !seeksAbsent || passes == 0 || clock - passStart >= policy.periodMillis();
   }
 
   /** Does about a budget's work of the current pass, or of a new one, and returns its cost. */
@@ -85,6 +90,10 @@ public final class Scrub {
       lastPassEnd = clock;
     }
     save();
+    if (!seeksAbsent) {
+      seeksAbsent = true;
+      store.engine().write(store.putMeta(Batch.recomputable(), SEEKS_ABSENT, new byte[0]));
+    }
     return cost;
   }
 

@@ -1,5 +1,6 @@
 package org.blindrelay.replica.scrub;
 
+import org.blindrelay.format.Bundle;
 import java.util.List;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.Item;
@@ -114,6 +115,11 @@ final class SpaceScrub {
     cost += (long) MARK_COST * parts.size();
     List<Hash> missing = parts.stream().filter(part -> !space.holdsPart(part)).toList();
     uses.record(parts.stream().filter(space::holdsPart).toList(), needed);
+    if (item instanceof Bundle) {
+      // An access record may have come without its sheets, but a bundle never without its parts.
+      events.measured(Measure.SCRUB_FINDS, missing.stream().filter(part -> !space.isDamaged(part)).count());
+      missing.forEach(space::markPartDamaged);
+    }
     if (!item.isCache()) {
       place.unsure |= place.absent.size() + missing.size() > MAX_ABSENT;
       place.absent.addAll(place.unsure ? List.of() : missing);

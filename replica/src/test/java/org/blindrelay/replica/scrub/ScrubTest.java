@@ -1,5 +1,8 @@
 package org.blindrelay.replica.scrub;
 
+import org.blindrelay.format.BundleBuilder;
+import org.blindrelay.format.Change;
+import org.blindrelay.format.ChangeContext;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -277,5 +280,22 @@ class ScrubTest {
     }
     assertThat(held(needed.toArray(Part[]::new))).isEqualTo(needed);
     assertThat(held(idle)).isEmpty();
+  }
+
+  @Test
+  void theAbsentChunksOfABundleAreMarkedButNotTheSheetsOfARecord() {
+    Part chunk = Part.of(List.of(), noise());
+    history(part(Part.of(List.of(), noise())));
+    ChangeContext context = ChangeContext.of(founding.id(), author.publicKey(), Hash.ZERO, Hash.ZERO);
+    Topic document = Topic.fromBytes(Arrays.copyOf(noise(), Topic.BYTES));
+    BundleBuilder bundle = new BundleBuilder(context, null);
+    byte[] nonce = new byte[Change.NONCE_BYTES];
+    bundle.add(new Change(context, document, List.of(), nonce, noise()), List.of(), ids(part(chunk)));
+    add(bundle.seal(author));
+
+    passAndWait();
+    passAndWait();
+
+    assertThat(store.damage(10)).extracting(Store.Damage::id).containsExactly(chunk.id());
   }
 }

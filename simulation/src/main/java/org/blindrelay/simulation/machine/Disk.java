@@ -30,6 +30,22 @@ public final class Disk {
     FLIPS_A_BIT
   }
 
+  /** How one call fails, on a disk that is sound before and after. */
+  public enum Failure {
+    /** A body that is read counts as damaged. Anything else fails the store. */
+    IO_ERROR,
+    ERROR
+  }
+
+  /** What {@link Failure#ERROR} throws. */
+  public static final class Crash extends Error {
+    private static final long serialVersionUID = 1;
+
+    Crash() {
+      super("a call on the disk was told to fail");
+    }
+  }
+
   private static final String NO_SPACE = "no space left on device";
 
   private final Scheduler scheduler;
@@ -46,6 +62,8 @@ public final class Disk {
   private long fullUntil;
   private long failingUntil;
   private long stalledUntil;
+ private long callsUntilFailure = -1;
+ private Failure failure = Failure.IO_ERROR;
 
   public Disk(Scheduler scheduler, long fsyncMicros) {
     this(scheduler, fsyncMicros, new MemoryEngine(), Set.of());
@@ -89,6 +107,19 @@ public final class Disk {
   /** Until then some writes and fsyncs throw, and take unsynced batches with them. */
   public void failingUntil(long time) {
     failingUntil = time;
+  }
+
+  /** Fails one read, write or fsync, after so many more. */
+  public void failOnce(long after, Failure how) {
+    callsUntilFailure = after;
+    failure = how;
+  }
+
+  /** Calls that failure off, and returns whether it had already struck. */
+  public boolean hasFailedOnce() {
+    boolean struck = callsUntilFailure < 0;
+    callsUntilFailure = -1;
+    return struck;
   }
 
   /** Whether a failure is one that a disk was told to have, rather than a bug. */
@@ -169,6 +200,7 @@ public final class Disk {
     @Override
     public byte @Nullable [] get(Table table, byte[] key) {
       program.requireAlive();
+      count(table == Table.BODIES);
       byte[] value = visible.get(table, key);
       boolean suspect = value != null && table == Table.BODIES && !rotten.isEmpty();
       return suspect ? readBody(value) : value;
@@ -189,7 +221,8 @@ public final class Disk {
     @Override
     public void scan(Table table, byte[] from, byte[] to, Visitor visitor) {
       program.requireAlive();
-      visible.scan(table, from, to, visitor);
+ count(false);
+ visible.scan(table, from, to, visitor);
     }
 
     @Override
@@ -233,7 +266,19 @@ public final class Disk {
       visible = durable.copy();
     }
 
+    private void count(boolean readsBody) {
+      if (callsUntilFailure >= 0 && callsUntilFailure-- == 0) {
+        if (failure == Failure.ERROR) {
+          throw new Crash();
+        }
+        throw readsBody
+            ? new DamagedException("a read failed", new IOException("once"))
+            : new StoreException(NO_SPACE);
+      }
+    }
+
     private void maybeFail() {
+      count(false);
       if (scheduler.now() < failingUntil && scheduler.chance(0.3)) {
         losePower();
         throw new StoreException(NO_SPACE);

@@ -87,7 +87,7 @@ final class Packer {
     return tableBytes(bodies) + bodies.stream().mapToLong(Extent::length).sum();
   }
 
-  /** Replaces a segment with one of these bodies, unless it is cancelled or room is short. */
+  /** Replaces a segment with one of these bodies, unless it is cancelled, or room is short, or one is unreadable. */
   void pack(Segment segment, List<Extent> bodies) throws IOException {
     try (DiskFile file = segments.open(segment.path(), READ)) {
       if (packedBytes(bodies) <= freeBytes.getAsLong() / 2 && copy(new RangeReader(file), bodies)) {
@@ -104,18 +104,19 @@ final class Packer {
     return (bodies.size() + 1) * Integer.BYTES;
   }
 
-  /** Returns false if it was cancelled. */
+  /** Returns false if it was cancelled, or a body could not be read: the fault may pass. */
   private boolean copy(RangeReader source, List<Extent> bodies) throws IOException {
     try (DiskFile file = segments.open(partial, CREATE_NEW, WRITE)) {
       ByteBuffer table = ByteBuffer.allocate(tableBytes(bodies));
       Appender out = new Appender(file, table.capacity(), buffer);
       long syncedTo = 0;
       for (Extent body : bodies) {
-        if (cancelled.getAsBoolean()) {
+        byte[] bytes = readOrNothing(source, body);
+        if (cancelled.getAsBoolean() || bytes.length != body.length) {
           return false;
         }
         table.putInt((int) out.offset());
-        out.append(readOrNothing(source, body));
+        out.append(bytes);
         if (out.offset() - syncedTo > BYTES_PER_SYNC) {
           out.sync();
           syncedTo = out.offset();
@@ -127,7 +128,7 @@ final class Packer {
     }
   }
 
-  /** A body that is left out fails its checksum when it is read, and is fetched again. */
+  
   private static byte[] readOrNothing(RangeReader source, Extent body) throws IOException {
     try {
       return body.length == 0 ? new byte[0] : source.read(body.offset, body.length);

@@ -1,5 +1,8 @@
 package org.blindrelay.store.rocksdb;
 
+import java.util.concurrent.locks.LockSupport;
+import java.util.concurrent.TimeUnit;
+import java.nio.channels.ClosedChannelException;
 import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -10,10 +13,19 @@ final class RangeReader {
 
   final long size;
   private final DiskFile file;
+ private final int tries;
+ private final long pauseMillis;
   private final ByteBuffer window = ByteBuffer.allocate(WINDOW_BYTES).limit(0);
   private long windowOffset;
 
   RangeReader(DiskFile file) throws IOException {
+    this(file, 1, 0);
+  }
+
+  /** One that tries each read so many times, for a caller to whom a failure is final. */
+  RangeReader(DiskFile file, int tries, long pauseMillis) throws IOException {
+    this.tries = tries;
+    this.pauseMillis = pauseMillis;
     this.file = file;
     this.size = file.size();
   }
@@ -27,9 +39,23 @@ final class RangeReader {
     if (inWindow || (length < WINDOW_BYTES && moveWindow(offset))) {
       window.get((int) (offset - windowOffset), bytes);
     } else {
-      file.read(ByteBuffer.wrap(bytes), offset);
+      insist(bytes, offset);
     }
     return bytes;
+  }
+
+  private void insist(byte[] bytes, long offset) throws IOException {
+    for (int left = tries - 1; ; left--) {
+      try {
+        file.read(ByteBuffer.wrap(bytes), offset);
+        return;
+      } catch (IOException e) {
+        if (left == 0 || e instanceof ClosedChannelException) {
+          throw e;
+        }
+        LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(pauseMillis));
+      }
+    }
   }
 
   private boolean moveWindow(long offset) {

@@ -19,8 +19,12 @@ import java.util.List;
 final class Replay {
   private static final int REWRITE_BYTES = 1 << 20;
 
+  /** What cannot be read is cut off for good, so a fault must be given time to pass. */
+  private static final int READ_TRIES = 30;
+
   private final Segments segments;
   private final long syncedRows;
+ private final long retryMillis;
 
   /** In order, as {@link IndexBatch} made them. No more than the index had held in memory. */
   final List<byte[]> batches = new ArrayList<>();
@@ -32,7 +36,8 @@ final class Replay {
 
   private int syncedEnd;
 
-  Replay(Segments segments, LogPosition indexed, long syncedRows) throws IOException {
+  Replay(Segments segments, LogPosition indexed, long syncedRows, long retryMillis) throws IOException {
+ this.retryMillis = retryMillis;
     this.segments = segments;
     this.syncedRows = syncedRows;
     this.rows = indexed.rows();
@@ -53,7 +58,7 @@ final class Replay {
     soundEnd = from;
     syncedEnd = from;
     try (DiskFile file = segments.open(segment.path(), READ, WRITE)) {
-      RangeReader reader = new RangeReader(file);
+      RangeReader reader = new RangeReader(file, READ_TRIES, retryMillis);
       while (soundEnd < reader.size && takeBatch(segment, reader)) {
         syncedEnd = rows <= syncedRows ? soundEnd : syncedEnd;
       }

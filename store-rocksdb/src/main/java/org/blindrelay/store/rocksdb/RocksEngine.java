@@ -36,12 +36,13 @@ public final class RocksEngine implements Engine {
   private static final long RESERVE_BYTES = 1L << 30;
 
   private static final int SEGMENT_BYTES = 128 << 20;
+ private static final int RETRY_MILLIS = 1000;
 
   /** Each start and each backup begins a segment, so they may be many without any being full. */
   private static final int MAX_REPLAYED_SEGMENTS = 4;
 
   /** What tests replace. */
-  record Surroundings(DiskFile.Opener disk, LongSupplier freeBytes, int segmentBytes) {}
+  record Surroundings(DiskFile.Opener disk, LongSupplier freeBytes, int segmentBytes, long retryMillis) {}
 
   private final Path dir;
   private final int segmentBytes;
@@ -70,7 +71,7 @@ public final class RocksEngine implements Engine {
       Segments segments = own(new Segments(dir, surroundings.disk));
       SyncMark mark = own(new SyncMark(segments.folder));
       LogPosition indexed = index.position();
-      Replay replay = new Replay(segments, indexed, mark.found);
+      Replay replay = new Replay(segments, indexed, mark.found, surroundings.retryMillis);
       for (byte[] batch : replay.batches) {
         index.write(batch);
       }
@@ -86,6 +87,9 @@ public final class RocksEngine implements Engine {
     } catch (RocksDBException | IOException e) {
       close();
       throw failure(e);
+    } catch (RuntimeException | Error e) {
+      close(); // Otherwise the directory stays locked, and no later opening could succeed.
+      throw e;
     }
   }
 
@@ -99,7 +103,7 @@ public final class RocksEngine implements Engine {
     Path absolute = dir.toAbsolutePath();
     return new RocksEngine(
         absolute,
-        new Surroundings(DiskFile::new, absolute.toFile()::getUsableSpace, SEGMENT_BYTES));
+        new Surroundings(DiskFile::new, absolute.toFile()::getUsableSpace, SEGMENT_BYTES, RETRY_MILLIS));
   }
 
   private <T extends Closeable> T own(T part) {

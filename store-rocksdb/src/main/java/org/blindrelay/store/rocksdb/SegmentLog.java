@@ -47,7 +47,7 @@ final class SegmentLog implements Closeable {
   private int fileNumber;
   private long writtenRows;
   private volatile long syncedRows;
-  private volatile @Nullable IOException failure;
+  private volatile @Nullable Throwable failure;
 
   /** Begins a new segment, after so many rows that are all durable. */
   SegmentLog(Segments segments, SyncMark mark, int segment, long rows) {
@@ -131,7 +131,7 @@ final class SegmentLog implements Closeable {
   }
 
   void checkSound() throws IOException {
-    IOException cause = failure;
+    Throwable cause = failure;
     if (cause != null) {
       throw new IOException("its log has failed: " + cause.getMessage(), cause);
     }
@@ -145,8 +145,8 @@ final class SegmentLog implements Closeable {
         if (sync) {
           syncFile();
         }
-      } catch (IOException e) {
-        failure = e;
+      } catch (IOException | RuntimeException | Error e) {
+        failure = e; // Whatever it was, frames have left the queue that may not be in the file.
         throw e;
       }
     }

@@ -100,7 +100,10 @@ final class Upkeep implements Closeable {
         for (int ordinal = 0; ordinal < bodies.size(); ordinal++) {
           bodies.set(ordinal, kept.ordinals.get(ordinal) ? bodies.get(ordinal) : Extent.NONE);
         }
-        packer.pack(segment, bodies);
+        // One that damage hides keeps its segment, until a sound copy has been stored elsewhere.
+        if (bodies.stream().mapToLong(Extent::length).sum() == kept.bytes) {
+          packer.pack(segment, bodies);
+        }
       }
     }
     index.sweepBlobs(freeBytes);

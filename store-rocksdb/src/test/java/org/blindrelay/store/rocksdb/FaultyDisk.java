@@ -28,8 +28,15 @@ final class FaultyDisk implements DiskFile.Opener {
   volatile Runnable afterSync = () -> {};
   volatile int syncs;
 
+  /** Reads, writes and fsyncs are counted together, and so many in a row fail from one on. */
+  long calls;
+
+  long firstFailingCall;
+  int failingCalls;
+  boolean failsByError;
+
   RocksEngine engine(Path dir, int segmentBytes) {
-    return new RocksEngine(dir, new RocksEngine.Surroundings(this, () -> freeBytes, segmentBytes));
+    return new RocksEngine(dir, new RocksEngine.Surroundings(this, () -> freeBytes, segmentBytes, 0));
   }
 
   static List<Path> files(Path dir, String... endings) throws IOException {
@@ -66,7 +73,18 @@ final class FaultyDisk implements DiskFile.Opener {
     dirtyFrom.clear();
   }
 
+  private synchronized void count() throws IOException {
+    long late = calls++ - firstFailingCall;
+    if (late >= 0 && late < failingCalls) {
+      if (failsByError) {
+        throw new OutOfMemoryError("of the test");
+      }
+      throw new IOException("Input/output error");
+    }
+  }
+
   private synchronized void step() throws IOException {
+    count();
     if (stepsLeft == 0) {
       throw new IOException("Input/output error");
     }
@@ -78,6 +96,7 @@ final class FaultyDisk implements DiskFile.Opener {
     return new DiskFile(path, options) {
       @Override
       ByteBuffer read(ByteBuffer into, long offset) throws IOException {
+        count();
         if (path.equals(badFile)
             && offset < badOffset + PAGE
             && offset + into.remaining() > badOffset) {
