@@ -69,6 +69,12 @@ final class Follower {
   private final int node;
   private final PublicKey peer;
   private final String cursorName;
+
+  /**
+   * Versions up to 0.2.0 could keep cursors past items that they had lost. While the feed's cursor
+   * of such a version is here, no space's cursor counts, so each space is compared once.
+   */
+  private final String doubtedCursorName;
   private final Calls.Group calls;
   private final int refreshMillis;
   private Loop.@Nullable Timer timer;
@@ -86,7 +92,8 @@ final class Follower {
   /** Repair goes round in pages, so that what nobody can mend keeps nothing else waiting. */
   private Store.@Nullable Damage lastRepaired;
 
-  private boolean stopped;
+  private boolean doubtsCursors;
+ private boolean stopped;
   private boolean confirmed;
   private boolean caughtUp;
   private boolean caughtUpWithSound;
@@ -110,8 +117,10 @@ final class Follower {
     this.slot = slot;
     this.node = replica.quorums().members().get(slot);
     this.peer = replica.quorums().node(slot).key();
-    this.cursorName = "feed/" + peer;
-    this.calls = newCalls(false);
+    this.cursorName = "feed-2/" + peer;
+ this.doubtedCursorName = "feed/" + peer;
+    this.doubtsCursors = store.meta(doubtedCursorName) != null;
+ this.calls = newCalls(false);
     this.levelAt = loop.nowMillis();
     this.refreshMillis = REFRESH_MILLIS + 1000 * (replica.partition % (REFRESH_MILLIS / 1000));
   }
@@ -311,6 +320,9 @@ final class Follower {
     List<Grown> spaces = new ArrayList<>();
     for (Feed.Entry entry : feed.getEntriesList()) {
       Hash id = Wire.hash(entry.getSpace());
+      if (doubtsCursors) {
+        store.space(id).forgetMark(peer);
+      }
       Grown space = new Grown(id, Wire.cursor(entry.getEnd()), Wire.hashes(entry.getTail()));
       if (!advance(store.space(id), space.end, space.tail)) {
         spaces.add(space);
@@ -356,6 +368,10 @@ final class Follower {
       store.engine().write(store.putMeta(Batch.recomputable(), cursorName, cursor));
     }
     behind = feed.getMore();
+    if (doubtsCursors && !behind) {
+      doubtsCursors = false;
+      store.engine().write(store.deleteMeta(Batch.recomputable(), doubtedCursorName));
+    }
     caughtUp |= !behind;
     caughtUpWithSound |= !behind && Replica.isSound(reply.getReplica());
     levelAt = behind ? levelAt : loop.nowMillis();
@@ -436,6 +452,7 @@ final class Follower {
         start,
         wanted,
         () -> stopped,
+        () -> !replica.isVoting(),
         done);
   }
 

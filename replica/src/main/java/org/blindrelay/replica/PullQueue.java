@@ -31,6 +31,9 @@ final class PullQueue {
   private static final int CHECK_MILLIS = 500;
   private static final int MAX_SILENT_CHECKS = 8;
 
+  /** What a shard may take of a nearly full disk's reserve, so that its replicas serve reads. */
+  private static final int MAX_RESERVE_BYTES = 8 << 20;
+
   /** After this much silence, a pull no longer keeps others from fetching its space. */
   private static final int STALLED_MILLIS = 1000;
 
@@ -39,6 +42,7 @@ final class PullQueue {
    *
    * @param wanted whether it is still worth starting
    * @param abandoned whether it must not touch the store any more
+   * @param starting whether its replica waits for it, in order to vote
    * @param done told whether it completed, if it was started
    */
   record Job(
@@ -48,6 +52,7 @@ final class PullQueue {
       Consumer<Pull> start,
       BooleanSupplier wanted,
       BooleanSupplier abandoned,
+ BooleanSupplier starting,
       Consumer<Boolean> done) {}
 
   /** Jobs of one size, in order. */
@@ -67,7 +72,8 @@ final class PullQueue {
   private final Set<Hash> background = new HashSet<>();
   private final Map<Hash, Run> fetching = new HashMap<>();
   private final Set<Run> running = new LinkedHashSet<>();
-  private int urgent;
+  private int reserveBytesLeft = MAX_RESERVE_BYTES;
+ private int urgent;
   private boolean startDue;
 
   /** {@code mayTimeOut} is false while replies may be waiting on this side. */
@@ -171,7 +177,7 @@ final class PullQueue {
     }
 
     void start() {
-      if (pull.outcome() == null && hasRoom()) {
+      if (pull.outcome() == null) {
         job.start.accept(pull);
         loop.after(CHECK_MILLIS, this::check);
       }
@@ -195,14 +201,18 @@ final class PullQueue {
           reply -> {
             silentChecks = 0;
             heardAt = loop.nowMillis();
-            if (hasRoom()) {
-              replies.accept(reply);
+            if (!reply.hasObjects() || hasRoomFor(reply.getSerializedSize())) {
+ replies.accept(reply);
             }
           });
     }
 
-    private boolean hasRoom() {
+    private boolean hasRoomFor(int bytes) {
       boolean room = job.intake.holdings().store().engine().hasRoom();
+      if (!room && job.starting.getAsBoolean() && bytes <= reserveBytesLeft) {
+        reserveBytesLeft -= bytes;
+        room = true;
+      }
       if (!room) {
         pull.fail("the disk is full");
       }

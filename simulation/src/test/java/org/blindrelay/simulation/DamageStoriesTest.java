@@ -1,5 +1,9 @@
 package org.blindrelay.simulation;
 
+import org.blindrelay.simulation.machine.Program;
+import org.blindrelay.format.PublicKey;
+import org.blindrelay.store.Cursor;
+import org.blindrelay.store.Store;
 import org.blindrelay.wire.Frame;
 import org.blindrelay.store.Engine;
 import org.blindrelay.store.Batch;
@@ -214,9 +218,8 @@ class DamageStoriesTest {
         .run(
             () -> {
               bundles.forEach(one -> holdings.admit(holdings.verifier().verify(one), new Batch()));
-              Batch note = holdings.store().putMeta(new Batch(), "logs read for holes", new byte[0]);
-              Engine engine = holdings.store().engine();
-              engine.write(new Batch().delete(Engine.Table.INDEX, note.writes().get(0).key()));
+              Store store = holdings.store();
+              store.engine().write(store.deleteMeta(new Batch(), "logs read for holes"));
             });
 
     quay.ben.crash(quay.scheduler.now());
@@ -228,5 +231,45 @@ class DamageStoriesTest {
     SyncResult next = quay.upToDate(quay.ben);
     assertThat(next.warnings()).isEmpty();
     assertThat(next.changesReceived() + next.changesSent()).isZero();
+  }
+
+  /** Version 0.2.0 could lose items, by a torn log or a lost index, and keep its cursors. */
+  @Test
+  void aNodeWhoseOldCursorsArePastWhatItLacksFetchesThat() {
+    Disk before = disks.get(0).backUp();
+    List<ByteString> bundles = saved(() -> quay.edit(quay.anna, space, 3));
+    quay.scheduler.sleep(60 * SECOND);
+    Program bench = new Program(quay.scheduler, "bench", 1);
+    Store level = new Store(disks.get(0).backUp().open(bench), 0);
+    Engine engine = before.open(bench);
+    Store spoiled = new Store(engine, 0);
+    for (int peer = 1; peer < 3; peer++) {
+      PublicKey key = quay.world.map.nodes().get(peer).key();
+      Cursor end = new Store(disks.get(peer).backUp().open(bench), 0).space(space).end();
+      spoiled.space(space).saveCursor(key, end);
+      engine.write(spoiled.putMeta(new Batch(), "feed/" + key, level.meta("feed-2/" + key)));
+    }
+    engine.sync();
+
+    quay.world.servers.get(0).replaceDisk(before, quay.scheduler.now());
+    quay.awaitVoting();
+
+    assertThat(before.bodies()).containsAll(bundles);
+  }
+
+  /** One of them has also missed an edit. */
+  @Test
+  void nearlyFullNodesServeReadsAfterAReboot() {
+    quay.world.servers.get(2).kill(Long.MAX_VALUE);
+    saved(() -> quay.edit(quay.anna, space, 30));
+    disks.forEach(disk -> disk.fullUntil(Long.MAX_VALUE));
+    for (Server server : quay.world.servers) {
+      server.loseMark();
+      server.restartNow();
+    }
+
+    quay.awaitVoting();
+
+    assertThat(quay.upToDate(quay.ben).changesReceived()).isEqualTo(30);
   }
 }

@@ -230,6 +230,10 @@ public final class Store {
     return batch.put(INDEX, key(Row.META).string(name).toBytes(), value);
   }
 
+  public Batch deleteMeta(Batch batch, String name) {
+    return batch.delete(INDEX, key(Row.META).string(name).toBytes());
+  }
+
   /**
    * Deletes every row of a space, in one write with the rest of the batch. Only devices do this.
    */

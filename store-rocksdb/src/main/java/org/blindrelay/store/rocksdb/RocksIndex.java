@@ -1,5 +1,9 @@
 package org.blindrelay.store.rocksdb;
 
+import org.rocksdb.Status;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import java.nio.file.Files;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -37,6 +41,8 @@ import org.rocksdb.util.Environment;
 final class RocksIndex implements Closeable {
   /** The version in pom.xml. RocksDB cannot tell its own before it is loaded. */
   static final String ROCKSDB_VERSION = "11.8.1";
+
+  private static final Pattern DATA_FILE = Pattern.compile("[0-9a-f]\\.(sst|blob|log|segment|packed)$");
 
   static {
     String inJar = Environment.getJniLibraryFileName("rocksdb");
@@ -78,15 +84,16 @@ final class RocksIndex implements Closeable {
   }
 
   /** Locks the directory. */
-  RocksIndex(Path dir) throws RocksDBException {
+  RocksIndex(Path dir) throws RocksDBException, IOException {
     try {
+      requireIndexOrNothing(dir);
       db =
           RocksDB.open(
-              settings.database().setListeners(List.of(settings.own(new LogFirst()))),
+              settings.recovering(dir).setListeners(List.of(settings.own(new LogFirst()))),
               dir.toString(),
               settings.families(List.of(Family.values())),
               families);
-    } catch (RocksDBException e) {
+    } catch (RocksDBException | IOException e) {
       settings.close();
       throw e;
     }
@@ -96,6 +103,21 @@ final class RocksIndex implements Closeable {
     }
     sweep = new BlobSweep(dir, db, handle(Family.BLOBS));
     hasBlobs = db.getColumnFamilyMetaData(handle(Family.BLOBS)).fileCount() > 0;
+  }
+
+  /**
+   * RocksDB would make a new index, and delete the old one's tables and blob files. The log might
+   * then fit onto it, and pass for the whole store.
+   */
+  private static void requireIndexOrNothing(Path dir) throws RocksDBException, IOException {
+    if (Files.notExists(dir.resolve("CURRENT"))) {
+      try (Stream<Path> files = Files.walk(dir, 2)) {
+        if (files.map(Path::toString).anyMatch(DATA_FILE.asPredicate())) {
+          String cause = "it has data, but the file CURRENT of its index is gone";
+          throw new RocksDBException(cause, new Status(Status.Code.Corruption, null, cause));
+        }
+      }
+    }
   }
 
   /** Calling it runs this class's initializer. */

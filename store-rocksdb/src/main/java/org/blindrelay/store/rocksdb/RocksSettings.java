@@ -1,5 +1,7 @@
 package org.blindrelay.store.rocksdb;
 
+import java.nio.file.Path;
+import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
@@ -62,6 +64,11 @@ final class RocksSettings implements AutoCloseable {
         .setMaxLogFileSize(1L << 20)
         .setStatsDumpPeriodSec(0)
         .setStatsPersistPeriodSec(0);
+  }
+
+  /** The same, for opening a store in which version 0.1 may have left a torn log. */
+  DBOptions recovering(Path dir) throws IOException {
+    return database().setWalFilter(own(new GapFilter(GapFilter.blankLogs(dir))));
   }
 
   List<ColumnFamilyDescriptor> families(List<Family> families) {

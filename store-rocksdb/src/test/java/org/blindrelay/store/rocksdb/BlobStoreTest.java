@@ -1,5 +1,8 @@
 package org.blindrelay.store.rocksdb;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import java.util.Arrays;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.blindrelay.store.Engine.Table.BODIES;
@@ -182,6 +185,43 @@ class BlobStoreTest {
       assertThat(damaged(engine)).isEqualTo(range(0, 3));
       put(engine, 0, 3);
       assertThat(bodies(engine)).isEqualTo(range(0, 6));
+    }
+  }
+
+  @Test
+  void aStoreThatHasLostItsIndexIsRefusedAndKeepsItsFiles() throws Exception {
+    putAsReleased(0, 3);
+    try (Engine engine = open()) {
+      put(engine, 3, 6);
+    }
+    Path current = dir.resolve("data/CURRENT");
+    Files.move(current, dir.resolve("CURRENT"));
+    for (int attempt = 0; attempt < 2; attempt++) {
+      assertThatThrownBy(this::open).hasMessageContainingAll("CURRENT", "rebuild from its peers");
+    }
+    Files.move(dir.resolve("CURRENT"), current);
+    try (Engine engine = open()) {
+      assertThat(bodies(engine)).isEqualTo(range(0, 6));
+    }
+  }
+
+  /** With this value a write takes 1 KiB of the log, so that the zeros fall between two. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 8, 20})
+  void anOldLogWithAPageThatWasNeverWrittenOpensWithNothingAfterIt(int page) throws Exception {
+    asReleased(
+        (db, families) -> {
+          for (int i = 0; i < 200; i++) {
+            db.put(families.get(0), key(i), new byte[997]);
+          }
+        });
+    Path log = files(dir, ".log").get(0);
+    byte[] bytes = Files.readAllBytes(log);
+    assertThat(bytes).hasSize(200 << 10);
+    Arrays.fill(bytes, page * FaultyDisk.PAGE, (page + 1) * FaultyDisk.PAGE, (byte) 0);
+    Files.write(log, bytes);
+    try (Engine engine = open()) {
+      assertThat(rows(engine)).isEqualTo(range(0, 4 * page));
     }
   }
 }
