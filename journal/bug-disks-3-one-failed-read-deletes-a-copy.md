@@ -37,3 +37,6 @@ Damaged bytes take room until they are replaced. While a store has any mark, eac
 ## Tests
 
 `DamageStoriesTest.readsThatFailOnEveryReplicaForAWhileLoseNothing` and `unsentWorkThatCouldNotBeReadOnceStillGoesUp`.
+
+Three older tests, in `LoadingTest` and `QueryModelTest`, made their damage by marking a sound body, which then deleted it. A device now mends such a mark when it opens.
+They delete the body themselves, and check the same as before.

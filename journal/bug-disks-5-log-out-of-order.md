@@ -24,7 +24,7 @@ moment later, and lay after its followers. Replays, audits, removals, sync files
 2. Only when a whole round has failed to get the item are its followers stored. The hole is noted first (`LogOrder`), and no snapshot is audited or
    published in a space that has one.
 3. When the item comes after all, `LogOrder.mend` moves it ahead of what needs it, in one write. Bodies stay under their old keys, so only small
-   rows are rewritten. `LogMending` drops all that names positions: cursors, local snapshots, verdicts, catalogs and the list of held bundles.
+   rows are rewritten. What replicas have listed and vouched for moves along. `LogMending` drops all else that names positions: local snapshots, verdicts, catalogs and the list of held bundles.
    Running syncs start again.
 4. The same code reads each log of a store from 0.2.0 or before, once, when it is first opened.
 
@@ -32,7 +32,7 @@ moment later, and lay after its followers. Replays, audits, removals, sync files
 
 - After a damaged bundle, a device may download what follows it once more from the next replica.
 - The first opening after the upgrade reads every item once. I did not measure it on an archive of millions of bundles, where it will take minutes.
-- After a move, the space's indexes are rebuilt, its next sync compares trees, and others' edits do not show as saved until then.
+- After a move, the space's indexes are rebuilt.
 
 ## Tests
 

@@ -60,8 +60,8 @@ public final class LogOrder {
   }
 
   /**
-   * Moves each item that lies after one that needs it, and notes the holes that are left. If any
-   * item moves, all cursors into other stores are forgotten, since they name positions here.
+   * Moves each item that lies after one that needs it, and notes the holes that are left. The
+   * positions that the space's {@link ReadMark}s list move with their items.
    *
    * @param needsAt the needs of the item at a position
    * @param beforeMoving drops whatever else names positions in this log
@@ -101,12 +101,29 @@ public final class LogOrder {
     if (!rest.isEmpty()) {
       beforeMoving.run();
       space.tree(); // It goes by the log, so it must not lag.
-      batch.deleteAll(engine, INDEX, space.key(Row.CURSOR).toBytes());
+      moveMarks(space, kept, rest, batch);
       space.rewriteLog(kept == 0 ? Cursor.START : space.entry(kept).after(), rest, batch);
     } else if (!batch.writes().isEmpty()) {
       engine.write(batch);
     }
     return !rest.isEmpty();
+  }
+
+  private void moveMarks(SpaceStore space, long kept, List<LogEntry> rest, Batch batch) {
+    engine.scan(
+        INDEX,
+        space.key(Row.CURSOR).toBytes(),
+        (key, value) -> {
+          ReadMark mark = ReadMark.decode(value);
+          PositionSet listed = PositionSet.upTo(kept, PositionSet.upTo(kept, mark.listed()));
+          for (int i = 0; i < rest.size(); i++) {
+            if (mark.listed().contains(rest.get(i).position())) {
+              listed.add(kept + 1 + i);
+            }
+          }
+          batch.put(INDEX, key, new ReadMark(mark.cursor(), listed).encode());
+          return true;
+        });
   }
 
   private Encoder key(Hash space) {

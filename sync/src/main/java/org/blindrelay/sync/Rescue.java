@@ -77,7 +77,7 @@ final class Rescue {
 
   private void offer(Hash space, Hash item) {
     if (offered.add(item)) {
-      host.outbox().doubt(space, item);
+      host.outbox().unlisted(space, item);
     }
   }
 }

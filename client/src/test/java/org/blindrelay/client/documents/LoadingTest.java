@@ -148,7 +148,7 @@ class LoadingTest {
     author.count(1);
     reader.pullFrom(author);
     Hash second = reader.bundles().get(1).id();
-    reader.core.run(() -> reader.core.holdings().store().space(office.space).markDamaged(second));
+    Office.lose(reader.core, office.space, second);
     reader.restart();
 
     Document report = reader.report();
@@ -164,7 +164,7 @@ class LoadingTest {
     late.count(1500);
     Hash grant = office.context(late.core).grant();
     office.carry(late.core, reader.core);
-    reader.core.run(() -> reader.core.holdings().store().space(office.space).markDamaged(grant));
+    Office.lose(reader.core, office.space, grant);
     reader.restart();
 
     assertThatThrownBy(reader.report()::read).hasMessageContaining("access record", "damaged");

@@ -1,5 +1,8 @@
 package org.blindrelay.client.internal;
 
+import org.blindrelay.store.SpaceStore;
+import org.blindrelay.store.Engine;
+import java.util.Arrays;
 import com.google.gson.JsonObject;
 import java.util.ArrayList;
 import java.util.List;
@@ -189,5 +192,23 @@ public final class Office {
 
   boolean hasKey(Core device, Hash epoch) {
     return device.transact(() -> device.keyring().key(space, epoch) != null);
+  }
+
+  /** Deletes an item's body behind the store's back, and has the device find that out. */
+  public static void lose(Core device, Hash space, Hash item) {
+    device.run(
+        () -> {
+          SpaceStore stored = device.holdings().store().space(space);
+          Engine engine = device.holdings().store().engine();
+          byte[] body = stored.body(item);
+          Batch loss = new Batch();
+          engine.scan(
+              Engine.Table.BODIES,
+              new byte[] {0},
+              (key, value) ->
+                  !Arrays.equals(value, body) || loss.delete(Engine.Table.BODIES, key) == null);
+          engine.write(loss);
+          stored.markDamaged(item);
+        });
   }
 }

@@ -223,7 +223,7 @@ class QueryModelTest {
     List<Item> items = Office.items(inspector.core, office.space);
     Item item = items.get(items.size() - 1 - random.nextInt(3));
     if (item instanceof Bundle) {
-      inspector.core.run(() -> store().markDamaged(item.id()));
+      Office.lose(inspector.core, office.space, item.id());
       inspector.reopen(inspector.disk);
       assertThat(inspector.queries.query(office.space, Query.all()).warnings())
           .anyMatch(warning -> warning.contains("damaged"));

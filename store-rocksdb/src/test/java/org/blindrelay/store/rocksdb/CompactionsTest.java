@@ -17,7 +17,7 @@ class CompactionsTest {
   private long written;
 
   @BeforeEach
-  void open(@TempDir Path dir) throws RocksDBException {
+  void open(@TempDir Path dir) throws Exception {
     RocksIndex.loadLibrary();
     index = new RocksIndex(dir);
     compactions = new Compactions(index, () -> written);
