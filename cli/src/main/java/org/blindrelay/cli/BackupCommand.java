@@ -36,7 +36,9 @@ final class BackupCommand {
               description = "Copy no faster than this. Default: ${DEFAULT-VALUE}.")
           int pace,
       @Mixin Report report) {
-    Backup made = new Backups(to).create(new NodeDirectory(dir), keep, (long) pace << 20);
+    Backups backups = new Backups(to);
+    Backup made = backups.create(new NodeDirectory(dir), keep, (long) pace << 20);
+    warnOfDamage(backups);
     report.print(made, "Made " + describe(made) + ".");
   }
 
@@ -45,7 +47,9 @@ final class BackupCommand {
       @Option(names = "--from", required = true, paramLabel = "B", description = BACKUPS_HELP)
           Path from,
       @Mixin Report report) {
-    List<Backup> all = new Backups(from).list();
+    Backups backups = new Backups(from);
+    List<Backup> all = backups.list();
+    warnOfDamage(backups);
     Table table = new Table("ID", "TIME", "BYTES", "OF");
     all.forEach(each -> table.row(each.id(), each.time(), each.bytes(), each.of()));
     report.print(all, table.lines());
@@ -82,6 +86,12 @@ final class BackupCommand {
         Backups.confirm(new NodeDirectory(dir))
             ? "This node may vote, and will vouch for the other restored nodes."
             : "This node was not waiting for that.");
+  }
+
+  private static void warnOfDamage(Backups backups) {
+    for (int id : backups.damaged()) {
+      Output.warn("backup " + id + " is damaged or incomplete, and cannot be restored as it is");
+    }
   }
 
   private static String describe(Backup backup) {

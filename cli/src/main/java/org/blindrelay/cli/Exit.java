@@ -37,6 +37,7 @@ final class Exit {
   static int execute(CommandLine root, String[] args) {
     root.setParameterExceptionHandler((e, unused) -> wrongUsage(e));
     root.setExecutionExceptionHandler((e, command, parsed) -> failed(e));
+    root.setExecutionStrategy(Exit::run);
     try {
       for (String arg : args) {
         Input.requireDecoded(arg, "an argument");
@@ -45,6 +46,18 @@ final class Exit {
     } catch (BlindrelayException | OutOfMemoryError e) {
       return failed(e);
     }
+  }
+
+  /** After a name, {@code -h} may be meant as another, and a script must not take it for success. */
+  private static int run(CommandLine.ParseResult parsed) {
+    for (CommandLine.ParseResult each = parsed; each != null; each = each.subcommand()) {
+      if (each.isUsageHelpRequested() && !each.matchedPositionals().isEmpty()) {
+        throw new ParameterException(
+            each.commandSpec().commandLine(),
+            "Nothing was done. Ask for help with no other words, or put -- before a name that starts with a dash.");
+      }
+    }
+    return new CommandLine.RunLast().execute(parsed);
   }
 
   /** Says why a file operation failed; these exceptions' own messages give only the path. */

@@ -71,6 +71,8 @@ public final class Main {
       root.addSubcommand(group);
     }
     root.setExpandAtFiles(false).setCaseInsensitiveEnumValuesAllowed(true);
+    // Or a name such as -hull would ask for the help, and the command would seem to succeed.
+    root.setPosixClusteredShortOptionsAllowed(false);
     return root.setOut(Output.writer()).setErr(Output.ERRORS);
   }
 

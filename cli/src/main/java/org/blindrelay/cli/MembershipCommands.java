@@ -86,7 +86,7 @@ final class MembershipCommands {
           Output.note(added);
         } else {
           Path folder = ClusterLayout.node(dir.path, node).path();
-          Output.note(added + " Copy " + folder + " there, and run 'blindrelay server' on it.");
+          Output.note(added + " Copy " + folder + " there, delete it here, and run 'blindrelay server' on it.");
         }
       }
       return numbers;
@@ -136,7 +136,7 @@ final class MembershipCommands {
     void run(Operator operator) {
       if (!operator.status().node(node.number).mayStop()) {
         throw new BlindrelayException(
-            ("node " + node.number + " is needed for a quorum, since another does not vote. Syncs")
+            ("node " + node.number + " is needed for a quorum, since another cannot ack. Syncs")
                 + " would wait until it is back and, if it is rebooted, until the other is too."
                 + " See 'cluster status'.");
       }

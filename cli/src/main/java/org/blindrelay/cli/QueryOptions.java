@@ -6,6 +6,7 @@ import com.google.gson.JsonPrimitive;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Stack;
 import java.util.Set;
 import java.util.function.Function;
 import org.blindrelay.client.DocumentStatus;
@@ -17,7 +18,11 @@ import org.blindrelay.client.Space;
 import org.blindrelay.format.FormatException;
 import org.blindrelay.merge.Json;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.IParameterConsumer;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.ArgSpec;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
@@ -35,6 +40,7 @@ final class QueryOptions {
   @Option(
       names = "--where",
       arity = "3",
+      parameterConsumer = AnyThreeWords.class,
       paramLabel = "INDEX OP TEXT",
       hideParamSyntax = true,
       description = "Compare with a string. OP is eq, ne, lt, le, gt, ge or starts.")
@@ -43,6 +49,7 @@ final class QueryOptions {
   @Option(
       names = "--where-json",
       arity = "3",
+      parameterConsumer = AnyThreeWords.class,
       paramLabel = "INDEX OP JSON",
       hideParamSyntax = true,
       description = "The same with a number, true, false or null.")
@@ -76,6 +83,22 @@ final class QueryOptions {
   @Nullable String countBy;
 
   @Mixin Report report;
+
+  /** Takes a condition's words even if they look like options. */
+  static final class AnyThreeWords implements IParameterConsumer {
+    @Override
+    @SuppressWarnings("JdkObsolete") // The parser's interface.
+    public void consumeParameters(Stack<String> args, ArgSpec option, CommandSpec command) {
+      if (args.size() < CONDITION_WORDS) {
+        throw new ParameterException(
+            command.commandLine(), "A condition takes three words: " + option.paramLabel());
+      }
+      List<String> words = option.getValue();
+      for (int i = 0; i < CONDITION_WORDS; i++) {
+        words.add(args.pop());
+      }
+    }
+  }
 
   /** Prints the answer, once the device is closed again. */
   void run(Home home, Function<Space, Filter> also) {

@@ -24,6 +24,21 @@ class DocCommandTest {
   }
 
   @Test
+  void aWordThatLooksLikeTheHelpOptionIsRefusedOrTakenAsText() {
+    shell.fails(2, HOME + "echo '{}' | blindrelay doc put s -hull-12", "-hull-12");
+    shell.fails(2, HOME + "echo '{}' | blindrelay doc put s -h", "--");
+    String out =
+        shell.ok(
+            HOME
+                + """
+                echo '{"tide": "-high"}' | blindrelay doc put s -- -hull-12
+                blindrelay index add s tide /tide
+                blindrelay query s --where tide eq -high --where tide ne --
+                """);
+    assertThat(out).contains("-hull-12");
+  }
+
+  @Test
   void namesValuesAndAttachmentsSurviveTheCLocale() {
     String out =
         shell.ok(

@@ -21,6 +21,11 @@ public interface NodeEvents {
     return 0;
   }
 
+  /** Whether the store was restored from a backup, and has not voted everywhere since. */
+  default boolean cameFromBackup() {
+    return false;
+  }
+
   /** Called on the hot path. */
   default void measured(Measure what, long amount) {}
 

@@ -1,5 +1,8 @@
 package org.blindrelay.membership;
 
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -7,12 +10,15 @@ import java.util.Map;
 import java.util.Set;
 import org.blindrelay.format.ClusterMap;
 import org.blindrelay.replica.PartitionReport;
+import org.blindrelay.wire.control.Condition.Hindrance;
 import org.jspecify.annotations.Nullable;
 
 /** What one observer last heard from each node. A node not yet asked is silent, for no time. */
 public final class Census {
   private final Map<Integer, Map<Integer, PartitionReport>> reports = new HashMap<>();
   private final Map<Integer, Long> silentSince = new HashMap<>();
+  private final Map<Integer, Hindrance> hindrances = new HashMap<>();
+  private final Map<Integer, List<Integer>> unreachable = new HashMap<>();
   private final Set<Integer> restored = new HashSet<>();
   private final Set<Integer> incompatible = new HashSet<>();
 
@@ -34,6 +40,29 @@ public final class Census {
   /** Whether the node answers that it came from a backup, and nobody has vouched for it yet. */
   boolean isRestored(int node) {
     return answers(node) && restored.contains(node);
+  }
+
+  public void setHindrance(int node, Hindrance hindrance) {
+    hindrances.put(node, hindrance);
+  }
+
+  /** What keeps a node that answers from acking, wherever it votes. */
+  public Hindrance hindrance(int node) {
+    return answers(node) ? hindrances.getOrDefault(node, Hindrance.UNHINDERED) : Hindrance.UNHINDERED;
+  }
+
+  boolean isHindered(int node) {
+    return hindrance(node) != Hindrance.UNHINDERED;
+  }
+
+  Set<Integer> hindered() {
+    Set<Integer> nodes = new HashSet<>(hindrances.keySet());
+    nodes.removeIf(node -> !isHindered(node));
+    return nodes;
+  }
+
+  public void setUnreachable(int node, List<Integer> others) {
+    unreachable.put(node, others);
   }
 
   public void setIncompatible(int node, boolean speaksAnotherProtocol) {
@@ -85,6 +114,24 @@ public final class Census {
   public boolean votes(int node, int partition, ClusterMap map) {
     PartitionReport report = report(node, partition);
     return report != null && !map.isGone(node) && report.phase() == PartitionReport.Phase.VOTING;
+  }
+
+  /** Those of these nodes that vote there, could sign a receipt now, and reach each other. */
+  public List<Integer> acking(List<Integer> nodes, int partition, ClusterMap map) {
+    List<Integer> able = new ArrayList<>(nodes);
+    able.removeIf(node -> !votes(node, partition, map) || isHindered(node));
+    while (able.stream().anyMatch(node -> cuts(node, able) > 0)) {
+      able.remove(Collections.max(able, Comparator.comparing(node -> cuts(node, able))));
+    }
+    return able;
+  }
+
+  /** A link that one side can open is enough, and a node that has just started blames nobody. */
+  private long cuts(int node, List<Integer> others) {
+    return unreachable.getOrDefault(node, List.of()).stream()
+        .filter(others::contains)
+        .filter(other -> unreachable.getOrDefault(other, List.of()).contains(node))
+        .count();
   }
 
   /** Whether it is known to vote in this map's epoch of the partition. */

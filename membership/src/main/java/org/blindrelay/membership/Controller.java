@@ -133,6 +133,9 @@ public final class Controller {
       } else if (isCopied(map, number, move, census)) {
         edit.finishMove(number, partition.epoch());
         changed = true;
+      } else if (isHindered(map, number, move, census)) {
+        edit.abortMove(number);
+        changed = true;
       } else {
         budget.spend(partition, move);
       }
@@ -140,9 +143,11 @@ public final class Controller {
     // Repairs before mere balance.
     resting.sort(Comparator.comparing(number -> allAnswer(map.partitions().get(number), census)));
     Plan wanted = plan(map);
+    Set<Integer> hindered = census.hindered();
+    Plan detour = hindered.isEmpty() ? wanted : new Plan(map, hindered);
     for (int number : resting) {
       Partition partition = map.partitions().get(number);
-      for (Move move : wanted.steps(number, partition.replicas())) {
+      for (Move move : steps(wanted, detour, map, number, census)) {
         if (budget.allows(partition, move) && canStart(map, number, move, census)) {
           edit.startMove(number, move.from(), move.to());
           budget.spend(partition, move);
@@ -152,6 +157,29 @@ public final class Controller {
       }
     }
     return changed ? with(charter, edit, charter.absent()) : null;
+  }
+
+  /** A node that must be emptied does not wait for a newcomer that has no room. */
+  private static List<Move> steps(Plan wanted, Plan detour, ClusterMap map, int partition, Census census) {
+    List<Integer> replicas = map.partitions().get(partition).replicas();
+    List<Move> steps = wanted.steps(partition, replicas);
+    if (steps.stream().anyMatch(move -> census.isHindered(move.to()))) {
+      detour.steps(partition, replicas).stream()
+          .filter(move -> map.nodes().get(move.from()).state() != State.ACTIVE)
+          .forEach(steps::add);
+    }
+    return steps;
+  }
+
+  /**
+   * Whether a move could not end, or would stop acks until it does: those need both stayers, where
+   * before the leaver would do for one of them.
+   */
+  private static boolean isHindered(ClusterMap map, int partition, Move move, Census census) {
+    List<Integer> replicas = map.partitions().get(partition).replicas();
+    return census.isHindered(move.to())
+        || (replicas.stream().anyMatch(node -> node != move.from() && census.isHindered(node))
+            && census.acking(replicas, partition, map).size() >= 2);
   }
 
   private static boolean allAnswer(Partition partition, Census census) {
@@ -174,6 +202,7 @@ public final class Controller {
   /** The two that stay must be caught up, so that the newcomer copies all that was acked. */
   private static boolean canStart(ClusterMap map, int partition, Move move, Census census) {
     return census.answers(move.to())
+        && !isHindered(map, partition, move, census)
         && map.nodes().get(move.to()).state() == State.ACTIVE
         && map.partitions().get(partition).replicas().stream()
             .allMatch(

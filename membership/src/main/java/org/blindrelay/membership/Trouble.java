@@ -7,11 +7,15 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SortedSet;
+import java.util.TreeSet;
 import org.blindrelay.format.Build;
 import org.blindrelay.format.ClusterMap;
+import org.blindrelay.replica.PartitionReport;
+import org.blindrelay.wire.control.Condition.Hindrance;
 
 /**
- * Partitions that have fewer than three voting replicas, for one reason.
+ * Partitions that have fewer than three replicas that vote and can ack, for one reason.
  *
  * @param waiting whether they have fewer than two, so that their syncs wait
  * @param remedy what will happen, or what to do
@@ -55,27 +59,45 @@ public record Trouble(
   /** How one partition's replicas are. */
   private static final class Standing {
     private final Charter charter;
+    private final Census census;
     private final int partition;
     private final List<Integer> lost = new ArrayList<>();
     private final List<Integer> silent = new ArrayList<>();
     private final List<Integer> behind = new ArrayList<>();
     private final List<Integer> restored = new ArrayList<>();
     private final List<Integer> incompatible = new ArrayList<>();
+    private final List<Integer> full = new ArrayList<>();
+    private final List<Integer> cutOff = new ArrayList<>();
+    private final List<Integer> stuck = new ArrayList<>();
+    private final SortedSet<Integer> silentOutsiders = new TreeSet<>();
     private int voting;
 
     Standing(Charter charter, Census census, int partition) {
       this.charter = charter;
+      this.census = census;
       this.partition = partition;
       ClusterMap map = charter.map();
-      for (int node : map.partitions().get(partition).replicas()) {
-        if (census.votes(node, partition, map)) {
+      List<Integer> replicas = map.partitions().get(partition).replicas();
+      List<Integer> able = census.acking(replicas, partition, map);
+      for (int node : replicas) {
+        if (able.contains(node)) {
           voting++;
+        } else if (!map.isGone(node) && census.isHindered(node)) {
+          (census.hindrance(node) == Hindrance.DISK_FULL ? full : stuck).add(node);
+        } else if (census.votes(node, partition, map)) {
+          cutOff.add(node);
         } else if (!map.isGone(node) && census.isRestored(node)) {
           restored.add(node);
         } else if (!map.isGone(node) && census.isIncompatible(node)) {
           incompatible.add(node);
         } else {
           (map.isGone(node) ? lost : census.answers(node) ? behind : silent).add(node);
+        }
+        PartitionReport report = census.report(node, partition);
+        for (int other : report == null ? List.<Integer>of() : report.waitsFor()) {
+          if (!census.answers(other) && !map.partitions().get(partition).members().contains(other)) {
+            silentOutsiders.add(other);
+          }
         }
       }
     }
@@ -101,6 +123,32 @@ public record Trouble(
             "start any node that was not restored. Only if the whole cluster was lost, run"
                 + " 'blindrelay backup confirm' on one restored node's host",
             "");
+      }
+      if (!full.isEmpty()) {
+        return of(
+            "the disk is nearly full at " + name(full) + ", so nothing is acked there",
+            "make room on that disk, or add a node",
+            "add");
+      }
+      if (!stuck.isEmpty()) {
+        return of(
+            "the disk hangs, or the process is stuck, at " + name(stuck) + ", so nothing is acked there",
+            "check that disk and the node's log, and restart or replace the node",
+            "");
+      }
+      if (!cutOff.isEmpty()) {
+        return of(
+            "other replicas cannot reach " + name(cutOff) + ", though this machine can",
+            "check the routes and firewalls between the nodes; their logs name the links",
+            "");
+      }
+      if (silent.isEmpty() && !silentOutsiders.isEmpty()) {
+        List<Integer> nodes = List.copyOf(silentOutsiders);
+        return of(
+            ("no answer from " + name(nodes) + ", which may hold more than the restored or empty ")
+                + name(behind),
+            "start " + name(nodes) + ". A node that is gone for good must be declared lost",
+            "lost --node " + nodes.stream().map(String::valueOf).collect(joining(",")));
       }
       if (!silent.isEmpty()) {
         int node = silent.stream().sorted().toList().get(0);
@@ -135,6 +183,13 @@ public record Trouble(
     }
 
     private Trouble leaving(Plan plan, int node, String reason) {
+      List<Integer> unable = census.hindered().stream().filter(each -> plan.keeps(partition, each)).toList();
+      if (!unable.isEmpty() && charter.map().partitions().get(partition).move() == null) {
+        return of(
+            reason + ", and the disk is full or hangs at " + name(unable) + ", where a third copy is due",
+            "it goes to another node if one fits; otherwise make room, or add a node",
+            "add");
+      }
       return plan.keeps(partition, node)
           ? of(reason, "no other zone has an active node, so add one", "add")
           : of(reason, "a third copy is being made, and nothing needs doing", "");

@@ -12,6 +12,7 @@ import org.blindrelay.format.ClusterMap;
 import org.blindrelay.format.ClusterMap.State;
 import org.blindrelay.replica.PartitionReport;
 import org.blindrelay.replica.PartitionReport.Phase;
+import org.blindrelay.wire.control.Condition.Hindrance;
 import org.blindrelay.wire.control.Order;
 import org.junit.jupiter.api.Test;
 
@@ -47,6 +48,41 @@ class ControllerTest {
     silent.add(6);
     pass(Controller.ABORT_AFTER_MILLIS);
     assertThat(charter.loads()[6]).isZero();
+  }
+
+  @Test
+  void noMoveNeedsAFullNodeToAckWhileTheOtherTwoReplicasCan() {
+    copying.add(6);
+    order(add(6));
+    settle();
+    assertThat(stayers()).contains(3);
+
+    census.setHindrance(3, Hindrance.DISK_FULL);
+    settle();
+    assertThat(stayers()).isNotEmpty().doesNotContain(3);
+    assertThat(Trouble.find(charter, census)).anyMatch(t -> t.reason().contains("full at node 3"));
+
+    copying.clear();
+    census.setHindrance(3, Hindrance.UNHINDERED);
+    settle();
+    assertThat(charter.loads()).containsOnly(51, 52);
+  }
+
+  private List<Integer> stayers() {
+    return charter.map().partitions().stream()
+        .filter(p -> p.move() != null)
+        .flatMap(p -> p.replicas().stream().filter(node -> node != p.move().from()))
+        .toList();
+  }
+
+  @Test
+  void aDeadNodesPartitionsGoToNodesThatHaveRoom() {
+    census.setHindrance(4, Hindrance.DISK_FULL);
+    silent.add(2);
+    pass(LONG_MILLIS);
+
+    assertThat(charter.loads()[2]).isZero();
+    assertThat(charter.loads()[4]).isEqualTo(60);
   }
 
   @Test

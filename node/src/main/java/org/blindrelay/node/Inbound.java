@@ -91,7 +91,7 @@ final class Inbound implements Link.Listener {
     }
   }
 
-  /** A node that has left may learn so, and whether it can drop its copies, but nothing else. */
+  /** A node that has left may learn so, and ask how this one stands, but nothing else. */
   private void fromNode(Link link, Frame frame) {
     ClusterMap map = maps.current();
     if (!map.nodes().get(node).key().equals(nodeKey)) {

@@ -32,13 +32,12 @@ final class Neighbours implements Nodes {
 
   final Gateway gateway;
   final MapFollower news;
-  private final Peers peers;
+  final Peers peers;
   private final int self;
   private final Loop loop;
   private final NodeEvents events;
   private final Maps maps;
   private final Shards shards;
-  private final Departures departures;
   private final NewsBatches batches;
   private final Scout scout;
   private final Random random;
@@ -60,7 +59,6 @@ final class Neighbours implements Nodes {
     this.news = new MapFollower(config, environment, maps, this::ask, this::adopted);
     this.random = environment.random();
     this.scout = new Scout(new Search(), loop, environment.dialer(), SCOUT_EVERY_MILLIS);
-    this.departures = new Departures(maps, shards, this::ask);
     this.batches = new NewsBatches(loop, this::ask);
   }
 
@@ -156,8 +154,6 @@ final class Neighbours implements Nodes {
     news.heard(node, frame.getMapVersion());
     if (frame.hasReplica()) {
       shards.dispatch(frame, reply -> {});
-    } else if (frame.hasNodeStatus()) {
-      departures.answered(node, frame);
     } else {
       gateway.received(node, frame);
     }
@@ -196,7 +192,6 @@ final class Neighbours implements Nodes {
   private void check() {
     checking = false;
     List<PartitionReport> reports = shards.standing.reports();
-    departures.ask(reports);
     boolean waiting =
         reports.stream().anyMatch(one -> one.phase() == ANNOUNCING || one.phase() == LEAVING);
     if (++checks == askAtCheck) {

@@ -83,6 +83,26 @@ public final class Node {
     return shards.survey();
   }
 
+  /** Completes once every shard has run a task. Any thread may call. */
+  public CompletableFuture<?> probe() {
+    return shards.probe();
+  }
+
+  /** Whether the disk has room for uploads. Any thread may call. */
+  public boolean hasRoom() {
+    return shards.hasRoom();
+  }
+
+  /** How long the fsync that is under way has taken, or zero. Any thread may call. */
+  public long fsyncMillis() {
+    return shards.fsyncMillis();
+  }
+
+  /** The nodes that it has tried in vain to reach for seconds. Any thread may call. */
+  public List<Integer> unreachable() {
+    return neighbours.peers.unreachable();
+  }
+
   /** Returns the listener for one incoming link. */
   public Link.Listener accept() {
     return new Inbound(config, environment, maps, neighbours, shards);

@@ -1,8 +1,10 @@
 package org.blindrelay.node;
 
 import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiConsumer;
 import java.util.function.IntConsumer;
 import org.blindrelay.format.ClusterMap;
@@ -40,6 +42,7 @@ final class Peers {
   private static final int FRESH_MILLIS = 500;
 
   private static final int STRANGER_AFTER_MILLIS = 15_000;
+  private static final int UNREACHABLE_AFTER_MILLIS = 5000;
   private static final int REDIAL_AFTER_CHECKS = 30;
   private static final int MIN_DIAL_GAP_MILLIS = 100;
   private static final Frame PING = Frame.newBuilder().setPing(Ping.getDefaultInstance()).build();
@@ -51,6 +54,9 @@ final class Peers {
   private final BiConsumer<Integer, Frame> received;
   private final IntConsumer lost;
   private final Map<Integer, Peer> peers = new TreeMap<>();
+
+  /** Since when each suspect has been one. */
+  private final Map<Integer, Long> suspectSince = new ConcurrentHashMap<>();
 
   Peers(
       NodeConfig config,
@@ -90,11 +96,24 @@ final class Peers {
     return !peers.isEmpty() && peers.values().stream().allMatch(peer -> peer.suspect);
   }
 
+  /** The peers that have not answered for seconds. Any thread may call. */
+  List<Integer> unreachable() {
+    List<Integer> nodes = new ArrayList<>();
+    suspectSince.forEach(
+        (node, since) -> {
+          if (loop.nowMillis() - since > UNREACHABLE_AFTER_MILLIS) {
+            nodes.add(node);
+          }
+        });
+    return nodes;
+  }
+
   /** Hangs up on peers that have gone, or have a new address or new keys. */
   void adopt(ClusterMap map) {
     for (Peer peer : new ArrayList<>(peers.values())) {
       if (map.isGone(peer.node) || !map.nodes().get(peer.node).isSameHostAs(peer.entry)) {
         peers.remove(peer.node);
+        suspectSince.remove(peer.node);
         peer.hangUp();
         lost.accept(peer.node);
       }
@@ -186,6 +205,7 @@ final class Peers {
         environment.events().log("node " + node + " is unreachable: " + reason);
       }
       suspect = true;
+      suspectSince.putIfAbsent(node, loop.nowMillis());
       lost.accept(node);
     }
 
@@ -199,6 +219,7 @@ final class Peers {
         turnedAwayBy = frame.getMapVersion();
       } else if (suspect && from.equals(link)) {
         suspect = false;
+        suspectSince.remove(node);
         environment.events().log("node " + node + " is reachable");
       }
       if (!frame.hasPulse()) {

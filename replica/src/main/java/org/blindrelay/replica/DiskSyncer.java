@@ -18,6 +18,8 @@ final class DiskSyncer {
   /** So many may follow each other at once. A node that is not busy never waits. */
   static final int BURST = 20;
 
+  private static final long IDLE = Long.MIN_VALUE;
+
   /** Is called on the disk's loop. */
   interface Waiter {
     /** The fsync will cover all that is written by now. Returns what to run once it has ended. */
@@ -30,6 +32,8 @@ final class DiskSyncer {
 
   /** When the fsyncs so far would have ended, if each had taken a period. */
   private long paidUntilMillis = Long.MIN_VALUE;
+
+  private volatile long busySinceMillis = IDLE;
 
   DiskSyncer(Engine engine, Loop loop) {
     this.engine = engine;
@@ -45,6 +49,12 @@ final class DiskSyncer {
     if (first) {
       loop.execute(this::syncSoon);
     }
+  }
+
+  /** How long the fsync that is under way has taken, or zero. */
+  long busyMillis() {
+    long since = busySinceMillis;
+    return since == IDLE ? 0 : loop.nowMillis() - since;
   }
 
   private void syncSoon() {
@@ -64,7 +74,9 @@ final class DiskSyncer {
       asked.forEach(waiter -> done.add(waiter.fsyncBegins()));
       asked.clear();
     }
+    busySinceMillis = loop.nowMillis();
     engine.sync();
+    busySinceMillis = IDLE;
     done.forEach(Runnable::run);
   }
 }

@@ -35,6 +35,14 @@ final class Erasure {
     return engine.get(Table.PRIVATE, mark(partition)) != null;
   }
 
+  /** Whether the disk has a copy of the partition, none of which has been erased. */
+  static boolean isIntact(Engine engine, int partition) {
+    List<byte[]> first = new ArrayList<>();
+    engine.scanKeys(
+        Table.INDEX, Store.firstKey(partition), Store.endKey(partition), key -> !first.add(key));
+    return !first.isEmpty() && !hasBegun(engine, partition);
+  }
+
   /** The partitions of which anything is left on the disk. Costs one seek for each. */
   static List<Integer> partitionsOn(Engine engine) {
     List<Integer> found = new ArrayList<>(Store.namespaces(engine));

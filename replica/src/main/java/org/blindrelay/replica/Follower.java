@@ -111,12 +111,21 @@ final class Follower {
   private long refreshAt;
 
   Follower(Replica replica, int slot) {
+    this(replica, slot, replica.quorums().members().get(slot), replica.quorums().node(slot).key());
+  }
+
+  /** Reads the copy of a node that has no slot. Start it once the incarnation is established. */
+  static Follower ofOutsider(Replica replica, int node, PublicKey key) {
+    return new Follower(replica, -1, node, key);
+  }
+
+  private Follower(Replica replica, int slot, int node, PublicKey peer) {
     this.replica = replica;
     this.loop = replica.shard.loop;
     this.store = replica.holdings.store();
     this.slot = slot;
-    this.node = replica.quorums().members().get(slot);
-    this.peer = replica.quorums().node(slot).key();
+    this.node = node;
+    this.peer = peer;
     this.cursorName = "feed-2/" + peer;
  this.doubtedCursorName = "feed/" + peer;
     this.doubtsCursors = store.meta(doubtedCursorName) != null;

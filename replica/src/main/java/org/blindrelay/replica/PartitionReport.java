@@ -19,7 +19,7 @@ public record PartitionReport(int partition, long epoch, Phase phase, List<Integ
     /** It has copied, and waits out the lease cap. */
     SETTLING,
     VOTING,
-    /** It is no member any more, and keeps its copy until all the replicas vote. */
+    /** It is no member any more, and keeps its copy until all the replicas have taken it in. */
     LEAVING
   }
 

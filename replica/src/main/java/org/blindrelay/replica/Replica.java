@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
+import org.blindrelay.format.Decoder;
 import org.blindrelay.format.Encoder;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.Item;
@@ -25,6 +26,7 @@ import org.blindrelay.wire.Frame;
 import org.blindrelay.wire.Growth;
 import org.blindrelay.wire.Refusal;
 import org.blindrelay.wire.ReplicaHeader;
+import org.jspecify.annotations.Nullable;
 
 /**
  * This node's copy of one partition, for one incarnation.
@@ -36,8 +38,11 @@ import org.blindrelay.wire.ReplicaHeader;
 final class Replica {
   private static final String INCARNATIONS = "incarnations";
 
-  /** The lineage, epoch and incarnation in which a process last voted from this disk. */
+  /** The lineage, epoch, incarnation and slot in which a process last voted from this disk. */
   private static final String VOTED = "voted";
+
+  /** Set while the store is one that began empty or came from a backup, and has not voted since. */
+  private static final String UNPROVEN = "unproven";
 
   private static final int TIDY_MILLIS = 1000;
 
@@ -46,6 +51,7 @@ final class Replica {
   final Incarnations incarnations;
   final Scrub scrub;
   final Cutoffs cutoffs;
+  final Inheritance inheritance = new Inheritance(this);
   final int partition;
   private final long process;
   private final FeedServer feed;
@@ -54,6 +60,7 @@ final class Replica {
   private final Startup startup;
   private final Set<Hash> pullingNow = new HashSet<>();
   private final boolean resumed;
+  private final boolean unproven;
   private Quorums quorums;
   private int slot;
   private boolean running;
@@ -76,7 +83,12 @@ final class Replica {
     List<Integer> peers = quorums.peersOf(slot);
     this.incarnations =
         new Incarnations(quorums.placement(), slot, peers, process, store.meta(INCARNATIONS));
-    this.resumed = Arrays.equals(store.meta(VOTED), votedNote());
+    this.resumed = continuesFrom(store.meta(VOTED));
+    this.unproven =
+        !resumed
+            && (store.meta(INCARNATIONS) == null
+                || Arrays.equals(store.meta(UNPROVEN), new byte[] {1})
+                || shard.host.events().cameFromBackup());
     if (resumed) {
       incarnations.resume();
     }
@@ -88,6 +100,9 @@ final class Replica {
 
   void start() {
     running = true;
+    if (unproven) {
+      noteUnproven(true);
+    }
     saveIncarnations();
     if (!resumed) {
       noteVoted(new byte[0]);
@@ -102,18 +117,20 @@ final class Replica {
     running = false;
     setBehind(false);
     feed.stop();
+    inheritance.clear();
     followers.forEach(Follower::stop);
   }
 
   /**
    * Goes on into a later epoch, and returns whether it could. One that has yet to vote cannot, as
-   * its peers may have changed, nor can a newcomer, whose copy counted for one joint epoch only.
+   * its peers may have changed; if it had resumed, so will its successor.
    */
   boolean carryOn(Quorums next) {
     int nextSlot = next.members().indexOf(shard.host.config().self());
-    if (!voting || nextSlot < 0 || nextSlot == NEWCOMER || (nextSlot != slot && slot != NEWCOMER)) {
+    if (!voting || !keepsVote(slot, nextSlot)) {
       return false;
     }
+    inheritance.clear();
     quorums = next;
     slot = nextSlot;
     incarnations.reseat(next.placement(), slot);
@@ -130,6 +147,37 @@ final class Replica {
     followers.forEach(Follower::poll);
     report();
     return true;
+  }
+
+  /** Into a later epoch. A newcomer's copy counted for one joint epoch only. */
+  private static boolean keepsVote(int before, int now) {
+    return now >= 0 && now != NEWCOMER && (now == before || before == NEWCOMER);
+  }
+
+  /** Whether the process that left this note would still vote, had it only been paused. */
+  private boolean continuesFrom(byte @Nullable [] votedNote) {
+    if (votedNote == null || votedNote.length == 0) {
+      return false;
+    }
+    Decoder note = new Decoder(votedNote);
+    long lineage = note.varint();
+    long epoch = note.varint();
+    return lineage == shard.host.engine().lineage()
+        && note.varint() == incarnations.own()
+        && (epoch == quorums.epoch()
+            || (epoch < quorums.epoch()
+                && note.remaining() > 0
+                && keepsVote(note.varint(NEWCOMER), slot)));
+  }
+
+  /** Whether its store may lack what only a node that has left the partition still holds. */
+  boolean isUnproven() {
+    return unproven;
+  }
+
+  private void noteUnproven(boolean is) {
+    byte[] note = {(byte) (is ? 1 : 0)};
+    shard.disk.write(holdings.store().putMeta(new Batch(), UNPROVEN, note));
   }
 
   Quorums quorums() {
@@ -170,7 +218,7 @@ final class Replica {
 
   private byte[] votedNote() {
     Encoder note = new Encoder().varint(shard.host.engine().lineage());
-    return note.varint(quorums.epoch()).varint(incarnations.own()).toBytes();
+    return note.varint(quorums.epoch()).varint(incarnations.own()).varint(slot).toBytes();
   }
 
   private void noteVoted(byte[] note) {
@@ -212,7 +260,8 @@ final class Replica {
 
   void sendToPeer(int node, Frame.Builder frame) {
     if (!incarnations.isSuperseded()) {
-      frame.setReplica(header().setBackground(frame.getReplica().getBackground()));
+      ReplicaHeader.Builder header = header().setBackground(frame.getReplica().getBackground());
+      frame.setReplica(quorums.members().contains(node) ? header : header.setOutsider(node));
       shard.disk.whenDurable(() -> shard.host.sendToPeer().accept(node, frame));
     }
   }
@@ -240,6 +289,10 @@ final class Replica {
       unstampedReply.accept(Refused.wrongEpoch().frame());
       return;
     }
+    if (running && header.hasOutsider()) {
+      inheritance.fromOutsider(frame, unstampedReply);
+      return;
+    }
     if (!running
         || header.getIncarnationsCount() != quorums.members().size()
         || !quorums.arePeers(slot, from)) {
@@ -263,13 +316,7 @@ final class Replica {
       followerOf(from)
           .ifPresent(follower -> follower.heard(header.getProcess(), frame.getGrowth()));
     } else if (Responder.serves(frame)) {
-      shard.refusing(
-          () -> {
-            if (shard.host.config().map().partitionNumber(Responder.spaceOf(frame)) == partition) {
-              new Responder(holdings, null).serve(frame, reply);
-            }
-          },
-          reply);
+      shard.serveReplica(holdings, partition, frame, reply);
     } else if (frame.hasFeed() && !incarnations.isEstablished()) {
       heardWhileStarting(header);
     } else {
@@ -327,6 +374,9 @@ final class Replica {
   private void vote() {
     voting = running;
     if (voting) {
+      if (unproven) {
+        noteUnproven(false);
+      }
       noteVoted(votedNote());
       announcer.start();
     }

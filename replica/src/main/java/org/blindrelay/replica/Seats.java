@@ -10,20 +10,26 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Consumer;
 import org.blindrelay.format.ClusterMap;
 import org.blindrelay.reconcile.Quorums;
+import org.blindrelay.reconcile.Refused;
 import org.blindrelay.replica.PartitionReport.Phase;
+import org.blindrelay.wire.Feed;
+import org.blindrelay.wire.Frame;
+import org.blindrelay.wire.ReplicaHeader;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps one shard's replicas in line with the map. Each partition that it has on disk has a
- * replica, or is left over and kept, or is being erased. Erasing, once begun, ends before the
+ * replica, or a {@link Leftover}, or is being erased. Erasing, once begun, ends before the
  * partition is used again, also across a restart.
  */
 final class Seats {
   private final Shard shard;
   private final Set<Integer> partitions = new TreeSet<>();
   private final Map<Integer, Replica> replicas = new TreeMap<>();
+  private final Map<Integer, Leftover> leftovers = new TreeMap<>();
   private final Set<Integer> erasing = new HashSet<>();
   private ClusterMap map;
   private long incarnationsMade;
@@ -33,8 +39,8 @@ final class Seats {
     this.map = map;
   }
 
-  long mapVersion() {
-    return map.version();
+  ClusterMap map() {
+    return map;
   }
 
   Collection<Replica> replicas() {
@@ -57,10 +63,14 @@ final class Seats {
     shard.pulls.dropAbandoned();
   }
 
+  private boolean isMember(int partition) {
+    int self = shard.host.config().self();
+    return map.partitions().get(partition).members().contains(self) && !map.isGone(self);
+  }
+
   private void update(int partition) {
     Quorums quorums = new Quorums(map, partition);
-    int self = shard.host.config().self();
-    boolean member = quorums.members().contains(self) && !map.isGone(self);
+    boolean member = isMember(partition);
     Replica old = replicas.get(partition);
     if (old != null) {
       if (member && (old.quorums().epoch() == quorums.epoch() || old.carryOn(quorums))) {
@@ -69,15 +79,28 @@ final class Seats {
       old.stop();
       replicas.remove(partition);
     }
+    Leftover left = leftovers.get(partition);
+    if (left != null && left.epoch() != quorums.epoch()) {
+      leftovers.remove(partition);
+      left.stop();
+    }
+    if (!member && !erasing.contains(partition) && !leftovers.containsKey(partition)) {
+      Leftover copy = new Leftover(shard, partition, quorums, newProcess(partition));
+      leftovers.put(partition, copy);
+      copy.offer(() -> erase(partition));
+    }
     if (member && !erasing.contains(partition)) {
-      long process = shard.host.process() + (incarnationsMade++ << Short.SIZE) + partition;
-      Replica replica = new Replica(shard, partition, quorums, process);
+      Replica replica = new Replica(shard, partition, quorums, newProcess(partition));
       replicas.put(partition, replica);
       replica.start();
     } else {
       Phase phase = member ? Phase.ANNOUNCING : Phase.LEAVING;
       shard.report(new PartitionReport(partition, quorums.epoch(), phase, List.of()));
     }
+  }
+
+  private long newProcess(int partition) {
+    return shard.host.process() + (incarnationsMade++ << Short.SIZE) + partition;
   }
 
   /** Replaces a replica with a new one. */
@@ -87,14 +110,32 @@ final class Seats {
     shard.pulls.dropAbandoned();
   }
 
-  /** Erases a partition that this node has left. */
-  void drop(int partition) {
-    if (partitions.contains(partition) && !replicas.containsKey(partition)) {
-      erase(partition);
+  /** Takes a frame from a replica of a partition of which this node is no member. */
+  void fromReplica(Frame frame, Consumer<Frame.Builder> reply) {
+    ReplicaHeader header = frame.getReplica();
+    int partition = header.getPartition();
+    int self = shard.host.config().self();
+    if (header.getOutsider() != self || partition < 0 || partition >= map.partitions().size()) {
+      return;
+    }
+    ClusterMap.Partition placement = map.partitions().get(partition);
+    Leftover left = leftovers.get(partition);
+    if (header.getEpoch() != placement.epoch() || placement.members().contains(self)) {
+      reply.accept(Refused.wrongEpoch().frame());
+    } else if (left != null) {
+      left.fromReplica(frame, reply);
+    } else if (frame.hasFollow() && !Erasure.isIntact(shard.host.engine(), partition)) {
+      // The disk is asked, since another shard may be about to take the partition up.
+      ReplicaHeader.Builder own = Leftover.header(partition, placement.epoch(), self);
+      reply.accept(Frame.newBuilder().setReplica(own).setFeed(Feed.getDefaultInstance()));
     }
   }
 
   private void erase(int partition) {
+    Leftover left = leftovers.remove(partition);
+    if (left != null) {
+      left.stop();
+    }
     if (erasing.add(partition)) {
       new Erasure(shard.disk, shard.loop, partition, () -> erased(partition)).start();
     }
@@ -102,8 +143,9 @@ final class Seats {
 
   private void erased(int partition) {
     erasing.remove(partition);
-    update(partition);
-    if (!replicas.containsKey(partition)) {
+    if (isMember(partition)) {
+      update(partition);
+    } else {
       partitions.remove(partition);
       shard.disk.whenDurable(() -> shard.host.standing().forget(partition));
     }

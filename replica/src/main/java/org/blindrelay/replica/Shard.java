@@ -13,6 +13,7 @@ import org.blindrelay.host.KnownRevocations;
 import org.blindrelay.host.NodeConfig;
 import org.blindrelay.host.NodeEvents;
 import org.blindrelay.reconcile.Calls;
+import org.blindrelay.reconcile.Holdings;
 import org.blindrelay.reconcile.Loop;
 import org.blindrelay.reconcile.Refused;
 import org.blindrelay.reconcile.Responder;
@@ -151,6 +152,8 @@ final class Shard {
     Replica replica = frame.hasReplica() ? seats.replica(frame.getReplica().getPartition()) : null;
     if (replica != null) {
       replica.fromPeer(frame, reply);
+    } else if (frame.getReplica().hasOutsider()) {
+      seats.fromReplica(frame, reply);
     } else if (frame.hasReplica()) {
       reply.accept(Refused.wrongEpoch().frame());
     } else {
@@ -181,6 +184,17 @@ final class Shard {
         new Responder(replica(spaceOf(frame)).holdings, device).serve(frame, reply);
       }
     }
+  }
+
+  /** Serves a replica's pull from this node's copy of its partition. */
+  void serveReplica(Holdings holdings, int partition, Frame frame, Consumer<Frame.Builder> reply) {
+    refusing(
+        () -> {
+          if (host.config.map().partitionNumber(Responder.spaceOf(frame)) == partition) {
+            new Responder(holdings, null).serve(frame, reply);
+          }
+        },
+        reply);
   }
 
   /**

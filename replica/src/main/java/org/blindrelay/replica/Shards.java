@@ -33,11 +33,11 @@ import org.blindrelay.replica.PartitionReport.Phase;
 import org.blindrelay.replica.scrub.ScrubPolicy;
 import org.blindrelay.wire.Ask;
 import org.blindrelay.wire.Frame;
-import org.blindrelay.wire.NodeStatus;
 import org.blindrelay.wire.Pulse;
 import org.blindrelay.wire.Read;
 import org.blindrelay.wire.Refusal;
 import org.blindrelay.wire.Release;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Hands each frame to the shard that owns its partition. A partition keeps its shard for as long as
@@ -57,6 +57,7 @@ public final class Shards {
   private final Map<Integer, Shard> owners = new ConcurrentHashMap<>();
   private final AtomicInteger adopting = new AtomicInteger();
   private Set<Integer> leftOver = Set.of();
+  private @Nullable DiskSyncer syncer;
 
   public Shards(
       NodeConfig config, NodeEnvironment environment, Maps maps, KnownRevocations revocations) {
@@ -80,6 +81,7 @@ public final class Shards {
             verifier,
             revocations);
     DiskSyncer syncer = new DiskSyncer(engine, environment.disk());
+    this.syncer = syncer;
     environment.shards().forEach(loop -> shards.add(new Shard(host, loop, engine, syncer)));
     leftOver = new HashSet<>(Erasure.partitionsOn(engine));
     standing.adopt(maps.current());
@@ -130,10 +132,25 @@ public final class Shards {
     return frames;
   }
 
-  /** Erases a partition, unless this node is a member of it. */
-  public void drop(int partition) {
-    Shard owner = owner(partition);
-    owner.loop.execute(() -> owner.seats.drop(partition));
+  /** Completes once every shard has run a task. */
+  public CompletableFuture<?> probe() {
+    CompletableFuture<Boolean> all = CompletableFuture.completedFuture(true);
+    for (Shard shard : shards) {
+      CompletableFuture<Boolean> ran = new CompletableFuture<>();
+      shard.loop.execute(() -> ran.complete(true));
+      all = all.thenCombine(ran, Boolean::logicalAnd);
+    }
+    return all;
+  }
+
+  /** Whether the disk has room for uploads. */
+  public boolean hasRoom() {
+    return shards.get(0).host.engine().hasRoom();
+  }
+
+  /** How long the fsync that is under way has taken, or zero. */
+  public long fsyncMillis() {
+    return requireNonNull(syncer).busyMillis();
   }
 
   public void scrub(ScrubPolicy policy) {
@@ -181,10 +198,10 @@ public final class Shards {
       } else if (frame.hasRelease()) {
         concerned(frame.getRelease()).forEach(shard -> shard.offer(frame, unused -> {}));
       } else if (frame.hasInspect() && frame.getInspect().getSpace().isEmpty()) {
-        reply.accept(Frame.newBuilder().setNodeStatus(status(frame)));
+        reply.accept(Frame.newBuilder().setNodeStatus(standing.status()));
       } else if (frame.hasInspect()) {
         owner(Shard.spaceOf(frame))
-            .offer(frame, found -> reply.accept(found.mergeNodeStatus(status(frame))));
+            .offer(frame, found -> reply.accept(found.mergeNodeStatus(standing.status())));
       } else {
         check(frame.hasPut() || Responder.serves(frame), "a node does not take this frame");
         owner(Shard.spaceOf(frame)).offer(frame, reply);
@@ -199,9 +216,6 @@ public final class Shards {
     return spaces.isEmpty() ? shards : spaces.stream().map(this::owner).distinct().toList();
   }
 
-  private NodeStatus status(Frame request) {
-    return standing.status(request.getInspect().getVotesInList());
-  }
 
   private Map<Shard, Read.Builder> splitRead(Read read) {
     Map<Shard, Read.Builder> reads = new LinkedHashMap<>();

@@ -78,13 +78,11 @@ public final class Standing {
     return List.copyOf(reports.values());
   }
 
-  /** {@code asked} names the partitions to list, if this node votes in them. */
-  synchronized NodeStatus status(List<Integer> asked) {
+  synchronized NodeStatus status() {
     return NodeStatus.newBuilder()
         .setPartitions(seats.size())
         .setVoting((int) seats.stream().filter(this::votesIn).count())
         .setBehind(!behind.isEmpty())
-        .addAllVotesIn(asked.stream().filter(this::votesIn).toList())
         .build();
   }
 

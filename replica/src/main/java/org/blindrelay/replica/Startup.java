@@ -3,6 +3,7 @@ package org.blindrelay.replica;
 import static org.blindrelay.reconcile.Quorums.NEWCOMER;
 
 import java.util.List;
+import java.util.stream.Stream;
 import org.blindrelay.reconcile.Vouching;
 import org.blindrelay.reconcile.Vouching.Vote;
 import org.blindrelay.replica.PartitionReport.Phase;
@@ -25,11 +26,16 @@ import org.blindrelay.replica.PartitionReport.Phase;
  * finish.
  *
  * <p>A node that was restored from a backup also waits until its map is vouched for.
+ *
+ * <p>A store that is restored or began empty may lack what only a former replica still has, and so
+ * may its peers'. Unless they all vote, it first takes in what every other node holds of the
+ * partition.
  */
 final class Startup {
   private final Replica replica;
   private final List<Follower> followers;
   private final Runnable vote;
+  private List<Integer> outsiders = List.of();
   private boolean waitingOutLeases;
   private boolean oldLeasesOver;
   private boolean repairing;
@@ -37,7 +43,7 @@ final class Startup {
   Startup(Replica replica, List<Follower> followers, Runnable vote) {
     this.replica = replica;
     this.followers = followers;
-    this.vote = () -> onceVouchedFor(vote);
+    this.vote = () -> onceProven(vote);
   }
 
   /** Takes whatever step the followers' progress allows. */
@@ -98,16 +104,26 @@ final class Startup {
     return copied == null;
   }
 
-  private void onceVouchedFor(Runnable then) {
-    if (isVouchedFor()) {
+  private void onceProven(Runnable then) {
+    boolean vouchedFor = isVouchedFor();
+    outsiders = vouchedFor && mayLackLeftovers() ? replica.inheritance.readAll() : List.of();
+    if (vouchedFor && outsiders.isEmpty()) {
       then.run();
     } else {
-      replica.after(Follower.RETRY_MILLIS, () -> onceVouchedFor(then));
+      replica.report();
+      replica.after(Follower.RETRY_MILLIS, () -> onceProven(then));
     }
   }
 
+  /** A partition in its first epoch has no former replicas. */
+  private boolean mayLackLeftovers() {
+    return replica.isUnproven()
+        && replica.quorums().epoch() > 1
+        && followers.stream().anyMatch(follower -> follower.copiedVote() == null);
+  }
+
   private boolean isVouchedFor() {
-    return replica.shard.seats.mapVersion() >= replica.shard.host.events().votesFromVersion();
+    return replica.shard.seats.map().version() >= replica.shard.host.events().votesFromVersion();
   }
 
   Phase phase() {
@@ -118,7 +134,8 @@ final class Startup {
   }
 
   List<Integer> waitsFor() {
-    return followers.stream().filter(this::waitsFor).map(Follower::node).toList();
+    Stream<Integer> peers = followers.stream().filter(this::waitsFor).map(Follower::node);
+    return Stream.concat(peers, outsiders.stream()).toList();
   }
 
   private boolean waitsFor(Follower follower) {

@@ -1,12 +1,15 @@
 package org.blindrelay.server;
 
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
+import static java.util.Objects.requireNonNull;
 
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.blindrelay.format.BlindrelayException;
@@ -28,10 +31,12 @@ public final class Backups {
 
   private final Path dir;
   private final RocksBackups stores;
+  private final BackedUpFiles files;
 
   public Backups(Path dir) {
     this.dir = dir;
     this.stores = new RocksBackups(dir);
+    this.files = new BackedUpFiles(dir.resolve("node"));
   }
 
   /** Backs up a node, running or not, and then deletes all but the newest {@code keep} backups. */
@@ -43,6 +48,8 @@ public final class Backups {
     if (dir.toAbsolutePath().normalize().startsWith(node.path().toAbsolutePath().normalize())) {
       throw new BlindrelayException(dir + " is inside the node's directory; choose another disk");
     }
+    RocksBackups.requireNamable(dir);
+    requireOwnFolder();
     Disk.createFolder(dir);
     Supplier<Backup> copy =
         () -> {
@@ -50,7 +57,7 @@ public final class Backups {
           CheckpointRequest request = new CheckpointRequest(node);
           try {
             request.make();
-            copyFiles(node.path(), files());
+            files.copyFrom(node.path());
             return describe(stores.add(request.checkpoint(), name, keep, bytesPerSecond));
           } finally {
             Disk.deleteTree(request.checkpoint());
@@ -59,9 +66,14 @@ public final class Backups {
     return exclusively(() -> locked(node.path().resolve("backup.lock"), "a backup", copy));
   }
 
-  /** Oldest first. */
+  /** The ids of the backups that lack a file of their index, or cannot read one. */
+  public List<Integer> damaged() {
+    return exclusively(stores::damaged);
+  }
+
+  /** The others, oldest first. */
   public List<Backup> list() {
-    if (!Files.isDirectory(files())) {
+    if (!files.exist()) {
       throw new BlindrelayException(dir + " holds no backups; check the directory's name");
     }
     return exclusively(() -> stores.list().stream().map(Backups::describe).toList());
@@ -72,8 +84,17 @@ public final class Backups {
    * directory that has no node gets its keys and settings too.
    */
   public Backup restore(NodeDirectory node, @Nullable Integer id) {
+    List<Backup> whole = list();
+    int newest = whole.isEmpty() ? 0 : whole.get(whole.size() - 1).id;
+    for (int damaged : damaged()) {
+      if (id == null ? damaged > newest : damaged == id) {
+        throw new BlindrelayException(
+            ("backup " + damaged + " in " + dir + " is damaged or incomplete; put its files back,")
+                + " or choose another with --id (see 'backup list')");
+      }
+    }
     Backup backup =
-        list().stream()
+        whole.stream()
             .filter(each -> id == null || each.id == id)
             .reduce((older, newer) -> newer)
             .orElseThrow(
@@ -102,16 +123,17 @@ public final class Backups {
       requireSame(backup.of, nameOf(node));
     }
     Path partial = node.path().resolve("data.partial");
+    Map<String, String> saved = files.read();
+    Disk.deleteTree(partial);
     try {
       stores.restore(backup.id, partial);
       Disk.sync(partial);
       new RestoreMark(node).set();
-      for (Path file : jsonFiles(files())) {
-        Path target = node.path().resolve(file.getFileName());
-        if (!Files.exists(target)) {
-          Disk.write(target, Disk.read(file));
-        }
-      }
+      // The keys go last: with them, the folder is taken for a node's.
+      saved.keySet().stream()
+          .sorted(Comparator.comparing(NodeDirectory.IDENTITY_FILE::equals))
+          .filter(name -> !Files.exists(node.path().resolve(name)))
+          .forEach(name -> Disk.write(node.path().resolve(name), requireNonNull(saved.get(name))));
       Disk.attempt("replace", node.data(), () -> Files.move(partial, node.data(), ATOMIC_MOVE));
       Disk.sync(node.path());
     } finally {
@@ -120,23 +142,15 @@ public final class Backups {
     return backup;
   }
 
-  private Path files() {
-    return dir.resolve("node");
-  }
-
-  private static void copyFiles(Path from, Path to) {
-    jsonFiles(from).forEach(file -> Disk.write(to.resolve(file.getFileName()), Disk.read(file)));
-  }
-
-  private static List<Path> jsonFiles(Path folder) {
-    return Disk.attempt(
-        "list",
-        folder,
-        () -> {
-          try (Stream<Path> files = Files.list(folder)) {
-            return files.filter(file -> file.toString().endsWith(".json")).toList();
-          }
-        });
+  /** Old backups are cleared away by the names of their folders, so those must be its own. */
+  private void requireOwnFolder() {
+    for (String name : List.of("node", "meta", "private", "shared", "shared_checksum", "segments")) {
+      Path folder = dir.resolve(name);
+      if (!files.exist() && !Files.exists(dir.resolve("lock")) && Disk.tree(folder).size() > 1) {
+        throw new BlindrelayException(
+            folder + " holds files that are no backups; give the backups a folder of their own");
+      }
+    }
   }
 
   /** Unlike its keys, a node's number never changes. */

@@ -6,6 +6,7 @@ import static org.blindrelay.server.NodeDirectory.ORGANIZATION_FILE;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
@@ -58,8 +59,25 @@ public final class ClusterLayout {
 
   static void require(Path dir) {
     if (!exists(dir)) {
+      requireNoKeys(dir, 0);
       throw new BlindrelayException(
           dir + " holds no cluster; make one with 'blindrelay cluster up'");
+    }
+  }
+
+  /** For a folder that has no map. */
+  private static void requireNoKeys(Path dir, int nodes) {
+    List<Path> precious = new ArrayList<>(List.of(dir.resolve(OPERATOR_KEY_FILE)));
+    for (int node = 0; node < nodes; node++) {
+      precious.add(node(dir, node).path().resolve(NodeDirectory.IDENTITY_FILE));
+      precious.add(node(dir, node).data());
+    }
+    for (Path file : precious) {
+      if (Files.exists(file)) {
+        throw new BlindrelayException(
+            (file + " belongs to a cluster whose " + MAP_FILE + " is missing; copy that back from")
+                + " any node's folder, or choose another directory for a new cluster");
+      }
     }
   }
 
@@ -77,9 +95,10 @@ public final class ClusterLayout {
     List<ClusterMap.Partition> partitions =
         Placement.place(hosts.stream().map(Host::zone).toList());
     checkAddresses(hosts);
-    if (exists(dir) || Files.exists(node(dir, 0).data())) {
+    if (exists(dir)) {
       throw new BlindrelayException(dir + " already holds a cluster; choose another directory");
     }
+    requireNoKeys(dir, hosts.size());
     Signer operator = Signer.generate(new SecureRandom());
     Disk.write(
         dir.resolve(OPERATOR_KEY_FILE), HexFormat.of().formatHex(operator.exportSeed()) + "\n");

@@ -24,7 +24,7 @@ import org.blindrelay.wire.control.Note;
  * @param nodes every node that it ever had, in order
  * @param votersReady how many voters could sit now; a majority can change the map
  * @param movesLeft those running included
- * @param underReplicated partitions with two voting replicas
+ * @param underReplicated partitions with two replicas that can ack
  * @param waiting partitions with fewer, whose syncs wait
  */
 public record ClusterStatus(
@@ -50,7 +50,7 @@ public record ClusterStatus(
    * @param pid 0 unless it runs in the background on this machine
    * @param partitions of how many it is a replica
    * @param copies how many it has data of, those arriving and leaving included
-   * @param mayStop whether every partition that it is in has a quorum of other nodes that vote
+   * @param mayStop whether every partition that it is in has a quorum of other nodes that can ack
    * @param lagMs the longest time since one of its replicas had all that a peer had
    */
   public record Member(
@@ -144,10 +144,10 @@ public record ClusterStatus(
             partition -> {
               Quorums quorums = new Quorums(map, partition);
               List<Integer> members = quorums.members();
-              IntPredicate otherVotes =
-                  slot ->
-                      members.get(slot) != node && census.votes(members.get(slot), partition, map);
-              return !members.contains(node) || quorums.canForm(otherVotes);
+              List<Integer> others = members.stream().filter(other -> other != node).toList();
+              List<Integer> able = census.acking(others, partition, map);
+              return !members.contains(node)
+                  || quorums.canForm(slot -> able.contains(members.get(slot)));
             });
   }
 

@@ -27,6 +27,7 @@ import org.jspecify.annotations.Nullable;
  * Thread-safe.
  */
 public final class LocalCluster {
+  private static final Duration TWIN_LIMIT = Duration.ofSeconds(5);
   private static final Duration UP_LIMIT = Duration.ofMinutes(3);
   private static final Duration STATUS_LIMIT = Duration.ofSeconds(3);
 
@@ -208,6 +209,7 @@ public final class LocalCluster {
                   + directory(nodes.get(0)).path())
               + "' first");
     }
+    nodes.forEach(this::requireNoTwin);
     nodes.forEach(this::spawn);
     nodes.forEach(node -> process(node).awaitListening());
     nodes.forEach(node -> awaitServing(node, UP_LIMIT));
@@ -219,6 +221,7 @@ public final class LocalCluster {
       throw new BlindrelayException(
           "node " + node + " has left the cluster for good; use 'cluster add' for a new one");
     }
+    requireNoTwin(node);
     spawn(node);
     process(node).awaitListening();
   }
@@ -389,6 +392,28 @@ public final class LocalCluster {
               + " is not here, so node "
               + node
               + " cannot be started or stopped from this machine; do that on its host");
+    }
+  }
+
+  /** A second process with a node's keys would take over from the real one, which then stays down. */
+  private void requireNoTwin(int node) {
+    requireHere(node);
+    String address = map.nodes().get(node).address();
+    if (process(node).running().isEmpty()
+        && ((!Files.exists(directory(node).log()) && !Ports.isOnThisMachine(address))
+            || answers(node))) {
+      throw new BlindrelayException(
+          ("node " + node + " runs at " + address + ", and not from this folder; start it there with")
+              + (" 'blindrelay server', and delete " + directory(node).path() + " if it is a copy"));
+    }
+  }
+
+  private boolean answers(int node) {
+    try (Inspector inspector = new Inspector(map, node, directory(node))) {
+      inspector.status(TWIN_LIMIT);
+      return true;
+    } catch (BlindrelayException e) {
+      return false;
     }
   }
 

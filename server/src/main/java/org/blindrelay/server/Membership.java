@@ -40,6 +40,7 @@ final class Membership implements Steward.Host, AutoCloseable {
   private final Supervisor supervisor;
   private final Knowledge knowledge;
   private final RestoreMark mark;
+  private final Hindrances hindrances = new Hindrances();
   private volatile boolean outdated;
   private volatile @Nullable Run run;
   private boolean closed;
@@ -110,6 +111,8 @@ final class Membership implements Steward.Host, AutoCloseable {
         .map(node -> Watch.describe(node.report()))
         .orElseGet(Condition::newBuilder)
         .setLagMillis(withLag ? supervisor.node().map(Membership::lagMillis).orElse(0L) : 0)
+        .setHindrance(supervisor.node().map(hindrances::of).orElse(Condition.Hindrance.UNHINDERED))
+        .addAllUnreachable(supervisor.node().map(Node::unreachable).orElse(List.of()))
         .setRelease(Build.VERSION)
         .setDiskFreeBytes(disk.getUsableSpace())
         .setDiskTotalBytes(disk.getTotalSpace());
@@ -127,8 +130,12 @@ final class Membership implements Steward.Host, AutoCloseable {
   public boolean isServing() {
     supervisor.node().map(Node::map).ifPresent(knowledge::learn);
     List<PartitionReport> reports = supervisor.node().map(Node::report).orElse(List.of());
-    return !reports.isEmpty()
+    boolean serving = !reports.isEmpty()
         && reports.stream().allMatch(report -> report.phase() == PartitionReport.Phase.VOTING);
+    if (serving && supervisor.isServing()) {
+      supervisor.proven();
+    }
+    return serving;
   }
 
   @Override

@@ -1,6 +1,7 @@
 package org.blindrelay.server;
 
 import java.io.IOException;
+import java.net.NetworkInterface;
 import java.net.DatagramSocket;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -13,6 +14,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.IntStream;
 import org.blindrelay.format.BlindrelayException;
+import org.blindrelay.transport.Addresses;
 
 /** Finds free ports on loopback, below the range from which the system numbers outgoing ones. */
 final class Ports {
@@ -93,6 +95,16 @@ final class Ports {
       socket.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), port));
       return true;
     } catch (IOException e) {
+      return false;
+    }
+  }
+
+  /** Whether a host and port name one of this machine's interfaces. */
+  static boolean isOnThisMachine(String address) {
+    try {
+      InetAddress host = Addresses.resolve(address).getAddress();
+      return host.isLoopbackAddress() || NetworkInterface.getByInetAddress(host) != null;
+    } catch (IOException | BlindrelayException e) {
       return false;
     }
   }

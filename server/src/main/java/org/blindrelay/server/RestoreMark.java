@@ -21,8 +21,29 @@ record RestoreMark(NodeDirectory node) {
     return Files.exists(file());
   }
 
+  /** The map is vouched for. The store stays {@link #isUnproven unproven}. */
   void clear() {
-    if (Disk.attempt("delete", file(), () -> Files.deleteIfExists(file()))) {
+    if (isSet()) {
+      Disk.write(unproven(), "This node has yet to catch up after a restore.\n");
+      delete(file());
+    }
+  }
+
+  /** Whether the node has yet to vote in all its partitions since it was restored. */
+  boolean isUnproven() {
+    return isSet() || Files.exists(unproven());
+  }
+
+  void proven() {
+    delete(unproven());
+  }
+
+  private Path unproven() {
+    return node.path().resolve("unproven");
+  }
+
+  private void delete(Path file) {
+    if (Disk.attempt("delete", file, () -> Files.deleteIfExists(file))) {
       Disk.sync(node.path());
     }
   }

@@ -8,13 +8,16 @@ import org.blindrelay.store.ForwardingEngine;
 
 /**
  * For tests of a slow node, with no privileges: a disk of 50 operations a second, for as long as a
- * file says so. An fsync counts as two, a write and a flush. Reads and compaction are not slowed.
+ * file says so. An fsync counts as two, a write and a flush. Reads and compaction are not slowed. While another
+ * file is there, fsyncs hang.
  */
 public final class SlowDisk extends ForwardingEngine {
   private static final String PROPERTY = "blindrelay.slowableDisk";
 
   /** A node that is started without this never looks for the file. */
   public static final String JVM_OPTION = "-D" + PROPERTY + "=true";
+
+  static final String HUNG_FILE = "hung-disk";
 
   private static final Duration FSYNC = Duration.ofMillis(40);
 
@@ -46,6 +49,7 @@ public final class SlowDisk extends ForwardingEngine {
     if (Files.exists(file)) {
       Polling.pause(FSYNC);
     }
+    Polling.until(Duration.ofDays(1), () -> !Files.exists(file.resolveSibling(HUNG_FILE)));
     super.sync();
   }
 }

@@ -45,6 +45,7 @@ final class Supervisor implements Runnable, NodeEvents {
   private volatile @Nullable NodeRun current;
   private volatile ClusterMap newestMap;
   private volatile long votesFromVersion;
+  private volatile boolean unproven;
   private volatile boolean leaving;
   private volatile boolean stopping;
   private volatile boolean superseded;
@@ -63,6 +64,7 @@ final class Supervisor implements Runnable, NodeEvents {
     this.dialer = dialer;
     this.newLoop = newLoop;
     this.votesFromVersion = new RestoreMark(directory).isSet() ? Long.MAX_VALUE : 0;
+    this.unproven = new RestoreMark(directory).isUnproven();
   }
 
   NodeSettings settings() {
@@ -144,6 +146,19 @@ final class Supervisor implements Runnable, NodeEvents {
   @Override
   public long votesFromVersion() {
     return votesFromVersion;
+  }
+
+  @Override
+  public boolean cameFromBackup() {
+    return unproven;
+  }
+
+  /** The node votes in all that it holds. */
+  void proven() {
+    if (unproven) {
+      new RestoreMark(directory).proven();
+      unproven = false;
+    }
   }
 
   /** Lets a node that was restored from a backup vote, once it has this version of the map. */

@@ -23,6 +23,7 @@ import org.blindrelay.format.Hash;
 import org.blindrelay.format.Signer;
 import org.blindrelay.server.LocalCluster.Options;
 import org.blindrelay.store.rocksdb.RocksEngine;
+import org.blindrelay.wire.control.Order;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -75,6 +76,50 @@ class LocalClusterTest {
     assertThat(RecordingFile.readAllEvents(events))
         .extracting(event -> Path.of(event.getString("path")))
         .contains(other, folder, folder.resolve("node"), other.resolve("host"), restored.path());
+  }
+
+  @Test
+  void aNodeWhoseDiskHangsIsNotCountedOnToAck() throws IOException {
+    cluster = LocalCluster.open(dir, Options.defaults().withJvmOptions(List.of(SlowDisk.JVM_OPTION)));
+    cluster.up();
+    Path hung = ClusterLayout.node(dir, 0).path().resolve(SlowDisk.HUNG_FILE);
+    try (Operator operator = new Operator(dir)) {
+      Files.createFile(hung);
+      // Each node fsyncs the map that this makes.
+      new Administration(operator, line -> {}, PATIENCE).order(Order.newBuilder().setReplaceAfterSeconds(0));
+
+      assertThat(Polling.until(PATIENCE, () -> !operator.status().node(1).mayStop())).isTrue();
+      assertThat(operator.status().troubles()).anyMatch(each -> each.reason().contains("disk hangs"));
+      Files.delete(hung);
+      assertThat(Polling.until(PATIENCE, () -> operator.status().node(1).mayStop())).isTrue();
+    } finally {
+      Files.deleteIfExists(hung);
+    }
+  }
+
+  @Test
+  void aNodeThatItsPeersCannotReachIsNotCountedOnToAck() {
+    cluster.up();
+    cluster.isolate(2);
+    try (Operator operator = new Operator(dir)) {
+      assertThat(Polling.until(PATIENCE, () -> !operator.status().node(0).mayStop())).isTrue();
+      assertThat(operator.status().node(2).mayStop()).isTrue();
+      assertThat(operator.status().troubles()).anyMatch(each -> each.reason().contains("cannot reach"));
+    }
+  }
+
+  @Test
+  void aCopyOfTheFolderStartsNoTwinOfANodeThatRuns(@TempDir Path other) {
+    Disk.copyTree(dir, other.resolve("c"));
+    cluster.up();
+    LocalCluster copy = LocalCluster.open(other.resolve("c"), Options.defaults().withOwned(true));
+    try {
+      assertThatThrownBy(copy::up).hasMessageContaining("not from this folder");
+      assertThatThrownBy(() -> copy.start(1)).hasMessageContaining("not from this folder");
+    } finally {
+      copy.down();
+    }
+    assertThat(states(cluster)).containsOnly(SERVING);
   }
 
   @Test

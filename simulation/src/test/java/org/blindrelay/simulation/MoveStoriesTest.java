@@ -21,6 +21,7 @@ import org.blindrelay.format.Signer;
 import org.blindrelay.format.Verifier;
 import org.blindrelay.replica.PartitionReport;
 import org.blindrelay.replica.PartitionReport.Phase;
+import org.blindrelay.simulation.machine.Disk;
 import org.blindrelay.simulation.machine.Network;
 import org.blindrelay.simulation.machine.Program;
 import org.blindrelay.simulation.machine.Weather;
@@ -289,6 +290,91 @@ class MoveStoriesTest {
     quay.scheduler.sleep(10 * SECOND);
 
     assertThat(quay.upToDate(quay.anna).changesReceived()).isEqualTo(1);
+  }
+
+  @Test
+  void emptyReplicasVoteOnlyOnceTheyHaveTakenInWhatAFormerReplicaWasRestoredWith() {
+    Server founder = world.servers.get(0);
+    var backup = founder.disk().backUp();
+    int held = backup.bodies().size();
+    List.of(0, 1, 2).forEach(this::replace);
+    await(() -> world.servers.stream().allMatch(Server::isSettled));
+    List<Server> replicas = List.copyOf(world.servers.subList(3, 6));
+    world.servers.forEach(Server::configure);
+    founder.replaceDisk(backup, quay.scheduler.now() + 30 * SECOND);
+    replicas.forEach(one -> one.replaceDisk(world.newDisk(), quay.scheduler.now()));
+
+    quay.scheduler.sleep(20 * SECOND);
+    assertThat(replicas)
+        .flatMap(Server::report)
+        .extracting(PartitionReport::waitsFor)
+        .containsExactly(List.of(0), List.of(0), List.of(0));
+
+    await(() -> founder.report() != null && founder.disk().bodies().isEmpty());
+    assertThat(replicas).allMatch(one -> one.disk().bodies().size() == held);
+    assertThat(quay.upToDate(quay.anna).losses()).isEmpty();
+  }
+
+  @Test
+  void aLeaverKeepsItsCopyUntilTheReplicasHoldAllOfIt() {
+    Server leaver = world.servers.get(2);
+    quay.loses = (from, frame) -> frame.hasHandover();
+    replace(2);
+    quay.scheduler.sleep(10 * SECOND);
+    leaver.kill(quay.scheduler.now() + SECOND);
+    Engine engine = leaver.disk().open(new Program(quay.scheduler, "bench", 1));
+    Notice only = new Notice(Signer.generate(new Random(1)).publicKey(), space, Hash.ZERO);
+    new Store(engine, 0).space(only.space()).add(new Verifier().verify(only), new Batch());
+    engine.sync();
+    int held = leaver.disk().bodies().size();
+    assertThat(world.servers.get(0).disk().bodies()).hasSize(held - 1);
+
+    quay.loses = (from, frame) -> false;
+    await(() -> leaver.disk().bodies().isEmpty());
+
+    for (int node : List.of(0, 1, 3)) {
+      assertThat(world.servers.get(node).disk().bodies()).hasSize(held);
+    }
+  }
+
+  @Test
+  void whatHasRottedOnBothStayersComesFromTheLeaverBeforeItErases() {
+    sail(Scenario.Host.FORGETFUL);
+    Disk leaver = world.servers.get(2).disk();
+    var before = List.copyOf(leaver.bodies());
+    quay.attach(quay.ben, space, 100_000);
+    quay.upToDate(quay.ben);
+    quay.scheduler.sleep(4 * SECOND);
+    var chunk = leaver.bodies().stream().filter(body -> !before.contains(body) && body.size() > 10_000).findFirst().get();
+    // The stayers get no chance to mend it from the leaver while that is still their peer.
+    Program left = world.servers.get(2).program();
+    for (Server stayer : world.servers.subList(0, 2)) {
+      stayer.disk().rot(chunk, Disk.Rot.FAILS_CHECKSUM);
+      stayer.kill(quay.scheduler.now());
+    }
+    quay.loses = (from, frame) -> from.program().equals(left) && frame.hasObjects() && !frame.getReplica().hasOutsider();
+    quay.scheduler.sleep(8 * SECOND);
+    int newcomer = addNode();
+    move(2, newcomer);
+    await(() -> leaver.bodies().isEmpty());
+
+    assertThat(world.servers.get(newcomer).disk().bodies()).contains(chunk);
+    quay.upToDate(quay.anna);
+  }
+
+  @Test
+  void aProcessThatRestartsBesideADeadNodeVotesAgainThoughTheEpochHasChanged() {
+    int newcomer = addNode();
+    world.servers.get(2).die();
+    decide(edit -> edit.startMove(0, 2, newcomer));
+    quay.scheduler.sleep(SECOND / 2);
+    world.servers.get(1).kill(quay.scheduler.now() + 6 * SECOND);
+    quay.scheduler.sleep(3 * SECOND);
+    decide(edit -> edit.abortMove(0));
+
+    quay.edit(quay.anna, space, 1);
+    quay.upToDate(quay.anna);
+    move(2, newcomer);
   }
 
   /** Their backups name one other node, with which they never shared a partition. */

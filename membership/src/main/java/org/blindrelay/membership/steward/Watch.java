@@ -99,6 +99,8 @@ public final class Watch {
     if (reply.getCondition().getStoreOpen()) {
       census.heard(node, reply.getCondition().getSharesList().stream().map(Watch::read).toList());
       census.setRestored(node, reply.getCondition().getRestored());
+      census.setHindrance(node, reply.getCondition().getHindrance());
+      census.setUnreachable(node, reply.getCondition().getUnreachableList());
     } else {
       census.missed(node, askedMillis);
     }

@@ -11,7 +11,9 @@ enum Family {
   /** A body's key, to its {@link BodyAddress}. */
   ADDRESSES("addresses"),
   /** One {@link LogPosition}. Version 0.1 refuses a family that it does not know, and names it. */
-  POSITION("this-store-needs-a-newer-blindrelay");
+  POSITION("this-store-needs-a-newer-blindrelay"),
+  /** Empty. It keeps out version 0.2, which would take the newer kinds of item for damage. */
+  GUARD("this-store-needs-blindrelay-0.3");
 
   private final String stored;
 

@@ -7,12 +7,14 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.store.StoreException;
 import org.rocksdb.BackupEngine;
 import org.rocksdb.BackupEngineOptions;
 import org.rocksdb.BackupInfo;
 import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.Env;
+import org.rocksdb.Options;
 import org.rocksdb.RestoreOptions;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
@@ -44,12 +46,20 @@ public final class RocksBackups {
     this.segments = new SegmentBackups(this.dir.resolve(Segment.FOLDER));
   }
 
-  /** Oldest first. */
+  /** The backups that seem whole, oldest first. */
   public List<Backup> list() {
     return open("read", 0, this::list);
   }
 
-  /** Backs up what {@link RocksEngine#checkpoint} made, and then deletes all but the newest few. */
+  /** The ids of the others, in order: a file of their index is missing, or cannot be read. */
+  public List<Integer> damaged() {
+    return open("read", 0, RocksBackups::damaged);
+  }
+
+  /**
+   * Backs up what {@link RocksEngine#checkpoint} made, and then deletes all but the newest few. The
+   * files that it shares with earlier backups are checked, and copied again if they have rotted.
+   */
   public Backup add(Path checkpoint, String label, int keep, long bytesPerSecond) {
     return open(
         "write",
@@ -61,7 +71,7 @@ public final class RocksBackups {
                   RocksDB.openReadOnly(
                       settings.database(),
                       checkpoint.toString(),
-                      settings.families(List.of(Family.values())),
+                      settings.families(familiesIn(checkpoint)),
                       families)) {
             try {
               String list = segments.add(checkpoint.resolve(Segment.FOLDER), bytesPerSecond);
@@ -70,16 +80,63 @@ public final class RocksBackups {
               families.forEach(ColumnFamilyHandle::close);
             }
           }
-          engine.purgeOldBackups(keep);
-          segments.keepOnly(
-              engine.getBackupInfo().stream().flatMap(info -> listOf(info).stream()).toList());
           List<Backup> all = list(engine);
-          return all.get(all.size() - 1);
+          Backup made = all.get(all.size() - 1);
+          new SharedTables(dir).mend(made.id(), checkpoint, bytesPerSecond);
+          purge(engine, all, keep);
+          return made;
         });
+  }
+
+  /** A node that has yet to be restarted after an upgrade has fewer. */
+  private static List<Family> familiesIn(Path store) throws RocksDBException {
+    try (Options options = new Options()) {
+      List<byte[]> names = RocksDB.listColumnFamilies(options, store.toString());
+      return Arrays.stream(Family.values())
+          .filter(
+              family ->
+                  family != Family.GUARD
+                      || names.stream().anyMatch(name -> Arrays.equals(name, family.storedName())))
+          .toList();
+    }
+  }
+
+  /**
+   * Deleting any backup also deletes the files of the damaged ones, whose missing file may come
+   * back. So nothing goes until enough newer backups are whole.
+   */
+  private void purge(BackupEngine engine, List<Backup> whole, int keep)
+      throws RocksDBException, IOException {
+    List<Integer> damaged = damaged(engine);
+    for (int id : damaged) {
+      if (whole.stream().filter(each -> each.id() > id).count() < keep) {
+        return;
+      }
+    }
+    for (int id : damaged) {
+      engine.deleteBackup(id);
+    }
+    engine.purgeOldBackups(keep);
+    segments.keepOnly(
+        engine.getBackupInfo().stream().flatMap(info -> listOf(info).stream()).toList());
+  }
+
+  private static List<Integer> damaged(BackupEngine engine) {
+    return Arrays.stream(engine.getCorruptedBackups()).sorted().boxed().toList();
+  }
+
+  /** RocksDB's binding spells such characters otherwise, and would use another folder. */
+  public static void requireNamable(Path folder) {
+    if (folder.toAbsolutePath().toString().codePoints().anyMatch(Character::isSupplementaryCodePoint)) {
+      throw new BlindrelayException(
+          "the store cannot use a path with an emoji or a like character, as in "
+              + (folder + "; choose another folder"));
+    }
   }
 
   /** Makes a store in a directory that holds nothing of value. */
   public void restore(int id, Path to) {
+    requireNamable(to);
     open(
         "restore from",
         0,

@@ -27,15 +27,13 @@ import java.util.zip.CRC32C;
  * Each backup has a list of those names, whose own name ends in its checksum likewise.
  */
 final class SegmentBackups {
-  private static final int CHUNK_BYTES = 1 << 20;
-
   private final Path folder;
 
   SegmentBackups(Path folder) {
     this.folder = folder;
   }
 
-  /** Copies the segments that are not here yet, and returns the name of a list of them all. */
+  /** Copies the segments that are not here yet, or have rotted here, and returns the name of a list of them all. */
   String add(Path segments, long bytesPerSecond) throws IOException {
     DiskFile.sync(Files.createDirectories(folder).resolve(".."));
     Map<String, String> present = new HashMap<>();
@@ -47,8 +45,8 @@ final class SegmentBackups {
     for (Segment segment : Segment.list(segments)) {
       String stem = segment.name() + "_" + Files.size(segment.path()) + "_";
       String name = present.get(stem);
-      if (name == null) {
-        name = stem + copy(segment.path(), partial, bytesPerSecond);
+      if (name == null || !isSound(name, bytesPerSecond)) {
+        name = stem + Integer.toHexString(PacedFiles.copy(segment.path(), partial, bytesPerSecond));
         Files.move(partial, folder.resolve(name), ATOMIC_MOVE);
       }
       list.add(name);
@@ -60,11 +58,20 @@ final class SegmentBackups {
     return name;
   }
 
+  private boolean isSound(String name, long bytesPerSecond) {
+    try {
+      check(name, Integer.toHexString(PacedFiles.checksum(folder.resolve(name), bytesPerSecond)));
+      return true;
+    } catch (IOException e) {
+      return false;
+    }
+  }
+
   void restore(String list, Path segments) throws IOException {
     Files.createDirectories(segments);
     for (String name : read(list)) {
       Path target = segments.resolve(name.substring(0, name.indexOf('_')));
-      check(name, copy(folder.resolve(name), target, 0));
+      check(name, Integer.toHexString(PacedFiles.copy(folder.resolve(name), target, 0)));
     }
     DiskFile.sync(segments);
   }
@@ -111,26 +118,5 @@ final class SegmentBackups {
     if (!name.endsWith("_" + checksum)) {
       throw new IOException(name + " fails its checksum");
     }
-  }
-
-  /** Returns the checksum. A rate of zero is no limit. */
-  private static String copy(Path from, Path to, long bytesPerSecond) throws IOException {
-    CRC32C checksum = new CRC32C();
-    ByteBuffer chunk = ByteBuffer.allocate(CHUNK_BYTES);
-    long start = System.nanoTime();
-    try (DiskFile source = new DiskFile(from, READ);
-        DiskFile target = new DiskFile(to, CREATE, TRUNCATE_EXISTING, WRITE)) {
-      for (long at = 0, size = source.size(); at < size; at += chunk.limit()) {
-        source.read(chunk.clear().limit((int) Math.min(CHUNK_BYTES, size - at)), at);
-        checksum.update(chunk.array(), 0, chunk.limit());
-        target.write(chunk, at);
-        if (bytesPerSecond > 0) {
-          long due = start + (long) (1e9 * (at + chunk.limit()) / bytesPerSecond);
-          LockSupport.parkNanos(due - System.nanoTime());
-        }
-      }
-      target.sync();
-    }
-    return Integer.toHexString((int) checksum.getValue());
   }
 }

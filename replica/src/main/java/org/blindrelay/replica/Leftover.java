@@ -1,0 +1,106 @@
+package org.blindrelay.replica;
+
+import java.util.HashSet;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.blindrelay.reconcile.Holdings;
+import org.blindrelay.reconcile.Quorums;
+import org.blindrelay.reconcile.Responder;
+import org.blindrelay.store.Store;
+import org.blindrelay.wire.Frame;
+import org.blindrelay.wire.Handover;
+import org.blindrelay.wire.ReplicaHeader;
+
+/**
+ * This node's copy of a partition that it has left, for one epoch. It gains nothing, and may be
+ * erased once all three replicas vote and have taken in all that it holds. After a plain move they
+ * have it already. After a restore, or beside damage, it may be the only copy.
+ *
+ * <p>One replica whose disk is full is excused, or full nodes could wait for each other's room.
+ */
+final class Leftover {
+  private static final int OFFER_EVERY_MILLIS = 1000;
+
+  private final Shard shard;
+  private final int partition;
+  private final Quorums quorums;
+  private final long process;
+  private final Holdings holdings;
+  private final FeedServer feed;
+
+  /** The replicas that have yet to say that they have taken it. */
+  private final Set<Integer> awaited;
+
+  private final Set<Integer> full = new HashSet<>();
+  private Runnable handedOver = () -> {};
+  private boolean stopped;
+
+  Leftover(Shard shard, int partition, Quorums quorums, long process) {
+    this.shard = shard;
+    this.partition = partition;
+    this.quorums = quorums;
+    this.process = process;
+    Store store = new Store(shard.disk, partition, shard.tails);
+    this.holdings = new Holdings(store, shard.host.config().organization(), shard.host.verifier());
+    this.feed = new FeedServer(store, shard.loop, process);
+    this.awaited = new HashSet<>(quorums.placement().replicas());
+  }
+
+  static ReplicaHeader.Builder header(int partition, long epoch, int self) {
+    return ReplicaHeader.newBuilder().setPartition(partition).setEpoch(epoch).setOutsider(self);
+  }
+
+  private ReplicaHeader.Builder header() {
+    return header(partition, epoch(), shard.host.config().self()).setProcess(process);
+  }
+
+  long epoch() {
+    return quorums.epoch();
+  }
+
+  /** Offers the copy until every replica has taken it, and then says so. */
+  void offer(Runnable done) {
+    handedOver = done;
+    if (!stopped) {
+      for (int node : quorums.placement().replicas()) {
+        if (awaited.contains(node) && node != shard.host.config().self()) {
+          Frame.Builder offer =
+              Frame.newBuilder().setReplica(header()).setHandover(Handover.getDefaultInstance());
+          shard.disk.whenDurable(() -> shard.host.sendToPeer().accept(node, offer));
+        }
+      }
+      shard.loop.after(OFFER_EVERY_MILLIS, () -> offer(done));
+    }
+  }
+
+  void stop() {
+    stopped = true;
+    feed.stop();
+  }
+
+  /** Takes a replica's request, or its reply to an offer. */
+  void fromReplica(Frame frame, Consumer<Frame.Builder> unstampedReply) {
+    ReplicaHeader from = frame.getReplica();
+    Consumer<Frame.Builder> reply =
+        message -> unstampedReply.accept(message.setReplica(header().setBackground(from.getBackground())));
+    int slot = from.getSlot();
+    if (slot < 0 || slot >= quorums.members().size()) {
+      return;
+    }
+    if (frame.hasFollow()) {
+      feed.follow(slot, frame.getFollow(), reply);
+    } else if (Responder.serves(frame)) {
+      shard.serveReplica(holdings, partition, frame, reply);
+    } else if (frame.hasHandover() && from.getProcess() == process) {
+      int node = quorums.members().get(slot);
+      if (frame.getHandover().getFull()) {
+        full.add(node);
+      } else {
+        awaited.remove(node);
+      }
+      if (awaited.size() <= 1 && full.containsAll(awaited)) {
+        handedOver.run();
+      }
+    }
+  }
+}

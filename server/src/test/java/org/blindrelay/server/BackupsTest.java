@@ -1,0 +1,146 @@
+package org.blindrelay.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.blindrelay.store.Batch;
+import org.blindrelay.store.Engine.Table;
+import org.blindrelay.store.rocksdb.RocksEngine;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A restore gives exactly the backup that was asked for, or refuses. No node runs here. */
+class BackupsTest {
+  private static final List<ClusterLayout.Host> HOSTS =
+      IntStream.range(1, 4).mapToObj(n -> ClusterLayout.Host.parse("127.0.0.1:" + n)).toList();
+
+  @TempDir Path dir;
+  private NodeDirectory node;
+  private Path folder;
+  private Backups backups;
+  private int rows;
+  private int restores;
+
+  @BeforeEach
+  void layOut() {
+    ClusterLayout.create(dir.resolve("c"), HOSTS, LocalClusterTest.ORGANIZATION);
+    node = ClusterLayout.node(dir.resolve("c"), 0);
+    folder = dir.resolve("backups");
+    backups = new Backups(folder);
+  }
+
+  @Test
+  void whatAKilledRestoreLeftIsNoPartOfTheNext() {
+    backUp(7);
+    NodeDirectory target = new NodeDirectory(dir.resolve("target"));
+    Disk.write(target.path().resolve("data.partial/segments/leftover"), "half a file");
+
+    backups.restore(target, null);
+
+    assertThat(target.data().resolve("segments/leftover")).doesNotExist();
+  }
+
+  @Test
+  void aBackupThatLacksAFileIsNamedAndKeptAndNoOlderOnePassesForIt() throws IOException {
+    backUp(2);
+    backUp(2);
+    Path manifest = files("MANIFEST").stream().filter(f -> f.toString().contains("/2/")).findAny().get();
+    Files.move(manifest, dir.resolve("aside"));
+
+    assertThat(backups.damaged()).containsExactly(2);
+    assertThatThrownBy(() -> restoredRows(null)).hasMessageContaining("backup 2", "damaged");
+    assertThat(restoredRows(1)).isEqualTo(1);
+    backUp(2);
+    Files.move(dir.resolve("aside"), manifest);
+    assertThat(restoredRows(2)).isEqualTo(2);
+
+    Files.delete(manifest);
+    backUp(2);
+    assertThat(backups.damaged()).isEmpty();
+    assertThat(backups.list()).extracting(Backups.Backup::id).containsExactly(3, 4);
+  }
+
+  @Test
+  void aNewBackupRestoresWhicheverFileOfAnEarlierOneHasRotted() throws IOException {
+    backUp(1);
+    for (String kind : List.of(".sst", ".segment_", "identity.json", "checksums")) {
+      assertThat(files(kind)).isNotEmpty();
+      for (Path file : files(kind)) {
+        flip(file);
+      }
+      backUp(1);
+      assertThat(restoredRows(null)).as(kind).isEqualTo(rows);
+    }
+  }
+
+  @Test
+  void aRestoreChangesNothingIfAKeyOrAMapHasRotted() throws IOException {
+    backUp(1);
+    assertThat(files(".json")).hasSizeGreaterThan(3);
+    for (Path file : files(".json")) {
+      flip(file);
+      NodeDirectory target = new NodeDirectory(dir.resolve("target"));
+      assertThatThrownBy(() -> backups.restore(target, null)).hasMessageContaining("checksum");
+      assertThat(target.data()).doesNotExist();
+      flip(file);
+    }
+  }
+
+  @Test
+  void aFolderThatTheStoreWouldMisspellOrClearOutIsRefused() {
+    backUp(1);
+    assertThatThrownBy(() -> new Backups(dir.resolve("\uD83D\uDEA2")).create(node, 1, 0))
+        .hasMessageContaining("emoji");
+    Disk.write(dir.resolve("nas/private/2026/payroll"), "the only copy");
+    assertThatThrownBy(() -> new Backups(dir.resolve("nas")).create(node, 1, 0))
+        .hasMessageContaining("a folder of their own");
+    assertThat(dir.resolve("nas/private/2026/payroll")).exists();
+  }
+
+  @Test
+  void aNewClusterReplacesNoKeyOfOneWhoseMapIsMissing() throws IOException {
+    Path cluster = dir.resolve("c");
+    String key = Files.readString(cluster.resolve("operator.key"));
+    Files.delete(cluster.resolve("cluster.json"));
+
+    assertThatThrownBy(() -> ClusterLayout.create(cluster, HOSTS, LocalClusterTest.ORGANIZATION))
+        .hasMessageContaining("copy that back");
+    assertThatThrownBy(() -> ClusterLayout.require(cluster)).hasMessageContaining("copy that back");
+    assertThat(cluster.resolve("operator.key")).hasContent(key);
+  }
+
+  private void backUp(int keep) {
+    try (RocksEngine engine = RocksEngine.open(node.data())) {
+      engine.write(new Batch().put(Table.BODIES, new byte[] {(byte) rows++}, new byte[5000]));
+      engine.sync();
+    }
+    backups.create(node, keep, 0);
+  }
+
+  private long restoredRows(@Nullable Integer id) {
+    NodeDirectory target = new NodeDirectory(dir.resolve("restored-" + restores++));
+    backups.restore(target, id);
+    try (RocksEngine engine = RocksEngine.open(target.data())) {
+      return IntStream.range(0, rows)
+          .filter(row -> engine.get(Table.BODIES, new byte[] {(byte) row}) != null)
+          .count();
+    }
+  }
+
+  private List<Path> files(String part) {
+    return Disk.tree(folder).stream().filter(f -> f.getFileName().toString().contains(part)).toList();
+  }
+
+  private static void flip(Path file) throws IOException {
+    byte[] bytes = Files.readAllBytes(file);
+    bytes[bytes.length / 2] ^= 1;
+    Files.write(file, bytes);
+  }
+}
