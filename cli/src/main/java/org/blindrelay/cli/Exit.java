@@ -48,7 +48,9 @@ final class Exit {
     }
   }
 
-  /** After a name, {@code -h} may be meant as another, and a script must not take it for success. */
+  /**
+   * After a name, {@code -h} may be meant as another, and a script must not take it for success.
+   */
   private static int run(CommandLine.ParseResult parsed) {
     for (CommandLine.ParseResult each = parsed; each != null; each = each.subcommand()) {
       if (each.isUsageHelpRequested() && !each.matchedPositionals().isEmpty()) {

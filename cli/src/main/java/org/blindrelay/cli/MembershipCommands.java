@@ -86,7 +86,11 @@ final class MembershipCommands {
           Output.note(added);
         } else {
           Path folder = ClusterLayout.node(dir.path, node).path();
-          Output.note(added + " Copy " + folder + " there, delete it here, and run 'blindrelay server' on it.");
+          Output.note(
+              added
+                  + " Copy "
+                  + folder
+                  + " there, delete it here, and run 'blindrelay server' on it.");
         }
       }
       return numbers;

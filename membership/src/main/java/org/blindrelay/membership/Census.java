@@ -48,7 +48,9 @@ public final class Census {
 
   /** What keeps a node that answers from acking, wherever it votes. */
   public Hindrance hindrance(int node) {
-    return answers(node) ? hindrances.getOrDefault(node, Hindrance.UNHINDERED) : Hindrance.UNHINDERED;
+    return answers(node)
+        ? hindrances.getOrDefault(node, Hindrance.UNHINDERED)
+        : Hindrance.UNHINDERED;
   }
 
   boolean isHindered(int node) {

@@ -160,7 +160,8 @@ public final class Controller {
   }
 
   /** A node that must be emptied does not wait for a newcomer that has no room. */
-  private static List<Move> steps(Plan wanted, Plan detour, ClusterMap map, int partition, Census census) {
+  private static List<Move> steps(
+      Plan wanted, Plan detour, ClusterMap map, int partition, Census census) {
     List<Integer> replicas = map.partitions().get(partition).replicas();
     List<Move> steps = wanted.steps(partition, replicas);
     if (steps.stream().anyMatch(move -> census.isHindered(move.to()))) {

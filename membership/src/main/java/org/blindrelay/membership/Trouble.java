@@ -95,7 +95,8 @@ public record Trouble(
         }
         PartitionReport report = census.report(node, partition);
         for (int other : report == null ? List.<Integer>of() : report.waitsFor()) {
-          if (!census.answers(other) && !map.partitions().get(partition).members().contains(other)) {
+          if (!census.answers(other)
+              && !map.partitions().get(partition).members().contains(other)) {
             silentOutsiders.add(other);
           }
         }
@@ -132,7 +133,9 @@ public record Trouble(
       }
       if (!stuck.isEmpty()) {
         return of(
-            "the disk hangs, or the process is stuck, at " + name(stuck) + ", so nothing is acked there",
+            "the disk hangs, or the process is stuck, at "
+                + name(stuck)
+                + ", so nothing is acked there",
             "check that disk and the node's log, and restart or replace the node",
             "");
       }
@@ -183,10 +186,14 @@ public record Trouble(
     }
 
     private Trouble leaving(Plan plan, int node, String reason) {
-      List<Integer> unable = census.hindered().stream().filter(each -> plan.keeps(partition, each)).toList();
+      List<Integer> unable =
+          census.hindered().stream().filter(each -> plan.keeps(partition, each)).toList();
       if (!unable.isEmpty() && charter.map().partitions().get(partition).move() == null) {
         return of(
-            reason + ", and the disk is full or hangs at " + name(unable) + ", where a third copy is due",
+            reason
+                + ", and the disk is full or hangs at "
+                + name(unable)
+                + ", where a third copy is due",
             "it goes to another node if one fits; otherwise make room, or add a node",
             "add");
       }

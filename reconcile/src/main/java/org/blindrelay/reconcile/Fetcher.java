@@ -1,6 +1,5 @@
 package org.blindrelay.reconcile;
 
-import org.blindrelay.store.LogOrder;
 import static org.blindrelay.format.FormatException.check;
 
 import com.google.protobuf.ByteString;
@@ -19,6 +18,7 @@ import org.blindrelay.format.Item;
 import org.blindrelay.format.Part;
 import org.blindrelay.format.Statement;
 import org.blindrelay.format.Verified;
+import org.blindrelay.store.LogOrder;
 import org.blindrelay.store.SpaceStore;
 import org.blindrelay.wire.Frame;
 import org.blindrelay.wire.Get;
@@ -53,6 +53,7 @@ final class Fetcher {
 
     /** Whether the source says that the item, which it cannot read, is an access record. */
     private boolean isRecord;
+
     private @Nullable Verified verified;
     private String failure = "";
 
@@ -321,7 +322,7 @@ final class Fetcher {
       givenUp.add(want.id);
     }
     want.isRecord = body.getDamaged() && body.getAccess();
- try {
+    try {
       check(!encoded.isEmpty(), "the source has no readable copy");
       if (want.isPart) {
         Part part = Part.decode(encoded.toByteArray());
@@ -414,7 +415,11 @@ final class Fetcher {
       throw new FormatException("the source lacks one of its attachments");
     }
     for (Hash part : missing) {
-      check(givenUp.contains(part) ? intake.doWithoutPart(item, part) : intake.giveUpOnPart(item, part), "the source has no readable copy of one of its parts");
+      check(
+          givenUp.contains(part)
+              ? intake.doWithoutPart(item, part)
+              : intake.giveUpOnPart(item, part),
+          "the source has no readable copy of one of its parts");
     }
     holes.forEach(need -> new LogOrder(holdings.store()).await(space, need));
     intake.store(verified);

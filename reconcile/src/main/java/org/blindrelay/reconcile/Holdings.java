@@ -1,6 +1,5 @@
 package org.blindrelay.reconcile;
 
-import org.blindrelay.format.PublicKey;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -18,6 +17,7 @@ import org.blindrelay.format.Hash;
 import org.blindrelay.format.Item;
 import org.blindrelay.format.LruMap;
 import org.blindrelay.format.Notice;
+import org.blindrelay.format.PublicKey;
 import org.blindrelay.format.Statement;
 import org.blindrelay.format.Topic;
 import org.blindrelay.format.Verified;
@@ -322,7 +322,8 @@ public final class Holdings {
   }
 
   /** The parts that are not here, among the roots and those of their children that are wanted. */
-  List<Hash> missingParts(Hash space, List<Hash> roots, BiFunction<Hash, List<Hash>, List<Hash>> wanted) {
+  List<Hash> missingParts(
+      Hash space, List<Hash> roots, BiFunction<Hash, List<Hash>, List<Hash>> wanted) {
     List<Hash> missing = reachableParts(space, roots, wanted);
     missing.removeIf(store.space(space)::holdsPart);
     return missing;

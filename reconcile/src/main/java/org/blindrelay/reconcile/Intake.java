@@ -62,7 +62,9 @@ public interface Intake {
   default List<Hash> missingParts(Item item) {
     return holdings()
         .missingParts(
-            item.space(), wantedParts(item), (part, children) -> wantedChildren(item, part, children));
+            item.space(),
+            wantedParts(item),
+            (part, children) -> wantedChildren(item, part, children));
   }
 
   /** Whether a bundle may be stored although this need is unknown here, which leaves a hole. */

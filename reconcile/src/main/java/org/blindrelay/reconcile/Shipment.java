@@ -1,6 +1,5 @@
 package org.blindrelay.reconcile;
 
-import org.blindrelay.store.Store;
 import static org.blindrelay.format.FormatException.check;
 
 import java.util.ArrayList;
@@ -15,6 +14,7 @@ import org.blindrelay.format.Item;
 import org.blindrelay.format.Part;
 import org.blindrelay.store.LogEntry;
 import org.blindrelay.store.SpaceStore;
+import org.blindrelay.store.Store;
 import org.blindrelay.wire.Ask;
 import org.blindrelay.wire.Get;
 import org.blindrelay.wire.Listing;
@@ -106,7 +106,9 @@ final class Shipment {
     frames.add((ofItems ? frame.setItemsOf(Wire.bytes(space.id())) : frame).build());
   }
 
-  /** A reader that asks again for a damaged item may be about to give it up, so it is read again. */
+  /**
+   * A reader that asks again for a damaged item may be about to give it up, so it is read again.
+   */
   private byte @Nullable [] item(Hash id) {
     holdings.mendFromOwnCopy(new Store.Damage(space.id(), id, false));
     long position = space.position(id);
@@ -156,7 +158,7 @@ final class Shipment {
       body.setEncoded(Wire.bytes(encoded));
     } else if (space.isDamaged(id)) {
       body.setDamaged(true).setGivenUp(space.isGivenUp(id));
- body.setAccess(space.knows(id) && space.isRecord(space.position(id)));
+      body.setAccess(space.knows(id) && space.isRecord(space.position(id)));
     }
     frame.addBodies(body);
   }

@@ -75,6 +75,7 @@ final class Follower {
    * of such a version is here, no space's cursor counts, so each space is compared once.
    */
   private final String doubtedCursorName;
+
   private final Calls.Group calls;
   private final int refreshMillis;
   private Loop.@Nullable Timer timer;
@@ -93,7 +94,7 @@ final class Follower {
   private Store.@Nullable Damage lastRepaired;
 
   private boolean doubtsCursors;
- private boolean stopped;
+  private boolean stopped;
   private boolean confirmed;
   private boolean caughtUp;
   private boolean caughtUpWithSound;
@@ -127,9 +128,9 @@ final class Follower {
     this.node = node;
     this.peer = peer;
     this.cursorName = "feed-2/" + peer;
- this.doubtedCursorName = "feed/" + peer;
+    this.doubtedCursorName = "feed/" + peer;
     this.doubtsCursors = store.meta(doubtedCursorName) != null;
- this.calls = newCalls(false);
+    this.calls = newCalls(false);
     this.levelAt = loop.nowMillis();
     this.refreshMillis = REFRESH_MILLIS + 1000 * (replica.partition % (REFRESH_MILLIS / 1000));
   }

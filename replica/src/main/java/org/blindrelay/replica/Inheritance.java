@@ -45,14 +45,16 @@ final class Inheritance {
       boolean taken = hasRead(node);
       if (taken || !replica.shard.disk.hasRoom()) {
         ReplicaHeader.Builder own = header.toBuilder().setSlot(replica.slot());
-        reply.accept(Frame.newBuilder().setReplica(own).setHandover(Handover.newBuilder().setFull(!taken)));
+        reply.accept(
+            Frame.newBuilder().setReplica(own).setHandover(Handover.newBuilder().setFull(!taken)));
       }
     }
   }
 
   /** Starts to read whatever any outsider has, and returns those that it has yet to finish. */
   List<Integer> readAll() {
-    new ArrayList<>(reading.keySet()).stream().filter(node -> !isOutsider(node)).forEach(this::forget);
+    new ArrayList<>(reading.keySet())
+        .stream().filter(node -> !isOutsider(node)).forEach(this::forget);
     List<Integer> left = new ArrayList<>();
     for (int node = 0; node < map().nodes().size(); node++) {
       if (isOutsider(node) && !hasRead(node)) {
@@ -86,7 +88,8 @@ final class Inheritance {
             }
           };
       // It may have the only sound copy of something that is listed here.
-      new LastRepairs(replica.holdings.store(), replica.shard.loop, List.of(follower), done).start();
+      new LastRepairs(replica.holdings.store(), replica.shard.loop, List.of(follower), done)
+          .start();
     } else if (isOutsider(node)) {
       replica.after(Follower.RETRY_MILLIS, () -> watch(node, follower));
     } else {

@@ -82,7 +82,8 @@ final class Leftover {
   void fromReplica(Frame frame, Consumer<Frame.Builder> unstampedReply) {
     ReplicaHeader from = frame.getReplica();
     Consumer<Frame.Builder> reply =
-        message -> unstampedReply.accept(message.setReplica(header().setBackground(from.getBackground())));
+        message ->
+            unstampedReply.accept(message.setReplica(header().setBackground(from.getBackground())));
     int slot = from.getSlot();
     if (slot < 0 || slot >= quorums.members().size()) {
       return;

@@ -52,7 +52,7 @@ final class PullQueue {
       Consumer<Pull> start,
       BooleanSupplier wanted,
       BooleanSupplier abandoned,
- BooleanSupplier starting,
+      BooleanSupplier starting,
       Consumer<Boolean> done) {}
 
   /** Jobs of one size, in order. */
@@ -73,7 +73,7 @@ final class PullQueue {
   private final Map<Hash, Run> fetching = new HashMap<>();
   private final Set<Run> running = new LinkedHashSet<>();
   private int reserveBytesLeft = MAX_RESERVE_BYTES;
- private int urgent;
+  private int urgent;
   private boolean startDue;
 
   /** {@code mayTimeOut} is false while replies may be waiting on this side. */
@@ -202,7 +202,7 @@ final class PullQueue {
             silentChecks = 0;
             heardAt = loop.nowMillis();
             if (!reply.hasObjects() || hasRoomFor(reply.getSerializedSize())) {
- replies.accept(reply);
+              replies.accept(reply);
             }
           });
     }

@@ -1,7 +1,5 @@
 package org.blindrelay.replica;
 
-import org.blindrelay.store.SpaceStore;
-import org.blindrelay.store.Store;
 import static org.blindrelay.format.FormatException.check;
 
 import java.util.ArrayList;
@@ -14,6 +12,8 @@ import org.blindrelay.format.PublicKey;
 import org.blindrelay.reconcile.Responder;
 import org.blindrelay.reconcile.Vouching;
 import org.blindrelay.reconcile.Wire;
+import org.blindrelay.store.SpaceStore;
+import org.blindrelay.store.Store;
 import org.blindrelay.wire.Ask;
 import org.blindrelay.wire.Frame;
 import org.blindrelay.wire.Listing;
@@ -23,7 +23,7 @@ import org.blindrelay.wire.Read;
 final class Reads {
   private static final int MAX_NONCE_BYTES = 32;
   private static final int MAX_IDS = 8192;
- private static final int MAX_DAMAGED_IDS = 128;
+  private static final int MAX_DAMAGED_IDS = 128;
   private static final int MAX_STREAM_BYTES = 8 * 1024 * 1024;
 
   private record Entry(Replica replica, Ask ask, Responder.Listed listed) {}

@@ -216,7 +216,6 @@ public final class Shards {
     return spaces.isEmpty() ? shards : spaces.stream().map(this::owner).distinct().toList();
   }
 
-
   private Map<Shard, Read.Builder> splitRead(Read read) {
     Map<Shard, Read.Builder> reads = new LinkedHashMap<>();
     for (Ask ask : read.getAsksList()) {

@@ -1,15 +1,15 @@
 package org.blindrelay.replica;
 
-import org.blindrelay.format.Bundle;
-import java.util.HashSet;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.blindrelay.access.Rights;
+import org.blindrelay.format.Bundle;
 import org.blindrelay.format.FormatException;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.Invariant;
@@ -48,7 +48,7 @@ final class Writes {
   private final Put put;
   private final Quota quota;
   private final Gaps gaps;
- private final Set<Hash> withoutParts;
+  private final Set<Hash> withoutParts;
   private final Consumer<Frame.Builder> reply;
   private final Set<Hash> held = new LinkedHashSet<>();
   private final Set<Hash> missingItems = new LinkedHashSet<>();
@@ -67,7 +67,7 @@ final class Writes {
         new Quota(holdings.store(), uploader, replica.shard.host.config().deviceQuotaBytes());
     this.gaps = new Gaps(holdings, space);
     this.withoutParts = new HashSet<>(Wire.hashes(put.getWithoutParts()));
- this.reply = reply;
+    this.reply = reply;
   }
 
   void accept() {
@@ -184,9 +184,10 @@ final class Writes {
 
   /** Whoever relays another's access record may have no way to get its sheets of keys. */
   private boolean lacksParts(Item item) {
-    if (comesWithoutParts(item) || (item instanceof Statement record
-        && record.isAccessRecord()
-        && !record.author().equals(uploader))) {
+    if (comesWithoutParts(item)
+        || (item instanceof Statement record
+            && record.isAccessRecord()
+            && !record.author().equals(uploader))) {
       return false;
     }
     List<Hash> missing = holdings.missingParts(item);
@@ -225,7 +226,8 @@ final class Writes {
     // Access records and notices are how one becomes a member, so any enrolled device may bring
     // them.
     if (!item.topics().equals(List.of(Topic.ACCESS))) {
-      require(item.isCache() ? isMember() : isOrWasMember() && !holdings.isAccessDamaged(space.id()));
+      require(
+          item.isCache() ? isMember() : isOrWasMember() && !holdings.isAccessDamaged(space.id()));
     }
     Verified verified = holdings.verifier().verify(item);
     List<Hash> needs = holdings.missingNeeds(item);
@@ -235,10 +237,12 @@ final class Writes {
       replica.pullNow(space.id());
       return;
     }
-    store(item.encoded(), () -> {
-      giveUpParts(item);
-      holdings.admit(verified, new Batch());
-    });
+    store(
+        item.encoded(),
+        () -> {
+          giveUpParts(item);
+          holdings.admit(verified, new Batch());
+        });
     noteArrival(item);
     stored.addAdded(index);
     if (!addToReceipt(item.id(), space.position(item.id()))) {

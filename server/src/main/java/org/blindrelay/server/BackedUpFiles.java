@@ -14,7 +14,8 @@ import org.blindrelay.format.BlindrelayException;
 
 /**
  * The newest copy of a node's keys, map and settings, beside its backups. A list names each file
- * with its checksum; while one is being replaced, with both. Backups made before 0.3.0 have no list.
+ * with its checksum; while one is being replaced, with both. Backups made before 0.3.0 have no
+ * list.
  */
 final class BackedUpFiles {
   private final Path folder;

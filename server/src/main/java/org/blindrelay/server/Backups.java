@@ -11,7 +11,6 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.host.NodeConfig;
 import org.blindrelay.store.rocksdb.RocksBackups;
@@ -144,7 +143,8 @@ public final class Backups {
 
   /** Old backups are cleared away by the names of their folders, so those must be its own. */
   private void requireOwnFolder() {
-    for (String name : List.of("node", "meta", "private", "shared", "shared_checksum", "segments")) {
+    for (String name :
+        List.of("node", "meta", "private", "shared", "shared_checksum", "segments")) {
       Path folder = dir.resolve(name);
       if (!files.exist() && !Files.exists(dir.resolve("lock")) && Disk.tree(folder).size() > 1) {
         throw new BlindrelayException(

@@ -395,7 +395,9 @@ public final class LocalCluster {
     }
   }
 
-  /** A second process with a node's keys would take over from the real one, which then stays down. */
+  /**
+   * A second process with a node's keys would take over from the real one, which then stays down.
+   */
   private void requireNoTwin(int node) {
     requireHere(node);
     String address = map.nodes().get(node).address();
@@ -403,8 +405,14 @@ public final class LocalCluster {
         && ((!Files.exists(directory(node).log()) && !Ports.isOnThisMachine(address))
             || answers(node))) {
       throw new BlindrelayException(
-          ("node " + node + " runs at " + address + ", and not from this folder; start it there with")
-              + (" 'blindrelay server', and delete " + directory(node).path() + " if it is a copy"));
+          ("node "
+                  + node
+                  + " runs at "
+                  + address
+                  + ", and not from this folder; start it there with")
+              + (" 'blindrelay server', and delete "
+                  + directory(node).path()
+                  + " if it is a copy"));
     }
   }
 

@@ -130,8 +130,9 @@ final class Membership implements Steward.Host, AutoCloseable {
   public boolean isServing() {
     supervisor.node().map(Node::map).ifPresent(knowledge::learn);
     List<PartitionReport> reports = supervisor.node().map(Node::report).orElse(List.of());
-    boolean serving = !reports.isEmpty()
-        && reports.stream().allMatch(report -> report.phase() == PartitionReport.Phase.VOTING);
+    boolean serving =
+        !reports.isEmpty()
+            && reports.stream().allMatch(report -> report.phase() == PartitionReport.Phase.VOTING);
     if (serving && supervisor.isServing()) {
       supervisor.proven();
     }

@@ -1,10 +1,10 @@
 package org.blindrelay.server;
 
 import java.io.IOException;
-import java.net.NetworkInterface;
 import java.net.DatagramSocket;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.NetworkInterface;
 import java.net.ServerSocket;
 import java.net.SocketException;
 import java.util.ArrayList;

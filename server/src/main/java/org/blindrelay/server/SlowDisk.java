@@ -8,8 +8,8 @@ import org.blindrelay.store.ForwardingEngine;
 
 /**
  * For tests of a slow node, with no privileges: a disk of 50 operations a second, for as long as a
- * file says so. An fsync counts as two, a write and a flush. Reads and compaction are not slowed. While another
- * file is there, fsyncs hang.
+ * file says so. An fsync counts as two, a write and a flush. Reads and compaction are not slowed.
+ * While another file is there, fsyncs hang.
  */
 public final class SlowDisk extends ForwardingEngine {
   private static final String PROPERTY = "blindrelay.slowableDisk";

@@ -51,7 +51,8 @@ class BackupsTest {
   void aBackupThatLacksAFileIsNamedAndKeptAndNoOlderOnePassesForIt() throws IOException {
     backUp(2);
     backUp(2);
-    Path manifest = files("MANIFEST").stream().filter(f -> f.toString().contains("/2/")).findAny().get();
+    Path manifest =
+        files("MANIFEST").stream().filter(f -> f.toString().contains("/2/")).findAny().get();
     Files.move(manifest, dir.resolve("aside"));
 
     assertThat(backups.damaged()).containsExactly(2);
@@ -135,7 +136,9 @@ class BackupsTest {
   }
 
   private List<Path> files(String part) {
-    return Disk.tree(folder).stream().filter(f -> f.getFileName().toString().contains(part)).toList();
+    return Disk.tree(folder).stream()
+        .filter(f -> f.getFileName().toString().contains(part))
+        .toList();
   }
 
   private static void flip(Path file) throws IOException {

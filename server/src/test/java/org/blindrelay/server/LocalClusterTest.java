@@ -80,16 +80,19 @@ class LocalClusterTest {
 
   @Test
   void aNodeWhoseDiskHangsIsNotCountedOnToAck() throws IOException {
-    cluster = LocalCluster.open(dir, Options.defaults().withJvmOptions(List.of(SlowDisk.JVM_OPTION)));
+    cluster =
+        LocalCluster.open(dir, Options.defaults().withJvmOptions(List.of(SlowDisk.JVM_OPTION)));
     cluster.up();
     Path hung = ClusterLayout.node(dir, 0).path().resolve(SlowDisk.HUNG_FILE);
     try (Operator operator = new Operator(dir)) {
       Files.createFile(hung);
       // Each node fsyncs the map that this makes.
-      new Administration(operator, line -> {}, PATIENCE).order(Order.newBuilder().setReplaceAfterSeconds(0));
+      new Administration(operator, line -> {}, PATIENCE)
+          .order(Order.newBuilder().setReplaceAfterSeconds(0));
 
       assertThat(Polling.until(PATIENCE, () -> !operator.status().node(1).mayStop())).isTrue();
-      assertThat(operator.status().troubles()).anyMatch(each -> each.reason().contains("disk hangs"));
+      assertThat(operator.status().troubles())
+          .anyMatch(each -> each.reason().contains("disk hangs"));
       Files.delete(hung);
       assertThat(Polling.until(PATIENCE, () -> operator.status().node(1).mayStop())).isTrue();
     } finally {
@@ -104,7 +107,8 @@ class LocalClusterTest {
     try (Operator operator = new Operator(dir)) {
       assertThat(Polling.until(PATIENCE, () -> !operator.status().node(0).mayStop())).isTrue();
       assertThat(operator.status().node(2).mayStop()).isTrue();
-      assertThat(operator.status().troubles()).anyMatch(each -> each.reason().contains("cannot reach"));
+      assertThat(operator.status().troubles())
+          .anyMatch(each -> each.reason().contains("cannot reach"));
     }
   }
 

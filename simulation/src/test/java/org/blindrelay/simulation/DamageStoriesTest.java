@@ -1,20 +1,5 @@
 package org.blindrelay.simulation;
 
-import org.blindrelay.simulation.machine.Program;
-import org.blindrelay.format.PublicKey;
-import org.blindrelay.store.Cursor;
-import org.blindrelay.store.Store;
-import org.blindrelay.wire.Frame;
-import org.blindrelay.store.Engine;
-import org.blindrelay.store.Batch;
-import org.blindrelay.simulation.check.Edits;
-import org.blindrelay.reconcile.Wire;
-import org.blindrelay.reconcile.Holdings;
-import org.blindrelay.format.Item;
-import org.blindrelay.format.Bundle;
-import org.blindrelay.client.SyncResult;
-import org.blindrelay.client.Document;
-import java.util.Collections;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.blindrelay.simulation.Quay.core;
 import static org.blindrelay.simulation.machine.Disk.Rot.FAILS_CHECKSUM;
@@ -22,10 +7,25 @@ import static org.blindrelay.simulation.machine.Scheduler.SECOND;
 
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Set;
+import org.blindrelay.client.Document;
+import org.blindrelay.client.SyncResult;
+import org.blindrelay.format.Bundle;
 import org.blindrelay.format.Hash;
+import org.blindrelay.format.Item;
+import org.blindrelay.format.PublicKey;
+import org.blindrelay.reconcile.Holdings;
+import org.blindrelay.reconcile.Wire;
+import org.blindrelay.simulation.check.Edits;
 import org.blindrelay.simulation.machine.Disk;
+import org.blindrelay.simulation.machine.Program;
+import org.blindrelay.store.Batch;
+import org.blindrelay.store.Cursor;
+import org.blindrelay.store.Engine;
+import org.blindrelay.store.Store;
+import org.blindrelay.wire.Frame;
 import org.junit.jupiter.api.Test;
 
 /** What becomes of work when disks cannot read it, for a while or for good. */

@@ -1,7 +1,5 @@
 package org.blindrelay.simulation;
 
-import java.io.ByteArrayOutputStream;
-import org.blindrelay.access.Role;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.blindrelay.simulation.Quay.core;
 import static org.blindrelay.simulation.machine.Scheduler.MILLI;
@@ -9,11 +7,13 @@ import static org.blindrelay.simulation.machine.Scheduler.SECOND;
 
 import com.google.gson.JsonObject;
 import com.google.protobuf.ByteString;
+import java.io.ByteArrayOutputStream;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.blindrelay.access.Role;
 import org.blindrelay.client.Document;
 import org.blindrelay.client.SyncResult;
 import org.blindrelay.client.internal.Core;
@@ -46,7 +46,7 @@ class DamageSweepTest {
   void eachKindOfObjectRotsOnEachReplicaInTurn() {
     Quay quay = new Quay(Scenario.Host.HONEST, TABLETS, 20 * MILLI);
     quay.world.scrubs = false; // It would mend the damage before any reader met it.
- Hash space = history(quay);
+    Hash space = history(quay);
     JsonObject report = document(quay.ben, space, "report").read();
     byte[] photo = photo(quay, quay.ben, space);
     Set<ByteString> onTablet = Set.copyOf(quay.ben.image().disk().bodies());
@@ -66,8 +66,7 @@ class DamageSweepTest {
         assertThat(quay.ben.image().disk().bodies().containsAll(onTablet)).as(where).isTrue();
         Quay.inOrder(quay.ben, space);
         assertThat(document(quay.ben, space, "report").read()).as(where).isEqualTo(report);
-        assertThat(photo(quay, quay.ben, space))
-            .isEqualTo(photo);
+        assertThat(photo(quay, quay.ben, space)).isEqualTo(photo);
 
         rot(quay, server, kind.getValue());
         Server rebuilt = quay.world.servers.get((server.node() + 1) % 3);
@@ -101,9 +100,7 @@ class DamageSweepTest {
   private static Hash history(Quay quay) {
     Hash space = quay.found();
     Map<String, Role> crew = new LinkedHashMap<>();
-    quay.world.tablets.stream()
-        .skip(1)
-        .forEach(tablet -> crew.put(tablet.name, Role.WRITER));
+    quay.world.tablets.stream().skip(1).forEach(tablet -> crew.put(tablet.name, Role.WRITER));
     Core admin = core(quay.admin);
     admin.grant(space, crew);
     admin.remove(space, quay.world.tablets.get(3).name);
@@ -160,10 +157,10 @@ class DamageSweepTest {
   void eachCallOnANodesDiskFailsOnceInTurn(Disk.Failure how) {
     int call = 0;
     for (boolean struck = true; struck; call++) {
-    Quay quay = new Quay(Scenario.Host.HONEST, 3, 20 * MILLI);
-    Hash space = quay.found(quay.anna, quay.ben);
-    List.of(quay.admin, quay.anna).forEach(quay::upToDate);
-    List<Server> servers = quay.world.servers;
+      Quay quay = new Quay(Scenario.Host.HONEST, 3, 20 * MILLI);
+      Hash space = quay.found(quay.anna, quay.ben);
+      List.of(quay.admin, quay.anna).forEach(quay::upToDate);
+      List<Server> servers = quay.world.servers;
       servers.get(2).kill(Long.MAX_VALUE);
       servers.get(0).disk().failOnce(call, how);
       quay.attach(quay.anna, space, 100);
@@ -175,9 +172,7 @@ class DamageSweepTest {
       quay.upToDate(quay.ben);
       struck = servers.get(0).disk().hasFailedOnce();
 
-      assertThat(photo(quay, quay.ben, space))
-          .as("after call %d failed", call)
-          .isEqualTo(photo);
+      assertThat(photo(quay, quay.ben, space)).as("after call %d failed", call).isEqualTo(photo);
       quay.world.checkAckedItemsSurvive();
     }
     assertThat(call).isGreaterThan(20);

@@ -345,14 +345,20 @@ class MoveStoriesTest {
     quay.attach(quay.ben, space, 100_000);
     quay.upToDate(quay.ben);
     quay.scheduler.sleep(4 * SECOND);
-    var chunk = leaver.bodies().stream().filter(body -> !before.contains(body) && body.size() > 10_000).findFirst().get();
+    var chunk =
+        leaver.bodies().stream()
+            .filter(body -> !before.contains(body) && body.size() > 10_000)
+            .findFirst()
+            .get();
     // The stayers get no chance to mend it from the leaver while that is still their peer.
     Program left = world.servers.get(2).program();
     for (Server stayer : world.servers.subList(0, 2)) {
       stayer.disk().rot(chunk, Disk.Rot.FAILS_CHECKSUM);
       stayer.kill(quay.scheduler.now());
     }
-    quay.loses = (from, frame) -> from.program().equals(left) && frame.hasObjects() && !frame.getReplica().hasOutsider();
+    quay.loses =
+        (from, frame) ->
+            from.program().equals(left) && frame.hasObjects() && !frame.getReplica().hasOutsider();
     quay.scheduler.sleep(8 * SECOND);
     int newcomer = addNode();
     move(2, newcomer);

@@ -1,6 +1,5 @@
 package org.blindrelay.simulation;
 
-import org.blindrelay.format.Item;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.blindrelay.simulation.machine.Scheduler.MILLI;
 import static org.blindrelay.simulation.machine.Scheduler.SECOND;
@@ -16,6 +15,7 @@ import org.blindrelay.client.SyncOptions;
 import org.blindrelay.client.SyncResult;
 import org.blindrelay.client.internal.Core;
 import org.blindrelay.format.Hash;
+import org.blindrelay.format.Item;
 import org.blindrelay.simulation.check.Edits;
 import org.blindrelay.simulation.machine.Line;
 import org.blindrelay.simulation.machine.Program;
@@ -174,7 +174,9 @@ final class Quay {
         .isTrue();
   }
 
-  /** A tablet's items of a space, each of which must come after those of its needs that are there. */
+  /**
+   * A tablet's items of a space, each of which must come after those of its needs that are there.
+   */
   static List<Item> inOrder(Tablet tablet, Hash space) {
     List<Item> items = new ArrayList<>();
     core(tablet).run(() -> core(tablet).workspace().inventory(space, items::add));

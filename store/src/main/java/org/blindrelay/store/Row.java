@@ -10,7 +10,9 @@ enum Row {
   FEED('F'),
   /** A space's id and the id of an item or part to fetch again, to which of the two it is. */
   DAMAGED('D'),
-  /** A space's id and the id of an item that a stored one needs, and that had not come before it. */
+  /**
+   * A space's id and the id of an item that a stored one needs, and that had not come before it.
+   */
   AWAITED('A'),
   /** The rest start with a space's number. A position, to a log entry; in BODIES, to the item. */
   LOG('L'),

@@ -1,14 +1,14 @@
 package org.blindrelay.store;
 
-import java.util.HashMap;
-import java.util.Map;
 import static org.blindrelay.store.Engine.Table.BODIES;
 import static org.blindrelay.store.Engine.Table.INDEX;
 import static org.blindrelay.store.Store.POSITION_BYTES;
 
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.blindrelay.format.Decoder;
 import org.blindrelay.format.Encoder;
 import org.blindrelay.format.FixedBytes;
@@ -23,12 +23,12 @@ import org.jspecify.annotations.Nullable;
 /**
  * One space's items, indexed by arrival, by id and by topic, and its parts.
  *
- * <p>The arrival log only grows, unless {@link LogOrder} mends it, and an item's body and index rows are written in one batch. An
- * item whose body is damaged keeps its place in the log: it is still <em>known</em>, but no longer
- * <em>held</em>, until it is added again or proves sound after all. A mark of damage deletes
- * nothing, since the fault may pass and the copy may be the last. It takes only what a verifier has
- * passed, and parts, whose ids are computed from their bytes. The author's rights are for the
- * caller to check.
+ * <p>The arrival log only grows, unless {@link LogOrder} mends it, and an item's body and index
+ * rows are written in one batch. An item whose body is damaged keeps its place in the log: it is
+ * still <em>known</em>, but no longer <em>held</em>, until it is added again or proves sound after
+ * all. A mark of damage deletes nothing, since the fault may pass and the copy may be the last. It
+ * takes only what a verifier has passed, and parts, whose ids are computed from their bytes. The
+ * author's rights are for the caller to check.
  */
 public final class SpaceStore {
   static final byte DAMAGED_ITEM = 0;
@@ -69,7 +69,7 @@ public final class SpaceStore {
       number = in.varint(Integer.MAX_VALUE);
       end = Cursor.decode(in);
       feedPosition = in.varint();
- hasMoved = in.remaining() > 0;
+      hasMoved = in.remaining() > 0;
     }
   }
 
@@ -225,7 +225,9 @@ public final class SpaceStore {
 
   /** As {@link #body(long)}, for a reader that verifies it. It may not have come from the disk. */
   public byte @Nullable [] bodyToSend(long position) {
-    return isMarked(position) ? null : orMarkDamaged(engine.bodyToSend(bodyKey(position)), position);
+    return isMarked(position)
+        ? null
+        : orMarkDamaged(engine.bodyToSend(bodyKey(position)), position);
   }
 
   private boolean isMarked(long position) {
@@ -495,13 +497,13 @@ public final class SpaceStore {
       batch.put(INDEX, logKey(position), entry.encode());
       if (position != old.position()) {
         moves.put(old.position(), position);
-batch.put(INDEX, movedKey(position), bodyKey(old.position()));
+        batch.put(INDEX, movedKey(position), bodyKey(old.position()));
         putIdRow(batch, old.id(), position << 1 | (idRow(old.id()) & 1));
       }
     }
     topics.move(batch, moves);
- end = after;
- hasMoved = true;
+    end = after;
+    hasMoved = true;
     tail.clear();
     putHead(batch);
     engine.write(batch);

@@ -244,7 +244,7 @@ public final class Store {
       batch.deleteAll(engine, Engine.Table.BODIES, space.key(row).toBytes());
     }
     batch.deleteAll(engine, INDEX, key(Row.DAMAGED).id(id).toBytes());
-batch.deleteAll(engine, INDEX, key(Row.AWAITED).id(id).toBytes());
+    batch.deleteAll(engine, INDEX, key(Row.AWAITED).id(id).toBytes());
     engine.write(batch.delete(INDEX, key(Row.SPACE).id(id).toBytes()));
     cache.remove(id);
     damageCount = -1;

@@ -1,6 +1,5 @@
 package org.blindrelay.store;
 
-import java.util.Map;
 import static java.util.stream.Collectors.toList;
 import static org.blindrelay.store.Engine.Table.INDEX;
 import static org.blindrelay.store.Store.POSITION_BYTES;
@@ -8,6 +7,7 @@ import static org.blindrelay.store.Store.POSITION_BYTES;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableSet;
 import java.util.TreeSet;
 import org.blindrelay.format.Decoder;

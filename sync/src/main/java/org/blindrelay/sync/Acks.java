@@ -36,7 +36,7 @@ final class Acks {
   private final Set<Hash> rejectedOnce = new HashSet<>();
   private final Set<Hash> withheldOnce = new HashSet<>();
   private final Set<Hash> neverSent = new HashSet<>();
- private final Map<Hash, Integer> absentAttachments = new HashMap<>();
+  private final Map<Hash, Integer> absentAttachments = new HashMap<>();
   private final Set<Hash> warnedSpaces = new LinkedHashSet<>();
   private final Map<Hash, Item> kept = new HashMap<>();
   private long keptBytes;
@@ -178,8 +178,8 @@ final class Acks {
               + host.describe(space)
               + ", and this device has no copy; the edits are saved without it, until a device"
               + " that has it syncs");
-}
- return times >= 2;
+    }
+    return times >= 2;
   }
 
   private void warn(String warning) {

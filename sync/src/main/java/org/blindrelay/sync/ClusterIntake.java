@@ -1,6 +1,5 @@
 package org.blindrelay.sync;
 
-import java.util.Set;
 import com.google.protobuf.ByteString;
 import java.util.Collection;
 import java.util.HashSet;
@@ -29,7 +28,7 @@ final class ClusterIntake extends DeviceIntake {
   final Acks acks;
   private final Tally tally;
   private final Shelf shelf;
- private final Set<Hash> failedBefore;
+  private final Set<Hash> failedBefore;
   private final Forecheck forecheck;
   private final boolean linkHasDropped;
   private final boolean metered;
@@ -43,7 +42,7 @@ final class ClusterIntake extends DeviceIntake {
     this.acks = findings.acks;
     this.tally = findings.tally;
     this.shelf = findings.shelf;
- this.failedBefore = findings.unobtained;
+    this.failedBefore = findings.unobtained;
     this.linkHasDropped = linkHasDropped;
     this.metered = host.following().coverage().isMetered();
   }

@@ -1,7 +1,6 @@
 package org.blindrelay.sync;
 
 import java.util.HashMap;
-
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -33,15 +32,15 @@ final class Findings {
   final Set<Hash> unobtained = new HashSet<>();
 
   final KeySheets sheets;
- final Rescue rescue;
+  final Rescue rescue;
 
   private final SyncHost host;
   private Set<Hash> lacking = Set.of();
 
   Findings(SyncHost host, SyncObserver listener) {
     this.host = host;
- this.sheets = new KeySheets(host);
- this.rescue = new Rescue(host);
+    this.sheets = new KeySheets(host);
+    this.rescue = new Rescue(host);
     this.tally = new Tally(host.holdings().store().engine(), listener);
     this.acks = new Acks(host, tally, listener);
   }

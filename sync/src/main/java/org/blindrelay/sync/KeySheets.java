@@ -13,7 +13,8 @@ import org.blindrelay.store.Store;
 
 /**
  * The sheets of keys that did not come with their records. A device that lacks a key asks every
- * replica for them, once in each sync. They are not marked damaged, since none may ever have had them.
+ * replica for them, once in each sync. They are not marked damaged, since none may ever have had
+ * them.
  */
 final class KeySheets {
   private final SyncHost host;
@@ -29,7 +30,8 @@ final class KeySheets {
     Holdings holdings = host.holdings();
     for (Hash space : spaces) {
       if (!host.missingKeys(space).isEmpty()) {
-        for (long at : holdings.store().space(space).positions(Topic.ACCESS, 0, Integer.MAX_VALUE)) {
+        for (long at :
+            holdings.store().space(space).positions(Topic.ACCESS, 0, Integer.MAX_VALUE)) {
           Item record = holdings.item(space, at);
           for (Hash sheet : record == null ? List.<Hash>of() : intake.missingParts(record)) {
             if (sought.add(sheet)) {

@@ -76,7 +76,7 @@ final class Pass implements Download.Events {
     host.holdings().mendFromOwnCopies();
     this.spaces = followed();
     this.damage = findings.damageIn(spaces);
- damage.addAll(findings.sheets.due());
+    damage.addAll(findings.sheets.due());
     this.intake = new ClusterIntake(round, findings, rounds.linkHasDropped());
     this.topic = topic;
     this.pending = acks.pending(false);
@@ -142,7 +142,7 @@ final class Pass implements Download.Events {
       return;
     }
     download.spaces().forEach(each -> findings.rescue.queue(each.space(), each.copies()));
- boolean accounted = true;
+    boolean accounted = true;
     for (SpaceDownload each : download.spaces()) {
       accounted &= acks.refused.containsKey(each.space()) || each.accountForAll(pending);
     }

@@ -1,6 +1,5 @@
 package org.blindrelay.sync;
 
-import org.blindrelay.store.SpaceStore;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -8,6 +7,7 @@ import java.util.Map;
 import java.util.Set;
 import org.blindrelay.format.Hash;
 import org.blindrelay.reconcile.Pull;
+import org.blindrelay.store.SpaceStore;
 import org.blindrelay.store.Store;
 
 /** Fetches again what is damaged on this device, or was damaged at its source, from any replica. */
@@ -42,7 +42,8 @@ final class Repairs {
 
   private void repair(Hash space, List<Store.Damage> objects, int slot) {
     SpaceStore stored = intake.holdings().store().space(space);
-    if (objects.removeIf(one -> one.isPart() ? stored.holdsPart(one.id()) : stored.holds(one.id()))) {
+    if (objects.removeIf(
+        one -> one.isPart() ? stored.holdsPart(one.id()) : stored.holds(one.id()))) {
       intake.holdings().reloadAccess(space); // A sheet of keys may have come.
     }
     if (objects.isEmpty() || slot == round.replicas(space).size()) {

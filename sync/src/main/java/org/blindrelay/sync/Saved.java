@@ -188,7 +188,9 @@ public final class Saved {
     vouch(space, PositionSet.upTo(stored(space).end().position(), new PositionSet()));
   }
 
-  /** Rewrites an earlier version's cursor as a list of positions, which can move with their items. */
+  /**
+   * Rewrites an earlier version's cursor as a list of positions, which can move with their items.
+   */
   public void listPositions(Hash space) {
     stored(space).saveMark(VOUCHED, new ReadMark(Cursor.START, vouched(space)));
   }

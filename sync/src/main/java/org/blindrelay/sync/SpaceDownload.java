@@ -1,6 +1,5 @@
 package org.blindrelay.sync;
 
-import org.blindrelay.reconcile.Refused;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.toList;
 
@@ -26,6 +25,7 @@ import org.blindrelay.format.Topic;
 import org.blindrelay.reconcile.Pull;
 import org.blindrelay.reconcile.Pull.Outcome;
 import org.blindrelay.reconcile.Quorums;
+import org.blindrelay.reconcile.Refused;
 import org.blindrelay.reconcile.Source;
 import org.blindrelay.reconcile.Vouching.Vote;
 import org.blindrelay.reconcile.Wire;

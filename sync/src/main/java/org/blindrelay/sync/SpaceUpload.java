@@ -1,6 +1,7 @@
 package org.blindrelay.sync;
 
 import static java.util.stream.Collectors.toList;
+
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -56,6 +57,7 @@ final class SpaceUpload {
   private final ReceiptCount receipts;
   private final Deque<Put.Builder> offers = new ArrayDeque<>();
   private final Set<Hash> lacked = new LinkedHashSet<>();
+
   /** The parts that each replica has said that it lacks, when all were asked. */
   private final Map<Vote, Set<Hash>> absentParts = new LinkedHashMap<>();
 
@@ -263,7 +265,8 @@ final class SpaceUpload {
     if (!plan.next(put, items, attachmentsToo) && put.getOfferedItems().isEmpty()) {
       return false;
     }
-    put.setWithoutParts(Wire.bytes(items.stream().filter(withoutParts::contains).collect(toList())));
+    put.setWithoutParts(
+        Wire.bytes(items.stream().filter(withoutParts::contains).collect(toList())));
     send(put.setAlone(!followsOthers), items);
     followsOthers = true;
     return true;
@@ -397,8 +400,6 @@ final class SpaceUpload {
         }
       }
     }
-
-    
   }
 
   private void settled() {

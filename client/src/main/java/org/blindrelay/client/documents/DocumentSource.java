@@ -1,6 +1,5 @@
 package org.blindrelay.client.documents;
 
-import org.blindrelay.store.LogOrder;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -15,6 +14,7 @@ import org.blindrelay.reconcile.Holdings;
 import org.blindrelay.secrets.ChangeCipher;
 import org.blindrelay.secrets.ContentKey;
 import org.blindrelay.secrets.DocumentKey;
+import org.blindrelay.store.LogOrder;
 import org.blindrelay.store.SpaceStore;
 import org.blindrelay.sync.Outbox;
 import org.jspecify.annotations.Nullable;

@@ -152,7 +152,8 @@ public final class Documents {
     Engine engine = shared.holdings().store().engine();
     Rows.documents(engine, Rows.VERDICT.key(space)).forEach(each -> Upkeep.markDue(engine, each));
     Batch batch = new Batch();
-    for (Rows rows : List.of(Rows.SNAPSHOT, Rows.SECTION, Rows.VERDICT, Rows.OVERSIZE, Rows.CATALOG)) {
+    for (Rows rows :
+        List.of(Rows.SNAPSHOT, Rows.SECTION, Rows.VERDICT, Rows.OVERSIZE, Rows.CATALOG)) {
       batch.deleteAll(engine, PRIVATE, rows.key(space).toBytes());
     }
     engine.write(batch);

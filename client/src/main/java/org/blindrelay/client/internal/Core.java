@@ -332,7 +332,7 @@ public final class Core implements LoopHost {
     run(
         () -> {
           new LogMending(workspace()).run();
- workspace().spaces.catchUp();
+          workspace().spaces.catchUp();
           workspace().knownKeys.save();
         });
   }

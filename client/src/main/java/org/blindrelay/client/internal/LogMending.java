@@ -58,7 +58,7 @@ final class LogMending {
 
   private void forgetPositions(Hash space) {
     workspace.documents.forgetPositions(space);
- workspace.outbox.saved().listPositions(space);
+    workspace.outbox.saved().listPositions(space);
     Batch batch = new Batch();
     SpaceState state = workspace.spaces.stored(space);
     if (state != null) {

@@ -1,10 +1,8 @@
 package org.blindrelay.client.internal;
 
-import org.blindrelay.store.SpaceStore;
-import org.blindrelay.store.Engine;
-import java.util.Arrays;
 import com.google.gson.JsonObject;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -25,7 +23,9 @@ import org.blindrelay.format.PublicKey;
 import org.blindrelay.format.Statement;
 import org.blindrelay.secrets.ContentKey;
 import org.blindrelay.store.Batch;
+import org.blindrelay.store.Engine;
 import org.blindrelay.store.MemoryEngine;
+import org.blindrelay.store.SpaceStore;
 
 /** An organization of devices in memory, between which a test carries items by hand. */
 public final class Office {

@@ -19,7 +19,10 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Scrub {
   private static final String PROGRESS = "scrub";
-  /** Set once a pass has begun that looks for absent parts, as those up to version 0.2.0 did not. */
+
+  /**
+   * Set once a pass has begun that looks for absent parts, as those up to version 0.2.0 did not.
+   */
   private static final String SEEKS_ABSENT = "scrub seeks absent parts";
 
   private static final double HASH_RANGE = 0x1p63;
@@ -28,7 +31,7 @@ public final class Scrub {
   private final Store store;
   private final NodeEvents events;
   private boolean seeksAbsent;
- private long clock;
+  private long clock;
   private long passes;
   private long passStart;
   private long lastPassEnd;
@@ -39,7 +42,7 @@ public final class Scrub {
     this.store = holdings.store();
     this.events = events;
     seeksAbsent = store.meta(SEEKS_ABSENT) != null;
- byte[] saved = store.meta(PROGRESS);
+    byte[] saved = store.meta(PROGRESS);
     if (saved != null) {
       Decoder in = new Decoder(saved);
       clock = in.varint();
@@ -67,7 +70,10 @@ public final class Scrub {
   }
 
   boolean isDue(ScrubPolicy policy) {
-    return place != null || !seeksAbsent || passes == 0 || clock - passStart >= policy.periodMillis();
+    return place != null
+        || !seeksAbsent
+        || passes == 0
+        || clock - passStart >= policy.periodMillis();
   }
 
   /** Does about a budget's work of the current pass, or of a new one, and returns its cost. */

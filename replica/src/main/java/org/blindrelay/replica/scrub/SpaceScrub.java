@@ -1,7 +1,7 @@
 package org.blindrelay.replica.scrub;
 
-import org.blindrelay.format.Bundle;
 import java.util.List;
+import org.blindrelay.format.Bundle;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.Item;
 import org.blindrelay.format.Part;
@@ -117,7 +117,8 @@ final class SpaceScrub {
     uses.record(parts.stream().filter(space::holdsPart).toList(), needed);
     if (item instanceof Bundle) {
       // An access record may have come without its sheets, but a bundle never without its parts.
-      events.measured(Measure.SCRUB_FINDS, missing.stream().filter(part -> !space.isDamaged(part)).count());
+      events.measured(
+          Measure.SCRUB_FINDS, missing.stream().filter(part -> !space.isDamaged(part)).count());
       missing.forEach(space::markPartDamaged);
     }
     if (!item.isCache()) {

@@ -1,8 +1,5 @@
 package org.blindrelay.replica.scrub;
 
-import org.blindrelay.format.BundleBuilder;
-import org.blindrelay.format.Change;
-import org.blindrelay.format.ChangeContext;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -16,6 +13,9 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.blindrelay.access.DeviceKeys;
 import org.blindrelay.access.Organization;
+import org.blindrelay.format.BundleBuilder;
+import org.blindrelay.format.Change;
+import org.blindrelay.format.ChangeContext;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.Item;
 import org.blindrelay.format.Part;
@@ -286,11 +286,13 @@ class ScrubTest {
   void theAbsentChunksOfABundleAreMarkedButNotTheSheetsOfARecord() {
     Part chunk = Part.of(List.of(), noise());
     history(part(Part.of(List.of(), noise())));
-    ChangeContext context = ChangeContext.of(founding.id(), author.publicKey(), Hash.ZERO, Hash.ZERO);
+    ChangeContext context =
+        ChangeContext.of(founding.id(), author.publicKey(), Hash.ZERO, Hash.ZERO);
     Topic document = Topic.fromBytes(Arrays.copyOf(noise(), Topic.BYTES));
     BundleBuilder bundle = new BundleBuilder(context, null);
     byte[] nonce = new byte[Change.NONCE_BYTES];
-    bundle.add(new Change(context, document, List.of(), nonce, noise()), List.of(), ids(part(chunk)));
+    bundle.add(
+        new Change(context, document, List.of(), nonce, noise()), List.of(), ids(part(chunk)));
     add(bundle.seal(author));
 
     passAndWait();

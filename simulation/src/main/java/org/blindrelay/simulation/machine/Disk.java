@@ -62,8 +62,8 @@ public final class Disk {
   private long fullUntil;
   private long failingUntil;
   private long stalledUntil;
- private long callsUntilFailure = -1;
- private Failure failure = Failure.IO_ERROR;
+  private long callsUntilFailure = -1;
+  private Failure failure = Failure.IO_ERROR;
 
   public Disk(Scheduler scheduler, long fsyncMicros) {
     this(scheduler, fsyncMicros, new MemoryEngine(), Set.of());
@@ -221,8 +221,8 @@ public final class Disk {
     @Override
     public void scan(Table table, byte[] from, byte[] to, Visitor visitor) {
       program.requireAlive();
- count(false);
- visible.scan(table, from, to, visitor);
+      count(false);
+      visible.scan(table, from, to, visitor);
     }
 
     @Override

@@ -20,9 +20,10 @@ import org.rocksdb.WalProcessingOption;
 import org.rocksdb.WriteBatch;
 
 /**
- * Stops the replay of the log that version 0.1 kept in RocksDB at its first gap. RocksDB stops at a bad checksum, but passes over
- * zeros, and from a file that ends between two batches to the next file. A power cut leaves both.
- * Rows are numbered without a break, so each batch must begin where the one before it ended.
+ * Stops the replay of the log that version 0.1 kept in RocksDB at its first gap. RocksDB stops at a
+ * bad checksum, but passes over zeros, and from a file that ends between two batches to the next
+ * file. A power cut leaves both. Rows are numbered without a break, so each batch must begin where
+ * the one before it ended.
  */
 final class GapFilter extends AbstractWalFilter {
   private static final LogRecordFoundResult GAP =

@@ -87,7 +87,10 @@ final class Packer {
     return tableBytes(bodies) + bodies.stream().mapToLong(Extent::length).sum();
   }
 
-  /** Replaces a segment with one of these bodies, unless it is cancelled, or room is short, or one is unreadable. */
+  /**
+   * Replaces a segment with one of these bodies, unless it is cancelled, or room is short, or one
+   * is unreadable.
+   */
   void pack(Segment segment, List<Extent> bodies) throws IOException {
     try (DiskFile file = segments.open(segment.path(), READ)) {
       if (packedBytes(bodies) <= freeBytes.getAsLong() / 2 && copy(new RangeReader(file), bodies)) {
@@ -128,7 +131,6 @@ final class Packer {
     }
   }
 
-  
   private static byte[] readOrNothing(RangeReader source, Extent body) throws IOException {
     try {
       return body.length == 0 ? new byte[0] : source.read(body.offset, body.length);

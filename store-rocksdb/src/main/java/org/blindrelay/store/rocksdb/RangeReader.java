@@ -1,11 +1,11 @@
 package org.blindrelay.store.rocksdb;
 
-import java.util.concurrent.locks.LockSupport;
-import java.util.concurrent.TimeUnit;
-import java.nio.channels.ClosedChannelException;
 import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.channels.ClosedChannelException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 
 /** Reads ranges of a file from front to back, with one system call for many small ones. */
 final class RangeReader {
@@ -13,8 +13,8 @@ final class RangeReader {
 
   final long size;
   private final DiskFile file;
- private final int tries;
- private final long pauseMillis;
+  private final int tries;
+  private final long pauseMillis;
   private final ByteBuffer window = ByteBuffer.allocate(WINDOW_BYTES).limit(0);
   private long windowOffset;
 

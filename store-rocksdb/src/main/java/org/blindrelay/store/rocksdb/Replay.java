@@ -24,7 +24,7 @@ final class Replay {
 
   private final Segments segments;
   private final long syncedRows;
- private final long retryMillis;
+  private final long retryMillis;
 
   /** In order, as {@link IndexBatch} made them. No more than the index had held in memory. */
   final List<byte[]> batches = new ArrayList<>();
@@ -36,8 +36,9 @@ final class Replay {
 
   private int syncedEnd;
 
-  Replay(Segments segments, LogPosition indexed, long syncedRows, long retryMillis) throws IOException {
- this.retryMillis = retryMillis;
+  Replay(Segments segments, LogPosition indexed, long syncedRows, long retryMillis)
+      throws IOException {
+    this.retryMillis = retryMillis;
     this.segments = segments;
     this.syncedRows = syncedRows;
     this.rows = indexed.rows();

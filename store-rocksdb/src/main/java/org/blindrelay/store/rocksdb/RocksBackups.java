@@ -127,7 +127,11 @@ public final class RocksBackups {
 
   /** RocksDB's binding spells such characters otherwise, and would use another folder. */
   public static void requireNamable(Path folder) {
-    if (folder.toAbsolutePath().toString().codePoints().anyMatch(Character::isSupplementaryCodePoint)) {
+    if (folder
+        .toAbsolutePath()
+        .toString()
+        .codePoints()
+        .anyMatch(Character::isSupplementaryCodePoint)) {
       throw new BlindrelayException(
           "the store cannot use a path with an emoji or a like character, as in "
               + (folder + "; choose another folder"));

@@ -36,13 +36,14 @@ public final class RocksEngine implements Engine {
   private static final long RESERVE_BYTES = 1L << 30;
 
   private static final int SEGMENT_BYTES = 128 << 20;
- private static final int RETRY_MILLIS = 1000;
+  private static final int RETRY_MILLIS = 1000;
 
   /** Each start and each backup begins a segment, so they may be many without any being full. */
   private static final int MAX_REPLAYED_SEGMENTS = 4;
 
   /** What tests replace. */
-  record Surroundings(DiskFile.Opener disk, LongSupplier freeBytes, int segmentBytes, long retryMillis) {}
+  record Surroundings(
+      DiskFile.Opener disk, LongSupplier freeBytes, int segmentBytes, long retryMillis) {}
 
   private final Path dir;
   private final int segmentBytes;
@@ -103,7 +104,8 @@ public final class RocksEngine implements Engine {
     Path absolute = dir.toAbsolutePath();
     return new RocksEngine(
         absolute,
-        new Surroundings(DiskFile::new, absolute.toFile()::getUsableSpace, SEGMENT_BYTES, RETRY_MILLIS));
+        new Surroundings(
+            DiskFile::new, absolute.toFile()::getUsableSpace, SEGMENT_BYTES, RETRY_MILLIS));
   }
 
   private <T extends Closeable> T own(T part) {

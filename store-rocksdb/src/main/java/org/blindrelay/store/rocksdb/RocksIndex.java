@@ -1,11 +1,8 @@
 package org.blindrelay.store.rocksdb;
 
-import org.rocksdb.Status;
-import java.util.regex.Pattern;
-import java.util.stream.Stream;
-import java.nio.file.Files;
 import java.io.Closeable;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -15,6 +12,8 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.blindrelay.store.Engine;
 import org.blindrelay.store.NativeLibraries;
 import org.jspecify.annotations.Nullable;
@@ -29,6 +28,7 @@ import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
 import org.rocksdb.Slice;
+import org.rocksdb.Status;
 import org.rocksdb.WriteBatch;
 import org.rocksdb.WriteOptions;
 import org.rocksdb.util.Environment;
@@ -42,7 +42,8 @@ final class RocksIndex implements Closeable {
   /** The version in pom.xml. RocksDB cannot tell its own before it is loaded. */
   static final String ROCKSDB_VERSION = "11.8.1";
 
-  private static final Pattern DATA_FILE = Pattern.compile("[0-9a-f]\\.(sst|blob|log|segment|packed)$");
+  private static final Pattern DATA_FILE =
+      Pattern.compile("[0-9a-f]\\.(sst|blob|log|segment|packed)$");
 
   static {
     String inJar = Environment.getJniLibraryFileName("rocksdb");

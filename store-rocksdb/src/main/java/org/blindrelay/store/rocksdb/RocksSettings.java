@@ -1,7 +1,7 @@
 package org.blindrelay.store.rocksdb;
 
-import java.nio.file.Path;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;

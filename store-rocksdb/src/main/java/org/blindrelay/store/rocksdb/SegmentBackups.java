@@ -1,13 +1,8 @@
 package org.blindrelay.store.rocksdb;
 
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
-import static java.nio.file.StandardOpenOption.CREATE;
-import static java.nio.file.StandardOpenOption.READ;
-import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
-import static java.nio.file.StandardOpenOption.WRITE;
 
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -18,9 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
-import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
-import java.util.zip.CRC32C;
 
 /**
  * The segments of a store's backups. Each is copied once, and named {@code NAME_SIZE_CHECKSUM}.
@@ -33,7 +26,10 @@ final class SegmentBackups {
     this.folder = folder;
   }
 
-  /** Copies the segments that are not here yet, or have rotted here, and returns the name of a list of them all. */
+  /**
+   * Copies the segments that are not here yet, or have rotted here, and returns the name of a list
+   * of them all.
+   */
   String add(Path segments, long bytesPerSecond) throws IOException {
     DiskFile.sync(Files.createDirectories(folder).resolve(".."));
     Map<String, String> present = new HashMap<>();

@@ -36,7 +36,8 @@ final class FaultyDisk implements DiskFile.Opener {
   boolean failsByError;
 
   RocksEngine engine(Path dir, int segmentBytes) {
-    return new RocksEngine(dir, new RocksEngine.Surroundings(this, () -> freeBytes, segmentBytes, 0));
+    return new RocksEngine(
+        dir, new RocksEngine.Surroundings(this, () -> freeBytes, segmentBytes, 0));
   }
 
   static List<Path> files(Path dir, String... endings) throws IOException {
