@@ -64,3 +64,6 @@ really arrives during the last read. It asserts the same, and also that the ship
 
 Two failures of `SavedPropertyTest`, among 300 seeds, were its own: it had not told the simulation's witness of its restores, and
 it took the last item of a log for the edit just made, though a shipmate's can arrive during the fsync.
+
+`StorageControlTest.freeingDuringASync...` frees a space while items are arriving, which may now be refused. It syncs and tries again,
+so it frees as often as before.

@@ -1,5 +1,6 @@
 package org.blindrelay.client;
 
+import org.blindrelay.format.Hash;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
@@ -19,12 +20,10 @@ record SyncRun(Core core, Housekeeper housekeeper, Supplier<Syncer> syncers) {
       SyncOptions options, Function<SyncOptions, SyncResult> clusterSync, BooleanSupplier hasTime) {
     TimeLimit limit = new TimeLimit(options.timeout());
     Coverage coverage = core.following().coverage();
-    int version = coverage.version();
     SyncResult result = housekeeper.sync(limit.cut(options), clusterSync);
     List<String> warnings = core.with(parts -> parts.erasure().obeyRemovals());
     Attachments attachments = new Attachments(core, syncers, limit);
     if (result.currentAsOf() != null && !options.accessOnly()) {
-      core.run(() -> coverage.completed(version));
       warnings.addAll(attachments.fetchAll(hasTime));
     }
     warnings.forEach(options.listener()::warning);
@@ -37,7 +36,12 @@ record SyncRun(Core core, Housekeeper housekeeper, Supplier<Syncer> syncers) {
       return List.of("all documents");
     }
     List<String> leftOut = new ArrayList<>();
-    coverage.spacesBehind().forEach(space -> leftOut.add("space " + core.describe(space)));
+    for (Hash space : coverage.spacesBehind()) {
+      if (!coverage.isFollowed(space)
+          || core.holdings().access(space).isMember(core.identity().id())) {
+        leftOut.add("space " + core.describe(space));
+      }
+    }
     if (!coverage.bareAfter(null, 1).isEmpty()) {
       leftOut.add("some attachments");
     }

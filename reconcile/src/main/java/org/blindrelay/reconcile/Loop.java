@@ -1,5 +1,6 @@
 package org.blindrelay.reconcile;
 
+import java.util.function.LongSupplier;
 import java.util.concurrent.Executor;
 
 /** Runs tasks one at a time, and tells the time. Protocol classes have no other thread or clock. */
@@ -18,4 +19,10 @@ public interface Loop extends Executor {
 
   /** Milliseconds since some moment. It never goes back, and it counts time asleep. */
   long nowMillis();
+
+  /** Starts to count milliseconds for a lease. In doubt it counts too many, never too few. */
+  default LongSupplier leaseTimer() {
+    long start = nowMillis();
+    return () -> nowMillis() - start;
+  }
 }

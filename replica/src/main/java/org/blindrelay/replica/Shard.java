@@ -179,6 +179,9 @@ final class Shard {
         reply.accept(replica(spaceOf(frame)).cutoffs.answer(device, frame.getLocate()));
       } else if (frame.hasPut()) {
         new Writes(replica(spaceOf(frame)), device, frame.getPut(), reply).accept();
+      } else if (frame.hasLocate() && !replica(spaceOf(frame)).isVoting()) {
+        // A reader takes any two lists to name all that was acked.
+        throw new Refused(Refusal.Reason.NOT_READY, "the replica is catching up");
       } else {
         // Nothing is vouched for here, so a replica that is catching up may serve it too.
         new Responder(replica(spaceOf(frame)).holdings, device).serve(frame, reply);

@@ -146,7 +146,7 @@ class SavedPropertyTest {
           document(tablet, name).put("{}");
         }
       } catch (BlindrelayException e) {
-        assertThat(core(tablet).keyring().isBehind(space)).as("%s", e).isTrue();
+        assertThat(core(tablet).following().coverage().isBehind(space)).as("%s", e).isTrue();
         return;
       }
       core(tablet).seal();
@@ -194,7 +194,7 @@ class SavedPropertyTest {
       quay.scheduler.sleep(15 * SECOND);
       core(quay.admin).following().coverage().setMetered(false);
       quay.sync(quay.admin);
-      if (core(quay.admin).keyring().isBehind(space)) {
+      if (core(quay.admin).following().coverage().isBehind(space)) {
         return;
       }
       core(quay.admin).remove(space, tablet.name);

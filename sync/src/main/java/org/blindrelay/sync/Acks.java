@@ -246,6 +246,18 @@ final class Acks {
     return unsaved;
   }
 
+  /** A quorum lacks a bundle that this device made, saw saved, and has freed. */
+  void lostAfterFreeing(Hash space, Hash bundle) {
+    Map<Integer, Receipt> receipts = Receipts.of(engine(), bundle);
+    if (!receipts.isEmpty()) {
+      losses.add(new LostItem(space, bundle, receipts));
+    }
+    warn(
+        ("the host lacks saved work of this device in space " + host.describe(space))
+            + ", as if it withheld it or was restored from a backup. It was freed here, so only"
+            + " a device that still has it can upload it again");
+  }
+
   /** Whether a shipmate's file said that the cluster has it. */
   boolean isHearsay(Entry entry) {
     return entry.kind() == Outbox.Kind.ACCESS && Receipts.isHearsay(engine(), entry.id());

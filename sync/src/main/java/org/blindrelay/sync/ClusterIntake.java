@@ -68,6 +68,7 @@ final class ClusterIntake extends DeviceIntake {
   @Override
   public void store(Verified verified) {
     Item item = verified.item();
+    host.following().coverage().arriving(item, holdings());
     Batch batch = new Batch();
     if (leavesParts(item) && !holdings().missingParts(item).isEmpty()) {
       // This device could not upload it again, so the sync first sees two replicas vouch for it.

@@ -1,5 +1,9 @@
 package org.blindrelay.sync;
 
+import org.blindrelay.store.SpaceStore;
+import org.blindrelay.reconcile.Holdings;
+import org.blindrelay.format.Item;
+import java.util.concurrent.CopyOnWriteArrayList;
 import static org.blindrelay.store.Engine.Table.PRIVATE;
 
 import java.util.ArrayList;
@@ -13,19 +17,24 @@ import org.blindrelay.store.Keys;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What this device's syncs leave out. A space is <em>behind</em> from when it is unfollowed until a
- * sync that followed it from start to end has completed. A bundle that is stored without its
+ * What this device's syncs leave out. A space is <em>behind</em> from when it first arrives, or is
+ * unfollowed, until it has been read in full. A bundle that is stored without its
  * attachments is noted in the same write. Call all but {@link #version} inside a transaction.
  */
 public final class Coverage {
   private static final int PREFIX = 'F';
   private static final int BEHIND = 's';
   private static final int BARE_BUNDLE = 'a';
+  private static final int FREED_OWN_BUNDLE = 'o';
   private static final byte UNFOLLOWED = 1;
   private static final byte FOLLOWED_AGAIN = 2;
+  private static final byte UNREAD = 3;
 
   /** A stored bundle whose attachments may not all be here. */
   public record Bare(Hash space, Hash bundle) {}
+
+  /** Each is run when the {@link #version} changes. The list is thread-safe. */
+  public final List<Runnable> versionListeners = new CopyOnWriteArrayList<>();
 
   private final Engine engine;
   private volatile int version;
@@ -43,6 +52,7 @@ public final class Coverage {
   @SuppressWarnings("NonAtomicVolatileUpdate") // Written only under the device's lock.
   public void outdateRunningSyncs() {
     version++;
+    versionListeners.forEach(Runnable::run);
   }
 
   public boolean isMetered() {
@@ -54,12 +64,25 @@ public final class Coverage {
   }
 
   public boolean isFollowed(Hash space) {
-    byte[] row = engine.get(PRIVATE, key(BEHIND).id(space).toBytes());
-    return row == null || row[0] != UNFOLLOWED;
+    return state(space) != UNFOLLOWED;
   }
 
   public boolean isBehind(Hash space) {
-    return engine.get(PRIVATE, key(BEHIND).id(space).toBytes()) != null;
+    return state(space) != 0;
+  }
+
+  /** Why a space is behind, and what to do, as the rest of a sentence about it. Otherwise null. */
+  public @Nullable String whyBehind(Hash space) {
+    return switch (state(space)) {
+      case 0 -> null;
+      case UNREAD -> "has not been downloaded in full; sync to get what is missing";
+      default -> "was unfollowed; follow it and sync to get what is missing";
+    };
+  }
+
+  private byte state(Hash space) {
+    byte[] row = engine.get(PRIVATE, key(BEHIND).id(space).toBytes());
+    return row == null ? 0 : row[0];
   }
 
   public void setFollowed(Hash space, boolean followed) {
@@ -76,13 +99,48 @@ public final class Coverage {
     return spaces;
   }
 
-  /** A whole sync that began at that {@link #version} has completed. */
-  public void completed(int versionAtStart) {
-    for (Hash space : versionAtStart == version ? spacesBehind() : List.<Hash>of()) {
-      if (isFollowed(space)) {
-        engine.write(new Batch().delete(PRIVATE, key(BEHIND).id(space).toBytes()));
-      }
+  /** Call it before storing an item from elsewhere. The directory has nothing but its records. */
+  void arriving(Item item, Holdings holdings) {
+    Hash space = item.space();
+    if (item.id().equals(space)
+        && !space.equals(holdings.organization().directory())
+        && !holdings.store().space(space).knows(space)
+        && !isBehind(space)) {
+      engine.write(new Batch().put(PRIVATE, key(BEHIND).id(space).toBytes(), new byte[] {UNREAD}));
     }
+  }
+
+  /** All that a quorum has of a followed space is here. */
+  void readFromCluster(Hash space) {
+    engine.write(notBehind(new Batch(), space));
+  }
+
+  /**
+   * All that a shipmate has of the space is here, and it is not behind there. That makes a new
+   * member as good as the shipmate. One that unfollowed may have known more.
+   */
+  void readFromShipmate(Hash space) {
+    if (state(space) == UNREAD) {
+      engine.write(notBehind(new Batch(), space));
+    }
+  }
+
+  private static Batch notBehind(Batch batch, Hash space) {
+    batch.delete(PRIVATE, key(FREED_OWN_BUNDLE).id(space).toBytes());
+    return batch.delete(PRIVATE, key(BEHIND).id(space).toBytes());
+  }
+
+  /** Remembers, for as long as a freed space is behind, the last bundle that this device made. */
+  public void putFreedOwnBundle(Hash space, Hash bundle) {
+    byte[] key = key(FREED_OWN_BUNDLE).id(space).toBytes();
+    engine.write(new Batch().put(PRIVATE, key, bundle.toBytes()));
+  }
+
+  /** That bundle, unless it is back. It needs all of the device's earlier ones. */
+  public @Nullable Hash freedOwnBundle(SpaceStore space) {
+    byte[] row = engine.get(PRIVATE, key(FREED_OWN_BUNDLE).id(space.id()).toBytes());
+    Hash bundle = row == null || row.length == 0 ? null : Hash.fromBytes(row);
+    return bundle == null || space.holds(bundle) ? null : bundle;
   }
 
   public Batch putBare(Batch batch, Bare bare) {
@@ -106,7 +164,7 @@ public final class Coverage {
 
   /** For a space that is being erased. */
   public void forget(Batch batch, Hash space) {
-    dropBare(batch.delete(PRIVATE, key(BEHIND).id(space).toBytes()), space);
+    dropBare(notBehind(batch, space), space);
   }
 
   /** The next bare bundles of the spaces that are followed. */

@@ -50,6 +50,9 @@ public final class FileIntake {
   /** For each space, the number of the last frame that has an access record. */
   private final Map<Hash, Integer> recordsEnd = new HashMap<>();
 
+  /** The spaces that the file has from their founding on, and of which nothing was left out. */
+  private final Set<Hash> whole = new HashSet<>();
+
   private final Set<String> problems = new LinkedHashSet<>();
   private final Revocations.Builder listed = Revocations.newBuilder();
   private Waybills.@Nullable Sender sender;
@@ -77,6 +80,12 @@ public final class FileIntake {
       }
       take(some);
     }
+    host.transact(
+        () -> {
+          whole.removeIf(space -> !host.following().wantsDocuments(space));
+          whole.forEach(host.following().coverage()::readFromShipmate);
+          return true;
+        });
     return new FileOutcome(changes, List.copyOf(problems));
   }
 
@@ -126,6 +135,9 @@ public final class FileIntake {
       if (Item.parseStored(space, encoded.toByteArray()) instanceof Statement record
           && record.isAccessRecord()) {
         recordsEnd.put(space, number);
+        if (record.id().equals(space) && !put.getFromCluster() && !put.getPartial()) {
+          whole.add(space);
+        }
         if (SpaceAccess.grantees(record).contains(host.signer().publicKey())) {
           granted.add(space);
         }
@@ -164,6 +176,7 @@ public final class FileIntake {
       try {
         take(Item.parseStored(space, encoded.toByteArray()), put.getFromCluster());
       } catch (FormatException e) {
+        whole.remove(space);
         problems.add("some work in " + host.describe(space) + " was left out: " + e.getMessage());
       }
     }
@@ -188,6 +201,7 @@ public final class FileIntake {
       check(
           item instanceof Statement || holdings.missingParts(item).isEmpty(),
           "the file lacks its attachment");
+      host.following().coverage().arriving(item, holdings);
       host.outbox().relay(verified);
       if (fromCluster && item instanceof Statement) {
         Receipts.putHearsay(holdings.store().engine(), item.id());

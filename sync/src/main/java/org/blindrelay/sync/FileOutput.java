@@ -85,6 +85,10 @@ public final class FileOutput {
       }
     }
     for (Hash space : whole) {
+      String behind = host.following().coverage().whyBehind(space);
+      if (behind != null) {
+        problems.add("space " + host.describe(space) + " " + behind);
+      }
       Set<Long> all = positions.computeIfAbsent(space, unused -> new TreeSet<>());
       for (long position = stored(space).end().position(); position > 0; position--) {
         all.add(position);
@@ -106,10 +110,12 @@ public final class FileOutput {
 
   private void writeSpace(Hash space, List<Hash> ids, boolean fromCluster) {
     Set<Hash> plannedParts = new HashSet<>();
+    boolean partial = host.transact(() -> host.following().coverage().isBehind(space));
     for (List<Hash> some : Chunks.of(ids, ITEMS_PER_TURN)) {
       PutPlan plan = host.transact(() -> plan(space, some, plannedParts));
       while (!plan.isEmpty()) {
         Put.Builder put = Put.newBuilder().setSpace(Wire.bytes(space)).setFromCluster(fromCluster);
+        put.setPartial(partial);
         host.transact(() -> plan.next(put, new ArrayList<>(), true));
         out.accept(Waybills.sign(put, host.signer(), listHash));
       }

@@ -1,5 +1,6 @@
 package org.blindrelay.sync;
 
+import java.util.concurrent.atomic.AtomicBoolean;
 import static org.blindrelay.format.FormatException.check;
 
 import java.time.Duration;
@@ -41,6 +42,7 @@ public final class Lookups implements AutoCloseable {
 
   private static final int MAX_LISTED_IDS = 1 << 20;
   private static final int QUORUM = 2;
+  private static final int MAX_GATEWAYS = 3;
   private static final int STALL_MILLIS = 2000;
 
   private final Hash space;
@@ -58,6 +60,7 @@ public final class Lookups implements AutoCloseable {
   private final Deadline deadline;
   private long replies;
   private boolean timedOut;
+  private boolean missedAny;
 
   /** {@code runUntil} runs the loop on the calling thread, until a condition holds. */
   public Lookups(
@@ -90,7 +93,7 @@ public final class Lookups implements AutoCloseable {
 
   /**
    * Returns what the first two replicas to answer list between them, with each item's size, or null
-   * if none could answer. Whatever was acked is on one of any two.
+   * unless two could answer. Whatever was acked is on one of any two.
    */
   public @Nullable Map<Hash, Integer> locate(Locate.Builder request) {
     request.setSpace(Wire.bytes(space));
@@ -102,9 +105,10 @@ public final class Lookups implements AutoCloseable {
             list(node, request.setAfter(0).build(), found, answered);
           }
         };
-    await(send, () -> answered.size() >= QUORUM);
+    BooleanSupplier enough = () -> answered.size() >= QUORUM;
+    atAnyGateway(() -> await(send, enough), enough);
     replicas.sort(Comparator.comparing(node -> !answered.contains(node)));
-    return answered.isEmpty() ? null : found;
+    return enough.getAsBoolean() ? found : null;
   }
 
   private void list(int node, Locate request, Map<Hash, Integer> found, Set<Integer> answered) {
@@ -136,10 +140,14 @@ public final class Lookups implements AutoCloseable {
    */
   public void get(List<Hash> ids, boolean parts, BiPredicate<Hash, byte[]> accept) {
     Set<Hash> lacking = new LinkedHashSet<>(ids);
-    for (int i = 0; i < replicas.size() && !lacking.isEmpty(); i++) {
-      int turn = i;
-      await(() -> get(replicas.get(turn), parts, lacking, accept), lacking::isEmpty);
-    }
+    atAnyGateway(
+        () -> {
+          for (int i = 0; i < replicas.size() && !lacking.isEmpty(); i++) {
+            int turn = i;
+            await(() -> get(replicas.get(turn), parts, lacking, accept), lacking::isEmpty);
+          }
+        },
+        lacking::isEmpty);
     if (!lacking.isEmpty()) {
       throw new FormatException(
           "no replica sent a good copy of " + lacking.iterator().next().brief());
@@ -201,6 +209,31 @@ public final class Lookups implements AutoCloseable {
         });
   }
 
+  /** A replica that this gateway cannot reach may be sound, and the gateway cut off. */
+  private void atAnyGateway(Runnable attempt, BooleanSupplier enough) {
+    for (int tries = 1; ; tries++) {
+      missedAny = false;
+      attempt.run();
+      if (enough.getAsBoolean() || !missedAny || tries == MAX_GATEWAYS) {
+        return;
+      }
+      AtomicBoolean dropped = new AtomicBoolean();
+      loop.execute(
+          () -> {
+            connector.drop("it cannot reach the other replicas");
+            dropped.set(true);
+          });
+      runUntil.accept(dropped::get);
+    }
+  }
+
+  private void missed(int node) {
+    if (awaited.remove(node)) {
+      missedAny = true;
+      trouble = "node " + node + " is unreachable";
+    }
+  }
+
   /** Sends, again on each new link, until there is enough or nobody is left to wait for. */
   private void await(Runnable send, BooleanSupplier enough) {
     resend = send;
@@ -227,7 +260,7 @@ public final class Lookups implements AutoCloseable {
     private void check() {
       long now = connector.bytesReceived();
       if (delivered && now > bytes && now - bytes < STALL_MILLIS) {
-        awaited.clear();
+        List.copyOf(awaited).forEach(Lookups.this::missed);
       }
       bytes = now;
       delivered = connector.monitor.isAllDelivered();
@@ -244,7 +277,7 @@ public final class Lookups implements AutoCloseable {
 
     @Override
     public void received(Frame frame) {
-      frame.getPulse().getUnreachableList().forEach(awaited::remove);
+      frame.getPulse().getUnreachableList().forEach(Lookups.this::missed);
       replies += connector.calls.deliver(frame) && !frame.hasRefusal() ? 1 : 0;
     }
 

@@ -1,5 +1,6 @@
 package org.blindrelay.sync;
 
+import java.util.function.LongSupplier;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.LinkedHashSet;
@@ -60,7 +61,7 @@ final class Pass implements Download.Events {
   private final Upload upload;
   private final RevocationRound revocations;
   private final int leaseMillis;
-  private long sentAt;
+  private LongSupplier sinceSent = () -> Long.MAX_VALUE;
   private long fetchedBytes;
   private boolean leased;
   private int jobsLeft = 3;
@@ -96,7 +97,7 @@ final class Pass implements Download.Events {
   /** {@code watch} asks the replicas to push what comes later. */
   void start(boolean watch) {
     leased = leaseMillis > 0;
-    sentAt = round.nowMillis();
+    sinceSent = round.leaseTimer();
     round.onEnd(this::release);
     revocations.start();
     download.start(leaseMillis, watch);
@@ -147,6 +148,7 @@ final class Pass implements Download.Events {
       accounted &= acks.refused.containsKey(each.space()) || each.accountForAll(pending);
     }
     download.spaces().forEach(this::settleWhatWasHeld);
+    download.spaces().forEach(this::noteIfReadInFull);
     confirmInSpacesLeft();
     findings.closedSpaces.clear();
     download.spaces().stream()
@@ -188,6 +190,18 @@ final class Pass implements Download.Events {
     }
   }
 
+  private void noteIfReadInFull(SpaceDownload read) {
+    Coverage coverage = host.following().coverage();
+    Hash space = read.space();
+    if (read.isReadInFull() && coverage.isBehind(space) && coverage.isFollowed(space)) {
+      Hash lacking = coverage.freedOwnBundle(host.holdings().store().space(space));
+      if (lacking != null) {
+        acks.lostAfterFreeing(space, lacking);
+      }
+      coverage.readFromCluster(space);
+    }
+  }
+
   /** A device that was removed reads no more, but still gets receipts. */
   private void confirmInSpacesLeft() {
     Set<Hash> left = host.outbox().saved().spacesEverGranted();
@@ -224,7 +238,7 @@ final class Pass implements Download.Events {
       return;
     }
     round.tally.makeDurable();
-    boolean inTime = Pacing.stands(leaseMillis, round.nowMillis() - sentAt);
+    boolean inTime = Pacing.stands(leaseMillis, sinceSent.getAsLong());
     if (inTime && problems.isEmpty()) {
       events.completing();
     }

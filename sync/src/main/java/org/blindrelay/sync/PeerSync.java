@@ -63,6 +63,7 @@ public final class PeerSync implements Link.Listener {
   private final Calls calls = new Calls();
   private final Calls.Group requests = calls.group(this::send);
   private final Set<Hash> shared = new HashSet<>();
+  private final Set<Hash> partial = new HashSet<>();
   private final Set<Hash> retried = new HashSet<>();
   private final Deque<Deque<Hash>> offered = new ArrayDeque<>();
   private final List<String> problems = new ArrayList<>();
@@ -180,12 +181,15 @@ public final class PeerSync implements Link.Listener {
       }
     }
     Share.Builder share = Share.newBuilder().setSpaces(Wire.bytes(spaces));
+    spaces.removeIf(space -> !host.following().coverage().isBehind(space));
+    share.setPartial(Wire.bytes(spaces));
     send(Frame.newBuilder().setShare(share.setChangesReceived(tally.changesReceived)));
   }
 
   private void heard(PublicKey from, Share share) {
     check(++turnsHeard <= TURNS, "the other device went on after the end");
     tally.changesSent = share.getChangesReceived();
+    partial.addAll(Wire.hashes(share.getPartial()));
     offered.add(new ArrayDeque<>(Wire.hashes(share.getSpaces())));
     if (!pulling) {
       pullNext(from);
@@ -225,6 +229,9 @@ public final class PeerSync implements Link.Listener {
             }
             problems.add("space " + host.describe(space) + ": " + ended.failure());
           }
+          if (topic == null && ended.outcome() == Pull.Outcome.COMPLETE && !partial.contains(space)) {
+            host.following().coverage().readFromShipmate(space);
+          }
           if (topic != null && host.following().wantsDocuments(space)) {
             pull(from, space, null);
           } else {
@@ -251,6 +258,7 @@ public final class PeerSync implements Link.Listener {
 
     @Override
     public void store(Verified verified) {
+      host.following().coverage().arriving(verified.item(), holdings);
       host.outbox().relay(verified);
       tally.stored(verified.item());
     }

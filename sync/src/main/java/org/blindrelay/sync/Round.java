@@ -1,5 +1,6 @@
 package org.blindrelay.sync;
 
+import java.util.function.LongSupplier;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -100,6 +101,10 @@ final class Round {
     } else if (!reachedGateway) {
       after(LINK_CHECK_MILLIS, () -> checkLink(checksLeft - 1));
     }
+  }
+
+  LongSupplier leaseTimer() {
+    return loop.leaseTimer();
   }
 
   long nowMillis() {

@@ -126,6 +126,10 @@ final class SpaceDownload {
     return quorumEnded(Outcome.COMPLETE) || (isTurnedAway() && !belongs());
   }
 
+  boolean isReadInFull() {
+    return topic == null && quorumEnded(Outcome.COMPLETE);
+  }
+
   private boolean quorumEnded(Outcome how) {
     return hasQuorum && chosen.stream().allMatch(one -> outcome(one) == how);
   }

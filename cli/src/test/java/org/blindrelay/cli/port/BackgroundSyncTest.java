@@ -71,6 +71,27 @@ class BackgroundSyncTest extends WithPort {
   }
 
   @Test
+  void freeingASpaceEndsUpToDateAtOnceAndFollowingBringsItBackUnasked() throws Exception {
+    Device tablet = port.writer("freed");
+    tablet.space("freed").document("log").put("{}");
+    Watched watched = new Watched(tablet, BackgroundOptions.defaults());
+    watched.untilSaved(1);
+
+    // No sync can run while this thread has the device.
+    tablet
+        .core()
+        .run(
+            () -> {
+              tablet.space("freed").freeStorage();
+              tablet.space("freed").follow();
+              assertThat(watched.sync.state().phase()).isEqualTo(Phase.SYNCING);
+            });
+    watched.until(state -> state.phase() == Phase.UP_TO_DATE && state.changesReceived() == 1);
+    assertThat(tablet.space("freed").documents()).containsExactly("log");
+    tablet.close();
+  }
+
+  @Test
   void withTheClusterDownItSaysWhyAndWaitsUntilItCanSave() throws Exception {
     Device author = port.writer("storm");
     Watched watched =

@@ -1,5 +1,6 @@
 package org.blindrelay.cli.port;
 
+import org.blindrelay.format.BlindrelayException;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.blindrelay.cli.port.Port.SYNC;
@@ -111,7 +112,7 @@ class StorageControlTest extends WithPort {
         new Thread(
             () -> {
               while (!done.get()) {
-                tablet.space("race").freeStorage();
+                freeOnceConfirmed(tablet, "race");
                 tablet.space("race").follow();
                 sync(tablet);
               }
@@ -120,13 +121,26 @@ class StorageControlTest extends WithPort {
     for (int i = 0; i < 15; i++) {
       author.space("race").document("d" + i).attach("photo", PHOTO);
       sync(author);
-      tablet.space("race").freeStorage();
+      freeOnceConfirmed(tablet, "race");
       tablet.space("race").follow();
     }
     done.set(true);
     freer.join();
     sync(tablet);
     assertThat(tablet.space("race").documents()).hasSize(15);
+  }
+
+  /** An item that is just arriving may so far be known to be on one replica only. */
+  private static void freeOnceConfirmed(Device device, String space) {
+    while (true) {
+      try {
+        device.space(space).freeStorage();
+        return;
+      } catch (BlindrelayException e) {
+        assertThat(e).hasMessageContaining("nothing was deleted");
+        sync(device);
+      }
+    }
   }
 
   @Test

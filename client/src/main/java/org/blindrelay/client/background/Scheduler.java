@@ -54,6 +54,7 @@ public final class Scheduler implements BackgroundSync {
   private volatile @Nullable Online connection;
   private volatile long unackedChanges;
   private volatile List<String> leftOut = List.of();
+  private volatile int syncedCoverage = -1;
 
   /** Only the control thread touches it. */
   private @Nullable SyncState reported;
@@ -85,7 +86,7 @@ public final class Scheduler implements BackgroundSync {
     boolean nothingToDo = current != null && current.isOpen();
     try {
       unackedChanges = core.with(parts -> parts.standing().unsaved().changes());
-      nothingToDo &= !core.with(parts -> parts.standing().hasUnsaved());
+      nothingToDo &= !core.with(parts -> followsOtherSpaces() || parts.standing().hasUnsaved());
     } catch (BlindrelayException e) {
       nothingToDo = false; // The device is closed or its disk has failed. The last count stands.
     }
@@ -101,6 +102,11 @@ public final class Scheduler implements BackgroundSync {
         phase == Phase.WAITING ? status.nextAttempt() : null,
         phase == Phase.OFFLINE ? List.of() : status.problems(),
         leftOut);
+  }
+
+  /** Whether a space was followed, unfollowed or freed after the last complete sync began. */
+  private boolean followsOtherSpaces() {
+    return core.following().coverage().version() != syncedCoverage;
   }
 
   /** What the caller has just done counts already, though the control thread has yet to hear. */
@@ -188,7 +194,7 @@ public final class Scheduler implements BackgroundSync {
 
     @Override
     public boolean hasUnsent() {
-      return core.with(parts -> parts.standing().hasUnsent());
+      return core.with(parts -> followsOtherSpaces() || parts.standing().hasUnsent());
     }
 
     @Override
@@ -224,9 +230,11 @@ public final class Scheduler implements BackgroundSync {
 
     private void await(Background.Ending ending) {
       try {
+        int coverage = core.following().coverage().version();
         SyncResult result = sync.apply(link, SyncOptions.defaults());
         if (result.currentAsOf() != null) {
           leftOut = result.leftOut();
+          syncedCoverage = coverage;
         }
         ending.ended(result.asOf(), result.currentAsOf(), result.problems());
       } catch (RuntimeException | Error e) { // A listener's. Syncing must go on.

@@ -135,6 +135,11 @@ public final class Documents {
     }
   }
 
+  /** The latest bundle that this device is known to have made in a space. */
+  public @Nullable Hash lastOwnBundle(Hash space) {
+    return OpenBundle.lastSealed(shared.holdings().store().engine(), space);
+  }
+
   /** Deletes this package's rows of a space, unsealed changes included. */
   public void erase(Hash space) {
     Engine engine = shared.holdings().store().engine();

@@ -249,8 +249,9 @@ public final class SpaceReader {
     if (!view.lackedKeys().isEmpty()) {
       warnings.add("this device lacks a key of the space, so edits may be missing; sync to get it");
     }
-    if (shared.keyring().isBehind(space)) {
-      warnings.add("the space was unfollowed; follow it and sync to get what is missing");
+    String behind = shared.keyring().whyBehind(space);
+    if (behind != null) {
+      warnings.add("the space " + behind);
     }
     Set<String> publishers = new TreeSet<>();
     for (Topic document : view.previews().keySet()) {

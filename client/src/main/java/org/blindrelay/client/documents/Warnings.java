@@ -11,10 +11,11 @@ final class Warnings {
 
   static List<String> of(Documents documents, DocumentSource source) {
     List<String> warnings = new ArrayList<>();
-    if (documents.shared.keyring().isBehind(source.address.space())) {
-      warnings.add("its space was unfollowed; follow it and sync to get what is missing");
-    }
     Preview preview = documents.preview(source.address);
+    String behind = documents.shared.keyring().whyBehind(source.address.space());
+    if (behind != null && preview == null) {
+      warnings.add("its space " + behind);
+    }
     Statement shown = preview == null ? null : preview.snapshot();
     if (shown != null) {
       warnings.add(

@@ -68,6 +68,10 @@ public final class DeviceKeyring implements Keyring {
       if (!coverage.isFollowed(space)) {
         throw new BlindrelayException(
             "This device does not follow that space. Follow it and sync, then edit.");
+      } else if (coverage.freedOwnBundle(holdings.store().space(space)) != null) {
+        throw new BlindrelayException(
+            "That space was freed, and this device's earlier edits are not back yet. Sync, then"
+                + " edit.");
       }
       Hash grant = recorder.authority(access, Role.WRITER);
       Hash epoch = currentEpoch(access);
@@ -150,8 +154,8 @@ public final class DeviceKeyring implements Keyring {
   }
 
   @Override
-  public boolean isBehind(Hash space) {
-    return coverage.isBehind(space);
+  public @Nullable String whyBehind(Hash space) {
+    return coverage.whyBehind(space);
   }
 
   public void setFollowed(Hash space, boolean followed) {

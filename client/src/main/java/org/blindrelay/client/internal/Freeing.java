@@ -61,6 +61,10 @@ public final class Freeing {
     }
     workspace.keyring.setFollowed(space, false);
     coverage.outdateRunningSyncs();
+    Hash own = workspace.documents.lastOwnBundle(space);
+    if (own != null && coverage.freedOwnBundle(stored()) == null) {
+      coverage.putFreedOwnBundle(space, own);
+    }
     dropAttachments();
     keepOnlyAccessRecords(state);
     engine.shrink();

@@ -44,8 +44,11 @@ public interface Keyring {
   /** What {@link #accessVersion} will be once every bundle that a removal keeps is stored. */
   byte[] settledAccessVersion(Hash space);
 
-  /** Whether the space is not followed, or has not been synced since it was not. */
-  boolean isBehind(Hash space);
+  /**
+   * Why the space may lack documents that were saved long ago, as the rest of a sentence about it.
+   * Null if it has been read in full, and followed since.
+   */
+  @Nullable String whyBehind(Hash space);
 
   /**
    * The name under which a device was granted access, or else the start of its id. Namesakes are

@@ -260,8 +260,8 @@ public final class Membership {
     }
     if (!devices.isEmpty() && workspace.coverage.isBehind(space)) {
       throw new BlindrelayException(
-          "That space was unfollowed, and a removal would hold every edit that this device lacks."
-              + " Follow it and sync first.");
+          "This device has not read all of that space, and a removal would hold every edit that it"
+              + " lacks. Follow it and sync first.");
     }
   }
 

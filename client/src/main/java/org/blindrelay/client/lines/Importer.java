@@ -70,7 +70,7 @@ public final class Importer {
   }
 
   public ImportResult run() {
-    core.run(() -> core.keyring().writeContext(space));
+    core.run(this::requireAllDocuments);
     try {
       while (takeDocument()) {
         if (batch.size() >= BATCH_DOCUMENTS || batchBytes >= BATCH_BYTES) {
@@ -89,6 +89,15 @@ public final class Importer {
     }
     problems.sort((a, b) -> Long.compare(a.line(), b.line()));
     return new ImportResult(imported, unchanged, refused, problems);
+  }
+
+  /** Otherwise a document that is not here would pass for new, and be merged with itself. */
+  private void requireAllDocuments() {
+    String behind = core.keyring().whyBehind(space);
+    if (behind != null) {
+      throw new BlindrelayException("An import needs all documents, and the space " + behind + ".");
+    }
+    core.keyring().writeContext(space);
   }
 
   /** Returns false at the end of the input. */
@@ -218,6 +227,7 @@ public final class Importer {
 
   /** A refusal for want of room would take back the documents that share its transaction. */
   private void writeWhileThereIsRoom(Iterator<Ready> rest) {
+    requireAllDocuments();
     do {
       write(rest.next());
     } while (rest.hasNext() && core.holdings().store().engine().hasRoom());

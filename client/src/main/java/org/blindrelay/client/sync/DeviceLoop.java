@@ -1,5 +1,6 @@
 package org.blindrelay.client.sync;
 
+import java.util.function.LongSupplier;
 import java.time.Instant;
 import java.util.Comparator;
 import java.util.PriorityQueue;
@@ -109,14 +110,25 @@ final class DeviceLoop implements Loop {
     return clock.nowMillis();
   }
 
+  @Override
+  public LongSupplier leaseTimer() {
+    return clock.leaseTimer();
+  }
+
   void runUntil(BooleanSupplier done) {
-    while (!done.getAsBoolean()) {
-      Runnable first = await();
-      host.transact(
-          () -> {
-            turn(first, done);
-            return true;
-          });
+    Runnable wake = () -> tasks.add(() -> {});
+    coverage.versionListeners.add(wake);
+    try {
+      while (!done.getAsBoolean()) {
+        Runnable first = await();
+        host.transact(
+            () -> {
+              turn(first, done);
+              return true;
+            });
+      }
+    } finally {
+      coverage.versionListeners.remove(wake);
     }
   }
 

@@ -1,5 +1,8 @@
 package org.blindrelay.client.sync;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import java.util.function.LongSupplier;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Instant;
@@ -14,7 +17,9 @@ class LeaseClockTest {
 
   private Instant wall = Instant.parse("2027-01-01T00:00:00Z");
   private long nanos = -1000 * MILLI;
-  private final LeaseClock clock = new LeaseClock(null, () -> new ClusterSync.Moment(wall, nanos));
+  private long uptimeMillis;
+  private final LeaseClock clock =
+      new LeaseClock(null, () -> new ClusterSync.Moment(wall, nanos), () -> uptimeMillis);
   private final long start = clock.nowMillis();
 
   @Test
@@ -42,6 +47,30 @@ class LeaseClockTest {
     assertThat(elapsed()).isEqualTo(100);
     moveWall(500 * MILLI);
     assertThat(elapsed()).isEqualTo(600);
+  }
+
+  /** Between two readings the machine sleeps for 10 s, and its wall clock is set back. */
+  @ParameterizedTest
+  @ValueSource(longs = {9_900, 10_100, 3_600_000})
+  void aSleepThatASettingBackHidesStillEndsALease(long backMillis) {
+    LongSupplier lease = clock.leaseTimer();
+    run(20 * MILLI);
+    assertThat(lease.getAsLong()).isEqualTo(20);
+
+    moveWall((10_000 - backMillis) * MILLI);
+    assertThat(lease.getAsLong()).isGreaterThanOrEqualTo(10_000);
+    LongSupplier next = clock.leaseTimer();
+    run(20 * MILLI);
+    assertThat(next.getAsLong()).isEqualTo(20);
+  }
+
+  @Test
+  void theKernelsUptimeShowsASleepThatBothClocksHide() {
+    uptimeMillis = 500;
+    LongSupplier lease = clock.leaseTimer();
+    uptimeMillis += 10_000;
+
+    assertThat(lease.getAsLong()).isEqualTo(10_000);
   }
 
   @Test

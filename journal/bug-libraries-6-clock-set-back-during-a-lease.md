@@ -1,0 +1,17 @@
+# libraries-6: a clock that was set back hid a sleep during a lease
+
+Status: fixed, but for one case on systems other than Linux and Android.
+
+The tester of libraries left it as a lead: a sleep during a lease, with the wall clock set back by as much, gave "up to date" without an acked edit
+in 2 of 2 of that tester's runs. There is no script, and we did not repeat it on real processes.
+
+A plain JVM's `nanoTime` stops during sleep, so `LeaseClock` adds whatever the wall clock gains. It ignored a jump back, and a sleep
+and a setting back between two readings cancel out.
+
+- A lease now ends at any jump of 20 ms or more, either way. The round is repeated. The first idea was to move the loop's own clock
+  on by the longest lease, but timeouts share that clock, so leases got a timer of their own.
+- A pause between reading the two clocks looked like a jump. Both are now read again after one.
+- If the two cancel to within 20 ms, neither clock shows anything. So a lease also reads `/proc/uptime`, which counts sleep. Where there is
+  no such file and no platform clock, that one case is left: the JVM has no third clock.
+
+It costs two reads of that file for each round. Two tests in `LeaseClockTest` show it.

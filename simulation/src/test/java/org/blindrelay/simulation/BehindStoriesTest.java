@@ -1,0 +1,194 @@
+package org.blindrelay.simulation;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.blindrelay.simulation.Quay.core;
+import static org.blindrelay.simulation.machine.Scheduler.MILLI;
+import static org.blindrelay.simulation.machine.Scheduler.SECOND;
+
+import java.io.ByteArrayInputStream;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.blindrelay.client.ImportOptions;
+import org.blindrelay.client.ImportResult;
+import org.blindrelay.client.SyncOptions;
+import org.blindrelay.client.SyncResult;
+import org.blindrelay.client.documents.SpaceReader;
+import org.blindrelay.client.internal.Core;
+import org.blindrelay.client.internal.Freeing;
+import org.blindrelay.client.lines.Importer;
+import org.blindrelay.format.Hash;
+import org.blindrelay.reconcile.Wire;
+import org.blindrelay.simulation.machine.Socket;
+import org.blindrelay.sync.FileIntake;
+import org.blindrelay.sync.FileOutput;
+import org.blindrelay.sync.Lookups;
+import org.blindrelay.wire.Frame;
+import org.blindrelay.wire.Locate;
+import org.junit.jupiter.api.Test;
+
+/** A device that has not read all of a space says so, and does not act as if it had. */
+class BehindStoriesTest {
+  private final Quay quay = new Quay(Scenario.Host.FORGETFUL, 3, 20 * MILLI);
+  private final Hash space = quay.found(quay.anna, quay.ben);
+  private final Core anna = core(quay.anna);
+  private final Core ben = core(quay.ben);
+
+  BehindStoriesTest() {
+    List.of(quay.admin, quay.anna).forEach(quay::upToDate);
+    quay.edit(quay.anna, space, 2);
+    quay.upToDate(quay.anna);
+    quay.scheduler.sleep(3 * SECOND);
+  }
+
+  @Test
+  void aNewSpaceIsBehindUntilASyncHasReadItsDocuments() {
+    takeOnlyKeys();
+    assertThat(warnings(ben)).singleElement().asString().contains("not been downloaded in full");
+    assertThatThrownBy(() -> importInto(ben)).hasMessageContaining("not been downloaded in full");
+
+    quay.upToDate(quay.ben);
+    assertThat(warnings(ben)).isEmpty();
+    assertThat(importInto(ben).imported()).isEqualTo(1);
+  }
+
+  @Test
+  void aShipmateMakesItWholeOnlyIfThatOneIsNotBehind() {
+    takeOnlyKeys();
+    free(core(quay.admin));
+    quay.meet(quay.ben, quay.admin);
+    assertThat(warnings(ben)).isNotEmpty();
+
+    quay.meet(quay.ben, quay.anna);
+    assertThat(warnings(ben)).isEmpty();
+  }
+
+  @Test
+  void soDoesAFileWithTheWholeSpace() {
+    takeOnlyKeys();
+    free(core(quay.admin));
+    assertThat(giveBenAFile(core(quay.admin))).isNotEmpty();
+    assertThat(warnings(ben)).isNotEmpty();
+
+    assertThat(giveBenAFile(anna)).isEmpty();
+    assertThat(warnings(ben)).isEmpty();
+  }
+
+  /** Returns its writer's problems. */
+  private List<String> giveBenAFile(Core writer) {
+    List<Frame> file = new ArrayList<>();
+    List<String> problems = new FileOutput(writer, file::add).write(List.of(space)).problems();
+    new FileIntake(ben, "stick", () -> Quay.file(file)).read();
+    return problems;
+  }
+
+  @Test
+  void aFreedSpaceTakesNoImportAndNoEditUntilTheDevicesOwnAreBack() {
+    quay.upToDate(quay.admin);
+    free(anna);
+    free(anna);
+    assertThatThrownBy(() -> importInto(anna)).hasMessageContaining("unfollowed");
+    assertThatThrownBy(() -> quay.edit(quay.anna, space, 1)).hasMessageContaining("not back yet");
+
+    quay.meet(quay.anna, quay.admin);
+    quay.edit(quay.anna, space, 1);
+    assertThatThrownBy(() -> importInto(anna)).hasMessageContaining("unfollowed");
+    assertThat(quay.upToDate(quay.anna).warnings()).isEmpty();
+    assertThat(importInto(anna).imported()).isEqualTo(1);
+  }
+
+  @Test
+  void theHostsLossOfFreedWorkIsReportedWithItsReceipts() {
+    Runnable restore = quay.backUp();
+    quay.edit(quay.anna, space, 1);
+    quay.upToDate(quay.anna);
+    free(anna);
+    restore.run();
+
+    SyncResult result = quay.upToDate(quay.anna);
+    assertThat(result.warnings()).singleElement().asString().contains("lacks saved work");
+    assertThat(result.losses()).hasSize(1);
+    assertThat(quay.upToDate(quay.anna).warnings()).isEmpty();
+  }
+
+  @Test
+  void aLookupLeavesAGatewayThatIsCutOff() {
+    takeOnlyKeys();
+    for (Server cutOff : quay.world.servers) {
+      quay.loses = (from, frame) -> isBetween(cutOff, from) || isBetween(cutOff, from.other());
+      quay.edit(quay.anna, space, 1);
+      quay.upToDate(quay.anna);
+      Hash latest = anna.documents().lastOwnBundle(space);
+
+      for (int attempt = 0; attempt < 6; attempt++) {
+        try (Lookups cluster = lookUp()) {
+          assertThat(locate(cluster)).containsKey(latest);
+        }
+        try (Lookups cluster = lookUp()) {
+          cluster.get(List.of(latest), false, (id, body) -> body.length > 0);
+        }
+      }
+      quay.loses = (from, frame) -> false;
+      quay.scheduler.sleep(10 * SECOND);
+    }
+  }
+
+  @Test
+  void aLookupDoesNotTakeTheWordOfOneReplicaOrOfOneThatIsCatchingUp() {
+    takeOnlyKeys();
+    quay.world.servers.get(0).kill(quay.scheduler.now() + 600 * SECOND);
+    quay.world.servers.get(1).cutPower(quay.scheduler.now());
+    quay.world.servers.get(1).loseMark();
+    quay.scheduler.sleep(40 * SECOND);
+
+    try (Lookups cluster = lookUp()) {
+      assertThat(locate(cluster)).isNull();
+    }
+  }
+
+  private boolean isBetween(Server server, Socket andAnother) {
+    return andAnother.program().equals(server.program())
+        && quay.world.tabletOf(andAnother.other().program()) == null;
+  }
+
+  private Lookups lookUp() {
+    Tablet.Run run = quay.ben.run();
+    return new Lookups(
+        ben,
+        run.newSyncLoop(() -> {}),
+        done -> quay.scheduler.await(90 * SECOND, done),
+        quay.world.network.dialer(run.program),
+        space,
+        Duration.ofSeconds(60));
+  }
+
+  private Map<Hash, Integer> locate(Lookups cluster) {
+    return cluster.locate(
+        Locate.newBuilder().setTopic(Wire.bytes(ben.keyring().topic(space, "report"))));
+  }
+
+  private void takeOnlyKeys() {
+    assertThat(quay.sync(quay.ben, SyncOptions.defaults().withAccessOnly(true)).problems())
+        .isEmpty();
+  }
+
+  /** And follows it again. */
+  private void free(Core device) {
+    device.run(() -> new Freeing(device.workspace(), space).run());
+    device.run(() -> device.keyring().setFollowed(space, true));
+  }
+
+  private List<String> warnings(Core device) {
+    SpaceReader reader = new SpaceReader(device.documents(), space);
+    return reader.warnings(reader.view());
+  }
+
+  private ImportResult importInto(Core device) {
+    byte[] line = "{\"name\": \"new\", \"value\": {}}".getBytes(UTF_8);
+    return new Importer(device, space, new ByteArrayInputStream(line), ImportOptions.defaults())
+        .run();
+  }
+}
