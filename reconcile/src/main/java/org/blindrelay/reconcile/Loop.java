@@ -17,7 +17,7 @@ public interface Loop extends Executor {
   /** Runs a task later. Call this, and cancel its result, only from the loop's own tasks. */
   Timer after(long delayMillis, Runnable task);
 
-  /** Milliseconds since some moment. It never goes back, and it counts time asleep. */
+  /** Milliseconds since some moment. It never goes back. On a device it may not count time asleep. */
   long nowMillis();
 
   /** Starts to count milliseconds for a lease. In doubt it counts too many, never too few. */

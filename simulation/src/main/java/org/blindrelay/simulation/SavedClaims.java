@@ -9,7 +9,7 @@ import org.blindrelay.simulation.machine.Violation;
 import org.blindrelay.store.LogEntry;
 import org.blindrelay.store.SpaceStore;
 
-/** Compares what a device calls saved with the servers' disks. It reads no body, and no dice. */
+/** Compares what a device calls saved with the servers' disks. Call it in a transaction. */
 final class SavedClaims {
   private final Tablet.Run run;
   private final World world;

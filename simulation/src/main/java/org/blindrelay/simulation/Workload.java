@@ -67,7 +67,7 @@ final class Workload {
   }
 
   private void visit(Tablet.Run run) {
-    new SavedClaims(run).checkSaved();
+    run.core.run(new SavedClaims(run)::checkSaved);
     if (run.tablet().id.equals(world.tablets.get(0).id) && dice.chance(0.35)) {
       attempt(run, () -> administer(run));
     }

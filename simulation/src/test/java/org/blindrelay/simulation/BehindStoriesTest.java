@@ -1,5 +1,9 @@
 package org.blindrelay.simulation;
 
+import org.blindrelay.sync.FileReceipts;
+import org.blindrelay.sync.FileOutcome;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -112,6 +116,30 @@ class BehindStoriesTest {
     assertThat(result.warnings()).singleElement().asString().contains("lacks saved work");
     assertThat(result.losses()).hasSize(1);
     assertThat(quay.upToDate(quay.anna).warnings()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void receiptsSaveFreedWorkThatAShipmateBringsBackUnlessItIsKnownToBeLost(boolean lost) {
+    quay.upToDate(quay.ben);
+    Runnable restore = quay.backUp();
+    List<Frame> receipts = new ArrayList<>();
+    quay.loses =
+        (from, frame) ->
+            frame.hasReceipt() && Quay.sends(quay.anna, from.other()) && !receipts.add(frame);
+    quay.edit(quay.anna, space, 1);
+    quay.meet(quay.ben, quay.anna);
+    quay.upToDate(quay.anna);
+    free(anna);
+    if (lost) {
+      restore.run();
+      quay.upToDate(quay.anna);
+    }
+    quay.meet(quay.anna, quay.ben);
+
+    FileOutcome read = new FileReceipts(anna).read(() -> Quay.file(receipts));
+    assertThat(read.changes()).isEqualTo(lost ? 0 : 1);
+    assertThat(read.problems()).hasSize(lost ? 1 : 0);
   }
 
   @Test

@@ -248,6 +248,7 @@ final class Acks {
 
   /** A quorum lacks a bundle that this device made, saw saved, and has freed. */
   void lostAfterFreeing(Hash space, Hash bundle) {
+    Receipts.putLossOfFreed(engine(), space);
     Map<Integer, Receipt> receipts = Receipts.of(engine(), bundle);
     if (!receipts.isEmpty()) {
       losses.add(new LostItem(space, bundle, receipts));

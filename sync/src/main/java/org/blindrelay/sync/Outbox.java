@@ -207,8 +207,13 @@ public final class Outbox {
   }
 
   private Batch queue(Item item, Batch batch) {
-    boolean held = holdings.store().space(item.space()).holds(item.id());
-    return held ? batch : put(batch, Entry.of(item, State.UNSENT));
+    SpaceStore stored = holdings.store().space(item.space());
+    if (!stored.knows(item.id())) {
+      Receipts.dropOfFreed(engine(), batch, item);
+    } else if (stored.holds(item.id()) || contains(item.space(), item.id())) {
+      return batch;
+    }
+    return put(batch, Entry.of(item, State.UNSENT));
   }
 
   /** Counts the bundles, access records and notices that the cluster is taken to lack. */

@@ -1,5 +1,6 @@
 package org.blindrelay.sync;
 
+import org.blindrelay.format.Item;
 import static org.blindrelay.store.Engine.Table.PRIVATE;
 
 import com.google.protobuf.InvalidProtocolBufferException;
@@ -21,6 +22,7 @@ final class Receipts {
   private static final int BY_ITEM = 0;
   private static final int PAIR = 1;
   private static final int HEARSAY = 4;
+  private static final int LOSS_OF_FREED = 6;
 
   private Receipts() {}
 
@@ -42,6 +44,23 @@ final class Receipts {
 
   static boolean isHearsay(Engine engine, Hash item) {
     return engine.get(PRIVATE, key(HEARSAY, item)) != null;
+  }
+
+  /** The host has lost some of what this device had freed of the space. */
+  static void putLossOfFreed(Engine engine, Hash space) {
+    engine.write(new Batch().put(PRIVATE, key(LOSS_OF_FREED, space), new byte[0]));
+  }
+
+  /**
+   * For an item that is new here. If it has receipts, it was freed and has come back from a
+   * shipmate. They would make it look lost, so they stay only if it may be.
+   */
+  static void dropOfFreed(Engine engine, Batch batch, Item item) {
+    byte[] key = key(BY_ITEM, item.id());
+    if (engine.get(PRIVATE, key) != null
+        && engine.get(PRIVATE, key(LOSS_OF_FREED, item.space())) == null) {
+      batch.delete(PRIVATE, key);
+    }
   }
 
   /** Returns the receipts by node, or none if this device never saw the item acked. */

@@ -92,6 +92,23 @@ class BackgroundSyncTest extends WithPort {
   }
 
   @Test
+  void aRemovalEndsUpToDateAtOnce() throws Exception {
+    Device leaver = port.writer("leaving");
+    Watched watched = new Watched(port.admin, BackgroundOptions.defaults());
+    watched.untilSaved(0);
+
+    port.admin
+        .core()
+        .run(
+            () -> {
+              port.admin.space("leaving").remove(leaver.name());
+              assertThat(watched.sync.state().phase()).isEqualTo(Phase.SYNCING);
+            });
+    watched.until(state -> state.phase() == Phase.UP_TO_DATE && port.admin.status().unackedItems() == 0);
+    watched.sync.close();
+  }
+
+  @Test
   void withTheClusterDownItSaysWhyAndWaitsUntilItCanSave() throws Exception {
     Device author = port.writer("storm");
     Watched watched =

@@ -69,8 +69,12 @@ final class DeviceLoop implements Loop {
   private long scheduled;
 
   DeviceLoop(LoopHost host) {
+    this(host, new LeaseClock(host.platform()));
+  }
+
+  DeviceLoop(LoopHost host, LeaseClock clock) {
     this.host = host;
-    this.clock = new LeaseClock(host.platform());
+    this.clock = clock;
     this.coverage = host.following().coverage();
     this.coverageVersion = coverage.version();
   }
@@ -107,7 +111,7 @@ final class DeviceLoop implements Loop {
 
   @Override
   public long nowMillis() {
-    return clock.nowMillis();
+    return clock.steadyMillis();
   }
 
   @Override

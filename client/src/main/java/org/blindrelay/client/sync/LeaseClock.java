@@ -67,6 +67,11 @@ final class LeaseClock {
     return Math.floorDiv(last.nanos(), NANOS_PER_MILLI) + sleptMillis;
   }
 
+  /** For timeouts and round trips, which a wall clock that is set ahead must not end. */
+  long steadyMillis() {
+    return nowMillis() - sleptMillis;
+  }
+
   LongSupplier leaseTimer() {
     long upAtStart = platform == null ? uptimeMillis.getAsLong() : 0;
     long start = nowMillis();

@@ -1,5 +1,6 @@
 package org.blindrelay.client.sync;
 
+import org.blindrelay.client.internal.Office;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junit.jupiter.params.ParameterizedTest;
 import java.util.function.LongSupplier;
@@ -71,6 +72,16 @@ class LeaseClockTest {
     uptimeMillis += 10_000;
 
     assertThat(lease.getAsLong()).isEqualTo(10_000);
+  }
+
+  @Test
+  void settingTheWallClockAheadEndsNoTimeout() {
+    DeviceLoop loop = new DeviceLoop(new Office(1).admin, clock);
+    long from = loop.nowMillis();
+    moveWall(HOUR);
+    run(100 * MILLI);
+
+    assertThat(loop.nowMillis() - from).isEqualTo(100);
   }
 
   @Test
