@@ -1,6 +1,5 @@
 package org.blindrelay.client;
 
-import org.blindrelay.format.Hash;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
@@ -11,6 +10,7 @@ import org.blindrelay.client.documents.Housekeeper;
 import org.blindrelay.client.internal.Core;
 import org.blindrelay.client.sync.Syncer;
 import org.blindrelay.client.sync.TimeLimit;
+import org.blindrelay.format.Hash;
 import org.blindrelay.sync.Coverage;
 
 /** What a device does around a sync with the cluster, and its account of what that covered. */

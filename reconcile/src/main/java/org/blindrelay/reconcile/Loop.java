@@ -1,7 +1,7 @@
 package org.blindrelay.reconcile;
 
-import java.util.function.LongSupplier;
 import java.util.concurrent.Executor;
+import java.util.function.LongSupplier;
 
 /** Runs tasks one at a time, and tells the time. Protocol classes have no other thread or clock. */
 public interface Loop extends Executor {
@@ -17,7 +17,9 @@ public interface Loop extends Executor {
   /** Runs a task later. Call this, and cancel its result, only from the loop's own tasks. */
   Timer after(long delayMillis, Runnable task);
 
-  /** Milliseconds since some moment. It never goes back. On a device it may not count time asleep. */
+  /**
+   * Milliseconds since some moment. It never goes back. On a device it may not count time asleep.
+   */
   long nowMillis();
 
   /** Starts to count milliseconds for a lease. In doubt it counts too many, never too few. */

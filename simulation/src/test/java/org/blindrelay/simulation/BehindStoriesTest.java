@@ -1,9 +1,5 @@
 package org.blindrelay.simulation;
 
-import org.blindrelay.sync.FileReceipts;
-import org.blindrelay.sync.FileOutcome;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -28,11 +24,15 @@ import org.blindrelay.format.Hash;
 import org.blindrelay.reconcile.Wire;
 import org.blindrelay.simulation.machine.Socket;
 import org.blindrelay.sync.FileIntake;
+import org.blindrelay.sync.FileOutcome;
 import org.blindrelay.sync.FileOutput;
+import org.blindrelay.sync.FileReceipts;
 import org.blindrelay.sync.Lookups;
 import org.blindrelay.wire.Frame;
 import org.blindrelay.wire.Locate;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A device that has not read all of a space says so, and does not act as if it had. */
 class BehindStoriesTest {

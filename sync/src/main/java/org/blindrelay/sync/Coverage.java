@@ -1,25 +1,25 @@
 package org.blindrelay.sync;
 
-import org.blindrelay.store.SpaceStore;
-import org.blindrelay.reconcile.Holdings;
-import org.blindrelay.format.Item;
-import java.util.concurrent.CopyOnWriteArrayList;
 import static org.blindrelay.store.Engine.Table.PRIVATE;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 import org.blindrelay.format.Decoder;
 import org.blindrelay.format.Encoder;
 import org.blindrelay.format.Hash;
+import org.blindrelay.format.Item;
+import org.blindrelay.reconcile.Holdings;
 import org.blindrelay.store.Batch;
 import org.blindrelay.store.Engine;
 import org.blindrelay.store.Keys;
+import org.blindrelay.store.SpaceStore;
 import org.jspecify.annotations.Nullable;
 
 /**
  * What this device's syncs leave out. A space is <em>behind</em> from when it first arrives, or is
- * unfollowed, until it has been read in full. A bundle that is stored without its
- * attachments is noted in the same write. Call all but {@link #version} inside a transaction.
+ * unfollowed, until it has been read in full. A bundle that is stored without its attachments is
+ * noted in the same write. Call all but {@link #version} inside a transaction.
  */
 public final class Coverage {
   private static final int PREFIX = 'F';

@@ -1,6 +1,5 @@
 package org.blindrelay.sync;
 
-import java.util.concurrent.atomic.AtomicBoolean;
 import static org.blindrelay.format.FormatException.check;
 
 import java.time.Duration;
@@ -12,6 +11,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiPredicate;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;

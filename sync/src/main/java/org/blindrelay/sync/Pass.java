@@ -1,11 +1,11 @@
 package org.blindrelay.sync;
 
-import java.util.function.LongSupplier;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.LongSupplier;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.Notice;
 import org.blindrelay.format.Topic;

@@ -229,7 +229,9 @@ public final class PeerSync implements Link.Listener {
             }
             problems.add("space " + host.describe(space) + ": " + ended.failure());
           }
-          if (topic == null && ended.outcome() == Pull.Outcome.COMPLETE && !partial.contains(space)) {
+          if (topic == null
+              && ended.outcome() == Pull.Outcome.COMPLETE
+              && !partial.contains(space)) {
             host.following().coverage().readFromShipmate(space);
           }
           if (topic != null && host.following().wantsDocuments(space)) {

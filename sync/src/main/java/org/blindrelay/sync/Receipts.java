@@ -1,6 +1,5 @@
 package org.blindrelay.sync;
 
-import org.blindrelay.format.Item;
 import static org.blindrelay.store.Engine.Table.PRIVATE;
 
 import com.google.protobuf.InvalidProtocolBufferException;
@@ -12,6 +11,7 @@ import org.blindrelay.format.Domain;
 import org.blindrelay.format.Encoder;
 import org.blindrelay.format.FormatException;
 import org.blindrelay.format.Hash;
+import org.blindrelay.format.Item;
 import org.blindrelay.store.Batch;
 import org.blindrelay.store.Engine;
 import org.blindrelay.wire.Receipt;

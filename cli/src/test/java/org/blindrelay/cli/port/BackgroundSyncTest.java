@@ -104,7 +104,8 @@ class BackgroundSyncTest extends WithPort {
               port.admin.space("leaving").remove(leaver.name());
               assertThat(watched.sync.state().phase()).isEqualTo(Phase.SYNCING);
             });
-    watched.until(state -> state.phase() == Phase.UP_TO_DATE && port.admin.status().unackedItems() == 0);
+    watched.until(
+        state -> state.phase() == Phase.UP_TO_DATE && port.admin.status().unackedItems() == 0);
     watched.sync.close();
   }
 

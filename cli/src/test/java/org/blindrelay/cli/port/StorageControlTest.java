@@ -1,6 +1,5 @@
 package org.blindrelay.cli.port;
 
-import org.blindrelay.format.BlindrelayException;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.blindrelay.cli.port.Port.SYNC;
@@ -21,6 +20,7 @@ import org.blindrelay.client.PeerServer;
 import org.blindrelay.client.Space;
 import org.blindrelay.client.SyncListener;
 import org.blindrelay.client.SyncResult;
+import org.blindrelay.format.BlindrelayException;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.MethodOrderer;
 import org.junit.jupiter.api.Order;

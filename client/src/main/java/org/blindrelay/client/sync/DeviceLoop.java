@@ -1,6 +1,5 @@
 package org.blindrelay.client.sync;
 
-import java.util.function.LongSupplier;
 import java.time.Instant;
 import java.util.Comparator;
 import java.util.PriorityQueue;
@@ -8,6 +7,7 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.reconcile.Dialer;
 import org.blindrelay.reconcile.Loop;

@@ -1,14 +1,13 @@
 package org.blindrelay.client.sync;
 
-import java.io.FileInputStream;
-import java.io.InputStreamReader;
-import java.io.BufferedReader;
 import static java.nio.charset.StandardCharsets.US_ASCII;
-import java.nio.file.Paths;
-import java.nio.file.Files;
+
+import java.io.BufferedReader;
+import java.io.FileInputStream;
 import java.io.IOException;
-import java.util.function.LongSupplier;
+import java.io.InputStreamReader;
 import java.time.Instant;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.blindrelay.client.Platform;
 import org.blindrelay.sync.ClusterSync;
@@ -45,7 +44,8 @@ final class LeaseClock {
     this(platform, LeaseClock::read, LeaseClock::readUptime);
   }
 
-  LeaseClock(@Nullable Platform platform, Supplier<ClusterSync.Moment> clocks, LongSupplier uptimeMillis) {
+  LeaseClock(
+      @Nullable Platform platform, Supplier<ClusterSync.Moment> clocks, LongSupplier uptimeMillis) {
     this.uptimeMillis = uptimeMillis;
     this.platform = platform;
     this.clocks = clocks;
@@ -103,7 +103,8 @@ final class LeaseClock {
 
   /** Zero on a system that does not say. */
   private static long readUptime() {
-    try (BufferedReader in = new BufferedReader(new InputStreamReader(new FileInputStream(UPTIME), US_ASCII))) {
+    try (BufferedReader in =
+        new BufferedReader(new InputStreamReader(new FileInputStream(UPTIME), US_ASCII))) {
       String seconds = String.valueOf(in.readLine()).split(" ", 2)[0];
       return Math.round(1000 * Double.parseDouble(seconds));
     } catch (IOException | NumberFormatException e) {

@@ -73,6 +73,7 @@ class AbandonedUploadTest {
   void aSpaceThatWasFreedMeanwhile() {
     Runnable free =
         () -> {
+          tablet.core.outbox().saved().vouchForAll(office.space);
           new Freeing(tablet.core.workspace(), office.space).run();
           tablet.core.keyring().setFollowed(office.space, true);
         };

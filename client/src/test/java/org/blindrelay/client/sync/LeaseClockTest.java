@@ -1,15 +1,15 @@
 package org.blindrelay.client.sync;
 
-import org.blindrelay.client.internal.Office;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.util.function.LongSupplier;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Instant;
 import java.util.Random;
+import java.util.function.LongSupplier;
+import org.blindrelay.client.internal.Office;
 import org.blindrelay.sync.ClusterSync;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A plain JVM, whose {@code nanoTime} stands still while the machine sleeps. */
 class LeaseClockTest {
