@@ -25,8 +25,12 @@ moment later, and lay after its followers. Replays, audits, removals, sync files
    published in a space that has one.
 3. When the item comes after all, `LogOrder.mend` moves it ahead of what needs it, in one write. Bodies stay under their old keys, so only small
    rows are rewritten. What replicas have listed and vouched for moves along. `LogMending` drops all else that names positions: local snapshots, verdicts, catalogs and the list of held bundles.
-   Running syncs start again.
+   A round that is under way ends, and its sync goes on with the next.
 4. The same code reads each log of a store from 0.2.0 or before, once, when it is first opened.
+
+My first version ended running syncs in the way that unfollowing a space does. The simulator did not mind, but a real `sync` then failed with "the spaces to follow changed".
+`DamageTest`, on real nodes, showed it. It also showed that I gave up too early: with different bundles damaged on different replicas, the followers of the first counted as
+failures too, and were done without in the second round. Only an item that no replica could supply counts now.
 
 ## Cost
 

@@ -401,7 +401,7 @@ final class Fetcher {
     holes.removeIf(stored()::knows);
     check(
         holes.isEmpty() || (item instanceof Bundle && holes.stream().allMatch(intake::excuses)),
-        "it needs an item that was not sent");
+        Intake.NEED_IS_ABSENT);
     if (intake.mayLackParts(item)) {
       missing.clear();
     } else if (item instanceof Statement) {

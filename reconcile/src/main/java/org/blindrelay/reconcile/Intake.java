@@ -9,6 +9,9 @@ import org.jspecify.annotations.Nullable;
 
 /** What differs between those who pull: a replica, a device from the cluster, one from a peer. */
 public interface Intake {
+  /** Why an item that was fetched is given up on, when that is no fault of its own. */
+  String NEED_IS_ABSENT = "it needs an item that was not sent";
+
   Holdings holdings();
 
   /** Parses an item and checks its signature, or throws. */
@@ -84,6 +87,11 @@ public interface Intake {
   /** The same, for a part that was lost before its bundle was uploaded again without it. */
   default boolean doWithoutPart(Item item, Hash part) {
     return giveUpOnPart(item, part);
+  }
+
+  /** Whether items have moved in a log since it was made, so that its pulls must end. */
+  default boolean isOutdated() {
+    return false;
   }
 
   /** Whether to keep, with each cursor, which items its source has listed. */

@@ -100,6 +100,7 @@ public final class LogOrder {
     }
     if (!rest.isEmpty()) {
       beforeMoving.run();
+ store.countMendedLog();
       space.tree(); // It goes by the log, so it must not lag.
       moveMarks(space, kept, rest, batch);
       space.rewriteLog(kept == 0 ? Cursor.START : space.entry(kept).after(), rest, batch);

@@ -42,7 +42,8 @@ public final class Store {
   private final LogTails tails;
   private final Map<Hash, SpaceStore> cache = new LinkedHashMap<>(16, 0.75f, true);
   private final Deque<Damage> failedReads = new ArrayDeque<>();
-  private int spaceCount;
+  private int logsMended;
+ private int spaceCount;
   private long feedEnd;
 
   /** Negative until it is first asked for. */
@@ -156,6 +157,15 @@ public final class Store {
           });
     }
     return entries;
+  }
+
+  /** Rises whenever items move in a log, after which positions from before mean nothing. */
+  public int logsMended() {
+    return logsMended;
+  }
+
+  void countMendedLog() {
+    logsMended++;
   }
 
   public long feedEnd() {

@@ -28,7 +28,9 @@ final class ClusterIntake extends DeviceIntake {
   final Acks acks;
   private final Tally tally;
   private final Shelf shelf;
-  private final Set<Hash> failedBefore;
+ private final Set<Hash> failedBefore;
+ private final Set<Hash> waitingForNeeds = new HashSet<>();
+ private final int logsMended;
   private final Forecheck forecheck;
   private final boolean linkHasDropped;
   private final boolean metered;
@@ -42,7 +44,8 @@ final class ClusterIntake extends DeviceIntake {
     this.acks = findings.acks;
     this.tally = findings.tally;
     this.shelf = findings.shelf;
-    this.failedBefore = findings.unobtained;
+ this.failedBefore = findings.unobtained;
+ this.logsMended = holdings().store().logsMended();
     this.linkHasDropped = linkHasDropped;
     this.metered = host.following().coverage().isMetered();
   }
@@ -58,6 +61,16 @@ final class ClusterIntake extends DeviceIntake {
           }
         });
     return messages;
+  }
+
+  /** Call it once the round has tried every replica. Later rounds do without what none had. */
+  void roundEnded() {
+    unobtained().keySet().stream().filter(id -> !waitingForNeeds.contains(id)).forEach(failedBefore::add);
+  }
+
+  @Override
+  public boolean isOutdated() {
+    return logsMended != holdings().store().logsMended();
   }
 
   @Override
@@ -142,6 +155,9 @@ final class ClusterIntake extends DeviceIntake {
   @Override
   public boolean giveUpOnItem(Hash space, Hash item, String cause) {
     failures.put(item, new Failure(space, cause));
+    if (cause.equals(NEED_IS_ABSENT)) {
+      waitingForNeeds.add(item);
+    }
     return false;
   }
 

@@ -134,12 +134,13 @@ final class Pass implements Download.Events {
   }
 
   private void decide() {
-    findings.unobtained.addAll(intake.unobtained().keySet());
+    intake.roundEnded();
     findings.sheets.asked();
-    int version = host.following().coverage().version();
+    
     host.afterDownload();
-    if (version != host.following().coverage().version()) {
-      goOn(); // A log was put in order, so this round's positions mean nothing.
+    if (intake.isOutdated()) {
+      findings.firstLengths.clear();
+      goOn();
       return;
     }
     download.spaces().forEach(each -> findings.rescue.queue(each.space(), each.copies()));

@@ -26,7 +26,7 @@ final class LogMending {
     this.order = new LogOrder(store);
   }
 
-  /** Call it when no download is under way, or none whose positions are still to be used. */
+  /** A round of a sync that is under way goes for nothing if any item moves. */
   void run() {
     if (!workspace.engine.hasRoom()) {
       return;
@@ -40,7 +40,7 @@ final class LogMending {
 
   private void mend(Hash space) {
     if (order.mend(space, position -> needs(space, position), () -> forgetPositions(space))) {
-      workspace.coverage.outdateRunningSyncs();
+      
       workspace.reload();
     }
     store.tidy();
