@@ -40,5 +40,5 @@ failures too, and were done without in the second round. Only an item that no re
 
 ## Tests
 
-`DamageSweepTest.eachKindOfObjectRotsOnEachReplicaInTurn` checks the order of each new device's log. In `DamageStoriesTest`:
+`DamageSweepTest.eachKindOfObjectRotsOnEachReplicaInTurn` checks the order of each new device's log, and `LogOrderTest` mends logs that arrive in random orders. In `DamageStoriesTest`:
 `bundlesThatNoReplicaCanReadComeBackFromTheirAuthorAndTakeTheirPlaces` and `aLogThatAnEarlierVersionSpoiledIsMendedWhenItIsOpened`.

@@ -370,8 +370,8 @@ public final class Pull {
 
   private void guarded(Runnable step) {
     try {
- check(!intake.isOutdated(), "this device has put a log in order meanwhile");
- step.run();
+      check(!intake.isOutdated(), "this device has put a log in order meanwhile");
+      step.run();
     } catch (FormatException e) {
       if (outcome != null) {
         throw e; // From whatever ran after this pull ended.

@@ -13,6 +13,7 @@ import java.util.function.LongFunction;
 import org.blindrelay.format.Decoder;
 import org.blindrelay.format.Encoder;
 import org.blindrelay.format.Hash;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps a device's logs in the order on which all their readers rely: each item after its needs.
@@ -51,7 +52,7 @@ public final class LogOrder {
         (key, value) -> {
           Decoder in = Store.rest(key, prefix);
           Hash space = in.hash();
-          if (store.space(space).knows(in.hash())) {
+          if (store.space(space).holds(in.hash())) {
             spaces.add(space);
           }
           return true;
@@ -63,11 +64,11 @@ public final class LogOrder {
    * Moves each item that lies after one that needs it, and notes the holes that are left. The
    * positions that the space's {@link ReadMark}s list move with their items.
    *
-   * @param needsAt the needs of the item at a position
+   * @param needsAt the needs of the item at a position, or null if it is damaged
    * @param beforeMoving drops whatever else names positions in this log
    * @return whether any item moved
    */
-  public boolean mend(Hash id, LongFunction<List<Hash>> needsAt, Runnable beforeMoving) {
+  public boolean mend(Hash id, LongFunction<@Nullable List<Hash>> needsAt, Runnable beforeMoving) {
     SpaceStore space = store.space(id);
     Batch batch = new Batch();
     batch.deleteAll(engine, INDEX, key(id).toBytes());
@@ -79,7 +80,12 @@ public final class LogOrder {
       for (path.push((long) next); !path.isEmpty(); ) {
         long position = path.element();
         long late = 0;
-        for (Hash need : needsAt.apply(position)) {
+        List<Hash> needs = needsAt.apply(position);
+        if (needs == null) {
+          // Its needs may be late too, so the log is read again once it has been mended.
+          batch.put(INDEX, key(id).id(space.entry(position).id()).toBytes(), new byte[0]);
+        }
+        for (Hash need : needs == null ? List.<Hash>of() : needs) {
           long at = space.position(need);
           if (at == 0) {
             batch.put(INDEX, key(id).id(need).toBytes(), new byte[0]);
@@ -100,7 +106,7 @@ public final class LogOrder {
     }
     if (!rest.isEmpty()) {
       beforeMoving.run();
- store.countMendedLog();
+      store.countMendedLog();
       space.tree(); // It goes by the log, so it must not lag.
       moveMarks(space, kept, rest, batch);
       space.rewriteLog(kept == 0 ? Cursor.START : space.entry(kept).after(), rest, batch);

@@ -43,7 +43,7 @@ public final class Store {
   private final Map<Hash, SpaceStore> cache = new LinkedHashMap<>(16, 0.75f, true);
   private final Deque<Damage> failedReads = new ArrayDeque<>();
   private int logsMended;
- private int spaceCount;
+  private int spaceCount;
   private long feedEnd;
 
   /** Negative until it is first asked for. */

@@ -28,9 +28,9 @@ final class ClusterIntake extends DeviceIntake {
   final Acks acks;
   private final Tally tally;
   private final Shelf shelf;
- private final Set<Hash> failedBefore;
- private final Set<Hash> waitingForNeeds = new HashSet<>();
- private final int logsMended;
+  private final Set<Hash> failedBefore;
+  private final Set<Hash> waitingForNeeds = new HashSet<>();
+  private final int logsMended;
   private final Forecheck forecheck;
   private final boolean linkHasDropped;
   private final boolean metered;
@@ -44,8 +44,8 @@ final class ClusterIntake extends DeviceIntake {
     this.acks = findings.acks;
     this.tally = findings.tally;
     this.shelf = findings.shelf;
- this.failedBefore = findings.unobtained;
- this.logsMended = holdings().store().logsMended();
+    this.failedBefore = findings.unobtained;
+    this.logsMended = holdings().store().logsMended();
     this.linkHasDropped = linkHasDropped;
     this.metered = host.following().coverage().isMetered();
   }
@@ -65,7 +65,9 @@ final class ClusterIntake extends DeviceIntake {
 
   /** Call it once the round has tried every replica. Later rounds do without what none had. */
   void roundEnded() {
-    unobtained().keySet().stream().filter(id -> !waitingForNeeds.contains(id)).forEach(failedBefore::add);
+    unobtained().keySet().stream()
+        .filter(id -> !waitingForNeeds.contains(id))
+        .forEach(failedBefore::add);
   }
 
   @Override

@@ -136,7 +136,7 @@ final class Pass implements Download.Events {
   private void decide() {
     intake.roundEnded();
     findings.sheets.asked();
-    
+
     host.afterDownload();
     if (intake.isOutdated()) {
       findings.firstLengths.clear();

@@ -10,6 +10,7 @@ import org.blindrelay.store.Batch;
 import org.blindrelay.store.LogOrder;
 import org.blindrelay.store.Store;
 import org.blindrelay.sync.Coverage;
+import org.jspecify.annotations.Nullable;
 
 /** Puts logs in order, with all that names their positions. See {@link LogOrder}. */
 final class LogMending {
@@ -40,20 +41,20 @@ final class LogMending {
 
   private void mend(Hash space) {
     if (order.mend(space, position -> needs(space, position), () -> forgetPositions(space))) {
-      
+
       workspace.reload();
     }
     store.tidy();
   }
 
   /** Also notes a bundle whose attachments are not all here, so that a sync fetches the rest. */
-  private List<Hash> needs(Hash space, long position) {
+  private @Nullable List<Hash> needs(Hash space, long position) {
     Item item = workspace.holdings.item(space, position);
     if (item instanceof Bundle && !workspace.holdings.missingParts(item).isEmpty()) {
       Coverage.Bare bare = new Coverage.Bare(space, item.id());
       workspace.engine.write(workspace.coverage.putBare(new Batch(), bare));
     }
-    return item == null ? List.of() : item.needs();
+    return item == null ? null : item.needs();
   }
 
   private void forgetPositions(Hash space) {
