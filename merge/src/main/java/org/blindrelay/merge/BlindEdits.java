@@ -69,7 +69,7 @@ final class BlindEdits {
   /** Whether a change was held for an edit's author. Ask for the {@link #covers} first. */
   boolean missed(int edit, int change, History history) {
     List<HeldRun> held = runsByEdit.get(edit);
-    return held != null && HeldRun.anyHas(held, change, history);
+    return held != null && edit != change && HeldRun.anyHas(held, change, history);
   }
 
   boolean wasHeld(int change, History history) {

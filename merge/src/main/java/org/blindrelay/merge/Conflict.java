@@ -8,7 +8,7 @@ import org.blindrelay.format.PublicKey;
 /**
  * Concurrent edits of one place that do not add up. {@link Resolution} settles any of them.
  *
- * @param id the same on every device, for as long as the same changes compete
+ * @param id the same on every device, for as long as a choice would settle the same
  * @param pointer for a removed list item, the list's pointer and {@code /-}
  * @param index where a removed list item would come back, or else -1
  * @param values the one that shows comes first

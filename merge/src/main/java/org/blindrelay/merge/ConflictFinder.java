@@ -9,14 +9,17 @@ import com.google.gson.JsonPrimitive;
 import java.util.AbstractMap.SimpleEntry;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.SortedSet;
+import java.util.function.Function;
 import java.util.function.Predicate;
-import org.blindrelay.format.Domain;
 import org.blindrelay.format.Encoder;
 import org.blindrelay.merge.BlindEdits.Cover;
 import org.blindrelay.merge.Conflict.Kind;
@@ -31,8 +34,6 @@ import org.jspecify.annotations.Nullable;
  * if something was removed at one of them is the history read.
  */
 final class ConflictFinder {
-  private static final int ID_DIGITS = 16;
-
   /** A conflict, its place, and the file that it offers if that is not listed. */
   record Finding(Conflict conflict, Path path, Attachments.@Nullable File file) {
     boolean isOfFile() {
@@ -46,16 +47,22 @@ final class ConflictFinder {
   /** The places whose removal is reported, which covers all that was removed inside them. */
   private final Set<Path> removals = new HashSet<>();
 
-  private ConflictFinder(History history) {
+  /** Where each removed list item that was rebuilt would come back. */
+  private final Map<Path, Integer> indexes = new HashMap<>();
+
+  private final UnseenEdits unseen;
+
+  private ConflictFinder(State state, History history) {
     this.history = history;
+    this.unseen = new UnseenEdits(state, history);
   }
 
   /** Without a past, it leaves out the conflicts and values that only the history can tell. */
   static List<Finding> find(State state, History history, @Nullable Past past) {
-    ConflictFinder finder = new ConflictFinder(history);
+    ConflictFinder finder = new ConflictFinder(state, history);
     if (past == null) {
       finder.examineContent(state, null);
-      return finder.found;
+      return ConflictIds.nest(finder.found);
     }
     Steps steps = Steps.of(past, history);
     if (state.isDeleted()) {
@@ -64,35 +71,38 @@ final class ConflictFinder {
       finder.examineContent(state, steps);
     }
     finder.examineReopened(state, past);
-    return finder.found;
+    return ConflictIds.nest(finder.found);
   }
 
   /** Those of a document's deletion and of its content, but none that are {@link Reopened}. */
   static List<Finding> findEvenIfDeleted(Document document, Steps steps) {
-    ConflictFinder finder = new ConflictFinder(document.history);
+    ConflictFinder finder = new ConflictFinder(document.state(), document.history);
     finder.examineContent(document.state(), steps);
     finder.examineDeletion(document.state(), steps);
-    return finder.found;
+    return ConflictIds.nest(finder.found);
   }
 
   private void examineContent(State state, @Nullable Steps past) {
     List<Suspect> suspects = Suspects.in(state.wholeValue(), history);
     List<Path> places = new ArrayList<>();
     for (Suspect suspect : suspects) {
-      if (past != null && !suspect.editors().isEmpty()) {
+      if (past != null && suspect.needsHistory()) {
         places.add(suspect.path());
       }
     }
+    Set<Path> sites = new LinkedHashSet<>(places);
     Map<Cover, Site> covers = new LinkedHashMap<>();
     for (Cover cover : past == null ? List.<Cover>of() : state.blind.covers(history, past)) {
       Site site = Site.of(cover.place(), state.value);
       covers.put(cover, site);
+      sites.add(site.path());
       places.addAll(List.of(cover.place(), site.path()));
     }
     Recall recall = past == null ? null : state.recall(places, past);
     suspects.forEach(suspect -> examine(suspect, recall));
     if (recall != null) {
       covers.forEach((cover, site) -> examine(cover, site, state.blind, recall));
+      sites.forEach(place -> unseen.at(place, recall).forEach(this::examine));
     }
     Attachments.contested(state).forEach(this::examine);
     if (past != null) {
@@ -120,8 +130,7 @@ final class ConflictFinder {
       }
     }
     sites.sort(
-        Comparator.comparing(
-            at -> at.getKey().pointer() + id(Kind.VALUE, at.getKey().path(), List.of())));
+        Comparator.comparing(at -> at.getKey().pointer() + at.getKey().path().digest(history)));
     sites.forEach(at -> examine(at.getKey(), at.getValue()));
     addUnlisted(files, state);
   }
@@ -163,20 +172,45 @@ final class ConflictFinder {
   }
 
   private void examineDeletion(State state, Steps past) {
-    int edit = Deletion.unseenEdit(state, history, past);
-    if (edit >= 0) {
-      Conflict.Value whole = candidate(state.wholeValue().toJson(), edit);
-      Conflict.Value deletion = removal(history.latest(state.deleters()));
-      report(Kind.REMOVED, Path.ROOT, "", -1, List.of(deletion, whole));
+    SortedSet<Integer> edits = Deletion.unseenEdits(state, history, past);
+    if (!edits.isEmpty()) {
+      Conflict.Value whole = candidate(state.wholeValue().toJson(), edits.last());
+      List<Conflict.Value> values = List.of(removal(history.latest(state.deleters())), whole);
+      Encoder name = ConflictIds.of(Kind.REMOVED, Path.ROOT, values, history);
+      edits.forEach(edit -> name.id(history.ids.id(edit)));
+      Conflict conflict = new Conflict(ConflictIds.print(name), Kind.REMOVED, "", -1, values);
+      found.add(new Finding(conflict, Path.ROOT, null));
     }
   }
 
-  /** Joins any other conflict over the same value, since settling one would settle both. */
   private void examine(Cover cover, Site site, BlindEdits blind, Recall recall) {
     CoveredWork work = CoveredWork.find(cover, site, blind, recall, history);
-    if (work == null) {
-      return;
+    if (work != null) {
+      List<Conflict.Value> values = new ArrayList<>();
+      if (work.meant() != null) {
+        values.add(candidate(work.meant(), cover.node()));
+      }
+      values.add(candidate(work.slot().toJson(), work.editor()));
+      unseen.offered(site.path(), work.slot());
+      offer(site, cover.node(), values);
     }
+  }
+
+  private void examine(UnseenEdits.Version version) {
+    Slot slot = version.site().slot();
+    int shown = version.remover() < 0 ? version.editor() : version.remover();
+    if (slot != null && !slot.writes().isEmpty()) {
+      shown = slot.winner().node();
+    }
+    offer(version.site(), shown, List.of(candidate(version.value(), version.editor())));
+  }
+
+  /**
+   * Adds outcomes to any other conflict over the same value, since settling one would settle both.
+   *
+   * @param shown the change behind what is there now
+   */
+  private void offer(Site site, int shown, List<Conflict.Value> more) {
     Slot slot = site.slot();
     Kind kind = slot == null ? Kind.REMOVED : Kind.VALUE;
     List<Conflict.Value> values = new ArrayList<>();
@@ -184,15 +218,12 @@ final class ConflictFinder {
     if (other != null) {
       kind = other.kind();
       values.addAll(other.values());
+    } else {
+      values.add(slot == null ? removal(shown) : candidate(slot.toJson(), shown));
     }
-    if (values.isEmpty()) {
-      values.add(slot == null ? removal(cover.node()) : candidate(slot.toJson(), cover.node()));
-    }
-    if (work.meant() != null) {
-      values.add(candidate(work.meant(), cover.node()));
-    }
-    values.add(candidate(work.value(), work.editor()));
-    report(kind, site.path(), site.pointer(), site.index(), values);
+    values.addAll(more);
+    int index = indexes.getOrDefault(site.path(), site.index());
+    report(kind, site.path(), site.pointer(), index, values);
   }
 
   private Finding finding(CoveredFile covered) {
@@ -200,7 +231,7 @@ final class ConflictFinder {
     Path path = Path.ROOT.key(file.key());
     List<Conflict.Value> values =
         List.of(removal(covered.remover()), candidate(new JsonPrimitive(file.name()), file.node()));
-    String id = id(Kind.REMOVED, path, values);
+    String id = ConflictIds.print(ConflictIds.of(Kind.REMOVED, path, values, history));
     return new Finding(new Conflict(id, Kind.REMOVED, pointerTo(file), -1, values), path, file);
   }
 
@@ -251,12 +282,15 @@ final class ConflictFinder {
     }
     if (suspect instanceof AtSlot at) {
       examine(at, removed);
-    } else if (suspect instanceof GoneItem item && removed != null && removed.isChanged()) {
+    } else if (suspect instanceof GoneItem item && removed != null) {
       Sequence positions = item.list().sequence();
       int index =
           positions.contains(removed.position()) ? positions.indexOf(removed.position()) : 0;
-      List<Conflict.Value> values = List.of(removal(removed), whole(removed));
-      report(Kind.REMOVED, path, item.listPointer() + "/-", index, values);
+      indexes.put(path, index);
+      if (removed.isChanged()) {
+        List<Conflict.Value> values = List.of(removal(removed), whole(path, removed));
+        report(Kind.REMOVED, path, item.listPointer() + "/-", index, values);
+      }
     }
   }
 
@@ -266,7 +300,11 @@ final class ConflictFinder {
     if (!slot.isVisible()) {
       if (removed != null && removed.isChanged()) {
         report(
-            Kind.REMOVED, at.path(), at.pointer(), -1, List.of(removal(removed), whole(removed)));
+            Kind.REMOVED,
+            at.path(),
+            at.pointer(),
+            -1,
+            List.of(removal(removed), whole(at.path(), removed)));
       }
       return;
     }
@@ -297,7 +335,7 @@ final class ConflictFinder {
       if (review != null && !review.stranded.isEmpty()) {
         values.add(candidate(new JsonPrimitive(review.overwritten()), review.overwrite));
       }
-      values.add(whole(removed));
+      values.add(whole(at.path(), removed));
       if (written.isEmpty()) {
         values.add(removal(removed));
       }
@@ -318,39 +356,45 @@ final class ConflictFinder {
         sides.add(version.node());
       }
       values.add(0, candidate(at.slot().toJson(), history.latest(sides)));
-      report(Kind.TEXT, at.path(), at.pointer(), -1, values);
+      Encoder name = ConflictIds.ofClashes(at.path(), review, history);
+      report(Kind.TEXT, at.path(), at.pointer(), -1, values, unused -> name);
     }
   }
 
   /** Reports nothing, and returns false, unless the values differ. */
   private boolean report(
       Kind kind, Path path, String pointer, int index, List<Conflict.Value> values) {
+    return report(
+        kind, path, pointer, index, values, each -> ConflictIds.of(kind, path, each, history));
+  }
+
+  private boolean report(
+      Kind kind,
+      Path path,
+      String pointer,
+      int index,
+      List<Conflict.Value> values,
+      Function<List<Conflict.Value>, Encoder> name) {
     Set<String> printed = new HashSet<>();
     List<Conflict.Value> distinct = new ArrayList<>(values);
     distinct.removeIf(value -> !printed.add(value.removed() ? "" : Json.print(value.value())));
     if (distinct.size() < 2) {
       return false;
     }
-    found.add(
-        new Finding(
-            new Conflict(id(kind, path, distinct), kind, pointer, index, distinct), path, null));
+    String id = ConflictIds.print(name.apply(distinct));
+    found.add(new Finding(new Conflict(id, kind, pointer, index, distinct), path, null));
     if (kind == Kind.REMOVED) {
       removals.add(path);
     }
     return true;
   }
 
-  private String id(Kind kind, Path path, List<Conflict.Value> values) {
-    Encoder name = new Encoder().string(kind.name()).id(path.digest(history));
-    values.forEach(value -> name.id(value.change()));
-    return Domain.SNAPSHOT.begin().raw(name.toBytes()).hash().toString().substring(0, ID_DIGITS);
-  }
-
   private Conflict.Value candidate(JsonElement value, int node) {
     return new Conflict.Value(value, false, history.ids.author(node), history.ids.id(node));
   }
 
-  private Conflict.Value whole(Removed removed) {
+  private Conflict.Value whole(Path place, Removed removed) {
+    unseen.offered(place, removed.slot());
     return candidate(removed.value(), removed.editor());
   }
 

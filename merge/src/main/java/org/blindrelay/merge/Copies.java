@@ -3,11 +3,9 @@ package org.blindrelay.merge;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
-import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -40,9 +38,6 @@ final class Copies {
 
   /** With each item on the way replaced by its original. */
   final Path path;
-
-  /** The items that went when their insertion was undone. */
-  final Set<Long> withdrawn = new HashSet<>();
 
   private final Map<Object, Copies> children = new HashMap<>();
   private final NavigableMap<Long, Member> members = new TreeMap<>();

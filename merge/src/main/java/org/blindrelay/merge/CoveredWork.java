@@ -13,11 +13,11 @@ import org.jspecify.annotations.Nullable;
 /**
  * Admitted work that an edit removed, overwrote or reworded while it was held.
  *
- * @param value what stood there with the admitted work, and without the edit
+ * @param slot what stood there with the admitted work, and without the edit
  * @param meant of a text, what the edit's author made of it
  * @param editor the latest of the admitted changes
  */
-record CoveredWork(JsonElement value, @Nullable JsonElement meant, int editor) {
+record CoveredWork(Slot slot, @Nullable JsonElement meant, int editor) {
   /**
    * Where the work would come back: its own place, or the first on the way that is gone or has
    * another type now.
@@ -91,23 +91,23 @@ record CoveredWork(JsonElement value, @Nullable JsonElement meant, int editor) {
       IntPredicate isBlind = node -> blind.missed(node, editor, history);
       JsonElement base = without(isBlind.or(missed::contains), place, past, history);
       JsonElement meant = without(missed::contains, place, after, history);
-      JsonElement admitted = without(isBlind, place, past, history);
+      Slot admitted =
+          Removed.replay(place, Step.holding(past, step -> isBlind.test(step.node())), history);
       return site.slot != null
               && site.path.equals(place)
-              && admitted != null
-              && clash(base, meant, admitted)
+              && admitted.isVisible()
+              && clash(base, meant, admitted.toJson())
           ? new CoveredWork(admitted, meant, editor)
           : null;
     }
-    JsonElement was = Removed.replay(place, past, history);
+    JsonElement was = Removed.valueAfter(place, past, history);
     if (was == null
         || equal(was, without(missed::contains, place, past, history))
-        || equal(was, Removed.replay(place, after, history))) {
+        || equal(was, Removed.valueAfter(place, after, history))) {
       return null;
     }
-    JsonElement value =
-        Removed.replay(site.path, before(edit, recall.at(site.path), history), history);
-    return value == null ? null : new CoveredWork(value, null, editor);
+    Slot slot = Removed.replay(site.path, before(edit, recall.at(site.path), history), history);
+    return slot.isVisible() ? new CoveredWork(slot, null, editor) : null;
   }
 
   /** Whether two versions of a text change the same word, or one adds to what the other erases. */
@@ -136,10 +136,8 @@ record CoveredWork(JsonElement value, @Nullable JsonElement meant, int editor) {
   /** The value at a place, were some more changes held. */
   private static @Nullable JsonElement without(
       IntPredicate isHeld, Path place, List<Step> steps, History history) {
-    List<Step> changed = new ArrayList<>(steps);
-    changed.replaceAll(
-        step -> new Step(step.operation(), step.node(), step.held() || isHeld.test(step.node())));
-    return Removed.replay(place, changed, history);
+    return Removed.valueAfter(
+        place, Step.holding(steps, step -> isHeld.test(step.node())), history);
   }
 
   private static List<Step> before(int edit, List<Step> steps, History history) {

@@ -21,7 +21,7 @@ import org.blindrelay.format.Hash;
  * depends only on the set of changes.
  */
 final class Crossings {
-  /** The reversals that did something, and that no other such saw. */
+  /** The reversals that did something or had other changes held, and that no other such saw. */
   private final List<Integer> latest = new ArrayList<>();
 
   private final IntList held = new IntList();
@@ -43,24 +43,27 @@ final class Crossings {
       return;
     }
     UndoMark mark = UndoMark.read(operations);
-    if (mark != null && !(mark.tags.isEmpty() && operations.stream().allMatch(Operation::isMark))) {
+    // An older mark names no held changes, but follows a SeenMark if there were any.
+    boolean isSound =
+        mark != null
+            && mark.held.equals(heldTag(change))
+            && (!mark.held.isEmpty() || change.seenTags == null);
+    if (mark != null
+        && !(isSound && mark.tags.isEmpty() && operations.stream().allMatch(Operation::isMark))) {
       latest.removeIf(change::saw);
       latest.add(change.node);
       isCrossed = true;
     } else if (!isCrossed && !latest.isEmpty()) {
       isCrossed = !followsAll(change.node, change.history);
     }
-    if (isCrossed && mark != null) {
-      isCrossed = !vouches(mark, change);
+    if (isCrossed && isSound) {
+      isCrossed = !vouches(change);
     }
   }
 
-  private boolean vouches(UndoMark mark, Context change) {
+  private boolean vouches(Context change) {
     History history = change.history;
-    // An older mark names no held changes, but follows a SeenMark if there were any.
-    if (!followsAll(change.node, history)
-        || !mark.held.equals(heldTag(change))
-        || (mark.held.isEmpty() && change.seenTags != null)) {
+    if (!followsAll(change.node, history)) {
       return false;
     }
     BitSet passed = new BitSet();

@@ -3,40 +3,102 @@ package org.blindrelay.merge;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.blindrelay.format.Hash;
+import org.blindrelay.format.PublicKey;
 
-/** One author's changes at consecutive depths, which were held when some edit was made. */
-record HeldRun(String author, int first, int last) {
+/**
+ * Changes that were held when some edit was made: one, and all of its author's in its past from
+ * some depth on.
+ *
+ * @param last that change's depth
+ * @param end its {@link UndoMark#tag}. Version 0.2 wrote none, and meant any change at those
+ *     depths.
+ */
+record HeldRun(String author, int first, int last, String end) {
   static final Comparator<HeldRun> ORDER =
       Comparator.comparing(HeldRun::author)
           .thenComparingInt(HeldRun::first)
-          .thenComparingInt(HeldRun::last);
-
+          .thenComparingInt(HeldRun::last)
+          .thenComparing(HeldRun::end);
   private static final Pattern WORD =
-      Pattern.compile("([A-Za-z0-9+/]{12}):([0-9]{1,9}):([0-9]{1,9})");
+      Pattern.compile("([A-Za-z0-9+/]{12}):([0-9]{1,9}):([0-9]{1,9})(?::([A-Za-z0-9+/]{12}))?");
+
+  /** A run in the making, and the author's first changes in effect that it must not follow. */
+  private static final class Open {
+    final int first;
+    final List<Integer> inEffect = new ArrayList<>();
+    int last;
+
+    Open(int first) {
+      this.first = first;
+      this.last = first;
+    }
+  }
 
   /** The runs that make up those of these changes that the history has. */
   static List<HeldRun> of(Collection<Hash> held, History history) {
-    List<HeldRun> singles = new ArrayList<>();
+    Set<Integer> nodes = new HashSet<>();
+    Map<PublicKey, List<Integer>> byAuthor = new HashMap<>();
+    int depth = Integer.MAX_VALUE;
     for (Hash id : held) {
       int node = history.ids.find(id, ChangeIds.ABSENT);
       if (node != ChangeIds.ABSENT) {
-        int depth = history.graph.depth(node);
-        singles.add(new HeldRun(authorOf(node, history), depth, depth));
+        nodes.add(node);
+        byAuthor.putIfAbsent(history.ids.author(node), new ArrayList<>());
+        depth = Math.min(depth, history.graph.depth(node));
       }
     }
-    singles.sort(ORDER);
-    List<HeldRun> runs = new ArrayList<>();
-    for (HeldRun next : singles) {
-      HeldRun open = runs.isEmpty() ? null : runs.get(runs.size() - 1);
-      if (open != null && open.author.equals(next.author) && next.first <= open.last + 1) {
-        runs.set(runs.size() - 1, new HeldRun(open.author, open.first, next.last));
-      } else {
-        runs.add(next);
+    int start = nodes.isEmpty() ? history.size() : history.graph.firstCoveredAt(depth);
+    for (int node = start; node < history.size(); node++) {
+      List<Integer> own = byAuthor.get(history.ids.author(node));
+      if (own != null && history.graph.depth(node) >= depth) {
+        own.add(node);
       }
+    }
+    List<HeldRun> runs = new ArrayList<>();
+    byAuthor.values().forEach(own -> runs.addAll(ofOneAuthor(own, nodes, history)));
+    runs.sort(ORDER);
+    return runs;
+  }
+
+  private static List<HeldRun> ofOneAuthor(List<Integer> own, Set<Integer> held, History history) {
+    // At one depth, those in effect come last, so that every run that starts there learns of them.
+    own.sort(
+        Comparator.<Integer>comparingInt(history.graph::depth)
+            .thenComparing(node -> !held.contains(node))
+            .thenComparing(history::compare));
+    List<Open> open = new ArrayList<>();
+    for (int node : own) {
+      Predicate<Open> isClear = run -> run.inEffect.stream().noneMatch(n -> history.saw(node, n));
+      if (held.contains(node)) {
+        Optional<Open> run =
+            open.stream().filter(isClear.and(each -> history.saw(node, each.last))).findFirst();
+        if (run.isPresent()) {
+          run.get().last = node;
+        } else {
+          open.add(new Open(node));
+        }
+      } else {
+        open.stream().filter(isClear).forEach(run -> run.inEffect.add(node));
+      }
+    }
+    List<HeldRun> runs = new ArrayList<>();
+    for (Open run : open) {
+      runs.add(
+          new HeldRun(
+              authorOf(run.last, history),
+              history.graph.depth(run.first),
+              history.graph.depth(run.last),
+              UndoMark.tag(history.ids.id(run.last))));
     }
     return runs;
   }
@@ -51,21 +113,35 @@ record HeldRun(String author, int first, int last) {
             new HeldRun(
                 parts.group(1),
                 Integer.parseInt(parts.group(2)),
-                Integer.parseInt(parts.group(3))));
+                Integer.parseInt(parts.group(3)),
+                parts.group(4) == null ? "" : parts.group(4)));
       }
     }
     return runs;
   }
 
   static boolean anyHas(Collection<HeldRun> runs, int node, History history) {
+    if (runs.isEmpty()) {
+      return false;
+    }
     String author = authorOf(node, history);
+    return runs.stream().anyMatch(run -> run.author.equals(author) && run.has(node, history));
+  }
+
+  private boolean has(int node, History history) {
     int depth = history.graph.depth(node);
-    return runs.stream()
-        .anyMatch(run -> run.first <= depth && depth <= run.last && run.author.equals(author));
+    return first <= depth
+        && depth <= last
+        && (end.isEmpty()
+            || history
+                .at(last)
+                .anyMatch(
+                    each ->
+                        UndoMark.tag(history.ids.id(each)).equals(end) && history.saw(each, node)));
   }
 
   String word() {
-    return author + ":" + first + ":" + last;
+    return author + ":" + first + ":" + last + (end.isEmpty() ? "" : ":" + end);
   }
 
   private static String authorOf(int node, History history) {

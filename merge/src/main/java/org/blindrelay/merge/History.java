@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.Decoder;
 import org.blindrelay.format.Encoder;
@@ -238,6 +239,12 @@ final class History {
       }
     }
     throw new FormatException("a change refers to something outside its past");
+  }
+
+  /** The nodes at a depth. */
+  IntStream at(int depth) {
+    IntList level = levels.at(depth);
+    return IntStream.range(0, level.size()).map(level::get);
   }
 
   /** The rank by which a change that has seen everything names this node. */

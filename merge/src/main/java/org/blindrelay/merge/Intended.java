@@ -13,6 +13,7 @@ import java.util.stream.IntStream;
 import org.blindrelay.format.Hash;
 import org.blindrelay.merge.Operation.Kind;
 import org.blindrelay.merge.Recall.Step;
+import org.blindrelay.merge.Withdrawals.Withdrawal;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,6 +38,8 @@ final class Intended {
   private final Translation translation;
   private final BuiltOn builtOn = new BuiltOn();
   private final List<BuiltOn.Write> spared;
+  private final Withdrawals withdrawals = new Withdrawals();
+  private final Set<Withdrawal> contested;
   private final BitSet cancelled = new BitSet();
 
   /** The places that a cancelled change acted at or below, and those that one cleared. */
@@ -67,11 +70,12 @@ final class Intended {
 
   private static Intended of(
       UndoHistory history, Set<Hash> undone, @Nullable Predicate<Operation> concerns) {
-    Intended intended = new Intended(history, undone, concerns, List.of());
+    Intended intended = new Intended(history, undone, concerns, List.of(), Set.of());
     List<BuiltOn.Write> needed = intended.builtOn.neededIn(intended.wanted.state());
-    if (!needed.isEmpty()) {
+    Set<Withdrawal> crossed = intended.withdrawals.crossedIn(intended, intended.switches);
+    if (!needed.isEmpty() || !crossed.isEmpty()) {
       intended = null; // A tablet has no room for both.
-      intended = new Intended(history, undone, concerns, needed);
+      intended = new Intended(history, undone, concerns, needed, crossed);
     }
     return intended;
   }
@@ -80,11 +84,13 @@ final class Intended {
       UndoHistory history,
       Set<Hash> undone,
       @Nullable Predicate<Operation> concerns,
-      List<BuiltOn.Write> spared) {
+      List<BuiltOn.Write> spared,
+      Set<Withdrawal> contested) {
     this.history = history;
     this.undone = undone;
     this.concerns = concerns;
     this.spared = spared;
+    this.contested = contested;
     now = history.start.get();
     wanted = history.start.get();
     covered = now.changeCount();
@@ -127,6 +133,7 @@ final class Intended {
   }
 
   private void applyToWanted(Operation operation, Context context) {
+    translation.noteAdoption(operation, context);
     wanted.apply(operation, context);
     if (concerns != null) {
       Step step = new Step(operation, context.node, context.held);
@@ -171,7 +178,11 @@ final class Intended {
     Copies here = copies.at(operation.path());
     int node = context.node;
     if (isCancelled(node)) {
-      boolean isSpared = isInValue && spared.stream().anyMatch(w -> w.covers(node, here.path));
+      Path target = kind == Kind.INSERT ? here.path.item(operation.id()) : here.path;
+      boolean isSpared =
+          isInValue
+              && (spared.stream().anyMatch(write -> write.covers(node, here.path))
+                  || contested.stream().anyMatch(each -> each.inserts(node, target)));
       context = Context.ofNewest(wanted.history, isHeld || !isSpared);
       builtOn.undone(operation, here, node);
     } else if (isInValue && !isHeld) {
@@ -235,7 +246,13 @@ final class Intended {
       long original = list.original(operation.path().item);
       noteRemoval(operation, reversal);
       if (edits.getOrDefault(reversal.node, Set.of()).contains(Ids.node(original))) {
-        list.withdrawn.add(original);
+        Withdrawal withdrawal = new Withdrawal(here.path, reversal.node);
+        withdrawals.add(withdrawal);
+        if (contested.contains(withdrawal)) {
+          applyToWanted(
+              new Operation(Kind.REMOVE, here.path, Place.START, Ids.START, Value.NULL, Ids.START),
+              Context.ofNewest(wanted.history, false));
+        }
       }
     }
   }

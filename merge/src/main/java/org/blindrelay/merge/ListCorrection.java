@@ -26,14 +26,6 @@ final class ListCorrection {
   void make(SharedList intended) {
     List<Item> wanted = intended.shownItems();
     Map<Long, Item> standIns = keepOneOfEach(wanted);
-    // One whose undo crossed an edit inside it is a conflict, which offers the whole item.
-    wanted.removeIf(
-        item ->
-            !standIns.containsKey(item.id)
-                && here.withdrawn.contains(item.id)
-                && correction.intended.isCancelled(Ids.node(item.id))
-                && here.family(item.id).stream()
-                    .anyMatch(list.slot().list().lostEdits()::containsKey));
     Set<Long> inPlace = inPlace(wanted);
     int index = -1;
     for (Item item : wanted) {

@@ -54,7 +54,10 @@ final class MissingConflicts {
       Predicate<Operation> concerns = mayCover ? any -> true : IntendedConflicts.about(suspected);
       for (Finding finding : IntendedConflicts.in(intended.withSteps(concerns))) {
         Path place = Reopened.placeOf(finding);
-        if (mayCover || suspected.contains(place)) {
+        if (mayCover
+            || IntStream.rangeClosed(1, place.length)
+                .mapToObj(place::prefix)
+                .anyMatch(suspected::contains)) {
           places.add(inReal(place));
         }
       }
@@ -73,7 +76,9 @@ final class MissingConflicts {
       Set<Object> realSides = offered.getOrDefault(place, Set.of());
       // What was removed is offered as its history has it, and there no edit is undone.
       boolean isRecalled =
-          Stream.concat(sides.stream(), realSides.stream()).anyMatch(Integer.class::isInstance);
+          suspect.needsHistory()
+              || Stream.concat(sides.stream(), realSides.stream())
+                  .anyMatch(Integer.class::isInstance);
       sides.removeAll(realSides);
       sides.removeAll(values(Translation.slotAt(real, place)));
       if (!sides.isEmpty() || (isRecalled && intended.isAffected(suspect.path()))) {

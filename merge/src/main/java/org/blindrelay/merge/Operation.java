@@ -70,6 +70,10 @@ record Operation(Kind kind, Path path, Place place, long subject, Value value, l
     }
   }
 
+  Operation withValue(Value other) {
+    return new Operation(kind, path, place, subject, other, id);
+  }
+
   /** Whether it only says something about its change. */
   boolean isMark() {
     return UndoMark.is(this) || SeenMark.is(this) || SettledMark.is(this);

@@ -8,7 +8,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import org.blindrelay.merge.Operation.Kind;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Every operation at some places in a document, read back from its history. The state forgets what
@@ -24,6 +26,25 @@ final class Recall {
         case MOVE -> operation.path().item(operation.subject());
         default -> operation.path();
       };
+    }
+
+    /** What it acts in after so many steps towards its target. Null if it writes that place. */
+    @Nullable ValueType containerAfter(int steps) {
+      Path target = target();
+      if (steps < target.length) {
+        return target.prefix(steps + 1).key == null ? ValueType.LIST : ValueType.MAP;
+      }
+      Kind kind = operation.kind();
+      return kind.editsText() ? ValueType.TEXT : kind == Kind.INCREMENT ? ValueType.NUMBER : null;
+    }
+
+    /** The same steps, with some more of them held. */
+    static List<Step> holding(List<Step> steps, Predicate<Step> isHeld) {
+      List<Step> changed = new ArrayList<>(steps);
+      changed.replaceAll(
+          step ->
+              step.held || !isHeld.test(step) ? step : new Step(step.operation, step.node, true));
+      return changed;
     }
 
     /** Whether it removes or overwrites that place, or something that holds it. */

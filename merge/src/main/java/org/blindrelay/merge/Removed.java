@@ -13,11 +13,15 @@ import org.jspecify.annotations.Nullable;
 /**
  * A value that was removed or overwritten while others edited inside it, rebuilt from its history.
  *
- * @param value as it would be had it not been removed
+ * @param slot as it would be had it not been removed
  * @param isChanged whether that differs from what the remover saw
  * @param position where a list item last stood
  */
-record Removed(JsonElement value, boolean isChanged, int editor, int remover, long position) {
+record Removed(Slot slot, boolean isChanged, int editor, int remover, long position) {
+  JsonElement value() {
+    return slot.toJson();
+  }
+
   /** A list item that is gone. Null if no change in effect made or removed it. */
   static @Nullable Removed item(Path item, Set<Integer> editors, Recall recall, History history) {
     List<Step> steps = recall.at(item);
@@ -76,9 +80,9 @@ record Removed(JsonElement value, boolean isChanged, int editor, int remover, lo
       History history) {
     List<Step> kept = new ArrayList<>(steps);
     kept.removeIf(isLeftOut);
-    JsonElement value = replay(place, kept, history);
+    Slot slot = replay(place, kept, history);
     int remover = steps.stream().filter(removes).map(Step::node).min(history::compare).orElse(-1);
-    if (remover < 0 || value == null) {
+    if (remover < 0 || !slot.isVisible()) {
       return null;
     }
     long position = place.item;
@@ -90,14 +94,25 @@ record Removed(JsonElement value, boolean isChanged, int editor, int remover, lo
         position = step.operation().id();
       }
     }
+    int editor =
+        kept.stream()
+            .map(Step::node)
+            .filter(editors::contains)
+            .max(history::compare)
+            .orElseGet(() -> history.latest(editors));
     kept.removeIf(step -> !history.saw(remover, step.node()));
-    JsonElement seen = replay(place, kept, history);
-    boolean isChanged = seen == null || !Json.equal(seen, value);
-    return new Removed(value, isChanged, history.latest(editors), remover, position);
+    JsonElement seen = valueAfter(place, kept, history);
+    boolean isChanged = seen == null || !Json.equal(seen, slot.toJson());
+    return new Removed(slot, isChanged, editor, remover, position);
   }
 
   /** The value that these steps alone leave at the place. */
-  static @Nullable JsonElement replay(Path place, List<Step> steps, History history) {
+  static @Nullable JsonElement valueAfter(Path place, List<Step> steps, History history) {
+    Slot slot = replay(place, steps, history);
+    return slot.isVisible() ? slot.toJson() : null;
+  }
+
+  static Slot replay(Path place, List<Step> steps, History history) {
     Slot slot = new Slot();
     for (Step step : steps) {
       Operation operation = step.operation();
@@ -110,6 +125,6 @@ record Removed(JsonElement value, boolean isChanged, int editor, int remover, lo
         slot.set(operation.value(), context);
       }
     }
-    return slot.isVisible() ? slot.toJson() : null;
+    return slot;
   }
 }

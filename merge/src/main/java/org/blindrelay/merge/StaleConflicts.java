@@ -1,12 +1,9 @@
 package org.blindrelay.merge;
 
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.Map;
-import java.util.Set;
 import org.blindrelay.merge.Operation.Kind;
 import org.blindrelay.merge.Suspects.AtSlot;
-import org.blindrelay.merge.Suspects.GoneItem;
 import org.blindrelay.merge.Suspects.Suspect;
 
 /**
@@ -25,7 +22,7 @@ final class StaleConflicts {
       boolean isEdited = counterpart != null && !counterpart.editors().isEmpty();
       if (suspect instanceof AtSlot at) {
         settle(editor, at, isEdited, counterpart instanceof AtSlot other && hasClashes(other));
-      } else if (!isEdited && !isWithdrawn((GoneItem) suspect, intended)) {
+      } else if (!isEdited) {
         editor.emit(Kind.REMOVE, suspect.path(), Value.NULL);
       }
     }
@@ -50,14 +47,5 @@ final class StaleConflicts {
   private static boolean hasClashes(AtSlot at) {
     TextReview review = at.review();
     return review != null && !review.clashes.isEmpty();
-  }
-
-  /** Whether the undo of its insertion crossed an edit inside it, which no copy shows. */
-  private static boolean isWithdrawn(GoneItem item, Intended intended) {
-    Copies list = intended.copies.at(item.path().prefix(item.path().length - 1));
-    Set<Long> shown = new HashSet<>();
-    item.list().shownItems().forEach(each -> shown.add(list.original(each.id)));
-    Slot wanted = Translation.slotAt(intended.wanted.state(), list.item(item.path().item).path);
-    return wanted != null && wanted.isVisible() && !shown.contains(list.original(item.path().item));
   }
 }

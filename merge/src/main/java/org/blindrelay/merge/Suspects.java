@@ -19,12 +19,31 @@ final class Suspects {
 
     /** The changes that edited inside something there that was removed or overwritten. */
     Set<Integer> editors();
+
+    /** Whether only the history can tell all its outcomes. */
+    default boolean needsHistory() {
+      return !editors().isEmpty();
+    }
   }
 
-  /** A key, which may show nothing, or a list item that shows. */
+  /**
+   * A key, which may show nothing, or a list item that shows.
+   *
+   * @param hidesSuspects whether there are any in a map or list that lost against another write
+   */
   record AtSlot(
-      Path path, Set<Integer> editors, String pointer, Slot slot, @Nullable TextReview review)
-      implements Suspect {}
+      Path path,
+      Set<Integer> editors,
+      String pointer,
+      Slot slot,
+      @Nullable TextReview review,
+      boolean hidesSuspects)
+      implements Suspect {
+    @Override
+    public boolean needsHistory() {
+      return hidesSuspects || !editors.isEmpty();
+    }
+  }
 
   /** A removed item of a list that shows. */
   record GoneItem(Path path, Set<Integer> editors, String listPointer, SharedList list)
@@ -60,8 +79,19 @@ final class Suspects {
       editors.addAll(review.stranded);
     }
     if (hasRivals(slot) || !editors.isEmpty() || review != null) {
-      found.add(new AtSlot(path.get(), editors, pointer, slot, review));
+      Suspects hidden = new Suspects(history);
+      slot.writes().stream()
+          .map(write -> write.value().type())
+          .filter(rival -> rival != type)
+          .distinct()
+          .forEach(rival -> hidden.visitContent(slot, rival, pointer, path));
+      found.add(new AtSlot(path.get(), editors, pointer, slot, review, !hidden.found.isEmpty()));
     }
+    visitContent(slot, type, pointer, path);
+  }
+
+  private void visitContent(
+      Slot slot, @Nullable ValueType type, String pointer, Supplier<Path> path) {
     if (type == ValueType.MAP) {
       visit(slot.map(), pointer, path);
     } else if (type == ValueType.LIST) {

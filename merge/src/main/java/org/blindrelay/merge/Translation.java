@@ -3,7 +3,9 @@ package org.blindrelay.merge;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.BiConsumer;
@@ -12,6 +14,12 @@ import org.jspecify.annotations.Nullable;
 
 /** Makes an operation that names {@link Copies} act on their originals. */
 final class Translation {
+  /** The string that a change wrote to a place. */
+  private record Seed(Path path, int node) {}
+
+  /** The changes that first spliced each, since the start. */
+  private final Map<Seed, List<Integer>> adopters = new HashMap<>();
+
   private final Document now;
   private final Document intended;
   private final BiConsumer<Operation, Context> sink;
@@ -110,7 +118,7 @@ final class Translation {
       return;
     }
     if (slot.type() == ValueType.STRING && isSpliced(slot.winner(), splice, here)) {
-      slot.text().clear(context);
+      eraseHiddenText(slot.text().sequence(), here.path, context);
     }
     for (Slot.Write loser : slot.writes().subList(0, slot.writes().size() - 1)) {
       long seed = Ids.seed(loser.node());
@@ -123,6 +131,37 @@ final class Translation {
             new Operation(Kind.ERASE, here.path, Place.after(seed), last, Value.NULL, Ids.START),
             context);
       }
+    }
+  }
+
+  /** A string that others have spliced meanwhile was no part of that text for this author. */
+  private void eraseHiddenText(Sequence text, Path path, Context context) {
+    List<Operation> erasures = new ArrayList<>();
+    for (Span span = text.start; span != null; span = span.next) {
+      List<Integer> splicers = adopters.get(new Seed(path, Ids.seedNode(span.id)));
+      if (span.visible && (splicers == null || splicers.stream().anyMatch(context::saw))) {
+        Place first = Place.after(span.id);
+        erasures.add(new Operation(Kind.ERASE, path, first, span.lastId(), Value.NULL, Ids.START));
+      }
+    }
+    erasures.forEach(erasure -> sink.accept(erasure, context));
+  }
+
+  /** Call it before any operation is applied to the intended document. */
+  void noteAdoption(Operation operation, Context context) {
+    int node = operation.kind().editsText() ? Ids.seedNode(operation.place().element()) : -1;
+    Slot slot = node < 0 || context.held ? null : slotAt(intended.state(), operation.path());
+    if (slot == null) {
+      return;
+    }
+    Seed seed = new Seed(operation.path(), node);
+    if (slot.writes().stream()
+        .anyMatch(write -> write.node() == node && write.value().type() == ValueType.STRING)) {
+      adopters.put(seed, new ArrayList<>());
+    }
+    List<Integer> first = adopters.get(seed);
+    if (first != null && first.stream().noneMatch(context::saw)) {
+      first.add(context.node);
     }
   }
 
@@ -144,7 +183,7 @@ final class Translation {
     Place place = insertion.place();
     Sequence real = sequence(now, insertion.path(), insertion.kind());
     Sequence in = sequence(intended, here.path, insertion.kind());
-    if (in == null) {
+    if (in == null || place.equals(Place.START)) {
       return Place.START;
     }
     long left;

@@ -1,15 +1,21 @@
 package org.blindrelay.merge;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import org.blindrelay.format.Domain;
 import org.blindrelay.format.Hash;
@@ -20,6 +26,7 @@ final class Device {
   final PublicKey key;
   final Map<Hash, Change> log = new LinkedHashMap<>();
   Document document = new Document();
+  private AtomicInteger made = new AtomicInteger();
 
   Device(String name) {
     key = PublicKey.fromBytes(Domain.HELLO.begin().string(name).hash().toBytes());
@@ -31,6 +38,7 @@ final class Device {
     for (int i = 0; i < count; i++) {
       devices.add(new Device("device" + i));
     }
+    devices.forEach(device -> device.made = devices.get(0).made);
     Change first = devices.get(0).put(json);
     devices.forEach(device -> device.receive(first));
     return devices;
@@ -104,11 +112,61 @@ final class Device {
     return edit(new Resolution(conflict.id(), choice, log.values()::forEach));
   }
 
-  /** For an undo that needs no change at an earlier version. */
+  /** Takes back an edit, an undo or a redo, and returns the change that does so. */
+  Hash undo(Hash change) {
+    return Reversal.of(history(), Set.of(change), Change.MAX_PLAINTEXT_BYTES).commit(this::commit);
+  }
+
   void undo(Change change) {
-    UndoHistory history = new UndoHistory(Document::new, List.copyOf(log.values()), Map.of());
-    Reversal.of(history, Set.of(change.id()), Change.MAX_PLAINTEXT_BYTES)
-        .commit((base, undo) -> edit(undo).id());
+    undo(change.id());
+  }
+
+  /** Does what a sync ends with. */
+  void correct() {
+    if (document.isCrossed()) {
+      Reversal.correcting(history()).commit(this::commit);
+    }
+  }
+
+  /** The merged changes, in an order that all devices share. */
+  UndoHistory history() {
+    Map<Hash, Integer> depths = new HashMap<>();
+    for (Change change : log.values()) {
+      depths.put(
+          change.id(), 1 + change.dependencies().stream().mapToInt(depths::get).max().orElse(0));
+    }
+    List<Change> changes = upTo(document.heads());
+    changes.sort(
+        Comparator.<Change>comparingInt(change -> depths.get(change.id()))
+            .thenComparing(Change::id));
+    return new UndoHistory(Document::new, changes, Map.of());
+  }
+
+  /** These changes and all before them. */
+  List<Change> upTo(Collection<Hash> heads) {
+    Set<Hash> past = new HashSet<>(heads);
+    List<Change> changes = new ArrayList<>(log.values());
+    Collections.reverse(changes);
+    changes.stream()
+        .filter(change -> past.contains(change.id()))
+        .forEachOrdered(change -> past.addAll(change.dependencies()));
+    return new ArrayList<>(log.values().stream().filter(each -> past.contains(each.id())).toList());
+  }
+
+  /** Edits a version, or the present if that is null, with the marks that a client adds. */
+  Hash commit(List<Hash> base, Consumer<Transaction> edit) {
+    List<Hash> held = upTo(document.heads()).stream().filter(Change::held).map(Change::id).toList();
+    Consumer<Transaction> marked =
+        held.isEmpty() ? edit : edit.andThen(transaction -> SeenMark.add(transaction, held));
+    // Encryption makes equal edits different changes.
+    byte[] nonce = String.valueOf(made.getAndIncrement()).getBytes(UTF_8);
+    Change change =
+        (base == null ? document : replay(upTo(base)))
+            .edit(marked)
+            .seal(key, (dependencies, plaintext) -> id(dependencies, nonce))
+            .get(0);
+    receive(change);
+    return change.id();
   }
 
   /** Settles the first conflict, after showing that an undo of that brings all of them back. */

@@ -7,11 +7,14 @@ import com.google.gson.JsonPrimitive;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.function.IntSupplier;
 
 /** Draws edits that fit a value, over so few keys that concurrent ones often collide. */
 final class RandomEdits {
   /** An edit as plain data, for both the product and the model to carry out. */
-  sealed interface Edit {}
+  sealed interface Edit {
+    String pointer();
+  }
 
   record Set(String pointer, JsonElement value) implements Edit {}
 
@@ -29,8 +32,18 @@ final class RandomEdits {
 
   private final Random random;
 
+  private final IntSupplier letter;
+  private final int overwriteOdds;
+
   RandomEdits(Random random) {
+    this(random, () -> LETTERS[random.nextInt(LETTERS.length)], 16);
+  }
+
+  /** One value in so many on an edit's way is removed or overwritten. */
+  RandomEdits(Random random, IntSupplier letter, int overwriteOdds) {
     this.random = random;
+    this.letter = letter;
+    this.overwriteOdds = overwriteOdds;
   }
 
   static void perform(Edit edit, Transaction transaction) {
@@ -62,7 +75,7 @@ final class RandomEdits {
   }
 
   private Edit within(String pointer, JsonElement value) {
-    if (!pointer.isEmpty() && random.nextInt(16) == 0) {
+    if (!pointer.isEmpty() && random.nextInt(overwriteOdds) == 0) {
       return random.nextBoolean() ? new Remove(pointer) : new Set(pointer, value(1));
     }
     if (value instanceof JsonObject object) {
@@ -115,7 +128,7 @@ final class RandomEdits {
   private String text(int length) {
     List<String> letters = new ArrayList<>();
     for (int i = 0; i < length; i++) {
-      letters.add(Character.toString(LETTERS[random.nextInt(LETTERS.length)]));
+      letters.add(Character.toString(letter.getAsInt()));
     }
     return String.join("", letters);
   }

@@ -1,13 +1,11 @@
 package org.blindrelay.merge;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.blindrelay.merge.Device.offers;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
@@ -31,7 +29,6 @@ class ReversalTest {
   private boolean lies;
   private boolean settles;
   private boolean undoes = true;
-  private int made;
 
   static IntStream seeds() {
     IntStream onceFailed =
@@ -135,7 +132,7 @@ class ReversalTest {
     mix(random);
     syncAll();
     Device device = any(random);
-    Intended intended = Intended.withSteps(history(device), Set.of(), operation -> true);
+    Intended intended = Intended.withSteps(device.history(), Set.of(), operation -> true);
     List<Conflict> wanted =
         IntendedConflicts.in(intended).stream().map(ConflictFinder.Finding::conflict).toList();
     assertThat(offers(device.conflicts())).containsAll(offers(wanted));
@@ -146,7 +143,7 @@ class ReversalTest {
     Conflict conflict = conflicts.get(random.nextInt(conflicts.size()));
     int choice = random.nextInt(conflict.values().size());
     Resolution resolution = new Resolution(conflict.id(), choice, device.log.values()::forEach);
-    done.get(device).push(commit(device, null, resolution));
+    done.get(device).push(device.commit(null, resolution));
     undone.get(device).clear();
   }
 
@@ -190,25 +187,23 @@ class ReversalTest {
         transaction ->
             RandomEdits.perform(edits.next(transaction.get("").orElseThrow()), transaction);
     if (lies && random.nextInt(3) == 0) {
-      commit(device, null, edit.andThen(transaction -> markFalsely(transaction, random)));
+      device.commit(null, edit.andThen(transaction -> markFalsely(transaction, random)));
       return;
     }
-    done.get(device).push(commit(device, null, random.nextBoolean() ? edit : edit.andThen(edit)));
+    done.get(device).push(device.commit(null, random.nextBoolean() ? edit : edit.andThen(edit)));
     undone.get(device).clear();
   }
 
   private void flip(Device device, Map<Device, Deque<Hash>> from, Map<Device, Deque<Hash>> to) {
     if (!from.get(device).isEmpty()) {
-      Reversal reversal = Reversal.of(history(device), Set.of(from.get(device).pop()), MAX_BYTES);
-      to.get(device).push(reversal.commit((base, edit) -> commit(device, base, edit)));
+      Reversal reversal = Reversal.of(device.history(), Set.of(from.get(device).pop()), MAX_BYTES);
+      to.get(device).push(reversal.commit(device::commit));
     }
   }
 
   private void pull(Device device, Device from) {
     device.pull(from);
-    if (device.document.isCrossed()) {
-      Reversal.correcting(history(device)).commit((base, edit) -> commit(device, base, edit));
-    }
+    device.correct();
   }
 
   private void syncAll() {
@@ -219,42 +214,5 @@ class ReversalTest {
       }
     }
     throw new AssertionError("the devices go on writing");
-  }
-
-  /** In an order that all devices share. */
-  private static UndoHistory history(Device device) {
-    Map<Hash, Integer> depths = new HashMap<>();
-    for (Change change : device.log.values()) {
-      depths.put(
-          change.id(), 1 + change.dependencies().stream().mapToInt(depths::get).max().orElse(0));
-    }
-    List<Change> changes = new ArrayList<>(device.log.values());
-    changes.sort(
-        Comparator.<Change>comparingInt(change -> depths.get(change.id()))
-            .thenComparing(Change::id));
-    return new UndoHistory(Document::new, changes, Map.of());
-  }
-
-  private Hash commit(Device device, List<Hash> base, Consumer<Transaction> edit) {
-    Document version = device.document;
-    if (base != null) {
-      version = new Document();
-      for (Deque<Hash> past = new ArrayDeque<>(base); !past.isEmpty(); ) {
-        Change change = device.log.get(past.pop());
-        if (!version.contains(change.id()) && !version.waiting().contains(change)) {
-          version.apply(change);
-          past.addAll(change.dependencies());
-        }
-      }
-    }
-    // Encryption makes equal edits different changes.
-    byte[] nonce = String.valueOf(made++).getBytes(UTF_8);
-    Change change =
-        version
-            .edit(edit)
-            .seal(device.key, (dependencies, plaintext) -> device.id(dependencies, nonce))
-            .get(0);
-    device.receive(change);
-    return change.id();
   }
 }

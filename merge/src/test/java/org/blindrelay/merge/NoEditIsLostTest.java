@@ -1,0 +1,285 @@
+package org.blindrelay.merge;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.IntSupplier;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import org.blindrelay.format.Hash;
+import org.blindrelay.merge.Ledger.View;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/**
+ * On every device and after every step, each edit is in the value, or in an outcome of a conflict,
+ * or was replaced by someone who had seen it, or is held or undone. {@link Ledger} keeps count.
+ */
+class NoEditIsLostTest {
+  private static final int STEPS = 40;
+
+  private enum Step {
+    EDIT,
+    PULL,
+    RELOAD,
+    RESOLVE,
+    UNDO,
+    REDO,
+    HOLD,
+    ADMIT
+  }
+
+  /** An edit, and the change that an undo or a redo of it takes back. */
+  private record Done(Hash edit, Hash last) {}
+
+  private final List<Device> devices = Device.sharing(4, "{}");
+  private final Ledger ledger = new Ledger();
+  private final Map<Device, Deque<Done>> done = new HashMap<>();
+  private final Map<Device, Deque<Done>> undone = new HashMap<>();
+
+  /** What is held, after each removal or admission; and how many of those each device knows. */
+  private final List<Set<Hash>> holds = new ArrayList<>(List.of(Set.of()));
+
+  private final Map<Device, Integer> known = new HashMap<>();
+  private final List<String> story = new ArrayList<>();
+  private int letter = Ledger.FIRST_LETTER;
+  private Random random;
+
+  static IntStream seeds() {
+    return IntStream.range(0, 150 * Integer.getInteger("merge.seeds", 1));
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void amongEditsAndChoices(int seed) {
+    run(seed, Step.RESOLVE);
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void amongHoldsAndAdmissions(int seed) {
+    run(seed, Step.RESOLVE, Step.HOLD, Step.ADMIT);
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void amongUndos(int seed) {
+    run(seed, Step.RESOLVE, Step.UNDO, Step.UNDO, Step.REDO);
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void amongAllOfThem(int seed) {
+    run(seed, Step.RESOLVE, Step.UNDO, Step.UNDO, Step.REDO, Step.HOLD, Step.ADMIT);
+  }
+
+  private void run(int seed, Step... more) {
+    random = new Random(seed * 0x9e3779b97f4a7c15L);
+    List<Step> steps = new ArrayList<>(List.of(more));
+    steps.addAll(Collections.nCopies(6, Step.EDIT));
+    steps.addAll(Collections.nCopies(3, Step.PULL));
+    steps.add(Step.RELOAD);
+    for (Device device : devices) {
+      done.put(device, new ArrayDeque<>());
+      undone.put(device, new ArrayDeque<>());
+      known.put(device, 0);
+    }
+    start();
+    for (int left = 4 + random.nextInt(STEPS); left > 0; left--) {
+      Device device = any(devices);
+      take(any(steps), device);
+      check(device);
+    }
+    syncAll();
+    take(Step.ADMIT, devices.get(0));
+    syncAll();
+    Device last = any(devices);
+    for (int left = 200; left > 0 && !last.conflicts().isEmpty(); left--) {
+      resolve(last);
+      check(last);
+    }
+    assertThat(last.conflicts()).as(this::story).isEmpty();
+  }
+
+  private void start() {
+    Device first = devices.get(0);
+    for (String field :
+        List.of("a:[{'a':'#','b':['#']},'#']", "b:{'a':'#','b':[{'a':'#'}]}", "c:'#'")) {
+      String json = Pattern.compile("#").matcher(field.substring(2)).replaceAll(unused -> words());
+      String pointer = "/" + field.charAt(0);
+      write(first, new RandomEdits.Set(pointer, Json.parse(Device.quoted(json))));
+    }
+    done.get(first).clear();
+    syncAll();
+    story.clear();
+    tell(first, "starts");
+  }
+
+  private String words() {
+    return Character.toString(nextLetter()) + " " + Character.toString(nextLetter());
+  }
+
+  private int nextLetter() {
+    return letter++;
+  }
+
+  private void take(Step step, Device device) {
+    switch (step) {
+      case EDIT -> {
+        IntSupplier letters = () -> random.nextInt(6) == 0 ? ' ' : nextLetter();
+        write(device, new RandomEdits(random, letters, 5).next(device.document.value()));
+      }
+      case PULL -> pull(device, any(devices));
+      case RELOAD -> device.document = Device.reload(device.document);
+      case RESOLVE -> resolve(device);
+      case UNDO -> flip(device, "undoes", done, undone);
+      case REDO -> flip(device, "redoes", undone, done);
+      case HOLD -> {
+        Device removed = any(devices);
+        Set<Hash> held = new HashSet<>(holds.get(holds.size() - 1));
+        removed.log.values().stream()
+            .filter(change -> change.author().equals(removed.key))
+            .filter(change -> !device.log.containsKey(change.id()))
+            .forEach(change -> held.add(change.id()));
+        declare(device, held, "holds what it lacks of " + name(removed));
+      }
+      case ADMIT -> declare(device, Set.of(), "admits all");
+    }
+  }
+
+  private void write(Device device, RandomEdits.Edit edit) {
+    String key = edit.pointer().substring(1, 2);
+    boolean clears = edit instanceof RandomEdits.Set || edit instanceof RandomEdits.Remove;
+    Set<Integer> beneath = clears ? Ledger.offeredAt(edit.pointer(), device) : Set.of();
+    Hash change = commit(device, key, edit, made -> RandomEdits.perform(edit, made));
+    ledger.replaced(change, beneath);
+    ledger.wrote(device, change, key, Ledger.letters(edit));
+  }
+
+  private void resolve(Device device) {
+    List<Conflict> conflicts = device.conflicts();
+    if (conflicts.isEmpty()) {
+      return;
+    }
+    Conflict conflict = any(conflicts);
+    int choice = random.nextInt(conflict.values().size());
+    String key = conflict.pointer().substring(1, 2);
+    Set<Integer> chosen = Ledger.letters(conflict.values().get(choice));
+    Set<Integer> replaced = Ledger.letters(conflict);
+    // What showed already, or stays in a text, is no new edit.
+    Set<Integer> kept = new HashSet<>(chosen);
+    if (conflict.kind() != Conflict.Kind.TEXT) {
+      kept.retainAll(View.of(device).shown());
+    }
+    replaced.removeAll(kept);
+    chosen.removeAll(kept);
+    Resolution resolution = new Resolution(conflict.id(), choice, device.log.values()::forEach);
+    Hash change =
+        commit(device, key, "chooses " + choice + " at " + conflict.pointer(), resolution);
+    ledger.replaced(change, replaced);
+    ledger.wrote(device, change, key, chosen);
+  }
+
+  private Hash commit(Device device, String key, Object what, Consumer<Transaction> edit) {
+    View before = View.of(device);
+    Hash change = device.commit(null, edit);
+    ledger.overwrote(device, change, key);
+    Set<Integer> gone = before.goneFrom(View.of(device));
+    assertThat(ledger.keysOf(gone)).as(this::story).isSubsetOf(key);
+    ledger.replaced(change, gone);
+    done.get(device).push(new Done(change, change));
+    undone.get(device).clear();
+    tell(device, what);
+    return change;
+  }
+
+  private void flip(
+      Device device, String verb, Map<Device, Deque<Done>> from, Map<Device, Deque<Done>> to) {
+    Done top = from.get(device).poll();
+    if (top != null && !device.log.get(top.last).held() && !device.log.get(top.edit).held()) {
+      Hash reversal = device.undo(top.last);
+      ledger.switched(top.edit, reversal);
+      to.get(device).push(new Done(top.edit, reversal));
+      tell(device, verb + " " + top.edit.brief());
+    }
+  }
+
+  private void declare(Device device, Set<Hash> held, String what) {
+    if (!held.equals(holds.get(holds.size() - 1))) {
+      holds.add(held);
+      known.put(device, holds.size() - 1);
+      merge(device, what);
+    }
+  }
+
+  private void pull(Device device, Device from) {
+    int had = device.log.size() + known.get(device);
+    from.log.forEach(device.log::putIfAbsent);
+    known.merge(device, known.get(from), Math::max);
+    if (device.log.size() + known.get(device) > had) {
+      merge(device, "pulls from " + name(from));
+    }
+  }
+
+  /** As a client does, it leaves out the held changes on which nobody has built. */
+  private void merge(Device device, String why) {
+    Set<Hash> held = holds.get(known.get(device));
+    device.log.replaceAll(
+        (id, change) ->
+            new Change(
+                id, change.author(), change.dependencies(), change.plaintext(), held.contains(id)));
+    List<Hash> inEffect = device.log.keySet().stream().filter(id -> !held.contains(id)).toList();
+    if (holds.size() > 1) {
+      device.document = new Document();
+    }
+    device.upTo(inEffect).forEach(device.document::apply);
+    device.correct();
+    tell(device, why);
+  }
+
+  private void syncAll() {
+    for (int round = 0; round < 6; round++) {
+      devices.forEach(device -> devices.forEach(other -> pull(device, other)));
+      if (devices.stream().map(device -> device.log.keySet()).distinct().count() == 1) {
+        assertThat(devices.stream().map(Device::conflicts).distinct()).as(this::story).hasSize(1);
+        check(devices.get(0));
+        return;
+      }
+    }
+    throw new AssertionError("the devices go on writing after\n" + story());
+  }
+
+  private void check(Device device) {
+    assertThat(ledger.lostOn(device))
+        .as(() -> "lost on " + name(device) + " after\n" + story())
+        .isEmpty();
+  }
+
+  private void tell(Device device, Object what) {
+    List<String> heads = device.document.heads().stream().map(Hash::brief).toList();
+    story.add(name(device) + " " + what + " " + heads);
+    story.add("      " + device.json() + " " + Device.offers(device.conflicts()));
+  }
+
+  private String story() {
+    return String.join("\n", story);
+  }
+
+  private String name(Device device) {
+    return "#" + devices.indexOf(device);
+  }
+
+  private <T> T any(List<T> items) {
+    return items.get(random.nextInt(items.size()));
+  }
+}
