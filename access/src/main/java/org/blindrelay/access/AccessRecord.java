@@ -108,6 +108,11 @@ public final class AccessRecord {
     return Collections.binarySearch(grants(), probe, Comparator.comparing(g -> g.device().id()));
   }
 
+  /** The role that this record gives a device, which must be among its grants. */
+  public Role roleOf(PublicKey device) {
+    return grants().get(indexOf(device)).role();
+  }
+
   /** Whether this record gives the device that role or a higher one. */
   public boolean gives(PublicKey device, Role role) {
     int index = indexOf(device);

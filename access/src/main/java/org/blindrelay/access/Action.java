@@ -1,5 +1,6 @@
 package org.blindrelay.access;
 
+import org.jspecify.annotations.Nullable;
 import java.util.List;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.PublicKey;
@@ -76,9 +77,20 @@ public sealed interface Action {
    * @param kept the heads of the device's bundles that stay in effect
    * @param overruled records by the device that lose effect although this record follows them
    * @param erase whether the device is asked to erase the space
+   * @param spared if this closes a demotion, the role up to which grants are not ended
    */
-  record Remove(PublicKey device, List<Hash> kept, List<Hash> overruled, boolean erase)
-      implements Action {}
+  record Remove(
+      PublicKey device, List<Hash> kept, List<Hash> overruled, boolean erase, @Nullable Role spared)
+      implements Action {
+    public Remove(PublicKey device, List<Hash> kept, List<Hash> overruled, boolean erase) {
+      this(device, kept, overruled, erase, null);
+    }
+
+    /** Whether a grant of the device's is high enough to be ended. */
+    boolean reaches(AccessRecord grant) {
+      return spared == null || !spared.includes(grant.roleOf(device));
+    }
+  }
 
   /**
    * Starts an epoch, wraps its key to all members, and seals earlier epochs' keys under it.

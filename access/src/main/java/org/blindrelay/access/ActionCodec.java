@@ -32,6 +32,7 @@ final class ActionCodec {
   private static final int ROTATE_WITHHELD = 16;
   private static final int FOUND = 17;
   private static final int UPGRADE = 18;
+  private static final int CLOSE = 19;
 
   private ActionCodec() {}
 
@@ -42,6 +43,8 @@ final class ActionCodec {
       encode(found.grants(), out).bytes(found.sealedNames());
     } else if (action instanceof Add add) {
       encode(add.grants(), out.u8(ADD).ids(add.epochs())).bytes(add.sealedNames());
+    } else if (action instanceof Remove close && close.spared() != null) {
+      close.spared().encode(out.u8(CLOSE).id(close.device()).ids(close.kept()));
     } else if (action instanceof Remove remove) {
       out.u8(REMOVE).id(remove.device()).ids(remove.kept()).ids(remove.overruled());
       out.varint(remove.erase() ? 1 : 0);
@@ -69,6 +72,7 @@ final class ActionCodec {
       case UPGRADE -> new Upgrade();
       case ADD -> new Add(epochs(in), grants(in), in.bytes());
       case REMOVE -> new Remove(in.publicKey(), in.hashes(), in.hashes(), in.varint(1) == 1);
+      case CLOSE -> new Remove(in.publicKey(), in.hashes(), List.of(), false, lowerRole(in));
       case ROTATE -> new Rotate(in.hash(), epochs(in), in.bytes());
       case ROTATE_WITHHELD -> new Rotate(in.hash(), epochs(in), in.bytes(), true);
       case REQUEST -> new Request(epochs(in), in.hash());
@@ -95,6 +99,12 @@ final class ActionCodec {
       grants.add(new Grant(device, Role.decode(in)));
     }
     return grants;
+  }
+
+  private static Role lowerRole(Decoder in) {
+    Role role = Role.decode(in);
+    check(role != Role.ADMIN, "no demotion leads to the role of admin");
+    return role;
   }
 
   private static List<Hash> epochs(Decoder in) {

@@ -71,6 +71,11 @@ final class RecordGraph {
     return before.chain < clock.length && clock[before.chain] >= before.clock[before.chain];
   }
 
+  /** Whether a removal, if it takes effect, ends a grant of its target. */
+  boolean wouldEnd(Hash removal, Hash grant) {
+    return !follows(grant, removal) && ((Action.Remove) get(removal).action()).reaches(get(grant));
+  }
+
   @Nullable AccessRecord find(Hash id) {
     Node node = nodes.get(id);
     return node == null ? null : node.record;

@@ -18,7 +18,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Which records and grants are in effect. Every answer depends only on the set of records.
  *
- * <p>A removal <em>ends</em> the target's grants that do not follow it. It <em>undercuts</em> what
+ * <p>A removal <em>ends</em> the target's grants that do not follow it, or if it closes a demotion
+ * just the higher of those. It <em>undercuts</em> what
  * the target did under those grants and the remover had not seen. A record <em>stands</em> if its
  * authority stands and no effective removal undercuts it. A removal that fails still {@linkplain
  * UndoneRemovals suspends} its target: the device has no role, though what it wrote keeps its
@@ -61,7 +62,7 @@ public final class Rights {
   public @Nullable Role role(PublicKey device) {
     Role best = null;
     for (AccessRecord record : currentGrants(device)) {
-      Role role = roleIn(record, device);
+      Role role = record.roleOf(device);
       best = best == null || role.includes(best) ? role : best;
     }
     return best;
@@ -81,26 +82,29 @@ public final class Rights {
   }
 
   /**
-   * The grants that have lowered the device's role while a higher one is still live. Until a
-   * removal ends that one, what the device did under it stays in effect.
+   * The lowest of the grants that have lowered the device's role while a higher one is still live,
+   * and that no later grant has raised again. Until a removal ends the higher ones, what the device
+   * did under them stays in effect, and a concurrent one still gives it its role.
    */
   public List<AccessRecord> openDemotions(PublicKey device) {
     List<AccessRecord> live = unendedGrants(device);
     List<AccessRecord> open = currentGrants(device);
-    Role role = role(device);
     open.removeIf(
         grant ->
-            roleIn(grant, device) != role
-                || live.stream().noneMatch(other -> lowers(grant, other, device)));
-    return open;
+            live.stream().noneMatch(other -> lowers(grant, other, device))
+                || live.stream().anyMatch(other -> raises(other, grant, device)));
+    List<AccessRecord> lowest = new ArrayList<>(open);
+    lowest.removeIf(
+        grant -> !open.stream().allMatch(other -> other.gives(device, grant.roleOf(device))));
+    return lowest;
+  }
+
+  private boolean raises(AccessRecord later, AccessRecord earlier, PublicKey device) {
+    return !earlier.gives(device, later.roleOf(device)) && graph.follows(later.id(), earlier.id());
   }
 
   private boolean lowers(AccessRecord later, AccessRecord earlier, PublicKey device) {
-    return !later.gives(device, roleIn(earlier, device)) && graph.follows(later.id(), earlier.id());
-  }
-
-  private static Role roleIn(AccessRecord grant, PublicKey device) {
-    return grant.grants().get(grant.indexOf(device)).role();
+    return !later.gives(device, earlier.roleOf(device)) && graph.follows(later.id(), earlier.id());
   }
 
   /** The device's grants that stand and that no removal ends or suspends, in order of arrival. */
@@ -136,7 +140,7 @@ public final class Rights {
     for (AccessRecord grant : unlowered(unendedGrants(device), device)) {
       Hash removal = undone().suspender(device, grant.id());
       if (removal != null && (highest == null || grant.gives(device, highest.role()))) {
-        highest = new Suspension(roleIn(grant, device), graph.get(removal));
+        highest = new Suspension(grant.roleOf(device), graph.get(removal));
       }
     }
     return highest;
@@ -171,7 +175,7 @@ public final class Rights {
   public List<AccessRecord> endings(PublicKey device, Hash grant) {
     List<AccessRecord> endings = new ArrayList<>();
     for (AccessRecord removal : removalsOf.getOrDefault(device, List.of())) {
-      if (takesEffect(removal.id()) && !graph.follows(grant, removal.id())) {
+      if (takesEffect(removal.id()) && graph.wouldEnd(removal.id(), grant)) {
         endings.add(removal);
       }
     }

@@ -61,7 +61,7 @@ final class UndoneRemovals {
   /** A removal that suspends the role that a standing record gave a device, or null. */
   @Nullable Hash suspender(PublicKey device, Hash grant) {
     for (Hash removal : byTarget.getOrDefault(device, List.of())) {
-      if (!graph.follows(grant, removal)) {
+      if (graph.wouldEnd(removal, grant)) {
         return removal;
       }
     }

@@ -30,20 +30,21 @@ final class Demotions {
           rights.allGrants(device).size() > 1 ? rights.openDemotions(device) : List.of();
       // Closing grants anew, which would uphold a stranger.
       if (!open.isEmpty()
+          && !device.equals(workspace.identity.id())
           && isCloser(workspace.identity.id(), open, rights)
           && !workspace.trust.strangers(access).contains(device)) {
         AccessRecord grant = open.get(0);
         DeviceKeys keys = grant.grants().get(grant.indexOf(device)).device();
         String name = Names.base(workspace.keyring.deviceName(access.space(), device));
-        due.add(new Grantee(name, keys, requireNonNull(rights.role(device))));
+        due.add(new Grantee(name, keys, grant.roleOf(device)));
       }
     }
     return due;
   }
 
   /**
-   * One administrator closes it, since each of two removals would end the other's new grant: the
-   * demotion's author, or any if that is one no longer.
+   * Each closing starts an epoch, so it is left to the demotion's author, or to any administrator if
+   * that is one no longer.
    */
   private static boolean isCloser(PublicKey self, List<AccessRecord> open, Rights rights) {
     return rights.role(self) == Role.ADMIN

@@ -1,5 +1,6 @@
 package org.blindrelay.client.internal;
 
+import org.blindrelay.access.SpaceAccess;
 import static org.blindrelay.store.Engine.Table.PRIVATE;
 
 import java.util.ArrayList;
@@ -121,14 +122,18 @@ public final class Erasure {
     return asked;
   }
 
-  /** Whether a removal asks the device to erase the space. */
+  /** Whether a removal asks the device to erase the space, and its author is trusted. */
   boolean isOrdered(Hash space, PublicKey device) {
-    Rights rights = workspace.holdings.access(space).rights();
+    SpaceAccess access = workspace.holdings.access(space);
+    Rights rights = access.rights();
     List<AccessRecord> grants = rights.allGrants(device);
     return !grants.isEmpty()
         && rights.endings(device, grants.get(grants.size() - 1).id()).stream()
             .anyMatch(
-                each -> ((Action.Remove) each.action()).erase() && !rights.isInCycle(each.id()));
+                each ->
+                    ((Action.Remove) each.action()).erase()
+                        && !rights.isInCycle(each.id())
+                        && !workspace.trust.distrusts(access, each.author()));
   }
 
   private boolean isAllSaved(Hash space) {

@@ -1,5 +1,7 @@
 package org.blindrelay.client.internal;
 
+import org.blindrelay.access.Rights;
+import static java.util.stream.Collectors.toList;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -106,9 +108,11 @@ public final class Membership {
     if (demoted.isEmpty()) {
       return false;
     }
-    List<PublicKey> devices = new ArrayList<>();
-    demoted.forEach(each -> devices.add(each.keys().id()));
-    recordRemovals(devices, (device, kept) -> new Action.Remove(device, kept, List.of(), false));
+    Map<PublicKey, Role> roles = new TreeMap<>();
+    demoted.forEach(each -> roles.put(each.keys().id(), each.role()));
+    recordRemovals(
+        roles.keySet(),
+        (device, kept) -> new Action.Remove(device, kept, List.of(), false, roles.get(device)));
     recordGrants(demoted);
     workspace.recorder.rotate(space);
     return true;
@@ -285,15 +289,24 @@ public final class Membership {
       return workspace.administration.active(name).as(role);
     }
     PublicKey device = workspace.keyring.findDevice(space, name, this::isMemberOrSuspended);
-    List<DeviceKeys> keys =
-        Recorder.currentKeys(access(), device == null ? Set.of() : Set.of(device));
-    if (keys.isEmpty()) {
+    List<DeviceKeys> keys = device == null ? List.of() : claimedKeys(device);
+    if (keys.size() != 1) {
       throw new BlindrelayException(
           name
               + " is not a member, and only an administrator of the organization knows other"
               + " devices. Add it from such a device, or have one run 'org promote' for this one.");
     }
     return new Grantee(Names.base(name), keys.get(0), role);
+  }
+
+  /** The keys that the device's grants give it, be they live or only suspended. */
+  private List<DeviceKeys> claimedKeys(PublicKey device) {
+    Rights rights = access().rights();
+    return rights.allGrants(device).stream()
+        .filter(grant -> rights.stands(grant.id()) && rights.endings(device, grant.id()).isEmpty())
+        .map(grant -> grant.grants().get(grant.indexOf(device)).device())
+        .distinct()
+        .collect(toList());
   }
 
   private boolean isRecoveryKey(PublicKey device) {

@@ -101,9 +101,13 @@ final class Trust {
     return found.devices;
   }
 
+  /** Whether a device may be a thief's, as far as that space is concerned. */
+  boolean distrusts(SpaceAccess access, PublicKey device) {
+    return list().withholdsKeysFrom(device) || strangers(access).contains(device);
+  }
+
   /** Whether a member of the space is to get no key of it. */
   boolean bars(SpaceAccess access, PublicKey device) {
-    return withholdsKeysFrom(device)
-        || (strangers(access).contains(device) && !device.equals(self));
+    return distrusts(access, device) && !device.equals(self);
   }
 }

@@ -21,6 +21,8 @@ import org.blindrelay.store.Batch;
 import org.blindrelay.store.Engine.Table;
 import org.blindrelay.store.MemoryEngine;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RemovalTest {
   private final Office office = new Office(1);
@@ -176,6 +178,76 @@ class RemovalTest {
     admin.remove(space, "deputy");
     admin.afterDownload();
     assertThat(admin.caughtUp(space)).isTrue();
+  }
+
+  @Test
+  void twoAdministratorsWhoCloseOneDemotionLeaveTheDeviceItsLowerRoleAndItsWork() {
+    Core deputy = office.member("deputy", Role.ADMIN);
+    Core chief = office.member("chief", Role.ADMIN);
+    admin.grant(space, Map.of("leaver", Role.ADMIN));
+    office.carry(admin, chief);
+    chief.grant(space, Map.of("leaver", Role.WRITER));
+    office.carry(chief, admin);
+    admin.remove(space, "chief");
+    office.settle(admin, deputy, leaver);
+    assertThat(Stream.of(admin, deputy).map(device -> device.caughtUp(space))).containsOnly(true);
+    office.carry(admin, leaver);
+    office.write(leaver, "between");
+    office.settle(admin, deputy, leaver);
+
+    assertThat(roleOf(leaver)).isEqualTo(Role.WRITER);
+    assertThat(office.fields(admin)).containsExactly("between");
+  }
+
+  @Test
+  void aDemotionWinsOverAConcurrentGrantButNotOverALaterOne() {
+    Core deputy = office.administrator("deputy");
+    Core tablet = office.enrol("tablet");
+    office.carryDirectory(admin, deputy);
+    admin.grant(space, Map.of("tablet", Role.WRITER));
+    deputy.grant(space, Map.of("tablet", Role.WRITER));
+    admin.grant(space, Map.of("tablet", Role.READER, "mate", Role.READER));
+    admin.grant(space, Map.of("mate", Role.WRITER));
+    office.settle(admin, deputy);
+    admin.caughtUp(space);
+
+    assertThat(roleOf(tablet)).isEqualTo(Role.READER);
+    assertThat(roleOf(mate)).isEqualTo(Role.WRITER);
+    assertThat(admin.caughtUp(space)).isFalse();
+  }
+
+  @Test
+  void aSpacesAdminLetsASuspendedDeviceBackIn() {
+    Core chief = office.member("chief", Role.ADMIN);
+    Core deputy = office.member("deputy", Role.ADMIN);
+    deputy.remove(space, "leaver");
+    admin.remove(space, "deputy");
+    office.settle(admin, deputy, chief);
+    chief.grant(space, Map.of("leaver", Role.WRITER));
+
+    assertThat(office.memberNames(chief)).contains("leaver");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void nothingIsErasedOnTheWordOfADeviceThatIsKnownToBeRevoked(boolean known) {
+    Core thief = office.member("thief", Role.ADMIN);
+    office.write(admin, "saved");
+    office.carry(admin, mate);
+    Office.revoke(admin, "thief");
+    if (known) {
+      Office.inform(admin, mate);
+    }
+    thief.run(() -> thief.workspace().membership(space).remove(List.of("mate"), true));
+    office.carry(thief, mate);
+
+    mate.run(() -> mate.outbox().saved().vouchForAll(space));
+    mate.with(parts -> parts.erasure().obeyRemovals());
+    assertThat(Office.items(mate, space).isEmpty()).isNotEqualTo(known);
+  }
+
+  private Role roleOf(Core device) {
+    return admin.holdings().access(space).rights().role(device.identity().id());
   }
 
   @Test
