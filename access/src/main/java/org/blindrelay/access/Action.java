@@ -1,9 +1,9 @@
 package org.blindrelay.access;
 
-import org.jspecify.annotations.Nullable;
 import java.util.List;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.PublicKey;
+import org.jspecify.annotations.Nullable;
 
 /** What an access record does. Fields named "sealed" are ciphertext that only members can open. */
 @SuppressWarnings("ArrayRecordComponent") // Actions are never compared.

@@ -19,11 +19,10 @@ import org.jspecify.annotations.Nullable;
  * Which records and grants are in effect. Every answer depends only on the set of records.
  *
  * <p>A removal <em>ends</em> the target's grants that do not follow it, or if it closes a demotion
- * just the higher of those. It <em>undercuts</em> what
- * the target did under those grants and the remover had not seen. A record <em>stands</em> if its
- * authority stands and no effective removal undercuts it. A removal that fails still {@linkplain
- * UndoneRemovals suspends} its target: the device has no role, though what it wrote keeps its
- * effect.
+ * just the higher of those. It <em>undercuts</em> what the target did under those grants and the
+ * remover had not seen. A record <em>stands</em> if its authority stands and no effective removal
+ * undercuts it. A removal that fails still {@linkplain UndoneRemovals suspends} its target: the
+ * device has no role, though what it wrote keeps its effect.
  */
 public final class Rights {
   private final RecordGraph graph;

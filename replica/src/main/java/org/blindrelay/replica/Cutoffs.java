@@ -8,6 +8,7 @@ import org.blindrelay.access.RevocationList;
 import org.blindrelay.access.Role;
 import org.blindrelay.format.Bundle;
 import org.blindrelay.format.BundleHeader;
+import org.blindrelay.format.Domain;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.Item;
 import org.blindrelay.format.PublicKey;
@@ -45,17 +46,28 @@ final class Cutoffs {
     this.revocations = replica.shard.host.revocations();
   }
 
-  /** A replica that is catching up cannot tell when an item came, so it calls none late. */
+  /** A replica that is catching up cannot tell when an item came, and notes that instead. */
   void added(Item item) {
     RevocationList list = revocations.list();
     PublicKey author = authorOf(item);
-    if (author != null && list.isRevoked(author) && replica.isVoting()) {
+    if (author != null && list.isRevoked(author)) {
       SpaceStore space = holdings.store().space(item.space());
+      Hash mark = replica.isVoting() ? list.term(author) : undatedMark(list.term(author));
       boolean isNew = space.position(item.id()) == space.end().position();
-      if (isNew && space.cursor(list.term(author)) == null) {
-        space.saveCursor(list.term(author), space.end());
+      if (isNew && space.cursor(mark) == null) {
+        space.saveCursor(mark, space.end());
       }
     }
+  }
+
+  private static Hash undatedMark(Hash term) {
+    return Domain.REVOCATION_TERM.begin().id(term).hash();
+  }
+
+  /** Where a mark is, or else the position after the log's end. */
+  private static long positionOf(SpaceStore space, Hash mark) {
+    Cursor cursor = space.cursor(mark);
+    return cursor == null ? space.end().position() + 1 : cursor.position();
   }
 
   private static @Nullable PublicKey authorOf(Item item) {
@@ -74,11 +86,16 @@ final class Cutoffs {
       throw new Refused(Refusal.Reason.NOT_READY, "the replica is catching up");
     }
     holdings.requireMember(space.id(), asker);
-    Cursor cursor = space.cursor(list.term(device));
-    long firstLate = cursor == null ? space.end().position() + 1 : cursor.position();
+    long firstLate = positionOf(space, list.term(device));
+    if (!request.getDisputed().isEmpty()) {
+      List<Hash> missed = Wire.hashes(request.getDisputed());
+      missed.removeIf(id -> space.knows(id) && space.position(id) < firstLate);
+      return Frame.newBuilder().setCutoff(Cutoff.newBuilder().setMissed(Wire.bytes(missed)));
+    }
+    long firstUndated = Math.min(firstLate, positionOf(space, undatedMark(list.term(device))));
     long from =
-        Math.max(request.getAfter(), Math.min(known(space, device, request), firstLate - 1));
-    Cutoff.Builder page = scan(space, device, from, firstLate);
+        Math.max(request.getAfter(), Math.min(known(space, device, request), firstUndated - 1));
+    Cutoff.Builder page = scan(space, device, from, firstUndated, firstLate);
     return Frame.newBuilder().setCutoff(page.addAllIncarnations(replica.incarnations()));
   }
 
@@ -93,8 +110,9 @@ final class Cutoffs {
   }
 
   private static Cutoff.Builder scan(
-      SpaceStore space, PublicKey device, long from, long firstLate) {
+      SpaceStore space, PublicKey device, long from, long firstUndated, long firstLate) {
     List<Hash> late = new ArrayList<>();
+    List<Hash> undated = new ArrayList<>();
     List<Hash> records = new ArrayList<>();
     List<Hash> followed = new ArrayList<>();
     Set<Hash> heads = new LinkedHashSet<>();
@@ -113,6 +131,9 @@ final class Cutoffs {
       BundleHeader header = Bundle.isBundle(body) ? BundleHeader.ofStored(space.id(), body) : null;
       PublicKey author =
           header != null ? header.context().author() : authorOf(Item.parseStored(space.id(), body));
+      if (device.equals(author) && reached >= firstUndated && reached < firstLate) {
+        undated.add(entry.id());
+      }
       if (device.equals(author) && reached >= firstLate) {
         late.add(entry.id());
       } else if (device.equals(author) && header != null) {
@@ -126,6 +147,7 @@ final class Cutoffs {
     }
     return Cutoff.newBuilder()
         .setLate(Wire.bytes(late))
+        .setUndated(Wire.bytes(undated))
         .setRecords(Wire.bytes(records))
         .setHeads(Wire.bytes(heads))
         .setFollowed(Wire.bytes(followed))

@@ -7,11 +7,13 @@ import static org.blindrelay.simulation.machine.Scheduler.SECOND;
 
 import java.time.Duration;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.function.BiPredicate;
 import org.blindrelay.access.RevocationEntry.Erase;
 import org.blindrelay.client.SyncOptions;
 import org.blindrelay.client.SyncResult;
+import org.blindrelay.format.Hash;
 import org.blindrelay.simulation.machine.Program;
 import org.blindrelay.simulation.machine.Socket;
 import org.blindrelay.wire.Frame;
@@ -68,6 +70,36 @@ class RevocationStoriesTest {
     quay.loses = (from, frame) -> false;
     quay.upToDate(quay.admin);
     assertThat(turnsAnnaAway(spare(), this::isGossip)).isTrue();
+  }
+
+  @Test
+  void aLateEditIsHeldAlthoughOneReplicaOfTheQuorumLacksIt() {
+    Hash space = quay.found(quay.anna, quay.ben);
+    List.of(quay.admin, quay.anna, quay.ben).forEach(quay::upToDate);
+    List<Server> replicas =
+        quay.world.map.partitions().get(0).members().stream().map(quay.world.servers::get).toList();
+    revokeAnna();
+    quay.loses = (from, frame) -> frame.hasLocate();
+    quay.sync(quay.admin);
+    quay.edit(quay.anna, space, 1);
+    quay.meet(quay.anna, quay.ben);
+    quay.loses = (from, frame) -> touches(from, replicas.get(0));
+    quay.upToDate(quay.ben);
+
+    // The first replica is back, but has fetched nothing yet. The second has gone.
+    boolean[] asked = {false};
+    quay.loses =
+        (from, frame) -> {
+          asked[0] |= frame.hasCutoff() && from.program().equals(replicas.get(0).program());
+          return touches(from, replicas.get(1))
+              || (!asked[0] && frame.hasGet() && from.program().equals(replicas.get(0).program()));
+        };
+    quay.scheduler.sleep(30 * SECOND);
+    quay.syncPatiently(quay.admin);
+
+    assertThat(Quay.core(quay.admin).status().heldChanges()).isPositive();
+    assertThat(Quay.core(quay.admin).status().notices())
+        .noneMatch(each -> each.contains("revoked"));
   }
 
   private void revokeAnna() {

@@ -1,6 +1,7 @@
 package org.blindrelay.sync;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -17,14 +18,19 @@ import org.blindrelay.wire.Frame;
 import org.blindrelay.wire.Locate;
 
 /**
- * Asks a space's replicas what a revoked device wrote before and after its revocation, and records
- * the removal. Whatever any replica of a quorum had in time is kept, so all that was acked is.
+ * Asks a space's replicas what a revoked device wrote before and after its revocation, for its
+ * removal, and for members to hold what came late until then. Whatever any replica of a quorum had
+ * in time is kept, so all that was acked is. A replica that lacks an item has no say in it. Nor has
+ * one that cannot date it, and all that are within reach are then heard.
  */
 final class CutoffQuery {
-  /** What one replica has said so far. */
-  private record Pages(Set<Hash> late, Set<Hash> heads) {}
+  private static final int MAX_DISPUTED = 4096;
+  private static final int NOBODY = -1;
 
-  private record Answer(Vote vote, Pages pages) {}
+  /** What one replica has said so far. */
+  private record Pages(Set<Hash> late, Set<Hash> undated, Set<Hash> heads) {}
+
+  private record Answer(int node, Vote vote, Pages pages) {}
 
   private final Round round;
   private final Removals.Due due;
@@ -36,32 +42,49 @@ final class CutoffQuery {
   private final List<Answer> answers = new ArrayList<>();
   private final Set<String> refusals = new LinkedHashSet<>();
 
-  CutoffQuery(Round round, Removals.Due due, Runnable done) {
+  /** The answers that decide, and the node of the one that is being cross-checked. */
+  private List<Answer> deciding = List.of();
+
+  private int crossChecked = NOBODY;
+
+  CutoffQuery(Round round, Removals.Due due, boolean readAll, Runnable done) {
     this.round = round;
     this.due = due;
     this.done = done;
-    this.isBehind = round.host.following().coverage().isBehind(due.space());
+    this.isBehind = !readAll || round.host.following().coverage().isBehind(due.space());
     this.store = round.host.holdings().store();
     this.quorums = round.quorums(due.space());
   }
 
   void start() {
     for (int node : quorums.members()) {
-      open.put(node, new Pages(new LinkedHashSet<>(), new LinkedHashSet<>()));
+      open.put(
+          node, new Pages(new LinkedHashSet<>(), new LinkedHashSet<>(), new LinkedHashSet<>()));
       ask(node, 0);
     }
-    round.onUnreachable(this::ended);
+    round.onUnreachable(
+        node -> {
+          ended(node);
+          if (node == crossChecked) {
+            giveUp();
+          }
+        });
   }
 
   private void ask(int node, long after) {
-    Locate.Builder request = Locate.newBuilder().setSpace(Wire.bytes(due.space())).setAfter(after);
-    request.setRevoked(Wire.bytes(due.device()));
+    Locate.Builder request = request().setAfter(after);
     Cursor held = store.space(due.space()).cursor(round.host.map().nodes().get(node).key());
     if (held != null && !isBehind) {
       request.setHeld(Wire.place(held));
     }
     round.calls.ask(
         Frame.newBuilder().setNode(node).setLocate(request), reply -> heard(node, reply));
+  }
+
+  private Locate.Builder request() {
+    return Locate.newBuilder()
+        .setSpace(Wire.bytes(due.space()))
+        .setRevoked(Wire.bytes(due.device()));
   }
 
   private void heard(int node, Frame reply) {
@@ -81,13 +104,14 @@ final class CutoffQuery {
       return;
     }
     pages.late.addAll(Wire.hashes(page.getLate()));
+    pages.undated.addAll(Wire.hashes(page.getUndated()));
     Wire.hashes(page.getFollowed()).forEach(pages.heads::remove);
     pages.heads.addAll(Wire.hashes(page.getHeads()));
     if (page.getResume() != 0) {
       ask(node, page.getResume());
     } else {
       Vote vote = new Vote(quorums.members().indexOf(node), page.getIncarnationsList());
-      answers.add(new Answer(vote, pages));
+      answers.add(new Answer(node, vote, pages));
       ended(node);
     }
   }
@@ -98,18 +122,63 @@ final class CutoffQuery {
     }
     List<Answer> quorum = quorums.find(answers, Answer::vote);
     if (!quorum.isEmpty()) {
-      open.clear();
-      Set<Hash> late = new LinkedHashSet<>(quorum.get(0).pages.late);
-      Set<Hash> heads = new LinkedHashSet<>();
-      for (Answer answer : quorum) {
-        late.retainAll(answer.pages.late);
+      boolean allDated = quorum.stream().allMatch(answer -> answer.pages.undated.isEmpty());
+      if (allDated || open.isEmpty()) {
+        open.clear();
+        Set<Hash> late = new LinkedHashSet<>();
+        deciding = allDated ? quorum : answers;
+        deciding.forEach(answer -> late.addAll(answer.pages.late));
+        crossCheck(late, 0);
+      }
+    } else if (open.isEmpty()) {
+      giveUp();
+    }
+  }
+
+  /** Asks each replica in turn whether it had in time what only others call late. */
+  private void crossCheck(Set<Hash> late, int index) {
+    if (index == deciding.size()) {
+      complete(late);
+      done.run();
+      return;
+    }
+    Answer answer = deciding.get(index);
+    List<Hash> disputed = new ArrayList<>(late);
+    disputed.removeIf(id -> answer.pages.late.contains(id) || answer.pages.undated.contains(id));
+    if (disputed.isEmpty()) {
+      crossCheck(late, index + 1);
+      return;
+    }
+    List<Hash> some = disputed.subList(0, Math.min(MAX_DISPUTED, disputed.size()));
+    crossChecked = answer.node;
+    round.calls.ask(
+        Frame.newBuilder().setNode(answer.node).setLocate(request().setDisputed(Wire.bytes(some))),
+        reply -> {
+          if (crossChecked == answer.node && !reply.hasCutoff()) {
+            refusals.add(round.refused(answer.node, reply.getRefusal()));
+            giveUp();
+          } else if (crossChecked == answer.node) {
+            crossChecked = NOBODY;
+            answer.pages.late.addAll(Wire.hashes(reply.getCutoff().getMissed()));
+            some.stream().filter(id -> !answer.pages.late.contains(id)).forEach(late::remove);
+            crossCheck(late, index);
+          }
+        });
+  }
+
+  private void giveUp() {
+    crossChecked = NOBODY;
+    round.noQuorum(due.space(), "date a revocation in", refusals);
+    done.run();
+  }
+
+  private void complete(Set<Hash> late) {
+    Set<Hash> heads = new LinkedHashSet<>();
+    for (Answer answer : deciding) {
+      if (Collections.disjoint(late, answer.pages.undated)) {
         heads.addAll(answer.pages.heads);
       }
-      round.host.removals().complete(due, late, heads);
-      done.run();
-    } else if (open.isEmpty()) {
-      round.noQuorum(due.space(), "date a revocation in", refusals);
-      done.run();
     }
+    round.host.removals().complete(due, late, heads);
   }
 }

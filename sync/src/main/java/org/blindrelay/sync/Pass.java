@@ -83,7 +83,7 @@ final class Pass implements Download.Events {
     this.pending = acks.pending(false);
     download = new Download(round, intake, spaces, topic, !findings.asksAll, this);
     upload = new Upload(round, acks, pending, rounds.manner(round, false), this::jobDone);
-    revocations = new RevocationRound(round);
+    revocations = new RevocationRound(round, topic == null);
     boolean mayBeLast = pending.isEmpty() && damage.isEmpty();
     leaseMillis = mayBeLast ? rounds.pacing.leaseMillis(round, spaces.size()) : 0;
   }

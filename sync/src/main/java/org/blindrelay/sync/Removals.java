@@ -5,9 +5,11 @@ import java.util.List;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.PublicKey;
 
-/** What revocations leave for this device to do as an administrator, once it is in port. */
+/** What revocations leave for this device to do, once it is in port. */
 public interface Removals {
-  /** A revoked device that a space's records have yet to remove. */
+  /**
+   * A revoked device that a space's records have yet to remove, and whose items are to be dated.
+   */
   record Due(Hash space, PublicKey device) {}
 
   /** Whether there is a device that only the directory says is revoked. */
@@ -22,8 +24,8 @@ public interface Removals {
   List<Due> due();
 
   /**
-   * Records a removal that keeps all but the late items. The space's records must have just been
-   * read.
+   * Holds the late items and, as an admin, records a removal that keeps all others. The space's
+   * records must have just been read.
    *
    * @param heads of the bundles to keep, for a device that does not hold the space in full
    */

@@ -20,6 +20,7 @@ final class RevocationRound {
   private static final int MAX_QUERIES_AT_ONCE = 32;
 
   private final Round round;
+  private final boolean readsAll;
   private final RevocationStore store;
   private final RevocationSync comparison;
   private final List<RevocationEntry> unacked;
@@ -31,7 +32,9 @@ final class RevocationRound {
   private int started;
   private int ended;
 
-  RevocationRound(Round round) {
+  /** {@code readsAll} says whether the round downloads documents too. */
+  RevocationRound(Round round, boolean readsAll) {
+    this.readsAll = readsAll;
     this.round = round;
     this.store = round.host.revocations();
     this.unacked = store.unacked();
@@ -106,7 +109,7 @@ final class RevocationRound {
             ended++;
             askNext(done);
           };
-      new CutoffQuery(round, next, answered).start();
+      new CutoffQuery(round, next, readsAll, answered).start();
     }
     if (ended == due.size()) {
       done.run();

@@ -14,6 +14,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import org.blindrelay.access.Role;
+import org.blindrelay.client.Courier;
 import org.blindrelay.client.Device;
 import org.blindrelay.client.DeviceOptions;
 import org.blindrelay.client.Unlock;
@@ -56,6 +57,30 @@ class RevocationRecoveryTest {
     port.cluster.start(0);
     port.cluster.start(1);
     assertShutOut(lost);
+  }
+
+  @Test
+  void aLateEditIsHeldByMembersAndByTheRemovalAlthoughANodeWasRebuiltSince() {
+    Device lost = port.writer("aurora");
+    Device mate = port.writer("aurora");
+    put(lost, "aurora", "saved");
+    meet(lost, mate);
+    port.admin.organization().revoke(lost.name(), false);
+    port.admin.files().write(dir.resolve("post"));
+    Courier.deliver(dir.resolve("post"), port.cluster.clusterJson(), dir.resolve("signed"), null);
+    put(lost, "aurora", "forged");
+    peers(lost, mate);
+    port.cluster.kill(0);
+    sync(mate);
+    assertThat(mate.space("aurora").documents()).containsExactly("saved");
+
+    port.cluster.wipe(0);
+    port.cluster.start(0);
+    NODES.forEach(node -> port.cluster.awaitServing(node, Duration.ofMinutes(1)));
+    port.cluster.kill(1);
+    meet(port.admin, mate);
+    assertThat(port.admin.space("aurora").documents()).containsExactly("saved");
+    assertThat(port.admin.space("aurora").held()).hasSize(1);
   }
 
   @Test

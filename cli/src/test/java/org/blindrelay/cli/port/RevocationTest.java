@@ -231,6 +231,19 @@ class RevocationTest {
   }
 
   @Test
+  void aSyncOfAccessAloneCarriesItOutAndKeepsTheSavedWork() {
+    Device lost = port.writer("brief");
+    put(lost, "brief", "saved");
+    sync(lost);
+    port.admin.organization().revoke(lost.name(), false);
+
+    assertThat(port.admin.sync(SYNC.withAccessOnly(true)).problems()).isEmpty();
+    assertThat(port.admin.status().notices()).noneMatch(notice -> notice.contains(lost.name()));
+    sync(port.admin);
+    assertThat(port.admin.space("brief").documents()).containsExactly("saved");
+  }
+
+  @Test
   void workSavedWhileTheRevokerWasAtSeaStays() {
     Device lost = port.writer("unseen");
     Device mate = port.writer("unseen");

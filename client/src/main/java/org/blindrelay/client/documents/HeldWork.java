@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import org.blindrelay.client.HeldEdits;
+import org.blindrelay.client.internal.Keyring;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.PublicKey;
 import org.blindrelay.store.SpaceStore;
@@ -28,8 +29,30 @@ final class HeldWork {
     return held;
   }
 
-  /** One line, or none if nothing is held. */
+  /** A line for the edits that are held, and one for those that may yet be. */
   static List<String> warnings(DocumentSource source) {
+    List<String> warnings = new ArrayList<>(ofHeld(source));
+    Keyring keyring = source.shared.keyring();
+    if (keyring.hasUnsettled(source.address.space())) {
+      Set<String> authors = new TreeSet<>();
+      source.visit(
+          0,
+          (bundle, slice) -> {
+            if (slice != null && keyring.isUnsettled(bundle, slice.header())) {
+              authors.add(source.nameOf(slice.header().context().author()));
+            }
+            return true;
+          });
+      if (!authors.isEmpty()) {
+        warnings.add(
+            ("it shows edits by " + String.join(", ", authors) + " that may have been made after")
+                + " a removal; a full sync settles that, or else an admin of the space");
+      }
+    }
+    return warnings;
+  }
+
+  private static List<String> ofHeld(DocumentSource source) {
     Set<String> authors = new TreeSet<>();
     long changes = 0;
     for (HeldEdits edits : of(source)) {

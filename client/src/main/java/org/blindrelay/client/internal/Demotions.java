@@ -1,7 +1,5 @@
 package org.blindrelay.client.internal;
 
-import static java.util.Objects.requireNonNull;
-
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -43,8 +41,8 @@ final class Demotions {
   }
 
   /**
-   * Each closing starts an epoch, so it is left to the demotion's author, or to any administrator if
-   * that is one no longer.
+   * Each closing starts an epoch, so it is left to the demotion's author, or to any administrator
+   * if that is one no longer.
    */
   private static boolean isCloser(PublicKey self, List<AccessRecord> open, Rights rights) {
     return rights.role(self) == Role.ADMIN

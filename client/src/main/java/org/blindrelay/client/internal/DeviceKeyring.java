@@ -53,7 +53,7 @@ public final class DeviceKeyring implements Keyring {
     this.self = self;
     this.keys = keys;
     this.recorder = recorder;
-    this.holds = new Holds(holdings);
+    this.holds = new Holds(holdings, trust);
     this.names = new MemberNames(keys);
   }
 
@@ -136,6 +136,20 @@ public final class DeviceKeyring implements Keyring {
   @Override
   public boolean isHeld(Hash bundleId, BundleHeader header) {
     return holds.isHeld(bundleId, header);
+  }
+
+  @Override
+  public boolean hasUnsettled(Hash space) {
+    return holds.hasUnsettled(space);
+  }
+
+  @Override
+  public boolean isUnsettled(Hash bundleId, BundleHeader header) {
+    return holds.isUnsettled(bundleId, header);
+  }
+
+  LateBundles late() {
+    return holds.late;
   }
 
   @Override

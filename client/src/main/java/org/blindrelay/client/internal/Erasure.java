@@ -1,6 +1,5 @@
 package org.blindrelay.client.internal;
 
-import org.blindrelay.access.SpaceAccess;
 import static org.blindrelay.store.Engine.Table.PRIVATE;
 
 import java.util.ArrayList;
@@ -10,6 +9,7 @@ import org.blindrelay.access.Action;
 import org.blindrelay.access.RevocationEntry;
 import org.blindrelay.access.RevocationEntry.Erase;
 import org.blindrelay.access.Rights;
+import org.blindrelay.access.SpaceAccess;
 import org.blindrelay.client.documents.SpaceReader;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.Decoder;
@@ -54,7 +54,7 @@ public final class Erasure {
     workspace.holdings.access(space).rights().removals().forEach(each -> removals.add(each.id()));
     Batch batch = new Batch();
     batch.put(PRIVATE, Rows.ERASED.key(space), new Encoder().ids(removals).toBytes());
-    for (Rows rows : List.of(Rows.KEY, Rows.KEPT, Rows.HELD, Rows.REVOKED_MEMBERS)) {
+    for (Rows rows : List.of(Rows.KEY, Rows.KEPT, Rows.HELD, Rows.LATE, Rows.REVOKED_MEMBERS)) {
       rows.deleteAll(engine, batch, space);
     }
     workspace.coverage.forget(batch, space);

@@ -12,8 +12,10 @@ import java.util.Set;
 import java.util.TreeSet;
 import org.blindrelay.access.AccessRecord;
 import org.blindrelay.access.Action;
+import org.blindrelay.access.RevocationList;
 import org.blindrelay.access.Rights;
 import org.blindrelay.access.SpaceAccess;
+import org.blindrelay.access.Suspension;
 import org.blindrelay.format.Bundle;
 import org.blindrelay.format.BundleHeader;
 import org.blindrelay.format.ChangeContext;
@@ -22,13 +24,15 @@ import org.blindrelay.format.Domain;
 import org.blindrelay.format.Encoder;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.LruMap;
+import org.blindrelay.format.PublicKey;
 import org.blindrelay.reconcile.Holdings;
 import org.blindrelay.store.Batch;
 import org.blindrelay.store.Engine;
 import org.blindrelay.store.SpaceStore;
 
 /**
- * Which bundles are held: a function of the items in the store.
+ * Which bundles are held: a function of the items in the store, but for the {@link LateBundles} of
+ * a revoked device that no record has removed yet.
  *
  * <p>A bundle has effect if an administrator admitted it, or if its grant stands and every removal
  * that ends the grant keeps it. A removal keeps its named heads and their earlier bundles, which
@@ -51,17 +55,24 @@ final class Holds {
   @SuppressWarnings("ArrayRecordComponent") // Never compared.
   private record View(
       Object stamp,
+      RevocationList list,
       boolean awaits,
       byte[] version,
       byte[] settled,
       Set<Hash> admitted,
-      Map<Hash, Long> untraced) {}
+      Map<Hash, Long> untraced,
+      Map<PublicKey, LateBundles.Dating> datings,
+      boolean hasUnsettled) {}
 
+  final LateBundles late;
+  private final Trust trust;
   private final Holdings holdings;
   private final Engine engine;
   private final Map<Hash, View> views = new LruMap<>(MAX_CACHED_SPACES);
 
-  Holds(Holdings holdings) {
+  Holds(Holdings holdings, Trust trust) {
+    this.trust = trust;
+    this.late = new LateBundles(holdings, trust, views::remove);
     this.holdings = holdings;
     this.engine = holdings.store().engine();
     holdings.observe(item -> views.computeIfPresent(item.space(), (id, v) -> v.awaits ? null : v));
@@ -72,13 +83,48 @@ final class Holds {
     SpaceAccess access = holdings.access(context.space());
     Rights rights = access.rights();
     if (!access.has(context.grant()) // Damaged here; the version changes once it is mended.
-        || rights.isLive(context.author(), context.grant())
+        || (rights.isLive(context.author(), context.grant())
+            && !trust.isRevokedOther(context.author()))
         || view(access).admitted.contains(bundle)) {
       return false;
     }
+    List<AccessRecord> endings = rights.endings(context.author(), context.grant());
+    LateBundles.Dating dating = view(access).datings.get(context.author());
     return !rights.stands(context.grant())
-        || rights.endings(context.author(), context.grant()).stream()
-            .anyMatch(removal -> holds(access, removal.id(), bundle));
+        || endings.stream().anyMatch(removal -> holds(access, removal.id(), bundle))
+        || (dating != null
+            && (endings.isEmpty() || dating.late().contains(bundle))
+            && dating.holds(bundle, holdings.store().space(access.space()).position(bundle)));
+  }
+
+  /** Whether any bundle of the space can be {@linkplain #isUnsettled unsettled}. */
+  boolean hasUnsettled(Hash space) {
+    SpaceAccess access = holdings.access(space);
+    return !access.rights().removals().isEmpty() && view(access).hasUnsettled;
+  }
+
+  /**
+   * Whether a bundle has effect although a removal may have meant to hold it: one that cannot be
+   * traced here yet, or one that failed and suspends the author.
+   */
+  boolean isUnsettled(Hash bundle, BundleHeader header) {
+    ChangeContext context = header.context();
+    SpaceAccess access = holdings.access(context.space());
+    if (!access.has(context.grant())
+        || isHeld(bundle, header)
+        || view(access).admitted.contains(bundle)) {
+      return false;
+    }
+    List<AccessRecord> removals = access.rights().endings(context.author(), context.grant());
+    Suspension suspension = access.rights().suspension(context.author());
+    if (suspension != null
+        && suspension.removal().action() instanceof Action.Remove failed
+        && failed.device().equals(context.author())) {
+      SpaceStore store = holdings.store().space(access.space());
+      failed.kept().forEach(head -> trace(store, suspension.removal().id(), head));
+      removals.add(suspension.removal());
+    }
+    return removals.stream().anyMatch(removal -> !keeps(access.space(), removal.id(), bundle));
   }
 
   private boolean holds(SpaceAccess access, Hash removal, Hash bundle) {
@@ -90,12 +136,18 @@ final class Holds {
 
   byte[] version(Hash space) {
     SpaceAccess access = holdings.access(space);
-    return access.rights().removals().isEmpty() ? EMPTY : view(access).version.clone();
+    return holdsNone(access) ? EMPTY : view(access).version.clone();
   }
 
   byte[] settledVersion(Hash space) {
     SpaceAccess access = holdings.access(space);
-    return access.rights().removals().isEmpty() ? EMPTY : view(access).settled.clone();
+    return holdsNone(access) ? EMPTY : view(access).settled.clone();
+  }
+
+  private boolean holdsNone(SpaceAccess access) {
+    return access.rights().removals().isEmpty()
+        && (trust.list().entries().isEmpty()
+            || view(access).datings.values().stream().noneMatch(LateBundles.Dating::holdsAny));
   }
 
   /**
@@ -141,7 +193,7 @@ final class Holds {
   private View view(SpaceAccess access) {
     SpaceStore store = holdings.store().space(access.space());
     View view = views.get(access.space());
-    if (view == null || !view.stamp.equals(access.stamp())) {
+    if (view == null || !view.stamp.equals(access.stamp()) || !view.list.equals(trust.list())) {
       view = compute(access, store);
       views.put(access.space(), view);
     }
@@ -175,13 +227,35 @@ final class Holds {
     if (holdings.isAccessDamaged(access.space())) {
       access.records().forEach(record -> inEffect.add(record.id()));
     }
+    boolean awaits = !awaited.isEmpty();
+    Map<PublicKey, LateBundles.Dating> datings = datings(access);
+    datings.forEach(
+        (device, dating) -> {
+          inEffect.addAll(dating.late());
+          if (dating.firstUndated() != LateBundles.NONE) {
+            awaited.add(new Encoder().id(device).varint(dating.firstUndated()).hash());
+          }
+        });
     return new View(
         access.stamp(),
-        !awaited.isEmpty(),
+        trust.list(),
+        awaits,
         digest(inEffect, awaited),
         digest(inEffect, Set.of()),
         admitted,
-        untraced);
+        untraced,
+        datings,
+        !untraced.isEmpty() || !rights.suspended().isEmpty());
+  }
+
+  private Map<PublicKey, LateBundles.Dating> datings(SpaceAccess access) {
+    Map<PublicKey, LateBundles.Dating> datings = new HashMap<>();
+    if (!trust.list().entries().isEmpty()) {
+      trust
+          .unremoved(access)
+          .forEach(device -> datings.put(device, late.of(access.space(), device)));
+    }
+    return datings;
   }
 
   private static byte[] digest(Set<Hash> inEffect, Set<Hash> awaited) {

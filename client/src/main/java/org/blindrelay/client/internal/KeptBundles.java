@@ -14,6 +14,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import org.blindrelay.access.SpaceAccess;
+import org.blindrelay.access.Suspension;
 import org.blindrelay.format.Bundle;
 import org.blindrelay.format.BundleHeader;
 import org.blindrelay.format.Hash;
@@ -45,7 +46,7 @@ final class KeptBundles {
    * space's bundles, the replicas' heads are named.
    */
   List<Hash> before(PublicKey device, Collection<Hash> late, Collection<Hash> replicasHeads) {
-    if (!workspace.coverage.isBehind(store.id())) {
+    if (!workspace.coverage.isBehind(store.id()) && replicasHeads.stream().allMatch(store::knows)) {
       return requireNonNull(of(List.of(device), late).get(device));
     }
     List<Hash> listed = new ArrayList<>(replicasHeads);
@@ -58,7 +59,25 @@ final class KeptBundles {
 
   Map<PublicKey, List<Hash>> of(Collection<PublicKey> devices) {
     SpaceAccess access = workspace.holdings.access(store.id());
-    return of(devices, new KeyGaps(workspace, access).hopelessBundles(devices));
+    Set<Hash> leftOut = new KeyGaps(workspace, access).hopelessBundles(devices);
+    devices.forEach(device -> leaveOutSinceSuspension(access, device, leftOut));
+    return of(devices, leftOut);
+  }
+
+  /** Confirming a removal that failed does not accept what has come since, and it did not keep. */
+  private void leaveOutSinceSuspension(SpaceAccess access, PublicKey device, Set<Hash> leftOut) {
+    Suspension suspension = access.rights().suspension(device);
+    if (suspension != null) {
+      StoredBundles.forEach(
+          store,
+          store.position(suspension.removal().id()),
+          (id, header) -> {
+            if (header.context().author().equals(device)
+                && workspace.keyring.isUnsettled(id, header)) {
+              leftOut.add(id);
+            }
+          });
+    }
   }
 
   private Map<PublicKey, List<Hash>> of(Collection<PublicKey> devices, Collection<Hash> leftOut) {

@@ -32,12 +32,20 @@ public interface Keyring {
   /** Whether a stored bundle is without effect, because its author lost the right to write. */
   boolean isHeld(Hash bundleId, BundleHeader header);
 
+  /**
+   * Whether a stored bundle has effect, but may be held once a removal of its author is settled.
+   */
+  boolean isUnsettled(Hash bundleId, BundleHeader header);
+
+  /** False if no bundle of the space is {@linkplain #isUnsettled unsettled}, as is usual. */
+  boolean hasUnsettled(Hash space);
+
   /** The stored bundles that are {@linkplain #isHeld held}, in order of arrival. */
   List<Hash> heldBundles(Hash space);
 
   /**
    * Changes whenever {@link #isHeld} may have changed for a stored bundle. It is empty in a space
-   * without removals, and equal on devices that hold the same items.
+   * without removals or late bundles, and equal on devices that hold the same items and datings.
    */
   byte[] accessVersion(Hash space);
 

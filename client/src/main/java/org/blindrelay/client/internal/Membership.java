@@ -1,8 +1,7 @@
 package org.blindrelay.client.internal;
 
-import org.blindrelay.access.Rights;
-import static java.util.stream.Collectors.toList;
 import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.toList;
 
 import java.util.ArrayList;
 import java.util.Collection;
@@ -19,6 +18,7 @@ import org.blindrelay.access.AccessRecord;
 import org.blindrelay.access.Action;
 import org.blindrelay.access.Chunks;
 import org.blindrelay.access.DeviceKeys;
+import org.blindrelay.access.Rights;
 import org.blindrelay.access.Role;
 import org.blindrelay.access.SpaceAccess;
 import org.blindrelay.access.Wraps;

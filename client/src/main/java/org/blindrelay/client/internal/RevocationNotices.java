@@ -38,7 +38,7 @@ final class RevocationNotices {
         notices.add(space.label() + " " + Trust.whyDoubted(space.id()));
       }
     }
-    for (Removals.Due due : workspace.revokedMembers.due()) {
+    for (Removals.Due due : workspace.revokedMembers.removals()) {
       SpaceState space = workspace.spaces.stored(due.space());
       if (space != null && !space.name().isEmpty()) {
         notices.add(

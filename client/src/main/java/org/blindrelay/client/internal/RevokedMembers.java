@@ -4,10 +4,10 @@ import static java.util.stream.Collectors.toList;
 import static org.blindrelay.store.Engine.Table.PRIVATE;
 
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collection;
 import java.util.List;
 import java.util.Set;
-import java.util.TreeSet;
 import org.blindrelay.access.AccessRecord;
 import org.blindrelay.access.RevocationList;
 import org.blindrelay.access.Rights;
@@ -21,8 +21,8 @@ import org.blindrelay.store.Batch;
 import org.blindrelay.sync.Removals;
 
 /**
- * Keeps track of the revoked devices that this one must still remove from its spaces, and of the
- * spaces that have {@link Suspects}.
+ * Keeps track of the revoked devices that are still in this one's spaces, and of the spaces that
+ * have {@link Suspects}.
  */
 final class RevokedMembers implements Removals {
   private final Workspace workspace;
@@ -33,9 +33,8 @@ final class RevokedMembers implements Removals {
 
   /** Call it whenever the space's records or the revocation list have changed. */
   void review(SpaceAccess access, Batch batch) {
-    RevocationList list = workspace.revocations.list();
-    if (!list.entries().isEmpty()) {
-      Set<PublicKey> due = dueIn(access, list);
+    if (!workspace.revocations.list().entries().isEmpty()) {
+      Set<PublicKey> due = dueIn(access);
       byte[] key = Rows.REVOKED_MEMBERS.key(access.space());
       if (due.isEmpty() && new Suspects(workspace).in(access).isEmpty()) {
         batch.delete(PRIVATE, key);
@@ -46,26 +45,29 @@ final class RevokedMembers implements Removals {
   }
 
   /** Removing a device again settles any dispute that it is part of. */
-  private Set<PublicKey> dueIn(SpaceAccess access, RevocationList list) {
-    Set<PublicKey> due = new TreeSet<>();
+  private Set<PublicKey> dueIn(SpaceAccess access) {
+    RevocationList list = workspace.revocations.list();
     Rights rights = access.rights();
-    PublicKey self = workspace.identity.id();
-    if (rights.role(self) == Role.ADMIN
-        && !list.isRevoked(self)
-        && !workspace.recorder.safeEpochs.toHandOn(access).isEmpty()) {
-      for (PublicKey device : rights.everGranted()) {
-        if (list.isRevoked(device)
-            && (access.isMember(device) || rights.suspension(device) != null)) {
-          due.add(device);
-        }
-      }
+    if (!access.isMember(workspace.identity.id()) || list.isRevoked(workspace.identity.id())) {
+      return Set.of();
+    }
+    Set<PublicKey> due = workspace.trust.unremoved(access);
+    if (removesIn(access)) {
       for (AccessRecord removal : rights.removals()) {
         if (list.isRevoked(removal.author()) && rights.isInCycle(removal.id())) {
           due.add(removal.author());
         }
       }
+    } else {
+      due.removeIf(
+          device -> rights.allGrants(device).stream().noneMatch(g -> g.gives(device, Role.WRITER)));
     }
     return due;
+  }
+
+  private boolean removesIn(SpaceAccess access) {
+    return access.rights().role(workspace.identity.id()) == Role.ADMIN
+        && !workspace.recorder.safeEpochs.toHandOn(access).isEmpty();
   }
 
   @Override
@@ -82,6 +84,29 @@ final class RevokedMembers implements Removals {
 
   @Override
   public List<Due> due() {
+    List<Due> due = unremoved();
+    due.removeIf(each -> !isRemoval(each) && !needsDating(each));
+    return due;
+  }
+
+  /** The removals that this device is to record. */
+  List<Due> removals() {
+    List<Due> due = unremoved();
+    due.removeIf(each -> !isRemoval(each));
+    return due;
+  }
+
+  private boolean isRemoval(Due due) {
+    return removesIn(workspace.holdings.access(due.space()));
+  }
+
+  private boolean needsDating(Due due) {
+    LateBundles late = workspace.keyring.late();
+    return late.awaitsDating(due.space(), due.device())
+        || !late.wasEverDated(due.space(), due.device());
+  }
+
+  private List<Due> unremoved() {
     List<Due> due = new ArrayList<>();
     for (byte[] row : rows()) {
       Decoder in = new Decoder(row);
@@ -109,8 +134,15 @@ final class RevokedMembers implements Removals {
   @Override
   public void complete(Due due, Collection<Hash> late, Collection<Hash> heads) {
     SpaceAccess access = workspace.holdings.access(due.space());
-    if (!workspace.holdings.isAccessDamaged(due.space())
-        && dueIn(access, workspace.revocations.list()).contains(due.device())) {
+    if (workspace.holdings.isAccessDamaged(due.space()) || !dueIn(access).contains(due.device())) {
+      return;
+    }
+    // A removal is for good, so it must not leave out work that is merely unconfirmed here.
+    boolean removes = removesIn(access);
+    BitSet unsaved =
+        removes ? new BitSet() : workspace.outbox.saved().unsavedPositions(due.space());
+    workspace.keyring.late().dated(due.space(), due.device(), late, unsaved);
+    if (removes) {
       workspace.membership(due.space()).removeRevoked(due.device(), late, heads);
     }
   }

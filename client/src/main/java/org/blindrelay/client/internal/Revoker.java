@@ -41,7 +41,7 @@ public final class Revoker {
     if (list().revocationsOf(device).stream().noneMatch(each -> isOwn(each, erase))) {
       publish(Revoke.keeping(device, erase, madeBy(device, true)));
     }
-    return workspace.revokedMembers.due().stream()
+    return workspace.revokedMembers.removals().stream()
         .filter(due -> due.device().equals(device))
         .map(due -> workspace.spaces.stored(due.space()))
         .map(state -> state == null ? "" : state.name())

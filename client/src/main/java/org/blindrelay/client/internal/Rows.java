@@ -23,6 +23,8 @@ enum Rows {
   KEPT('w'),
   /** A space, to its held bundles as of the last search. */
   HELD('h'),
+  /** A space and a revoked device's term, to what is known of its {@link LateBundles}. */
+  LATE('L'),
   /** An erased space, to the removals that it had. */
   ERASED('x'),
   /** A device, to its directory entry. */
@@ -33,10 +35,7 @@ enum Rows {
   ADMINISTRATOR('a'),
   /** A device that was revoked. */
   REVOKED('v'),
-  /**
-   * A space, to the revoked devices that this one must remove from it; none if it has only
-   * suspects.
-   */
+  /** A space, to the revoked devices that are yet to be removed; none if it has only suspects. */
   REVOKED_MEMBERS('M'),
   /** A device, to a directory entry that has not been shared yet. */
   UNSHARED('p');

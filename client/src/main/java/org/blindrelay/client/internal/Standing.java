@@ -27,6 +27,7 @@ public final class Standing {
     RevocationNotices.add(workspace, notices);
     Set<Hash> damaged = new HashSet<>();
     workspace.holdings.store().damage(Integer.MAX_VALUE).forEach(each -> damaged.add(each.space()));
+    Set<Hash> underReview = new HashSet<>(workspace.revokedMembers.spacesUnderReview());
     long held = 0;
     for (SpaceState space : workspace.spaces.all()) {
       notices.addAll(missingKeys(space.id()));
@@ -38,7 +39,7 @@ public final class Standing {
       if (space.role() != null) {
         reportNamesake(space, notices);
       }
-      if (space.hasRemovals()) {
+      if (space.hasRemovals() || underReview.contains(space.id())) {
         held += reportRemovals(space, notices);
       }
     }

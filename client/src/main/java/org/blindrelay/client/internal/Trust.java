@@ -3,6 +3,7 @@ package org.blindrelay.client.internal;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeSet;
 import org.blindrelay.access.AccessRecord;
 import org.blindrelay.access.Action;
 import org.blindrelay.access.Credential;
@@ -41,6 +42,22 @@ final class Trust {
 
   boolean withholdsKeysFrom(PublicKey device) {
     return list().withholdsKeysFrom(device) && !device.equals(self);
+  }
+
+  boolean isRevokedOther(PublicKey device) {
+    return list().isRevoked(device) && !device.equals(self);
+  }
+
+  /** The other devices that are revoked, and that no effective removal keeps out of a space. */
+  Set<PublicKey> unremoved(SpaceAccess access) {
+    Set<PublicKey> unremoved = new TreeSet<>();
+    for (PublicKey device : access.rights().everGranted()) {
+      if (isRevokedOther(device)
+          && (access.isMember(device) || access.rights().suspension(device) != null)) {
+        unremoved.add(device);
+      }
+    }
+    return unremoved;
   }
 
   /** The administrators whose word for a space still counts. */

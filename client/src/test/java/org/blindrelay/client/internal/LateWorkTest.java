@@ -1,0 +1,126 @@
+package org.blindrelay.client.internal;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.blindrelay.access.Role;
+import org.blindrelay.format.Bundle;
+import org.blindrelay.format.Hash;
+import org.blindrelay.format.Item;
+import org.blindrelay.sync.Removals;
+import org.junit.jupiter.api.Test;
+
+/** What a member shows of a lost device's work, while no removal has settled that. */
+class LateWorkTest {
+  private final Office office = new Office(9);
+  private final Core admin = office.admin;
+  private final Hash space = office.space;
+  private final Core lost = office.member("lost", Role.WRITER);
+  private final Core mate = office.member("mate", Role.READER);
+
+  @Test
+  void whatTheReplicasCallLateIsHeldWithoutAnAdmin() {
+    office.write(lost, "saved");
+    Hash forged = write("forged");
+    office.carry(lost, mate);
+    revokeAndTellMate();
+    assertThat(office.fields(mate)).hasSize(2);
+
+    date(forged);
+    assertThat(office.fields(mate)).containsExactly("saved");
+    assertThat(mate.status().heldChanges()).isEqualTo(1);
+    assertThat(mate.<List<Removals.Due>>with(parts -> parts.revokedMembers.due())).isEmpty();
+  }
+
+  @Test
+  void whatComesAfterTheNewsIsHeldUntilTheReplicasHaveDatedIt() {
+    office.write(lost, "shown");
+    office.carry(lost, mate);
+    revokeAndTellMate();
+    date();
+    office.write(lost, "saved");
+    office.carry(lost, mate);
+    assertThat(office.fields(mate)).containsExactly("shown");
+    assertThat(office.report(mate).warnings()).singleElement().asString().contains("held");
+
+    date();
+    assertThat(office.fields(mate)).as("the replicas may lack it").containsExactly("shown");
+    mate.run(() -> mate.outbox().saved().vouchForAll(space));
+    date();
+    assertThat(office.fields(mate)).containsExactlyInAnyOrder("shown", "saved");
+  }
+
+  @Test
+  void theRemovalHasTheLastWordAndKeepsWhatWasOnlyUndated() {
+    revokeAndTellMate();
+    office.write(lost, "saved");
+    office.carry(lost, mate);
+    office.carry(lost, admin);
+    Office.finishSync(admin);
+    office.carry(admin, mate);
+
+    assertThat(office.fields(mate)).containsExactly("saved");
+  }
+
+  @Test
+  void anEditThatARemovalCannotYetBeTracedPastComesWithAWarning() {
+    Core twin = office.twin(lost);
+    office.write(lost, "kept");
+    office.carry(lost, admin);
+    admin.run(() -> admin.outbox().saved().vouchForAll(space));
+    admin.remove(space, "lost");
+    List<Item> records = Office.items(admin, space);
+    records.removeIf(item -> item instanceof Bundle);
+    Office.deliver(admin, records, mate);
+    office.write(twin, "forked");
+    office.carry(twin, mate);
+    assertThat(office.report(mate).warnings())
+        .singleElement()
+        .asString()
+        .contains("after a removal");
+
+    office.carry(admin, mate);
+    assertThat(office.fields(mate)).containsExactly("kept");
+    assertThat(office.report(mate).warnings()).singleElement().asString().contains("held");
+  }
+
+  @Test
+  void aSuspendedDevicesLaterEditComesWithAWarningAndConfirmingHoldsIt() {
+    Core deputy = office.member("deputy", Role.ADMIN);
+    office.write(lost, "seen-by-deputy");
+    office.carry(lost, deputy);
+    office.write(lost, "seen-by-admin");
+    office.carry(lost, admin);
+    deputy.remove(space, "lost");
+    admin.remove(space, "deputy");
+    office.carry(deputy, admin);
+    office.write(lost, "forged");
+    office.carry(lost, admin);
+    assertThat(office.report(admin).warnings())
+        .singleElement()
+        .asString()
+        .contains("after a removal");
+
+    admin.remove(space, "lost");
+    assertThat(office.fields(admin)).containsExactlyInAnyOrder("seen-by-deputy", "seen-by-admin");
+  }
+
+  private Hash write(String field) {
+    office.write(lost, field);
+    List<Item> items = Office.items(lost, space);
+    return items.get(items.size() - 1).id();
+  }
+
+  private void revokeAndTellMate() {
+    Office.revoke(admin, "lost");
+    Office.inform(admin, mate);
+  }
+
+  private void date(Hash... late) {
+    mate.run(
+        () ->
+            mate.removals()
+                .due()
+                .forEach(due -> mate.removals().complete(due, List.of(late), List.of())));
+  }
+}

@@ -1,0 +1,22 @@
+# Rebuilding a node made a thief's late edit permanent
+
+Status: partly fixed. One replica that can date the edit is enough now; if all three were rebuilt or moved, none can.
+
+The tester of access gave a node an empty disk between a forged edit's arrival and the admin's sync. The removal kept the edit.
+
+**Cause.** A replica that was catching up called everything early, and one such word was enough.
+
+**Fix.** It notes that it cannot date those items, and has no say in them. The report suggested waiting for two that can. But with another node down, that
+leaves the thief's records in effect for as long as the outage lasts. So all replicas within reach are heard, and an item is
+late if one says so and none had it in time.
+
+**The same mistake elsewhere.** Reading the query, I saw that a replica which simply *lacked* the item also counted as calling it early. That takes no
+rebuild, only a node that lags. Where replicas disagree, the device now asks about those very items.
+
+**Cost.** Up to one more round trip for each replica, when they disagree. Saved work can now be held if one node that acked it was rebuilt, the other is down, and the third
+got it only after the revocation. It is then reported, and `space admit` brings it back.
+
+**What remains.** The mark is not copied. Holding what no replica can date would hold all of a lost tablet's saved work after a move, so that is kept. A
+replica also calls early whatever it copies before it has heard of the revocation. Nodes of 0.2.0 answer as before.
+
+**Tests.** `RevocationRecoveryTest.aLateEditIsHeldByMembers…`, and `RevocationStoriesTest.aLateEditIsHeldAlthoughOneReplicaOfTheQuorumLacksIt`.
