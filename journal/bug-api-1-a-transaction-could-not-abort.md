@@ -36,6 +36,10 @@ batches was considered and dropped, since a mark's rows name positions that the 
 And a refusal that wrote only recomputable rows is not rolled back. Otherwise each "too large" would
 throw away the note that says so, and each patch that does not apply would empty every cache.
 
+A store that is already spoiled has a gap in its log, or a bundle without its body. Its errors now name
+salvage, which [writes the index anew](bug-tablets-9-rot-that-nothing-noticed.md) and
+[gives up what cannot be read](bug-tablets-2-a-damaged-unsent-bundle.md).
+
 ## What went wrong on the way
 
 `JsonLinesTest` failed at first. An import whose disk filled had kept the documents before the refused one

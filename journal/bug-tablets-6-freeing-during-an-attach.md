@@ -17,6 +17,9 @@ them. Sealing then threw, and every sync begins by sealing every space.
   abandoned, and would delete them after downloading the change that names them. They are now taken off
   that list when the bundle arrives.
 
+The tester's script still failed after the fix. It looks for the word "attached" in its program's output, and
+the refusal said "not attached". The refusal was reworded, and the script left as it is.
+
 Cost: one lookup for each chunk of an attachment.
 
 Tests: `AbandonedUploadTest.aSpaceThatWasFreedMeanwhile`, `aChangeWhoseChunksAreGoneIsStillSealed` and

@@ -30,7 +30,6 @@ import org.jspecify.annotations.Nullable;
  * <p>Android passes rows through a window of 2 MB, so scans go by pages and long values in slices.
  */
 final class AndroidEngine implements Engine {
-  private static final long RESERVE_BYTES = 32L << 20;
   private static final int SLICE_BYTES = 512 * 1024;
   private static final int FIRST_PAGE_ROWS = 8;
   private static final int MAX_PAGE_ROWS = 256;
@@ -49,7 +48,7 @@ final class AndroidEngine implements Engine {
     this.file = file.toAbsolutePath();
     this.fsync = fsync;
     use(opened -> true);
-    this.room = new DiskRoom(this.file.toFile(), RESERVE_BYTES);
+    this.room = SqliteSchema.room(this.file);
   }
 
   @Override

@@ -121,7 +121,8 @@ final class SyncCommand implements Callable<Integer> {
     if (shutOut.get()) {
       return Exit.FAILED;
     }
-    if (result.currentAsOf() == null) {
+    if (result.currentAsOf() == null
+        && result.problems().stream().noneMatch(problem -> problem.contains("damaged"))) {
       Output.note("Nothing is lost. Sync again later; it goes on from where it stopped.");
     }
     return Exit.NOT_UP_TO_DATE;

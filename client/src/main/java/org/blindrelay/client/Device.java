@@ -129,8 +129,9 @@ public final class Device implements AutoCloseable {
   }
 
   /**
-   * Gets a closed device going again after some rows that only it has have rotted, and keeps all
-   * that can still be read. It reads every such row. On a sound device it changes nothing.
+   * Gets a closed device going again after some of its rows or its unsent work have rotted, and
+   * keeps all that can still be read. It reads every such row and every bundle. On a sound device
+   * it changes nothing.
    */
   public static SalvageReport salvage(Path home, Unlock unlock, DeviceOptions options) {
     Random random = new SecureRandom();

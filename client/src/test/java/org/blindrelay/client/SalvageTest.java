@@ -133,6 +133,30 @@ class SalvageTest {
   }
 
   @Test
+  void aPageOrItsHeadThatHasVanishedIsNoticed() throws IOException {
+    try (Device tablet = Device.open(home, KEY, OPTIONS)) {
+      for (String name : List.of("first", "second")) {
+        tablet.space("aurora").document(name).put("{\"a\": \"" + "x".repeat(2000) + "\"}");
+      }
+    }
+    List<String> rows = keys(home).stream().filter(key -> key.matches("(?s)u[hp].*")).toList();
+    assertThat(rows).hasSize(3);
+    for (String key : rows) {
+      Path copy = copy(home, "copy" + rows.indexOf(key));
+      try (Engine file = SqliteEngine.open(copy.resolve("store.db"), false)) {
+        file.write(new Batch().delete(PRIVATE, key.getBytes(ISO_8859_1)));
+      }
+      try (Device tablet = Device.open(copy, KEY, OPTIONS)) {
+        assertThatThrownBy(() -> documents(tablet)).hasMessageContaining("device salvage");
+      }
+      assertThat(Device.salvage(copy, KEY, OPTIONS).damagedRows()).isOne();
+      try (Device tablet = Device.open(copy, KEY, OPTIONS)) {
+        assertThat(documents(tablet)).hasSize(key.startsWith("uh") ? 2 : 1);
+      }
+    }
+  }
+
+  @Test
   void noOtherRottenRowCostsADocumentOrAnUnackedEdit() throws IOException {
     Map<String, String> before;
     long unacked;

@@ -51,6 +51,11 @@ public final class ChangeSummary {
     return operations(plaintext).isEmpty();
   }
 
+  /** Whether a change attaches any file. */
+  public static boolean attaches(byte[] plaintext) {
+    return operations(plaintext).stream().anyMatch(operation -> operation.kind() == Kind.ATTACH);
+  }
+
   /** Whether a change attaches a file under this name. */
   public static boolean attaches(byte[] plaintext, String name) {
     return operations(plaintext).stream()

@@ -283,6 +283,7 @@ final class Fetcher {
     @Override
     public void accept(Frame frame) {
       check(frame.hasObjects(), "the reply is not the objects asked for");
+      intake.receiving(frame.getSerializedSize());
       for (ByteString riding : frame.getObjects().getPartsList()) {
         ridingBytesLeft -= Math.max(MIN_WEIGHT, riding.size());
         if (ridingBytesLeft >= 0) {

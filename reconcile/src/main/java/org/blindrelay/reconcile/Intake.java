@@ -22,6 +22,9 @@ public interface Intake {
   /** Admits an item whose needs and wanted parts are here. */
   void store(Verified verified);
 
+  /** Hears of so many bytes before any of them is stored. It may throw, to keep its disk usable. */
+  default void receiving(int bytes) {}
+
   /** How many bytes may be on their way at once. */
   int windowBytes();
 

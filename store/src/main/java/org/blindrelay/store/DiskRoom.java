@@ -17,8 +17,13 @@ public final class DiskRoom {
 
   /** The reserve is at most a tenth of the disk, so that a small one stays usable. */
   public DiskRoom(File place, long reserveBytes) {
+    this(place, reserveBytes, 10);
+  }
+
+  /** The reserve is at most one of so many equal shares of the disk. */
+  public DiskRoom(File place, long reserveBytes, int shares) {
     this.place = place;
-    this.reserveBytes = Math.min(reserveBytes, place.getTotalSpace() / 10);
+    this.reserveBytes = Math.min(reserveBytes, place.getTotalSpace() / shares);
   }
 
   public boolean hasRoom() {

@@ -108,6 +108,9 @@ public final class SpaceStore {
       for (byte[] row : logRows(after, last)) {
         entries.add(LogEntry.decode(after + 1 + entries.size(), new Decoder(row)));
       }
+      if (!store.isServers && entries.size() != last - after) {
+        throw gap("has a gap");
+      }
     }
     return entries;
   }
@@ -141,9 +144,14 @@ public final class SpaceStore {
     }
     byte[] value = engine.get(INDEX, logKey(position));
     if (value == null) {
-      throw new StoreException("the log of space " + id.brief() + " lacks entry " + position);
+      throw gap("lacks entry " + position);
     }
     return LogEntry.decode(position, new Decoder(value));
+  }
+
+  private StoreException gap(String what) {
+    String cure = store.isServers ? "" : "; run 'device salvage'";
+    return new StoreException("the log of space " + id.brief() + " " + what + cure);
   }
 
   /** The positions, after the given one, of the items with a topic. */
@@ -451,6 +459,10 @@ public final class SpaceStore {
     grewSinceTidy = false;
   }
 
+  int number() {
+    return number;
+  }
+
   Encoder key(Row row) {
     return store.key(row).varint(number);
   }
@@ -509,8 +521,21 @@ public final class SpaceStore {
     engine.write(batch);
   }
 
+  boolean hasMoved() {
+    return hasMoved;
+  }
+
+  /** For {@link LogRepair}, which has deleted all that followed, and every body that had moved. */
+  void endAt(Cursor last) {
+    end = last;
+    hasMoved = false;
+    Batch batch = new Batch();
+    putHead(batch);
+    engine.write(batch);
+  }
+
   /** A body stays where it was first written. */
-  private byte[] bodyKey(long position) {
+  byte[] bodyKey(long position) {
     byte[] moved = hasMoved ? engine.get(INDEX, movedKey(position)) : null;
     return moved == null ? logKey(position) : moved;
   }

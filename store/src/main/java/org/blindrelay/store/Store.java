@@ -28,6 +28,7 @@ public final class Store {
   private static final int TIDY_LAG_ENTRIES = 512;
   private static final int MAX_FAILED_READS = 1024;
   private static final String COUNTERS = "counters";
+  private static final String FORGOTTEN = "forgotten spaces";
 
   /** A space that grew, and where in the feed it last did. */
   public record FeedEntry(long position, Hash space) {}
@@ -244,15 +245,47 @@ public final class Store {
     return batch.delete(INDEX, key(Row.META).string(name).toBytes());
   }
 
-  /**
-   * Deletes every row of a space, in one write with the rest of the batch. Only devices do this.
-   */
+  /** Deletes every row of a space, by {@link #forget} and {@link #sweep}. Only devices do this. */
   public void erase(Hash id, Batch batch) {
-    SpaceStore space = space(id);
-    for (Row row : EnumSet.range(Row.LOG, Row.ROOT)) {
-      batch.deleteAll(engine, INDEX, space.key(row).toBytes());
-      batch.deleteAll(engine, Engine.Table.BODIES, space.key(row).toBytes());
+    forget(id, batch);
+    sweep();
+  }
+
+  /**
+   * Deletes the rows of the spaces that were forgotten, and returns whether there were any.
+   * Deleting overwrites, so on a disk that is short of room it syncs after each few megabytes.
+   */
+  public boolean sweep() {
+    byte[] numbers = meta(FORGOTTEN);
+    if (numbers == null) {
+      return false;
     }
+    Runnable makeRoom =
+        () -> {
+          if (!engine.hasRoom()) {
+            engine.sync();
+          }
+        };
+    for (Decoder in = new Decoder(numbers); in.remaining() > 0; ) {
+      long number = in.varint();
+      for (Engine.Table table : List.of(Engine.Table.BODIES, INDEX)) {
+        for (Row row : EnumSet.range(Row.LOG, Row.ROOT)) {
+          Deletion.inPages(engine, table, key(row).varint(number).toBytes(), key -> true, makeRoom);
+        }
+      }
+    }
+    engine.write(deleteMeta(new Batch(), FORGOTTEN));
+    return true;
+  }
+
+  /**
+   * Empties a space in one small write with the rest of the batch. What is added to it later gets a
+   * new number, so its old rows are out of reach until {@link #sweep} deletes them.
+   */
+  public void forget(Hash id, Batch batch) {
+    byte[] earlier = meta(FORGOTTEN);
+    Encoder numbers = new Encoder().raw(earlier == null ? new byte[0] : earlier);
+    putMeta(batch, FORGOTTEN, numbers.varint(space(id).number()).toBytes());
     batch.deleteAll(engine, INDEX, key(Row.DAMAGED).id(id).toBytes());
     batch.deleteAll(engine, INDEX, key(Row.AWAITED).id(id).toBytes());
     engine.write(batch.delete(INDEX, key(Row.SPACE).id(id).toBytes()));

@@ -154,7 +154,7 @@ final class TopicIndex {
     return Keys.startsWith(topic, RESERVED);
   }
 
-  private static long positionIn(byte[] key) {
+  static long positionIn(byte[] key) {
     return new Decoder(key, key.length - POSITION_BYTES, POSITION_BYTES).fixed(POSITION_BYTES);
   }
 

@@ -14,9 +14,16 @@ abstract class DeviceIntake implements Intake {
   private static final int WINDOW_BYTES = 4 * 1024 * 1024;
 
   final SyncHost host;
+  private final DownloadRoom room;
 
   DeviceIntake(SyncHost host) {
     this.host = host;
+    this.room = new DownloadRoom(host);
+  }
+
+  @Override
+  public void receiving(int bytes) {
+    room.take(bytes);
   }
 
   @Override

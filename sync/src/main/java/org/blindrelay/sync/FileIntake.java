@@ -43,6 +43,7 @@ public final class FileIntake {
   private static final int PUTS_PER_TURN = 16;
 
   private final SyncHost host;
+  private final DownloadRoom room;
   private final String name;
   private final Supplier<Frames> file;
   private final Set<Hash> granted = new HashSet<>();
@@ -61,6 +62,7 @@ public final class FileIntake {
 
   public FileIntake(SyncHost host, String name, Supplier<Frames> file) {
     this.host = host;
+    this.room = new DownloadRoom(host);
     this.name = name;
     this.file = file;
   }
@@ -165,6 +167,7 @@ public final class FileIntake {
     if (!hasRecords && !host.following().wantsDocuments(space)) {
       return;
     }
+    room.take(put.getSerializedSize());
     SpaceStore stored = host.holdings().store().space(space);
     for (ByteString encoded : put.getPartsList()) {
       Part part = Part.decode(encoded.toByteArray());

@@ -119,6 +119,10 @@ public final class FileOutput {
         host.transact(() -> plan.next(put, new ArrayList<>(), true));
         out.accept(Waybills.sign(put, host.signer(), listHash));
       }
+      if (plan.hasSkipped()) {
+        problems.add(
+            "some work in " + host.describe(space) + " could not be read, and is left out");
+      }
     }
   }
 

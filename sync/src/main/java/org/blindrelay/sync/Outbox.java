@@ -5,7 +5,9 @@ import static org.blindrelay.store.Engine.Table.PRIVATE;
 
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.blindrelay.access.SpaceAccess;
 import org.blindrelay.format.Decoder;
 import org.blindrelay.format.Encoder;
@@ -180,7 +182,7 @@ public final class Outbox {
     return value == null ? null : decode(key, value).state;
   }
 
-  boolean contains(Hash space, Hash id) {
+  public boolean contains(Hash space, Hash id) {
     return engine().get(PRIVATE, key(space, id)) != null;
   }
 
@@ -237,6 +239,22 @@ public final class Outbox {
       engine().write(put(new Batch(), item == null ? entry : Entry.of(item, State.UNSENT)));
       saved.recount(entry.space);
     }
+  }
+
+  /** The bundles of a space that the cluster is taken to lack. */
+  public Set<Hash> bundlesToBeSent(Hash space) {
+    Set<Hash> ids = new HashSet<>();
+    entries(space).stream()
+        .filter(entry -> entry.kind == Kind.BUNDLE && entry.isToBeSent())
+        .forEach(entry -> ids.add(entry.id));
+    return ids;
+  }
+
+  /** Forgets items that a salvage has taken out of the store. */
+  public void giveUp(Hash space, Set<Hash> ids) {
+    List<Entry> entries = entries(space);
+    entries.removeIf(entry -> !ids.contains(entry.id));
+    remove(entries);
   }
 
   /** Forgets a space's items, acked or not. */

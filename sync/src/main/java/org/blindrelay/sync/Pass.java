@@ -284,7 +284,12 @@ final class Pass implements Download.Events {
     for (Store.Damage one : findings.damageIn(spaces)) {
       if (lacking.add(one.id())) {
         String what = (one.isPart() ? "part " : "item ") + one.id();
-        problems.add(what + " of space " + host.describe(one.space()) + " is damaged everywhere");
+        problems.add(
+            what
+                + " of space "
+                + host.describe(one.space())
+                + " is damaged everywhere"
+                + Repairs.OR_SALVAGE);
       }
     }
     if (!findings.lacksAgain(lacking)

@@ -41,6 +41,8 @@ final class PutPlan {
   private final Set<Hash> arrived = new HashSet<>();
   private List<Job> heldBack = new ArrayList<>();
 
+  private boolean skipped;
+
   PutPlan(Holdings holdings, Hash space, int frameBytes) {
     this.frameBytes = frameBytes;
     this.holdings = holdings;
@@ -110,6 +112,11 @@ final class PutPlan {
     return sentByOthers;
   }
 
+  /** Whether {@link #next} has left out something that it could not read. */
+  boolean hasSkipped() {
+    return skipped;
+  }
+
   boolean isEmpty() {
     return plain.isEmpty() && withAttachments.isEmpty() && heldBack.isEmpty();
   }
@@ -131,6 +138,7 @@ final class PutPlan {
       Step step = steps.remove();
       hasRecord |= step.isRecord;
       byte[] body = step.isPart ? stored.part(step.id) : stored.body(step.id);
+      skipped |= body == null;
       if (body != null) {
         bytes += body.length;
         if (step.isPart) {

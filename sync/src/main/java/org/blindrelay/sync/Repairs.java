@@ -12,6 +12,8 @@ import org.blindrelay.store.Store;
 
 /** Fetches again what is damaged on this device, or was damaged at its source, from any replica. */
 final class Repairs {
+  /** Ends the report of damage that no replica could mend. */
+  static final String OR_SALVAGE = "; if unsent work waits for it, run 'device salvage'";
 
   private final Round round;
   private final ClusterIntake intake;

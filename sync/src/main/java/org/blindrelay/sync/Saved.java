@@ -157,7 +157,7 @@ public final class Saved {
   }
 
   /** Records a quorum's word that it has the items at these positions. */
-  void vouch(Hash space, PositionSet positions) {
+  public void vouch(Hash space, PositionSet positions) {
     PositionSet all = vouched(space);
     long before = all.size();
     all.addAll(positions);
@@ -196,7 +196,7 @@ public final class Saved {
   }
 
   /** Earlier versions kept a cursor, which stands for all positions up to it. */
-  private PositionSet vouched(Hash space) {
+  public PositionSet vouched(Hash space) {
     ReadMark mark = stored(space).mark(VOUCHED);
     if (mark == null) {
       return new PositionSet();

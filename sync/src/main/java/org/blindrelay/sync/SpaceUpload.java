@@ -179,7 +179,8 @@ final class SpaceUpload {
         parts.removeIf(part -> !(everything || lacked.contains(part)) || !plannedParts.add(part));
         plan.add(item, parts);
       } else if (lacking) {
-        refusals.add("this device's copy of item " + entry.id() + " is damaged");
+        refusals.add(
+            "this device's copy of item " + entry.id() + " is damaged" + Repairs.OR_SALVAGE);
         upload.acks.unreadable(entry);
         unacked.remove(entry.id());
         leftOut = true;

@@ -31,11 +31,20 @@ class FullDiskTest {
 
   @Test
   void aFullDiskIsReportedLosesNothingAndRecovers(@TempDir Path dir) throws Exception {
+    play(FullDiskTest.class, dir);
+  }
+
+  @Test
+  void aSpaceThatIsLargerThanTheDiskCanBeReadAndFreed(@TempDir Path dir) throws Exception {
+    play(TooLargeASpace.class, dir);
+  }
+
+  private static void play(Class<?> main, Path dir) throws Exception {
     Stream<String> probe = Stream.of("mount", "-t", "tmpfs", "tmpfs", dir.toString());
     assumeTrue(
         Errand.works(Stream.concat(OWN_MOUNTS.stream(), probe).toArray(String[]::new)),
         "this needs Linux with user namespaces");
-    Process scenes = Errand.java(OWN_MOUNTS, FullDiskTest.class, dir.toString()).start();
+    Process scenes = Errand.java(OWN_MOUNTS, main, dir.toString()).start();
     String output = new String(scenes.getInputStream().readAllBytes(), UTF_8);
     assertThat(scenes.waitFor()).as(output).isZero();
   }
@@ -91,6 +100,35 @@ class FullDiskTest {
     sync(tablet);
     assertThat(vessel.attachment(tablet, Vessel.REPORT, "photo")).isEqualTo(PHOTO);
     assertThat(vessel.report(tablet).json()).isEqualTo(vessel.report(other).json());
+  }
+
+  static final class TooLargeASpace {
+    private TooLargeASpace() {}
+
+    public static void main(String[] args) throws Exception {
+      try (Harbour harbour = new Harbour(Path.of(args[0]));
+          Vessel vessel = harbour.newVessel()) {
+        mountSmallDisk(vessel.home("tablet"));
+        Device other = vessel.board("other");
+        Device tablet = vessel.board("tablet");
+        vessel.countOne(tablet);
+        sync(tablet);
+        for (int i = 0; i < 400; i++) {
+          vessel.document(other, "r" + i).attach("sketch", Vessel.noise(5000));
+          vessel.document(other, "r" + i).edit(edit -> edit.set("/a", "x".repeat(130_000)));
+        }
+        sync(other);
+        assertThatThrownBy(() -> tablet.sync(Vessel.PATIENTLY)).hasMessageMatching(CLEAR_ERROR);
+        tablet.close();
+
+        Device again = vessel.open("tablet");
+        assertThat(vessel.count(again)).isOne();
+        again.spaces().get(0).unfollow();
+        sync(again);
+        again.spaces().get(0).freeStorage();
+        assertThat(vessel.home("tablet").toFile().getUsableSpace()).isGreaterThan(45_000_000);
+      }
+    }
   }
 
   private static void onTwoReplicas(Vessel vessel, Device writer) throws IOException {

@@ -10,6 +10,8 @@ import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.FormatException;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.Part;
+import org.blindrelay.store.StoreException;
+import org.blindrelay.sync.DownloadRoom;
 import org.blindrelay.sync.Lookups;
 import org.blindrelay.sync.SyncHost;
 import org.jspecify.annotations.Nullable;
@@ -25,6 +27,7 @@ final class PartFetch implements AutoCloseable {
   private final SyncHost host;
   private final Syncer syncer;
   private final Hash space;
+  private final DownloadRoom room;
   private final TimeLimit limit;
   private final LongConsumer bytesReceived;
   private @Nullable Lookups cluster;
@@ -36,6 +39,7 @@ final class PartFetch implements AutoCloseable {
     this.host = host;
     this.syncer = syncer;
     this.space = space;
+    this.room = new DownloadRoom(host);
     this.limit = limit;
   }
 
@@ -67,7 +71,7 @@ final class PartFetch implements AutoCloseable {
       throw new FormatException(e.getMessage() + " (" + current.trouble() + ")", e);
     } catch (BlindrelayException e) {
       close();
-      if (limit.left() != null || !progressed) {
+      if (e instanceof StoreException || limit.left() != null || !progressed) {
         throw e;
       }
     }
@@ -78,6 +82,7 @@ final class PartFetch implements AutoCloseable {
     if (part == null || !part.id().equals(id)) {
       return false;
     }
+    room.take(encoded.length);
     host.holdings().store().space(space).addPart(part);
     progressed = true;
     return true;

@@ -14,6 +14,7 @@ import java.util.function.Consumer;
 import org.blindrelay.access.AccessRecord;
 import org.blindrelay.access.SpaceAccess;
 import org.blindrelay.format.BlindrelayException;
+import org.blindrelay.format.Bundle;
 import org.blindrelay.format.Change;
 import org.blindrelay.format.ChangeContext;
 import org.blindrelay.format.Decoder;
@@ -25,13 +26,15 @@ import org.blindrelay.merge.ChangeSummary;
 import org.blindrelay.merge.Leftover;
 import org.blindrelay.secrets.DocumentKey;
 import org.blindrelay.store.Batch;
+import org.blindrelay.store.Deletion;
 import org.blindrelay.store.Engine;
 import org.blindrelay.store.Keys;
 import org.blindrelay.store.StoreException;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Rebuilds one space's unsealed changes from the pages that can still be read. Needs the lock.
+ * Rebuilds one space's unsent changes from the pages that can still be read, and from bundles that
+ * were given up because they need a lost one. Needs the lock.
  *
  * <p>A change whose past is whole is kept as it is. One that follows a lost change could never be
  * applied anywhere, so it is made again if it can stand alone, and is otherwise spelled out.
@@ -46,7 +49,10 @@ public final class BacklogSalvage {
   private final List<byte[]> pages = new ArrayList<>();
   private final Map<Topic, String> names = new HashMap<>();
   private final Map<Topic, List<byte[]>> unusable = new LinkedHashMap<>();
+  private final Set<String> remade = new TreeSet<>();
   private int lostPages;
+  private int keptChanges;
+  private int remadeChanges;
 
   public BacklogSalvage(Documents documents, Hash space, PublicKey self, Consumer<String> notes) {
     this.documents = documents;
@@ -65,20 +71,29 @@ public final class BacklogSalvage {
   /** The spaces that have unsealed changes, readable or not. */
   public static Set<Hash> spaces(Engine engine) {
     Set<Hash> spaces = new TreeSet<>();
-    keys(engine, Rows.OPEN_PAGE.key().toBytes()).forEach(key -> spaces.add(Rows.parse(key).hash()));
+    for (Rows rows : List.of(Rows.OPEN_BUNDLE, Rows.OPEN_PAGE)) {
+      keys(engine, rows.key().toBytes()).forEach(key -> spaces.add(Rows.parse(key).hash()));
+    }
     return spaces;
   }
 
-  /** Does nothing unless some of the changes are unreadable, or are another identity's. */
-  public void run() {
-    for (byte[] key : keys(engine, Rows.OPEN_PAGE.key(space).toBytes())) {
-      byte[] page = engine.getUnlessDamaged(PRIVATE, key);
-      lostPages += page == null ? 1 : 0;
-      Optional.ofNullable(page).ifPresent(pages::add);
-    }
+  /**
+   * Does nothing unless some of the changes are unreadable, or are another identity's, or bundles
+   * were given up.
+   *
+   * @param readable those of the bundles that can be read, in order
+   */
+  public void run(Set<Hash> givenUp, Iterable<Bundle> readable) {
     byte[] head = engine.getUnlessDamaged(PRIVATE, Rows.OPEN_BUNDLE.key(space).toBytes());
+    readPages(head == null ? 0 : OpenBundle.pagesNamedBy(head));
     ChangeContext context = pages.isEmpty() ? null : findContext();
-    if (lostPages == 0 && head != null && context != null && context.author().equals(self)) {
+    if (context == null && !pages.isEmpty() && shared.holdings().isAccessDamaged(space)) {
+      throw new BlindrelayException(
+          "Unsynced edits cannot be checked while an access record is damaged. Sync first, with the"
+              + " cluster or a shipmate. Nothing was changed.");
+    }
+    boolean sound = head != null && context != null && context.author().equals(self);
+    if (lostPages == 0 && sound && givenUp.isEmpty()) {
       return;
     }
     lostPages += context == null ? pages.size() : 0;
@@ -86,54 +101,123 @@ public final class BacklogSalvage {
       notes.accept(lostPages + " of the pages of unsynced edits could not be read, and are lost");
     }
     // Snapshots and indexes may show the lost changes.
-    Batch batch = new Batch();
     for (Rows rows :
         List.of(Rows.OPEN_BUNDLE, Rows.OPEN_PAGE, Rows.SNAPSHOT, Rows.SECTION, Rows.CATALOG)) {
-      batch.deleteAll(engine, PRIVATE, rows.key(space).toBytes());
+      Deletion.inPages(engine, PRIVATE, rows.key(space).toBytes());
     }
-    engine.write(batch);
+    if (givenUp.contains(OpenBundle.lastSealed(engine, space))) {
+      // An author's bundles may fork, as those of a restored tablet do.
+      engine.write(new Batch().delete(PRIVATE, Rows.LAST_BUNDLE.key(space).toBytes()));
+    }
     documents.reload();
+    readable.forEach(this::restore);
     if (context != null) {
       List<OpenBundle.Stored> changes = new ArrayList<>();
       pages.forEach(page -> changes.addAll(OpenBundle.decodePage(context, page)));
-      restore(changes);
+      restore(changes, true);
     }
-  }
-
-  private void restore(List<OpenBundle.Stored> changes) {
-    List<OpenBundle.Stored> orphans = new ArrayList<>();
-    for (OpenBundle.Stored stored : changes) {
-      Change change = stored.change();
-      boolean kept =
-          change.context().author().equals(self)
-              && hasWholePast(change)
-              && shared.backlog().append(change, stored.sources(), stored.parts());
-      if (!kept) {
-        orphans.add(stored);
-      }
+    if (context != null || !givenUp.isEmpty()) {
+      notes.accept(keptChanges + " unsynced edits are kept as they were");
     }
-    Set<String> remade = new TreeSet<>();
-    int remadeChanges = 0;
-    for (OpenBundle.Stored orphan : orphans) {
-      Topic topic = orphan.change().document();
-      byte[] plaintext = Optional.ofNullable(decrypt(orphan.change())).orElse(new byte[0]);
-      String name = nameOf(topic, plaintext);
-      if (name != null && makeAgain(orphan, name, plaintext)) {
-        remade.add(name);
-        remadeChanges++;
-      } else if (!ChangeSummary.isEmpty(plaintext)) {
-        unusable.computeIfAbsent(topic, unused -> new ArrayList<>()).add(plaintext);
-      }
-    }
-    notes.accept((changes.size() - orphans.size()) + " unsynced edits are kept as they were");
     if (remadeChanges > 0) {
       notes.accept(remadeChanges + " that followed lost ones were made again; check " + remade);
     }
     keepLeftovers();
   }
 
+  /** Whether a space's head, or some page that it names, has vanished. */
+  public static boolean lacksRows(Engine engine, Hash space) {
+    byte[] head = engine.getUnlessDamaged(PRIVATE, Rows.OPEN_BUNDLE.key(space).toBytes());
+    return head == null
+        || keys(engine, Rows.OPEN_PAGE.key(space).toBytes()).size() < OpenBundle.pagesNamedBy(head);
+  }
+
+  private void readPages(int expected) {
+    List<byte[]> keys = keys(engine, Rows.OPEN_PAGE.key(space).toBytes());
+    for (byte[] key : keys) {
+      Optional.ofNullable(engine.getUnlessDamaged(PRIVATE, key)).ifPresent(pages::add);
+    }
+    lostPages = Math.max(expected, keys.size()) - pages.size();
+  }
+
+  /** A shipmate has all that its own changes follow, so they are only spelled out. */
+  private void restore(Bundle bundle) {
+    List<OpenBundle.Stored> changes = new ArrayList<>();
+    for (Change change : bundle.changes()) {
+      byte[] plaintext = bundle.parts().isEmpty() ? null : decrypt(change);
+      boolean attaches = plaintext != null && ChangeSummary.attaches(plaintext);
+      changes.add(new OpenBundle.Stored(change, List.of(), attaches ? bundle.parts() : List.of()));
+    }
+    restore(changes, bundle.context().author().equals(self));
+  }
+
+  private void restore(List<OpenBundle.Stored> changes, boolean mayMakeAgain) {
+    List<OpenBundle.Stored> orphans = new ArrayList<>();
+    for (OpenBundle.Stored stored : changes) {
+      if (!keep(stored)) {
+        orphans.add(stored);
+      }
+    }
+    keptChanges += changes.size() - orphans.size();
+    for (OpenBundle.Stored orphan : orphans) {
+      Topic topic = orphan.change().document();
+      byte[] plaintext = Optional.ofNullable(decrypt(orphan.change())).orElse(new byte[0]);
+      String name = nameOf(topic, plaintext);
+      if (mayMakeAgain && name != null && makeAgain(orphan, name, plaintext)) {
+        remade.add(name);
+        remadeChanges++;
+      } else if (!ChangeSummary.isEmpty(plaintext)) {
+        unusable.computeIfAbsent(topic, unused -> new ArrayList<>()).add(plaintext);
+      }
+    }
+  }
+
+  /** Takes a change into the backlog as it is, if it is this device's and its past is whole. */
+  private boolean keep(OpenBundle.Stored stored) {
+    Change change = stored.change();
+    if (!change.context().author().equals(self) || !hasWholePast(change)) {
+      return false;
+    }
+    if (!shared.backlog().append(change, sources(stored), stored.parts())) {
+      shared.backlog().seal(space);
+      return shared.backlog().append(change, sources(stored), stored.parts());
+    }
+    return true;
+  }
+
+  /** Those that it had may be gone. The document's frontier leads to all of its past. */
+  private List<Hash> sources(OpenBundle.Stored stored) {
+    Set<Hash> sources = new TreeSet<>(stored.sources());
+    sources.removeIf(bundle -> !shared.holdings().store().space(space).knows(bundle));
+    sources.addAll(
+        documents.cache.with(
+            new Address(space, stored.change().document()), loaded -> loaded.replay().frontier()));
+    return new ArrayList<>(sources);
+  }
+
+  /** Names the attachments of these documents that lack chunks. */
+  public void reportLostAttachments(Set<Topic> topics) {
+    for (Topic topic : topics) {
+      String name = nameOf(topic, new byte[0]);
+      documents
+          .cache
+          .with(new Address(space, topic), loaded -> loaded.merged().attachments())
+          .forEach(
+              (file, reference) -> {
+                List<Hash> roots = Attachment.decode(reference).content().roots();
+                if (!shared.holdings().missingParts(space, roots).isEmpty()) {
+                  notes.accept(
+                      "check attachment '" + file + "' of " + name + ", and attach it again");
+                }
+              });
+    }
+  }
+
   /** They stay in the store, so that a report which nobody read loses nothing. */
   private void keepLeftovers() {
+    if (unusable.isEmpty()) {
+      return;
+    }
     byte[] key = Rows.LEFTOVERS.key(space).toBytes();
     Encoder row =
         new Encoder()

@@ -28,6 +28,7 @@ import org.blindrelay.reconcile.Holdings;
 import org.blindrelay.secrets.ChangeCipher;
 import org.blindrelay.secrets.DocumentKey;
 import org.blindrelay.store.Batch;
+import org.blindrelay.store.Deletion;
 import org.blindrelay.store.Engine;
 import org.blindrelay.sync.Outbox;
 import org.blindrelay.sync.SyncHost;
@@ -143,11 +144,9 @@ public final class Documents {
   /** Deletes this package's rows of a space, unsealed changes included. */
   public void erase(Hash space) {
     Engine engine = shared.holdings().store().engine();
-    Batch batch = new Batch();
     for (Rows rows : Rows.values()) {
-      batch.deleteAll(engine, PRIVATE, rows.key(space).toBytes());
+      Deletion.inPages(engine, PRIVATE, rows.key(space).toBytes());
     }
-    engine.write(batch);
     upkeep.forget(space);
     reload();
   }

@@ -17,6 +17,7 @@ import org.blindrelay.format.Hash;
 import org.blindrelay.format.Signer;
 import org.blindrelay.format.Topic;
 import org.blindrelay.store.Batch;
+import org.blindrelay.store.DamagedException;
 import org.blindrelay.store.Engine;
 import org.blindrelay.sync.Outbox;
 import org.jspecify.annotations.Nullable;
@@ -56,6 +57,19 @@ final class OpenBundle {
             return true;
           });
     }
+    if (head == null ? engine.get(PRIVATE, pageKey(0)) != null : pageCount < pagesNamedBy(head)) {
+      throw new DamagedException(
+          "Some unsynced edits are missing from this device's store. Run 'device salvage' to keep"
+              + " all that can still be read.",
+          new FormatException("the pages do not match their head"));
+    }
+  }
+
+  /** How many pages there should be. A head from before 0.3.0 says only that there is one. */
+  static int pagesNamedBy(byte[] head) {
+    Decoder in = new Decoder(head);
+    in.skip(2 * Hash.BYTES);
+    return in.remaining() > 0 ? in.varint(Integer.MAX_VALUE) : 1;
   }
 
   /** The latest bundle that this device is known to have made in a space. */
@@ -89,13 +103,11 @@ final class OpenBundle {
       return false;
     }
     Batch batch = new Batch();
-    if (pageCount == 0) {
-      Encoder head = new Encoder().id(change.context().grant()).id(change.context().epoch());
-      batch.put(PRIVATE, Rows.OPEN_BUNDLE.key(space).toBytes(), head.toBytes());
-    }
     if (pageCount == 0 || page.size() + change.ciphertext().length > PAGE_BYTES) {
       pageCount++;
       page.truncate(0);
+      Encoder head = new Encoder().id(change.context().grant()).id(change.context().epoch());
+      batch.put(PRIVATE, Rows.OPEN_BUNDLE.key(space).toBytes(), head.varint(pageCount).toBytes());
     }
     page.id(change.document()).ids(change.dependencies());
     page.raw(change.nonce()).bytes(change.ciphertext()).ids(sources).ids(parts);

@@ -12,7 +12,7 @@ import org.blindrelay.store.Keys;
 enum Rows {
   /** A space, to this device's latest bundle in it. */
   LAST_BUNDLE("dl"),
-  /** A space with unsealed changes, to their grant and epoch. */
+  /** A space with unsealed changes, to their grant, epoch and number of pages. */
   OPEN_BUNDLE("uh"),
   /** A space and a page number, to some unsealed changes. */
   OPEN_PAGE("up"),

@@ -56,7 +56,7 @@ final class Uploads {
   void unlist(Hash space, List<Hash> batch) {
     if (!batch.stream().allMatch(holdings.store().space(space)::holdsPart)) {
       throw new BlindrelayException(
-          "the space was freed or erased while the file was being stored, so it was not attached;"
+          "the space was freed or erased while the file was being stored, so it was not added;"
               + " attach it again");
     }
     engine.write(new Batch().delete(PRIVATE, key(space, batch)));

@@ -407,6 +407,14 @@ public final class Core implements LoopHost {
   /** The device's parts. Call it only inside a transaction. */
   public Workspace workspace() {
     if (workspace == null) {
+      unmendedWorkspace().mend();
+    }
+    return unmendedWorkspace();
+  }
+
+  /** For a salvage, whose store may be too damaged to be mended in the usual way. */
+  Workspace unmendedWorkspace() {
+    if (workspace == null) {
       Organization organization = identity.organization();
       if (organization == null) {
         throw new BlindrelayException(
@@ -414,7 +422,6 @@ public final class Core implements LoopHost {
                 + " 'device join INVITE_FILE'.");
       }
       workspace = new Workspace(engine, identity, organization, random, bundleLimit);
-      workspace.mend();
     }
     return workspace;
   }

@@ -15,6 +15,7 @@ import org.blindrelay.secrets.ContentKey;
 import org.blindrelay.secrets.KeyLock;
 import org.blindrelay.store.BufferedEngine;
 import org.blindrelay.store.Engine;
+import org.blindrelay.store.Store;
 import org.blindrelay.store.StoreException;
 import org.blindrelay.store.sqlite.LogFile;
 import org.blindrelay.store.sqlite.SqliteEngine;
@@ -77,8 +78,9 @@ public final class DeviceHome implements AutoCloseable {
     try {
       if (keys.size() > 1) {
         dropOldKeys();
-      } else if (bodies.isUntidy()) {
-        bodies.shrink();
+      }
+      if (new Store(engine, 0).sweep() || bodies.isUntidy()) {
+        engine.shrink();
       }
     } catch (IOException | StoreException e) {
       // A full or damaged disk must not keep the device shut. The next opening tries again.

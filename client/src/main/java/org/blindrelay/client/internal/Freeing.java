@@ -67,6 +67,7 @@ public final class Freeing {
     }
     dropAttachments();
     keepOnlyAccessRecords(state);
+    workspace.holdings.store().sweep();
     engine.shrink();
   }
 
@@ -99,6 +100,7 @@ public final class Freeing {
   }
 
   private void keepOnlyAccessRecords(SpaceState state) {
+    int damageBefore = workspace.holdings.store().damageCount();
     List<Verified> records = new ArrayList<>();
     List<Part> sheets = new ArrayList<>();
     for (long position : stored().positions(Topic.ACCESS, 0, Integer.MAX_VALUE)) {
@@ -113,13 +115,17 @@ public final class Freeing {
         }
       }
     }
+    if (workspace.holdings.store().damageCount() > damageBefore) {
+      throw new BlindrelayException(
+          "An access record of " + state.label() + " could not be read. Sync, and free it again.");
+    }
     workspace.documents.erase(space);
     workspace.outbox.erase(space);
     Batch batch = new Batch().put(PRIVATE, Rows.SPACE.key(space), state.unexamined().encode());
     Rows.KEPT.deleteAll(engine, batch, space);
     Rows.HELD.deleteAll(engine, batch, space);
     coverage.dropBare(batch, space);
-    workspace.holdings.store().erase(space, batch);
+    workspace.holdings.store().forget(space, batch);
     sheets.forEach(stored()::addPart);
     records.forEach(record -> stored().add(record, new Batch()));
     workspace.outbox.saved().vouchForAll(space);

@@ -39,6 +39,13 @@ final class LogMending {
     order.outOfOrder().forEach(this::mend);
   }
 
+  /** For a log that a salvage has written anew. */
+  void startOver(Hash space) {
+    forgetPositions(space);
+    mend(space);
+    workspace.reload();
+  }
+
   private void mend(Hash space) {
     if (order.mend(space, position -> needs(space, position), () -> forgetPositions(space))) {
 

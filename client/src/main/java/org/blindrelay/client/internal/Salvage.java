@@ -5,7 +5,10 @@ import static org.blindrelay.store.Engine.Table.PRIVATE;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.blindrelay.client.SalvageReport;
 import org.blindrelay.client.documents.BacklogSalvage;
@@ -15,15 +18,14 @@ import org.blindrelay.format.Hash;
 import org.blindrelay.secrets.ContentKey;
 import org.blindrelay.secrets.DeviceSecrets;
 import org.blindrelay.store.Batch;
-import org.blindrelay.store.DamagedException;
 import org.blindrelay.store.Engine;
 import org.blindrelay.store.ForwardingEngine;
 import org.blindrelay.store.Keys;
 import org.blindrelay.sync.Coverage;
 
 /**
- * Gets a device with rotten private rows going again. Most rows follow from the items in the store,
- * and are made anew; the rest are given up, and the user is told what that costs.
+ * Gets a device with rotten rows going again. Most rows follow from the items in the store, and are
+ * made anew; the rest are given up, and the user is told what that costs.
  *
  * <p>It syncs the engine once, at the end.
  */
@@ -35,6 +37,7 @@ public final class Salvage {
   private final Consumer<String> notes;
   private final Random random;
   private final List<byte[]> damaged = new ArrayList<>();
+  private int otherFaults;
 
   private Salvage(Engine engine, Random random, Consumer<String> notes) {
     this.engine = engine;
@@ -58,14 +61,14 @@ public final class Salvage {
     Salvage salvage = new Salvage(unsynced, random, notes::add);
     try {
       salvage.findDamage();
-      if (!salvage.damaged.isEmpty()) {
-        salvage.mend();
-      }
+      salvage.mend();
+      int faults = salvage.damaged.size() + salvage.otherFaults;
       boolean unfinished = salvage.isDamaged(Identity.ORGANIZATION);
       List<String> leftovers = unfinished ? List.of() : BacklogSalvage.leftovers(store);
-      SalvageReport report =
-          new SalvageReport(salvage.damaged.size() + (logWasCut ? 1 : 0), notes, leftovers);
-      store.sync();
+      SalvageReport report = new SalvageReport(faults + (logWasCut ? 1 : 0), notes, leftovers);
+      if (faults > 0) {
+        store.sync();
+      }
       return report;
     } finally {
       store.rollback(); // Closing the store would keep half a salvage.
@@ -81,11 +84,10 @@ public final class Salvage {
       engine.scanKeys(
           PRIVATE, from, new byte[] {-1}, key -> keys.add(key) && keys.size() < PAGE_KEYS);
       for (byte[] key : keys) {
-        try {
-          engine.get(PRIVATE, key);
-          anySound = true;
-        } catch (DamagedException e) {
+        if (engine.getUnlessDamaged(PRIVATE, key) == null) {
           damaged.add(key);
+        } else {
+          anySound = true;
         }
         from = Keys.successor(key);
       }
@@ -142,17 +144,45 @@ public final class Salvage {
   }
 
   private void rebuild(Core core) {
-    Workspace parts = core.workspace();
+    Workspace parts = core.unmendedWorkspace();
     for (byte[] key : damaged) {
       parts.outbox.requeue(key);
       SpaceReader.dropCatalogOf(key, engine);
     }
+    Map<Hash, LogSalvage> logs = new TreeMap<>();
+    Set<Hash> spaces = BacklogSalvage.spaces(engine);
+    spaces.addAll(parts.holdings.store().spaces());
+    for (Hash space : spaces) {
+      LogSalvage log = new LogSalvage(parts, space);
+      if (log.run()) {
+        new LogMending(parts).startOver(space);
+      }
+      logs.put(space, log);
+      otherFaults += log.faults();
+    }
+    Set<Hash> withBacklog = BacklogSalvage.spaces(engine);
+    if (damaged.isEmpty()) {
+      otherFaults +=
+          (int) withBacklog.stream().filter(one -> BacklogSalvage.lacksRows(engine, one)).count();
+    }
+    if (damaged.isEmpty() && otherFaults == 0) {
+      return;
+    }
+    parts.holdings.mendFromOwnCopies();
     parts.directory.startOver();
     parts.spaces.startOver();
-    for (Hash space : BacklogSalvage.spaces(engine)) {
-      Consumer<String> named = note -> notes.accept("in " + core.describe(space) + ": " + note);
-      new BacklogSalvage(parts.documents, space, core.identity().id(), named).run();
-    }
+    logs.forEach(
+        (space, log) -> {
+          Consumer<String> named = note -> notes.accept("in " + core.describe(space) + ": " + note);
+          log.notes().forEach(named);
+          BacklogSalvage backlog =
+              new BacklogSalvage(parts.documents, space, core.identity().id(), named);
+          if (withBacklog.contains(space) || !log.givenUp().isEmpty()) {
+            backlog.run(log.givenUp(), log.dropped());
+          }
+          backlog.reportLostAttachments(log.withLostChunks());
+          log.finish();
+        });
   }
 
   private void unjoin(String then) {

@@ -61,6 +61,9 @@ final class Transactions {
       throw new BlindrelayException("This device has been closed. Open it again.");
     }
     try {
+      if (engine.hasFailed()) {
+        abort(); // A read outside any transaction failed, and its caller was told.
+      }
       reloadIfStale();
       retryFailedReads();
       T result = work.get();

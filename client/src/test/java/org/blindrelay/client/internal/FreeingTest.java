@@ -1,6 +1,8 @@
 package org.blindrelay.client.internal;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.blindrelay.store.Engine.Table.BODIES;
+import static org.blindrelay.store.Engine.Table.INDEX;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -10,6 +12,7 @@ import org.blindrelay.format.Hash;
 import org.blindrelay.format.Item;
 import org.blindrelay.format.Part;
 import org.blindrelay.store.Batch;
+import org.blindrelay.store.Engine;
 import org.blindrelay.store.ForwardingEngine;
 import org.blindrelay.store.MemoryEngine;
 import org.blindrelay.store.SpaceStore;
@@ -64,6 +67,49 @@ class FreeingTest {
       office.write(device, "deck");
       assertThat(office.fields(device)).containsExactlyInAnyOrder("hull", "deck");
     }
+  }
+
+  @Test
+  void aSpaceGoesInWritesOfBoundedSizeWhichADiskThatIsShortOfRoomCommitsOneByOne() {
+    MemoryEngine disk = new MemoryEngine();
+    int[] mostRows = {0};
+    int[] unsyncedBodies = {0, 0};
+    Engine measured =
+        new ForwardingEngine(disk) {
+          @Override
+          public void write(Batch batch) {
+            mostRows[0] = Math.max(mostRows[0], batch.writes().size());
+            batch.writes().forEach(row -> unsyncedBodies[0] += row.table() == BODIES ? 1 : 0);
+            unsyncedBodies[1] = Math.max(unsyncedBodies[0], unsyncedBodies[1]);
+            super.write(batch);
+          }
+
+          @Override
+          public void sync() {
+            unsyncedBodies[0] = 0;
+            super.sync();
+          }
+        };
+    Core tablet = Core.request(measured, office.fork(), Office.BUNDLE_LIMIT, "tablet");
+    tablet.join(office.admin.enroll(tablet.enrolmentRequest()));
+    office.admin.grant(space, Map.of("tablet", Role.WRITER));
+    for (int i = 1; i <= 5000; i++) {
+      office.admin.documents().document(office.admin, space, "r" + i).put("{}");
+      if (i % 50 == 0) {
+        office.admin.seal();
+      }
+    }
+    office.carry(office.admin, tablet);
+    tablet.run(() -> tablet.outbox().saved().vouchForAll(space));
+    disk.setFull(true);
+
+    tablet.run(() -> new Freeing(tablet.workspace(), space).run());
+
+    assertThat(mostRows[0]).isLessThanOrEqualTo(4096);
+    assertThat(unsyncedBodies[1]).isLessThan(32);
+    List<byte[]> left = new ArrayList<>();
+    disk.scanKeys(INDEX, new byte[1], new byte[] {1}, left::add);
+    assertThat(left).hasSizeLessThan(50);
   }
 
   private SpaceStore stored(Core device) {

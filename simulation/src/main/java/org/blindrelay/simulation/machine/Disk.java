@@ -17,6 +17,7 @@ import org.blindrelay.store.DamagedException;
 import org.blindrelay.store.Engine;
 import org.blindrelay.store.MemoryEngine;
 import org.blindrelay.store.StoreException;
+import org.blindrelay.sync.DownloadRoom;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -124,7 +125,7 @@ public final class Disk {
 
   /** Whether a failure is one that a disk was told to have, rather than a bug. */
   public static boolean caused(StoreException failure) {
-    return NO_SPACE.equals(failure.getMessage());
+    return NO_SPACE.equals(failure.getMessage()) || DownloadRoom.FULL.equals(failure.getMessage());
   }
 
   public void rot(ByteString body, Rot how) {

@@ -24,7 +24,6 @@ import org.sqlite.SQLiteErrorCode;
  * all of them and nothing else. After a failure the engine is usable again.
  */
 public final class SqliteEngine implements Engine {
-  private static final long RESERVE_BYTES = 32L << 20;
 
   private final Path file;
   private final Connection connection;
@@ -47,7 +46,7 @@ public final class SqliteEngine implements Engine {
     this.file = file;
     this.connection = connection;
     this.stamps = new LogStamps(file);
-    this.room = new DiskRoom(file.toFile(), RESERVE_BYTES);
+    this.room = SqliteSchema.room(file);
   }
 
   /** Does the slow part of a process's first {@link #open} ahead of it. */

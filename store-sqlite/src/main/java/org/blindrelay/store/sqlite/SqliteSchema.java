@@ -1,7 +1,9 @@
 package org.blindrelay.store.sqlite;
 
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import org.blindrelay.store.DiskRoom;
 import org.blindrelay.store.Engine.Table;
 
 /** The file's layout and settings, whichever driver opens it. Each string is one statement. */
@@ -33,9 +35,15 @@ public final class SqliteSchema {
 
   public static final String EMPTY_LOG = "PRAGMA wal_checkpoint(TRUNCATE)";
 
+  private static final long RESERVE_BYTES = 4L * LOG_BYTES;
   private static final int CACHE_KIB = 8192;
 
   private SqliteSchema() {}
+
+  /** A checkpoint needs room for the log twice over, so even a small disk keeps half for that. */
+  public static DiskRoom room(Path file) {
+    return new DiskRoom(file.toFile(), RESERVE_BYTES, 2);
+  }
 
   public static List<String> settings(boolean fsync) {
     return List.of(
