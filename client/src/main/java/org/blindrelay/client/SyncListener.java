@@ -12,7 +12,7 @@ public interface SyncListener extends SyncObserver {
   @Override
   default void acked(Item item) {}
 
-  /** The item was received, verified and fsynced. */
+  /** The item was received, verified and fsynced. Unless it mends damage, it follows its needs. */
   @Override
   default void stored(Item item) {}
 

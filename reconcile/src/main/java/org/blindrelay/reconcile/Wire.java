@@ -84,7 +84,12 @@ public final class Wire {
 
   /** Another party's words, made safe to show. */
   public static String detail(Refusal refusal) {
-    String text = refusal.getDetail().replaceAll("[^\\x20-\\x7e]", "?");
+    return printable(refusal.getDetail());
+  }
+
+  /** Another party's words, made safe to show. */
+  public static String printable(String words) {
+    String text = words.replaceAll("[^\\x20-\\x7e]", "?");
     return text.substring(0, Math.min(text.length(), 300));
   }
 }

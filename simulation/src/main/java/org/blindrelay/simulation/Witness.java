@@ -24,6 +24,7 @@ final class Witness implements SyncListener {
   private final Tablet tablet;
   private final World world;
   private final Set<Edits.Edit> mustBeAcked = new HashSet<>();
+  private final Set<Hash> needsOfHeard = new HashSet<>();
   private final SavedClaims claims;
   private Map<Hash, Long> heldWhenAsked = Map.of();
   private boolean accessOnly;
@@ -57,6 +58,18 @@ final class Witness implements SyncListener {
   @Override
   public void acked(Item item) {
     world.acked(tablet, item);
+  }
+
+  /** P2, as a listener sees it. Only what was damaged may come after an item that needs it. */
+  @Override
+  public void stored(Item item) {
+    if (needsOfHeard.contains(item.id())
+        && world.scenario.host() == Scenario.Host.HONEST
+        && !world.durability.hasSeenRot()
+        && !run.image.disk().hasRot()) {
+      throw new Violation("P2: " + tablet + " hears of " + item.id().brief() + " too late");
+    }
+    needsOfHeard.addAll(item.needs());
   }
 
   /** Inside the fault model, only rot can leave two voting replicas without an acked item. */

@@ -1,5 +1,7 @@
 package org.blindrelay.simulation;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.blindrelay.simulation.machine.Scheduler.SECOND;
 
@@ -77,6 +79,28 @@ class LostHistoryStoriesTest {
     assertThat(quay.sync(quay.admin, accessOnly).losses()).isNotEmpty();
     quay.upToDate(quay.ben);
     assertThat(Quay.isMember(quay.ben, space)).isFalse();
+  }
+
+  /** She hands her work in before she hears of her removal, or in the sync that tells her. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aRemovedDevicePutsBackItsWorkThatTheHostLost(boolean savedBeforeRemoval) {
+    Hash space = quay.found(quay.anna);
+    List.of(quay.admin, quay.anna).forEach(quay::upToDate);
+    quay.scheduler.sleep(3 * SECOND);
+    Runnable restore = quay.backUp();
+    quay.edit(quay.anna, space, 3);
+    if (savedBeforeRemoval) {
+      quay.upToDate(quay.anna);
+    }
+    Quay.core(quay.admin).remove(space, quay.anna.name);
+    List.of(quay.admin, quay.anna).forEach(quay::upToDate);
+    restore.run();
+
+    SyncResult result = quay.upToDate(quay.anna);
+    assertThat(result.warnings()).isNotEmpty();
+    assertThat(result.losses()).hasSize(3);
+    assertThat(result.changesSent()).isEqualTo(3);
   }
 
   @Test

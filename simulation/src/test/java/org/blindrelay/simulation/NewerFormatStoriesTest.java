@@ -48,7 +48,7 @@ class NewerFormatStoriesTest {
   void anOldTabletHandsItsWorkToAShipmateAndStoresNothingThatItCannotRead() {
     quay.meet(quay.anna, quay.ben);
 
-    assertThat(quay.world.counts).containsEntry("peer sync failed", 1L);
+    assertThat(quay.world.counts).as("both are told").containsEntry("peer sync failed", 2L);
     assertThat(Quay.core(quay.anna).status().unackedChanges()).isEqualTo(1);
     assertThat(quay.upToDate(quay.ben).changesSent()).isEqualTo(2);
   }

@@ -267,19 +267,37 @@ final class Acks {
   /**
    * A quorum has been read since these acks, so saved cursors now cover their items, but for
    * bundles if only access records were read. No cursor covers a notice, so those stay while a
-   * grant may yet go up.
+   * grant may yet go up. Nor does any cover a space that the device has left.
    */
   void retireConfirmed(boolean bundlesToo) {
     List<Entry> retired = confirmed.isEmpty() ? new ArrayList<>() : host.outbox().entries();
     boolean grantsWait =
         retired.stream().anyMatch(e -> e.kind() == Outbox.Kind.ACCESS && !isConfirmed(e));
+    Set<Hash> left = retired.isEmpty() ? Set.of() : spacesLeft();
     retired.removeIf(
         entry ->
             !isConfirmed(entry)
+                || (left.contains(entry.space()) && entry.kind() != Outbox.Kind.CACHE)
                 || (entry.kind() == Outbox.Kind.NOTICE && grantsWait)
                 || (entry.kind() == Outbox.Kind.BUNDLE && !bundlesToo));
     retire(retired);
     retired.forEach(entry -> confirmed.remove(entry.id()));
+  }
+
+  /** The spaces that the device was removed from. */
+  Set<Hash> spacesLeft() {
+    Set<Hash> left = host.outbox().saved().spacesEverGranted();
+    left.removeAll(host.following().spaces());
+    return left;
+  }
+
+  /** For a connection on which a sync has completed: no restore leaves a link open. */
+  void trustSpacesLeft() {
+    for (Hash space : spacesLeft()) {
+      host.outbox().entries(space).stream()
+          .filter(entry -> entry.state() == State.ACKED)
+          .forEach(entry -> confirmed.add(entry.id()));
+    }
   }
 
   private boolean isConfirmed(Entry entry) {

@@ -42,6 +42,9 @@ public final class ClusterSync {
   public record Environment(
       Loop loop, Dialer dialer, Supplier<Moment> lastReading, Supplier<Instant> wallClock) {}
 
+  /** What a connection that outlives the sync lends to it. */
+  record Lasting(Connector connector, Arrivals arrivals, BooleanSupplier keptUp) {}
+
   private final SyncHost host;
   private final Environment environment;
   private final SyncRequest options;
@@ -69,7 +72,7 @@ public final class ClusterSync {
   /** Seals the device's changes, and connects. {@code done} is called once. */
   public static ClusterSync start(
       SyncHost host, Environment environment, SyncRequest options, Consumer<SyncOutcome> done) {
-    ClusterSync sync = new ClusterSync(null, () -> false, host, environment, options, done);
+    ClusterSync sync = new ClusterSync(null, host, environment, options, done);
     sync.connector.start(sync.rounds);
     sync.saveSeal(); // While the link opens.
     return sync;
@@ -77,23 +80,21 @@ public final class ClusterSync {
 
   /** Starts on a connection that outlives the sync, whose owner passes on its events. */
   static ClusterSync over(
-      Connector connector,
-      BooleanSupplier keptUp,
+      Lasting lasting,
       SyncHost host,
       Environment environment,
       SyncRequest options,
       Consumer<SyncOutcome> done) {
-    ClusterSync sync = new ClusterSync(connector, keptUp, host, environment, options, done);
+    ClusterSync sync = new ClusterSync(lasting, host, environment, options, done);
     sync.saveSeal();
-    if (connector.isConnected()) {
+    if (sync.connector.isConnected()) {
       sync.rounds.connected();
     }
     return sync;
   }
 
   private ClusterSync(
-      @Nullable Connector lasting,
-      BooleanSupplier keptUp,
+      @Nullable Lasting lasting,
       SyncHost host,
       Environment environment,
       SyncRequest options,
@@ -103,13 +104,13 @@ public final class ClusterSync {
     this.environment = environment;
     this.options = options;
     this.done = done;
-    this.findings = new Findings(host, options.listener());
-    this.keptUp = keptUp;
+    this.findings = new Findings(host, lasting != null ? lasting.arrivals : new Arrivals(host), options.listener());
+    this.keptUp = lasting != null ? lasting.keptUp : () -> false;
     this.tally = findings.tally;
     this.acks = findings.acks;
     acks.seal();
     this.staysOnline = lasting != null;
-    this.connector = lasting != null ? lasting : new Connector(host, loop, environment.dialer);
+    this.connector = lasting != null ? lasting.connector : new Connector(host, loop, environment.dialer);
     this.rounds = new Rounds(host, loop, tally, connector, new LinkEvents());
     this.bytesSentBefore = connector.bytesSent();
     this.bytesReceivedBefore = connector.bytesReceived();
@@ -176,6 +177,9 @@ public final class ClusterSync {
     @Override
     public void connected() {
       acks.doubtConfirmed();
+      if (keptUp.getAsBoolean()) {
+        acks.trustSpacesLeft();
+      }
       findings.asksAll |= rounds.pacing.hasStalled();
       if (onlyCaches) {
         sendCaches();

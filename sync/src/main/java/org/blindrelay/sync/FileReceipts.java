@@ -82,7 +82,7 @@ public final class FileReceipts {
   private long ack(List<ReceiptCount.Ack> found) {
     Engine engine = host.holdings().store().engine();
     SyncObserver nobody = new SyncObserver() {};
-    Tally tally = new Tally(engine, nobody);
+    Tally tally = new Tally(new Arrivals(host), nobody);
     Acks acks = new Acks(host, tally, nobody);
     Map<Hash, Entry> unsaved = unsaved();
     for (ReceiptCount.Ack ack : found) {

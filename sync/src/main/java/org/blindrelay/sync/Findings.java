@@ -37,11 +37,11 @@ final class Findings {
   private final SyncHost host;
   private Set<Hash> lacking = Set.of();
 
-  Findings(SyncHost host, SyncObserver listener) {
+  Findings(SyncHost host, Arrivals arrivals, SyncObserver listener) {
     this.host = host;
     this.sheets = new KeySheets(host);
     this.rescue = new Rescue(host);
-    this.tally = new Tally(host.holdings().store().engine(), listener);
+    this.tally = new Tally(arrivals, listener);
     this.acks = new Acks(host, tally, listener);
   }
 

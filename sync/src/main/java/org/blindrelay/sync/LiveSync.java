@@ -58,6 +58,7 @@ public final class LiveSync {
   private final ClusterSync.Environment environment;
   private final SyncObserver listener;
   private final Standby standby;
+  private final Arrivals arrivals;
   private final Tally pushed;
   private final Renewals renewals = new Renewals(RENEW_MILLIS);
   private final Deque<Request> requests = new ArrayDeque<>();
@@ -78,7 +79,8 @@ public final class LiveSync {
     this.host = host;
     this.environment = environment;
     this.listener = listener;
-    this.pushed = new Tally(host.holdings().store().engine(), listener);
+    this.arrivals = new Arrivals(host);
+    this.pushed = new Tally(arrivals, listener);
     this.standby = new Standby(host, environment.loop(), this::connect);
     this.connector = connect(-1);
   }
@@ -123,6 +125,11 @@ public final class LiveSync {
     connector.drop("the spaces to follow have changed");
   }
 
+  /** Tells the listeners of what has been stored so far. */
+  public void report() {
+    arrivals.report();
+  }
+
   /** Disconnects, without touching the store. */
   public void stop() {
     if (running != null) {
@@ -154,7 +161,7 @@ public final class LiveSync {
         request.optionsNow().withListener(new BothObservers(listener, request.options.listener()));
     running =
         ClusterSync.over(
-            connector, () -> keptUp, host, environment, options, r -> ended(request, r));
+            new ClusterSync.Lasting(connector, arrivals, () -> keptUp), host, environment, options, r -> ended(request, r));
     overtaking =
         new Overtaking(host, environment.loop(), running, connector, standby, options.listener());
     next =

@@ -128,6 +128,13 @@ public final class Outbox {
     }
   }
 
+  /** Has every sync offer a saved item, since no cursor would show that the host has lost it. */
+  void keepOffering(Hash space, Hash id) {
+    if (!contains(space, id) && saved.wasVouchedFor(space, id)) {
+      queueAgain(space, id, State.ACKED);
+    }
+  }
+
   /** Queues the unconfirmed items among these, so that receipts save them. */
   void confirm(Hash space, BitSet unvouched) {
     saved

@@ -203,11 +203,18 @@ final class Pass implements Download.Events {
     }
   }
 
-  /** A device that was removed reads no more, but still gets receipts. */
+  /**
+   * A device that was removed reads no more, but still gets receipts. Its last bundle needs all its
+   * others, so that one shows whether the host still has them.
+   */
   private void confirmInSpacesLeft() {
-    Set<Hash> left = host.outbox().saved().spacesEverGranted();
-    left.removeAll(host.following().spaces());
-    left.forEach(space -> confirm(space, host.holdings().store().space(space).end().position()));
+    for (Hash space : acks.spacesLeft()) {
+      confirm(space, host.holdings().store().space(space).end().position());
+      Hash last = host.lastOwnBundle(space);
+      if (last != null) {
+        host.outbox().keepOffering(space, last);
+      }
+    }
   }
 
   private void confirm(Hash space, long upTo) {

@@ -45,6 +45,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class PeerSync implements Link.Listener {
   private static final int TURNS = 3;
+  private static final int MAX_TOLD_PROBLEMS = 64;
   private static final int MAX_SILENT_MILLIS = 10_000;
 
   /** Hears how it ended, once. */
@@ -67,6 +68,7 @@ public final class PeerSync implements Link.Listener {
   private final Set<Hash> retried = new HashSet<>();
   private final Deque<Deque<Hash>> offered = new ArrayDeque<>();
   private final List<String> problems = new ArrayList<>();
+  private final List<String> problemsThere = new ArrayList<>();
   private @Nullable Link link;
   private Hash tlsPin = Hash.ZERO;
   private @Nullable PublicKey peer;
@@ -81,7 +83,7 @@ public final class PeerSync implements Link.Listener {
     this.holdings = host.holdings();
     this.loop = loop;
     this.events = events;
-    this.tally = new Tally(holdings.store().engine(), options.listener());
+    this.tally = new Tally(new Arrivals(host), options.listener());
     this.deadline =
         new Deadline(
             loop, options.timeout(), () -> tally.progress, () -> fail("it ran out of time"));
@@ -183,6 +185,9 @@ public final class PeerSync implements Link.Listener {
     Share.Builder share = Share.newBuilder().setSpaces(Wire.bytes(spaces));
     spaces.removeIf(space -> !host.following().coverage().isBehind(space));
     share.setPartial(Wire.bytes(spaces));
+    if (turnsSent == TURNS) {
+      share.addAllProblems(problems.subList(0, Math.min(problems.size(), MAX_TOLD_PROBLEMS)));
+    }
     send(Frame.newBuilder().setShare(share.setChangesReceived(tally.changesReceived)));
   }
 
@@ -190,6 +195,9 @@ public final class PeerSync implements Link.Listener {
     check(++turnsHeard <= TURNS, "the other device went on after the end");
     tally.changesSent = share.getChangesReceived();
     partial.addAll(Wire.hashes(share.getPartial()));
+    share.getProblemsList().stream()
+        .limit(MAX_TOLD_PROBLEMS)
+        .forEach(problem -> problemsThere.add("on the other device, " + Wire.printable(problem)));
     offered.add(new ArrayDeque<>(Wire.hashes(share.getSpaces())));
     if (!pulling) {
       pullNext(from);
@@ -303,6 +311,7 @@ public final class PeerSync implements Link.Listener {
   }
 
   private void finish() {
+    problems.addAll(problemsThere);
     if (!problems.isEmpty()) {
       String more = problems.size() > 1 ? " (and " + (problems.size() - 1) + " more)" : "";
       fail("everything else was copied, but " + problems.get(0) + more);

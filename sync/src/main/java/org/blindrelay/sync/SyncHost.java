@@ -1,5 +1,6 @@
 package org.blindrelay.sync;
 
+import org.jspecify.annotations.Nullable;
 import java.util.List;
 import java.util.Random;
 import java.util.function.Supplier;
@@ -45,6 +46,9 @@ public interface SyncHost {
   void seal();
 
   boolean hasUnsealed();
+
+  /** The latest bundle that this device is known to have made in a space. */
+  @Nullable Hash lastOwnBundle(Hash space);
 
   /** Called when downloads have paused. It may publish key repairs. */
   void afterDownload();

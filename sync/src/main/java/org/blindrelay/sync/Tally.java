@@ -7,41 +7,31 @@ import org.blindrelay.store.Engine;
 
 /** Counts what a sync has moved, and tells the listener of items once they are durable. */
 final class Tally {
-  private static final int MAX_UNREPORTED_BYTES = 8 * 1024 * 1024;
-
-  private final Engine engine;
+  private final Arrivals arrivals;
   private final SyncObserver listener;
-  private final List<Item> unreported = new ArrayList<>();
-  private long unreportedBytes;
+
   long changesSent;
   long changesReceived;
 
   /** Rises whenever the sync gets anywhere. */
   long progress;
 
-  Tally(Engine engine, SyncObserver listener) {
-    this.engine = engine;
+  Tally(Arrivals arrivals, SyncObserver listener) {
+    this.arrivals = arrivals;
     this.listener = listener;
   }
 
   void stored(Item item) {
     progress++;
     changesReceived += item.changeCount();
-    unreported.add(item);
-    unreportedBytes += item.encoded().length;
-    if (unreportedBytes > MAX_UNREPORTED_BYTES) {
-      makeDurable();
-    }
+    arrivals.add(item, listener);
   }
 
   boolean isDurable() {
-    return unreported.isEmpty();
+    return arrivals.isEmpty();
   }
 
   void makeDurable() {
-    engine.sync();
-    unreported.forEach(listener::stored);
-    unreported.clear();
-    unreportedBytes = 0;
+    arrivals.report();
   }
 }

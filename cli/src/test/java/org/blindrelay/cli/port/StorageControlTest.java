@@ -200,6 +200,9 @@ class StorageControlTest extends WithPort {
     assertThatThrownBy(() -> meet(shipmate, metered))
         .hasMessageContaining("everything else was copied")
         .hasMessageContaining("lacks one of its attachments");
+    assertThatThrownBy(() -> meet(metered, shipmate))
+        .hasMessageContaining("on the other device")
+        .hasMessageContaining("lacks one of its attachments");
     assertThat(shipmate.space("relay").documents()).containsExactly("own");
     assertThat(sync(shipmate).changesSent()).isEqualTo(1);
     assertThat(read(shipmate.space("relay").document("log"), "photo")).isEqualTo(PHOTO);

@@ -1,5 +1,7 @@
 package org.blindrelay.client.files;
 
+import java.nio.file.FileAlreadyExistsException;
+import java.util.UUID;
 import java.io.BufferedOutputStream;
 import java.io.DataOutputStream;
 import java.io.FileOutputStream;
@@ -28,9 +30,10 @@ public final class FrameWriter implements Consumer<Frame>, AutoCloseable {
   public FrameWriter(Path file) {
     this.file = file;
     if (Files.exists(file)) {
-      throw new BlindrelayException(file + " exists already. Choose another name.");
+      throw taken();
     }
-    this.draft = file.resolveSibling(file.getFileName() + ".partial");
+    // Another device may be writing the same name into a shared folder.
+    this.draft = file.resolveSibling(UUID.randomUUID() + ".partial");
     try {
       disk = new FileOutputStream(draft.toFile());
       out = new DataOutputStream(new DigestOutputStream(new BufferedOutputStream(disk), digest));
@@ -59,11 +62,32 @@ public final class FrameWriter implements Consumer<Frame>, AutoCloseable {
       out.flush();
       disk.getFD().sync();
       disk.close();
-      Files.move(draft, file);
+      name();
       PrivateFiles.force(file.resolveSibling("."));
+    } catch (FileAlreadyExistsException e) {
+      throw taken();
     } catch (IOException e) {
       throw unwritable(e);
     }
+  }
+
+  /**
+   * A move looks for the name and then takes it, and another writer could come between. A link does
+   * both at once. A stick may have none, but neither has it two writers.
+   */
+  private void name() throws IOException {
+    try {
+      Files.createLink(file, draft);
+    } catch (FileAlreadyExistsException e) {
+      throw e;
+    } catch (IOException | UnsupportedOperationException noLinks) {
+      Files.move(draft, file);
+    }
+    Files.deleteIfExists(draft);
+  }
+
+  private BlindrelayException taken() {
+    return new BlindrelayException(file + " exists already. Choose another name.");
   }
 
   /** Removes the draft of a file that was not finished. */

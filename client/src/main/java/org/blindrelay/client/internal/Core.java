@@ -319,6 +319,11 @@ public final class Core implements LoopHost {
   }
 
   @Override
+  public @Nullable Hash lastOwnBundle(Hash space) {
+    return workspace().documents.lastOwnBundle(space);
+  }
+
+  @Override
   public void seal() {
     run(
         () -> {

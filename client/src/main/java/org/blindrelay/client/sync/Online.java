@@ -30,6 +30,7 @@ public final class Online implements Subscription {
     SyncObserver told = new ApplicationListener(lock, listener);
     this.live = host.transact(() -> new LiveSync(host, loop.environment(dialer), told));
     loop.whenOutdated(live::reconnect);
+    loop.atEndOfTurn(live::report);
     Daemons.start("blindrelay-online", () -> run(listener));
   }
 

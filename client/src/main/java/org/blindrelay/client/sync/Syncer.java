@@ -1,5 +1,6 @@
 package org.blindrelay.client.sync;
 
+import java.util.function.Consumer;
 import static java.util.Objects.requireNonNull;
 
 import java.time.Duration;
@@ -39,20 +40,20 @@ public final class Syncer {
 
   /** Syncs with the cluster, retrying until it is up to date or has to give up. */
   public SyncResult sync(SyncOptions options) {
-    return requireNonNull(run(options, (loop, sync) -> {}, () -> false));
+    return requireNonNull(run(options, sync -> {}, () -> false));
   }
 
   /**
-   * Syncs beside another sync whose listener it shares. It reports each item before it unlocks the
+   * Syncs beside another sync whose listener it shares. Each reports its items before it unlocks the
    * device, so none that the other's completion covers is reported after that. Once the other has
    * ended, it stores nothing more, and returns null.
    */
   public @Nullable SyncResult syncBeside(SyncOptions options, BooleanSupplier otherHasEnded) {
-    return run(options, (loop, sync) -> loop.atEndOfTurn(sync::report), otherHasEnded);
+    return run(options, sync -> {}, otherHasEnded);
   }
 
   private @Nullable SyncResult run(
-      SyncOptions options, BiConsumer<DeviceLoop, ClusterSync> adjust, BooleanSupplier unwanted) {
+      SyncOptions options, Consumer<ClusterSync> adjust, BooleanSupplier unwanted) {
     TimeLimit limit = new TimeLimit(options.timeout());
     DeviceLoop loop = new DeviceLoop(host);
     ClusterSync.Environment environment = loop.environment(dialer);
@@ -65,7 +66,8 @@ public final class Syncer {
                     environment,
                     SyncTypes.request(limit.cut(options), host.lock()),
                     outcome -> result.set(SyncTypes.result(outcome))));
-    adjust.accept(loop, sync);
+    adjust.accept(sync);
+    loop.atEndOfTurn(sync::report); // The turn is fsynced anyway.
     try {
       loop.runUntil(() -> result.get() != null || unwanted.getAsBoolean());
     } finally {
@@ -83,7 +85,7 @@ public final class Syncer {
   public void sendSnapshots(Duration timeout) {
     run(
         SyncOptions.defaults().withTimeout(timeout),
-        (loop, sync) -> sync.sendOnlyCaches(),
+        ClusterSync::sendOnlyCaches,
         () -> false);
   }
 
