@@ -197,7 +197,7 @@ final class DocCommand {
       if (fetch) {
         device.fetchAttachment(target.space, target.name, name, SyncOptions.defaults());
       }
-      target.in(device).attachment(name, Output.RESULTS);
+      read(target.in(device), document -> document.attachment(name, Output.RESULTS));
     }
   }
 

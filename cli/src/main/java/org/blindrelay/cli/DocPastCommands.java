@@ -63,7 +63,12 @@ final class DocPastCommands {
 
     @Override
     public void run() {
-      parent.home.run(device -> target.in(device).exportHistory(Output.RESULTS));
+      parent.read(
+          target,
+          document -> {
+            document.exportHistory(Output.RESULTS);
+            return true;
+          });
     }
   }
 

@@ -56,6 +56,7 @@ class AccessCommandsTest {
     ok(
         """
         echo '{"saved":1}' | as t1 doc put aurora report
+        echo hull | as t1 doc attach aurora report photo -
         as t1 sync
         as admin space remove aurora t1
         echo '{"saved":1,"late":2}' | as t1 doc put aurora report
@@ -64,6 +65,10 @@ class AccessCommandsTest {
         """);
     assertThat(shell.run(AS + "as t1 sync").err()).contains("removed from aurora");
     assertThat(ok("as admin doc get aurora report")).isEqualToIgnoringNewLines("{\"saved\":1}");
+    assertThat(shell.run(AS + "as admin doc attachment aurora report photo").err())
+        .contains("held");
+    assertThat(shell.run(AS + "as admin doc export aurora report > history").err())
+        .contains("held");
     assertThat(ok("as admin space held aurora --show")).contains("1 change by t1", "late");
     assertThat(
             ok(

@@ -24,6 +24,9 @@ final class Presence implements AutoCloseable {
   private final Supplier<Syncer> syncers;
   private final SyncRun syncRun;
 
+  /** Rises with each subscription, background sync or closing. Guarded by this object. */
+  private int currentTurn;
+
   Presence(Core core, Housekeeper housekeeper, Supplier<Syncer> syncers) {
     this.core = core;
     this.syncers = syncers;
@@ -44,19 +47,23 @@ final class Presence implements AutoCloseable {
   }
 
   Subscription subscribe(SyncListener listener) {
+    int turn = nextTurn();
     replaceBackground(null);
-    return stayOnline(listener);
+    return stayOnline(listener, turn);
   }
 
   BackgroundSync syncInBackground(BackgroundOptions options) {
     close();
-    BackgroundSync started = new Scheduler(core, this::stayOnline, this::syncUnasked, options);
+    int turn = nextTurn();
+    BackgroundSync started =
+        new Scheduler(core, listener -> stayOnline(listener, turn), this::syncUnasked, options);
     replaceBackground(started);
     return started;
   }
 
   @Override
   public void close() {
+    nextTurn();
     replaceBackground(null);
     replaceSubscription(null);
   }
@@ -69,10 +76,21 @@ final class Presence implements AutoCloseable {
         () -> link.isOpen() && !core.with(parts -> parts.standing().hasUnsent()));
   }
 
-  private Online stayOnline(SyncObserver listener) {
+  /** A background sync that was replaced as it connected must not replace its successor. */
+  private Online stayOnline(SyncObserver listener, int turn) {
     Online connection = syncers.get().stayOnline(listener);
-    replaceSubscription(connection);
+    synchronized (this) {
+      if (turn == currentTurn) {
+        replaceSubscription(connection);
+      } else {
+        connection.close();
+      }
+    }
     return connection;
+  }
+
+  private synchronized int nextTurn() {
+    return ++currentTurn;
   }
 
   private void replaceBackground(@Nullable BackgroundSync next) {

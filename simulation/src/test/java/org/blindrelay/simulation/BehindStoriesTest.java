@@ -143,6 +143,22 @@ class BehindStoriesTest {
   }
 
   @Test
+  void markingALinkAsMeteredStopsTheAttachmentsThatAreComing() {
+    quay.attach(quay.anna, space, 12_000_000);
+    quay.upToDate(quay.anna);
+    quay.loses =
+        (from, frame) -> {
+          if (Quay.sends(quay.ben, from) && !frame.getGet().getParts().isEmpty()) {
+            ben.following().coverage().setMetered(true);
+          }
+          return false;
+        };
+
+    assertThat(quay.upToDate(quay.ben).bytesReceived()).isLessThan(6_000_000);
+    assertThat(ben.following().coverage().bareAfter(null, 1)).isNotEmpty();
+  }
+
+  @Test
   void aLookupLeavesAGatewayThatIsCutOff() {
     takeOnlyKeys();
     for (Server cutOff : quay.world.servers) {

@@ -1,7 +1,5 @@
 package org.blindrelay.simulation;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.blindrelay.simulation.machine.Scheduler.SECOND;
 
@@ -10,9 +8,12 @@ import org.blindrelay.client.SyncOptions;
 import org.blindrelay.client.SyncResult;
 import org.blindrelay.client.internal.Core;
 import org.blindrelay.format.Hash;
+import org.blindrelay.format.Notice;
 import org.blindrelay.store.Cursor;
 import org.blindrelay.store.SpaceStore;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class LostHistoryStoriesTest {
   private final Quay quay = new Quay(Scenario.Host.FORGETFUL);
@@ -101,6 +102,24 @@ class LostHistoryStoriesTest {
     assertThat(result.warnings()).isNotEmpty();
     assertThat(result.losses()).hasSize(3);
     assertThat(result.changesSent()).isEqualTo(3);
+  }
+
+  /** As when the partitions of a grant and of its notice are restored to different ages. */
+  @Test
+  void aGranterSendsItsNoticesAgainAtItsFirstSyncAfterARestore() {
+    Hash space = quay.found(quay.anna);
+    quay.upToDate(quay.admin);
+    quay.scheduler.sleep(3 * SECOND);
+    quay.eraseFromHost(Notice.inboxOf(quay.anna.id));
+    Runnable restore = quay.backUp();
+    quay.edit(quay.admin, space, 1);
+    quay.upToDate(quay.admin);
+    quay.scheduler.sleep(3 * SECOND);
+    restore.run();
+
+    quay.upToDate(quay.admin);
+    quay.upToDate(quay.anna);
+    assertThat(Quay.isMember(quay.anna, space)).isTrue();
   }
 
   @Test

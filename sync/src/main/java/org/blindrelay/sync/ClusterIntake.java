@@ -47,7 +47,7 @@ final class ClusterIntake extends DeviceIntake {
     this.failedBefore = findings.unobtained;
     this.logsMended = holdings().store().logsMended();
     this.linkHasDropped = linkHasDropped;
-    this.metered = host.following().coverage().isMetered();
+    this.metered = round.isMetered;
   }
 
   /** A message for each item that no replica has supplied, by its id. */

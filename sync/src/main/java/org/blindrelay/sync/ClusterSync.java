@@ -104,13 +104,16 @@ public final class ClusterSync {
     this.environment = environment;
     this.options = options;
     this.done = done;
-    this.findings = new Findings(host, lasting != null ? lasting.arrivals : new Arrivals(host), options.listener());
+    this.findings =
+        new Findings(
+            host, lasting != null ? lasting.arrivals : new Arrivals(host), options.listener());
     this.keptUp = lasting != null ? lasting.keptUp : () -> false;
     this.tally = findings.tally;
     this.acks = findings.acks;
     acks.seal();
     this.staysOnline = lasting != null;
-    this.connector = lasting != null ? lasting.connector : new Connector(host, loop, environment.dialer);
+    this.connector =
+        lasting != null ? lasting.connector : new Connector(host, loop, environment.dialer);
     this.rounds = new Rounds(host, loop, tally, connector, new LinkEvents());
     this.bytesSentBefore = connector.bytesSent();
     this.bytesReceivedBefore = connector.bytesReceived();
@@ -312,19 +315,25 @@ public final class ClusterSync {
   private void sendCaches() {
     enter(Stage.CACHES);
     List<Entry> entries = acks.pending(true);
+    Reminders reminders = new Reminders(host);
     if (completed != null) {
-      entries.addAll(new Reminders(host).takeDue(completed.time));
+      entries.addAll(reminders.takeDue(completed.time));
     }
     if (entries.isEmpty()) {
       finish();
       return;
     }
-    send(rounds.next(), entries, this::cachesSent);
+    Round round = rounds.next();
+    send(round, entries, () -> cachesSent(round.troubles.isEmpty() && reminders.acked()));
   }
 
-  private void cachesSent() {
+  private void cachesSent(boolean more) {
     acks.retireConfirmed(false);
-    finish();
+    if (more) {
+      sendCaches();
+    } else {
+      finish();
+    }
   }
 
   private void timedOut() {

@@ -161,7 +161,11 @@ public final class LiveSync {
         request.optionsNow().withListener(new BothObservers(listener, request.options.listener()));
     running =
         ClusterSync.over(
-            new ClusterSync.Lasting(connector, arrivals, () -> keptUp), host, environment, options, r -> ended(request, r));
+            new ClusterSync.Lasting(connector, arrivals, () -> keptUp),
+            host,
+            environment,
+            options,
+            r -> ended(request, r));
     overtaking =
         new Overtaking(host, environment.loop(), running, connector, standby, options.listener());
     next =

@@ -236,6 +236,9 @@ final class Pass implements Download.Events {
   }
 
   private void tryToComplete() {
+    download.spaces().stream()
+        .filter(each -> each.space().equals(Notice.inboxOf(host.signer().publicKey())))
+        .forEach(inbox -> new Reminders(host).heard(inbox.incarnations()));
     if (publishesOnCatchingUp()) {
       goOn();
       return;

@@ -39,6 +39,7 @@ final class Round {
   final int gateway;
   final long roundTripMillis;
   final long startedAt;
+  final boolean isMetered;
   private final long bytesBefore;
 
   /** Why this round falls short, in words for the user. */
@@ -73,6 +74,7 @@ final class Round {
     this.forecheck = connector.forecheck;
     this.gateway = connector.gateway();
     this.startedAt = loop.nowMillis();
+    this.isMetered = host.following().coverage().isMetered();
     this.bytesBefore = bytesOnLink();
     this.roundTripMillis = connector.roundTripMillis();
   }

@@ -94,6 +94,10 @@ final class Rounds implements Connector.Events {
     if (round == null) {
       return;
     }
+    if (frame.hasObjects() && !round.isMetered && host.following().coverage().isMetered()) {
+      connector.drop("the link has become metered"); // Attachments are already on their way.
+      return;
+    }
     long progress = tally.progress;
     try {
       if (frame.hasPulse()) {

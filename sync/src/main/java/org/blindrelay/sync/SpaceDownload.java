@@ -126,6 +126,11 @@ final class SpaceDownload {
     return quorumEnded(Outcome.COMPLETE) || (isTurnedAway() && !belongs());
   }
 
+  /** As its quorum knows them, if there is one. */
+  List<Long> incarnations() {
+    return hasQuorum ? chosen.get(0).listing.getIncarnationsList() : List.of();
+  }
+
   boolean isReadInFull() {
     return topic == null && quorumEnded(Outcome.COMPLETE);
   }

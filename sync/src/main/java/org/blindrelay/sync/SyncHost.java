@@ -1,6 +1,5 @@
 package org.blindrelay.sync;
 
-import org.jspecify.annotations.Nullable;
 import java.util.List;
 import java.util.Random;
 import java.util.function.Supplier;
@@ -8,6 +7,7 @@ import org.blindrelay.format.ClusterMap;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.Signer;
 import org.blindrelay.reconcile.Holdings;
+import org.jspecify.annotations.Nullable;
 
 /** What a sync needs from its device. The other methods are called inside {@link #transact}. */
 public interface SyncHost {

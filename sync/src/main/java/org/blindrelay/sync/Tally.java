@@ -1,9 +1,6 @@
 package org.blindrelay.sync;
 
-import java.util.ArrayList;
-import java.util.List;
 import org.blindrelay.format.Item;
-import org.blindrelay.store.Engine;
 
 /** Counts what a sync has moved, and tells the listener of items once they are durable. */
 final class Tally {

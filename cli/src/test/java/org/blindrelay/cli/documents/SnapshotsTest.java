@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.blindrelay.cli.port.Port.SYNC;
 
 import java.io.OutputStream;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
@@ -18,6 +20,7 @@ import org.blindrelay.cli.port.WithPort;
 import org.blindrelay.client.Device;
 import org.blindrelay.client.Document;
 import org.blindrelay.client.FetchResult;
+import org.blindrelay.client.PeerServer;
 import org.blindrelay.client.Query;
 import org.blindrelay.client.SnapshotInfo;
 import org.blindrelay.client.SnapshotInfo.Verdict;
@@ -113,6 +116,25 @@ class SnapshotsTest extends WithPort {
     assertThat(document.warnings()).isEmpty();
     document.put("{}");
     assertThat(document.json()).isEqualTo("{}");
+  }
+
+  @Test
+  void aFetchedDocumentShowsAShipmatesEditsOnceItHasWhatTheSnapshotCovers() {
+    String space = "atsea";
+    Device office = publisher(space);
+    Device shipmate = port.writer(space);
+    document(office, space).edit(edit -> edit.set("/orders", "sail"));
+    Port.sync(office);
+    Device newcomer = port.newcomer(space, Role.READER);
+    assertThat(newcomer.fetch(space, NAME, SYNC).snapshotAuthor()).isNotNull();
+    shipmate.sync(SYNC.withAccessOnly(true));
+    document(shipmate, space).edit(edit -> edit.set("/leak", "flooding"));
+
+    try (PeerServer server =
+        shipmate.servePeers(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0))) {
+      newcomer.syncWithPeer("127.0.0.1:" + server.port(), SYNC);
+    }
+    assertThat(document(newcomer, space).json()).contains("flooding", "sail");
   }
 
   @Test

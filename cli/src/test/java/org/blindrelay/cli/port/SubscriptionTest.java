@@ -6,9 +6,12 @@ import static org.blindrelay.cli.port.Port.sync;
 
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Semaphore;
+import org.blindrelay.client.BackgroundOptions;
 import org.blindrelay.client.Device;
 import org.blindrelay.client.Document;
+import org.blindrelay.client.Subscription;
 import org.blindrelay.client.SyncListener;
 import org.blindrelay.format.Item;
 import org.junit.jupiter.api.Test;
@@ -28,6 +31,30 @@ class SubscriptionTest extends WithPort {
 
   private void awaitChange() throws InterruptedException {
     assertThat(changesStored.tryAcquire(PATIENCE_SECONDS, SECONDS)).isTrue();
+  }
+
+  @Test
+  void aBackgroundSyncThatIsJustConnectingDoesNotCloseItsSuccessor() throws Exception {
+    Device tablet = port.writer("successor");
+    CountDownLatch ended = new CountDownLatch(1);
+    BackgroundOptions options =
+        BackgroundOptions.defaults().withStateListener(state -> ended.countDown());
+
+    // While this thread has the device, the background sync waits in the middle of connecting.
+    Subscription subscription =
+        tablet
+            .core()
+            .transact(
+                () -> {
+                  tablet.syncInBackground(options);
+                  while (!tablet.core().lock().isWanted()) {
+                    Thread.onSpinWait();
+                  }
+                  return tablet.subscribe(listener);
+                });
+    assertThat(ended.await(PATIENCE_SECONDS, SECONDS)).isTrue();
+    assertThat(subscription.isOpen()).isTrue();
+    tablet.close();
   }
 
   @Test

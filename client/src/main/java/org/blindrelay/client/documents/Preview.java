@@ -32,6 +32,14 @@ record Preview(
     List<Hash> awaited,
     Hash access) {
 
+  /** Once all that the snapshot covers is stored, so may be edits that it and the tail lack. */
+  Preview onOwnHistoryIfHeld(DocumentSource source) {
+    return snapshot != null
+            && SnapshotHeader.of(snapshot).frontier().stream().allMatch(source.store()::holds)
+        ? new Preview(null, Map.of(), tail, awaited, access)
+        : this;
+  }
+
   Document merge(DocumentSource source) {
     if (snapshot == null) {
       LoadedDocument own = LoadedDocument.current(source);

@@ -38,7 +38,7 @@ final class Previews {
     if (preview != null
         && preview.access().equals(source.settledAccess())
         && !preview.awaited().stream().allMatch(source.store()::holds)) {
-      return preview;
+      return preview.onOwnHistoryIfHeld(source);
     }
     drop(address);
     return null;

@@ -264,7 +264,7 @@ public final class SpaceReader {
     if (!publishers.isEmpty()) {
       warnings.add(
           ("some documents are shown from snapshots by " + String.join(", ", publishers))
-              + ", unchecked until a sync brings their history");
+              + ", unchecked and without other edits until a sync brings their history");
     }
     return warnings;
   }

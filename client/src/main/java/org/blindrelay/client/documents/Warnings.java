@@ -21,7 +21,10 @@ final class Warnings {
       warnings.add(
           "shown from a snapshot by "
               + source.nameOf(shown.author())
-              + ", unchecked and read-only until a sync brings the history");
+              + ", unchecked and read-only until a sync brings the history"
+              + (source.store().positions(source.address.topic(), 0, 1).isEmpty()
+                  ? ""
+                  : "; until then, edits of it that are stored here may not show"));
     } else if (preview != null) {
       warnings.add("shown as fetched, and read-only until the next sync");
     } else {

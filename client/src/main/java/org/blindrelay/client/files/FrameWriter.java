@@ -1,15 +1,15 @@
 package org.blindrelay.client.files;
 
-import java.nio.file.FileAlreadyExistsException;
-import java.util.UUID;
 import java.io.BufferedOutputStream;
 import java.io.DataOutputStream;
 import java.io.FileOutputStream;
 import java.io.IOException;
+import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.DigestOutputStream;
 import java.security.MessageDigest;
+import java.util.UUID;
 import java.util.function.Consumer;
 import org.blindrelay.client.internal.PrivateFiles;
 import org.blindrelay.format.BlindrelayException;

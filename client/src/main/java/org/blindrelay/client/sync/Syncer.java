@@ -1,13 +1,12 @@
 package org.blindrelay.client.sync;
 
-import java.util.function.Consumer;
 import static java.util.Objects.requireNonNull;
 
 import java.time.Duration;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
-import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import org.blindrelay.client.PeerSyncResult;
 import org.blindrelay.client.SyncOptions;
 import org.blindrelay.client.SyncResult;
@@ -44,9 +43,9 @@ public final class Syncer {
   }
 
   /**
-   * Syncs beside another sync whose listener it shares. Each reports its items before it unlocks the
-   * device, so none that the other's completion covers is reported after that. Once the other has
-   * ended, it stores nothing more, and returns null.
+   * Syncs beside another sync whose listener it shares. Each reports its items before it unlocks
+   * the device, so none that the other's completion covers is reported after that. Once the other
+   * has ended, it stores nothing more, and returns null.
    */
   public @Nullable SyncResult syncBeside(SyncOptions options, BooleanSupplier otherHasEnded) {
     return run(options, sync -> {}, otherHasEnded);
@@ -83,10 +82,7 @@ public final class Syncer {
 
   /** Uploads queued snapshots, and nothing else. Those that fail go with the next sync. */
   public void sendSnapshots(Duration timeout) {
-    run(
-        SyncOptions.defaults().withTimeout(timeout),
-        ClusterSync::sendOnlyCaches,
-        () -> false);
+    run(SyncOptions.defaults().withTimeout(timeout), ClusterSync::sendOnlyCaches, () -> false);
   }
 
   /** Connects, to ask about single documents of a space. */
