@@ -75,15 +75,37 @@ public sealed interface Action {
    * Ends every grant of a device that does not follow this record.
    *
    * @param kept the heads of the device's bundles that stay in effect
-   * @param overruled records by the device that lose effect although this record follows them
+   * @param overruled records by the device that lose effect although this record follows them.
+   *     The founding record among them stands for every removal that this one has not seen.
    * @param erase whether the device is asked to erase the space
    * @param spared if this closes a demotion, the role up to which grants are not ended
+   * @param revocation the entry of the revocation list that this carries out, or nothing
    */
   record Remove(
-      PublicKey device, List<Hash> kept, List<Hash> overruled, boolean erase, @Nullable Role spared)
+      PublicKey device,
+      List<Hash> kept,
+      List<Hash> overruled,
+      boolean erase,
+      @Nullable Role spared,
+      byte[] revocation)
       implements Action {
+    public static final int MAX_REVOCATION_BYTES = 4096;
+
     public Remove(PublicKey device, List<Hash> kept, List<Hash> overruled, boolean erase) {
-      this(device, kept, overruled, erase, null);
+      this(device, kept, overruled, erase, null, new byte[0]);
+    }
+
+    public static Remove closing(PublicKey device, List<Hash> kept, Role spared) {
+      return new Remove(device, kept, List.of(), false, spared, new byte[0]);
+    }
+
+    public static Remove ofRevoked(
+        PublicKey device, List<Hash> kept, List<Hash> overruled, byte[] revocation) {
+      return new Remove(device, kept, overruled, false, null, revocation);
+    }
+
+    boolean citesRevocation() {
+      return revocation.length > 0;
     }
 
     /** Whether a grant of the device's is high enough to be ended. */

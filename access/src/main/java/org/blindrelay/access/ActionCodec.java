@@ -33,6 +33,7 @@ final class ActionCodec {
   private static final int FOUND = 17;
   private static final int UPGRADE = 18;
   private static final int CLOSE = 19;
+  private static final int REMOVE_REVOKED = 20;
 
   private ActionCodec() {}
 
@@ -45,6 +46,9 @@ final class ActionCodec {
       encode(add.grants(), out.u8(ADD).ids(add.epochs())).bytes(add.sealedNames());
     } else if (action instanceof Remove close && close.spared() != null) {
       close.spared().encode(out.u8(CLOSE).id(close.device()).ids(close.kept()));
+    } else if (action instanceof Remove remove && remove.citesRevocation()) {
+      out.u8(REMOVE_REVOKED).id(remove.device()).ids(remove.kept()).ids(remove.overruled());
+      out.bytes(remove.revocation());
     } else if (action instanceof Remove remove) {
       out.u8(REMOVE).id(remove.device()).ids(remove.kept()).ids(remove.overruled());
       out.varint(remove.erase() ? 1 : 0);
@@ -72,7 +76,9 @@ final class ActionCodec {
       case UPGRADE -> new Upgrade();
       case ADD -> new Add(epochs(in), grants(in), in.bytes());
       case REMOVE -> new Remove(in.publicKey(), in.hashes(), in.hashes(), in.varint(1) == 1);
-      case CLOSE -> new Remove(in.publicKey(), in.hashes(), List.of(), false, lowerRole(in));
+      case CLOSE -> Remove.closing(in.publicKey(), in.hashes(), lowerRole(in));
+      case REMOVE_REVOKED ->
+          Remove.ofRevoked(in.publicKey(), in.hashes(), in.hashes(), revocation(in));
       case ROTATE -> new Rotate(in.hash(), epochs(in), in.bytes());
       case ROTATE_WITHHELD -> new Rotate(in.hash(), epochs(in), in.bytes(), true);
       case REQUEST -> new Request(epochs(in), in.hash());
@@ -99,6 +105,14 @@ final class ActionCodec {
       grants.add(new Grant(device, Role.decode(in)));
     }
     return grants;
+  }
+
+  private static byte[] revocation(Decoder in) {
+    byte[] entry = in.bytes();
+    check(
+        entry.length > 0 && entry.length <= Remove.MAX_REVOCATION_BYTES,
+        "the revocation in a removal must have from 1 to 4,096 bytes");
+    return entry;
   }
 
   private static Role lowerRole(Decoder in) {

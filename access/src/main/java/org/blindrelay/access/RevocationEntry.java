@@ -63,6 +63,11 @@ public final class RevocationEntry {
       return new Revoke(device, Erase.NO, 0, 1, List.of(Hash.ZERO));
     }
 
+    /** A short one for removals to cite, whose share of the ids is as good as empty. */
+    public static Revoke brief(PublicKey device) {
+      return new Revoke(device, Erase.NO, 0, Integer.MAX_VALUE, List.of());
+    }
+
     boolean isReport() {
       return kept.equals(List.of(Hash.ZERO));
     }

@@ -1,5 +1,7 @@
 package org.blindrelay.access;
 
+import java.util.function.Predicate;
+import java.util.TreeMap;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -26,6 +28,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Rights {
   private final RecordGraph graph;
+  private final PublicKey recovery;
   private final List<AccessRecord> removals = new ArrayList<>();
   private final Map<PublicKey, List<AccessRecord>> removalsOf = new HashMap<>();
   private final Map<PublicKey, List<AccessRecord>> grantsOf = new LinkedHashMap<>();
@@ -39,7 +42,13 @@ public final class Rights {
   /** Made anew with {@link #disputes}. */
   private @Nullable UndoneRemovals undone;
 
-  Rights(RecordGraph graph) {
+  /** The targets of the failed removals. A grant to one can change which of those are ignored. */
+  private final Set<PublicKey> contested = new HashSet<>();
+
+  private final List<AccessRecord> ignored = new ArrayList<>();
+
+  Rights(RecordGraph graph, PublicKey recovery) {
+    this.recovery = recovery;
     this.graph = graph;
   }
 
@@ -50,6 +59,8 @@ public final class Rights {
     if (record.action() instanceof Action.Remove remove) {
       removals.add(record);
       removalsOf.computeIfAbsent(remove.device(), id -> new ArrayList<>(1)).add(record);
+      disputes = null;
+    } else if (record.grants().stream().anyMatch(each -> contested.contains(each.device().id()))) {
       disputes = null;
     } else if (disputes != null) {
       judge(record, disputes);
@@ -145,6 +156,24 @@ public final class Rights {
     return highest;
   }
 
+  /**
+   * By member, a failed removal of it that is {@linkplain IgnoredRemovals ignored}, may have been
+   * honest, and that no grant has answered.
+   */
+  public Map<PublicKey, AccessRecord> ignoredRemovals() {
+    settled();
+    Map<PublicKey, AccessRecord> open = new TreeMap<>();
+    for (AccessRecord removal : ignored) {
+      PublicKey target = ((Action.Remove) removal.action()).device();
+      List<AccessRecord> grants = currentGrants(target);
+      if (!grants.isEmpty()
+          && grants.stream().allMatch(grant -> graph.wouldEnd(removal.id(), grant.id()))) {
+        open.put(target, removal);
+      }
+    }
+    return open;
+  }
+
   /** The devices that have a {@link #suspension}, in order of id. */
   public Set<PublicKey> suspended() {
     Set<PublicKey> suspended = new TreeSet<>();
@@ -225,15 +254,52 @@ public final class Rights {
 
   private Disputes settled() {
     if (disputes == null) {
-      Disputes decided = new Disputes(opponents());
+      Map<Hash, Set<Hash>> opponents = opponents();
+      IgnoredRemovals rules = new IgnoredRemovals(graph, recovery, opponents);
+      Disputes decided = new Disputes(opponents);
       fallen.clear();
       graph.records().forEach(record -> judge(record, decided));
-      List<AccessRecord> failed = new ArrayList<>(removals);
-      failed.removeIf(removal -> decided.takesEffect(removal.id()));
-      undone = new UndoneRemovals(graph, failed, this::undercutters);
+      undone = suspensions(decided, rules);
       disputes = decided;
     }
     return disputes;
+  }
+
+  private UndoneRemovals suspensions(Disputes decided, IgnoredRemovals rules) {
+    List<AccessRecord> failed = new ArrayList<>(removals);
+    failed.removeIf(removal -> decided.takesEffect(removal.id()));
+    contested.clear();
+    ignored.clear();
+    Set<Hash> inert = new HashSet<>();
+    for (AccessRecord removal : failed) {
+      contested.add(((Action.Remove) removal.action()).device());
+      if (rules.isOutranked(removal.id(), decided)
+          || rules.isShutOutByRecoveryKey(removal.id(), decided)) {
+        inert.add(removal.id());
+      }
+    }
+    UndoneRemovals doubts = undoneBut(failed, inert);
+    Predicate<AccessRecord> isBeyondDoubt =
+        record -> !fallen.containsKey(record.id()) && !doubts.putsInDoubt(record);
+    boolean more = inert.addAll(rules.ruledOut(failed, decided, this::allGrants, isBeyondDoubt));
+    failed.stream()
+        .filter(each -> inert.contains(each.id()) && !rules.isOutranked(each.id(), decided))
+        .forEach(ignored::add);
+    return more ? undoneBut(failed, inert) : doubts;
+  }
+
+  private UndoneRemovals undoneBut(List<AccessRecord> failed, Set<Hash> inert) {
+    Set<Hash> without = new HashSet<>(inert);
+    List<AccessRecord> suspending = new ArrayList<>(failed);
+    suspending.removeIf(removal -> without.contains(removal.id()));
+    return new UndoneRemovals(
+        graph,
+        suspending,
+        record -> {
+          List<Hash> undercutters = undercutters(record);
+          undercutters.removeAll(without);
+          return undercutters;
+        });
   }
 
   /** For each removal, those that undercut it or any record that its authority rests on. */

@@ -28,7 +28,7 @@ public final class SpaceAccess {
   private final Organization organization;
   private final Hash space;
   private final RecordGraph graph = new RecordGraph();
-  private final Rights rights = new Rights(graph);
+  private final Rights rights;
   private final List<AccessRecord> epochs = new ArrayList<>();
 
   private Object stamp = new Object();
@@ -36,6 +36,7 @@ public final class SpaceAccess {
   public SpaceAccess(Organization organization, Hash space) {
     this.organization = organization;
     this.space = space;
+    this.rights = new Rights(graph, organization.recovery().id());
   }
 
   /**
@@ -81,6 +82,15 @@ public final class SpaceAccess {
         !(action instanceof Action.Remove remove && remove.device().equals(recovery))
             && record.indexOf(recovery) < 0,
         "the recovery key's role cannot be changed");
+    if (action instanceof Action.Remove remove && remove.citesRevocation()) {
+      RevocationEntry entry = new RevocationEntry(organization, remove.revocation());
+      entry.verify(organization, verifier);
+      require(
+          entry.content() instanceof RevocationEntry.Revoke revoke
+              && revoke.device().equals(remove.device())
+              && !revoke.isReport(),
+          "a removal cites something other than its target's revocation");
+    }
   }
 
   private void checkFounding(AccessRecord record, Action.Found found, Verifier verifier) {

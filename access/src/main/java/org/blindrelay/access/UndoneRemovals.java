@@ -79,15 +79,25 @@ final class UndoneRemovals {
     }
   }
 
+  /** Whether an unanswered removal would undercut an administrator's record, or its authority. */
+  boolean putsInDoubt(AccessRecord record) {
+    return doubter(record) != null;
+  }
+
+  private @Nullable Hash doubter(AccessRecord record) {
+    Hash blamed = doubted.get(record.authority());
+    for (Hash removal : undercutters.apply(record)) {
+      blamed = blamed == null && !answered.contains(removal) ? removal : blamed;
+    }
+    return blamed;
+  }
+
   /** Returns whether the record answers a removal that had no answer yet. */
   private boolean judge(AccessRecord record) {
     if (!(record.action() instanceof Action.Add)) {
       return false;
     }
-    Hash blamed = doubted.get(record.authority());
-    for (Hash removal : undercutters.apply(record)) {
-      blamed = blamed == null && !answered.contains(removal) ? removal : blamed;
-    }
+    Hash blamed = doubter(record);
     if (blamed != null) {
       doubted.put(record.id(), blamed);
       return false;

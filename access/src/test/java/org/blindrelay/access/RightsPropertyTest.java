@@ -1,5 +1,6 @@
 package org.blindrelay.access;
 
+import org.blindrelay.format.PublicKey;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -83,6 +84,30 @@ class RightsPropertyTest {
     assertThat(cycles).as("histories with a cycle").isGreaterThan(SEEDS / 20);
   }
 
+  @Test
+  void soDoRemovalsThatCiteARevocationOrCloseAHistoryOrADemotion() {
+    for (int seed = 0; seed < SEEDS; seed++) {
+      History history = new History(seed);
+      Scene scene = history.scene;
+      for (int step = 0; step < 8; step++) {
+        Power power = history.any(history.powers);
+        String target = history.any(NAMES);
+        PublicKey id = scene.id(target);
+        Action removal =
+            history.any(
+                List.of(
+                    Action.Remove.closing(id, List.of(), Role.WRITER),
+                    Action.Remove.ofRevoked(id, List.of(), List.of(), scene.revocation(target)),
+                    new Action.Remove(id, List.of(), List.of(scene.founding.id()), false)));
+        scene.sign(power.device, power.grant, removal, history.any(scene.records));
+        history.act(history.any(history.powers), history.any(NAMES));
+      }
+      assertThat(verdicts(history, scene.load(scene.shuffled(history.random))))
+          .as("seed %d", seed)
+          .isEqualTo(verdicts(history, scene.load(scene.records)));
+    }
+  }
+
   private static List<Object> verdicts(History history, SpaceAccess access) {
     List<Object> verdicts = new ArrayList<>(List.of(history.scene.roles(access), access.heads()));
     for (Statement record : history.scene.records) {
@@ -93,7 +118,7 @@ class RightsPropertyTest {
   }
 
   @Test
-  void afterTheRecoveryKeyRemovesADeviceNoBackdatingGivesARoleOrEndsAGrant() {
+  void afterTheRecoveryKeyRemovesADeviceNoBackdatingChangesARoleOrEndsAGrant() {
     for (int seed = 0; seed < SEEDS; seed++) {
       History history = new History(seed);
       String thief = history.any(history.powers).device;
@@ -106,10 +131,7 @@ class RightsPropertyTest {
         history.act(history.any(history.powers), history.any(NAMES));
       }
       assertThat(history.unendedGrants()).as("seed %d", seed).isEqualTo(unended);
-      assertThat(before).doesNotContainKey(thief);
-      assertThat(history.roles())
-          .as("seed %d", seed)
-          .allSatisfy((name, role) -> assertThat(before.get(name)).isGreaterThanOrEqualTo(role));
+      assertThat(history.roles()).as("seed %d", seed).isEqualTo(before).doesNotContainKey(thief);
     }
   }
 

@@ -1,5 +1,7 @@
 package org.blindrelay.access;
 
+import org.blindrelay.format.PublicKey;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.blindrelay.access.Role.ADMIN;
 import static org.blindrelay.access.Role.READER;
@@ -74,6 +76,20 @@ class RightsTest {
     scene.remove("ann", first, "thief", bob);
     scene.remove("puppet", scene.add("thief", thief, "puppet", ADMIN), "ann", bob);
     assertThat(scene.members()).containsExactly("bob");
+  }
+
+  @Test
+  void aRemovalThatCitesItsTargetsRevocationWinsACycleAndNoOtherMayBeCited() {
+    byte[] revocation = scene.revocation("thief");
+    PublicKey target = scene.id("thief");
+    scene.sign("ann", first, Action.Remove.ofRevoked(target, List.of(), List.of(), revocation), bob);
+    scene.remove("thief", thief, "ann", bob);
+    scene.remove("puppet", scene.add("thief", thief, "puppet", ADMIN), "ann", bob);
+    assertThat(scene.members()).containsExactly("ann", "bob");
+
+    PublicKey other = scene.id("ann");
+    scene.sign("thief", thief, Action.Remove.ofRevoked(other, List.of(), List.of(), revocation));
+    assertThatThrownBy(scene::members).hasMessageContaining("its target's revocation");
   }
 
   @Test

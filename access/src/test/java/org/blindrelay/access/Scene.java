@@ -53,6 +53,12 @@ final class Scene {
     return Credential.OF_RECOVERY_KEY.issue(signer("root"), id("root"), id(name), administrator);
   }
 
+  byte[] revocation(String device) {
+    RevocationEntry.Revoke revoke = RevocationEntry.Revoke.brief(id(device));
+    return RevocationEntry.sign(organization, signer("root"), Credential.OF_RECOVERY_KEY, 0, revoke)
+        .encoded();
+  }
+
   Statement found(String founder, Credential credential) {
     List<Grant> grants =
         Stream.of(founder, "root")

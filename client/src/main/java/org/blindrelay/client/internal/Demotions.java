@@ -11,7 +11,7 @@ import org.blindrelay.access.SpaceAccess;
 import org.blindrelay.format.PublicKey;
 
 /**
- * Finds the demotions that this device must close.
+ * Finds the demotions that this device must close, as any admin does at its next complete sync.
  *
  * <p>A demotion starts as a grant of the lower role, which holds nothing. Once that is saved and
  * the space has been read, a removal ends the higher grant, and so keeps all that was saved before.
@@ -29,7 +29,7 @@ final class Demotions {
       // Closing grants anew, which would uphold a stranger.
       if (!open.isEmpty()
           && !device.equals(workspace.identity.id())
-          && isCloser(workspace.identity.id(), open, rights)
+          && rights.role(workspace.identity.id()) == Role.ADMIN
           && !workspace.trust.strangers(access).contains(device)) {
         AccessRecord grant = open.get(0);
         DeviceKeys keys = grant.grants().get(grant.indexOf(device)).device();
@@ -40,18 +40,4 @@ final class Demotions {
     return due;
   }
 
-  /**
-   * Each closing starts an epoch, so it is left to the demotion's author, or to any administrator
-   * if that is one no longer.
-   */
-  private static boolean isCloser(PublicKey self, List<AccessRecord> open, Rights rights) {
-    return rights.role(self) == Role.ADMIN
-        && open.stream()
-            .sorted(Comparator.comparing(AccessRecord::id))
-            .map(AccessRecord::author)
-            .filter(author -> rights.role(author) == Role.ADMIN)
-            .findFirst()
-            .orElse(self)
-            .equals(self);
-  }
 }

@@ -1,5 +1,6 @@
 package org.blindrelay.client.internal;
 
+import org.blindrelay.access.RevocationEntry;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.toList;
 
@@ -74,11 +75,12 @@ public final class Membership {
   void grant(List<Grantee> wanted) {
     SpaceAccess access = access();
     List<Grantee> grantees = Grantee.sorted(wanted);
-    Set<PublicKey> strangers = workspace.trust.strangers(access);
+    Set<PublicKey> inQuestion = new HashSet<>(workspace.trust.strangers(access));
+    inQuestion.addAll(access.rights().ignoredRemovals().keySet());
     grantees.removeIf(
         each ->
             access.rights().role(each.keys().id()) == each.role()
-                && !strangers.contains(each.keys().id()));
+                && !inQuestion.contains(each.keys().id()));
     List<PublicKey> demoted = new ArrayList<>();
     for (Grantee grantee : grantees) {
       Role now = access.rights().role(grantee.keys().id());
@@ -112,7 +114,7 @@ public final class Membership {
     demoted.forEach(each -> roles.put(each.keys().id(), each.role()));
     recordRemovals(
         roles.keySet(),
-        (device, kept) -> new Action.Remove(device, kept, List.of(), false, roles.get(device)));
+        (device, kept) -> Action.Remove.closing(device, kept, requireNonNull(roles.get(device))));
     recordGrants(demoted);
     workspace.recorder.rotate(space);
     return true;
@@ -144,11 +146,13 @@ public final class Membership {
       }
       devices.add(device);
     }
-    removeDevices(devices, erase);
+    Set<PublicKey> again = new HashSet<>(devices);
+    again.removeIf(this::isMemberOrSuspended);
+    removeDevices(devices, again, erase);
   }
 
   /**
-   * Removing a device again overrules what it did in a dispute, and gives up those of its edits
+   * Removing a device again overrules what it did in a dispute, closes its history, and gives up those of its edits
    * that wait for a key.
    */
   private boolean isWorthRemoving(PublicKey device) {
@@ -182,11 +186,20 @@ public final class Membership {
   }
 
   void removeDevices(Collection<PublicKey> devices, boolean erase) {
+    removeDevices(devices, Set.of(), erase);
+  }
+
+  /** No removal that comes later from a device in {@code closed} will suspend anyone. */
+  private void removeDevices(Collection<PublicKey> devices, Set<PublicKey> closed, boolean erase) {
     if (!devices.isEmpty()) {
       workspace.recorder.epochsToHandOn(access());
       recordRemovals(
           devices,
-          (device, kept) -> new Action.Remove(device, kept, disputedRecords(device), erase));
+          (device, kept) -> {
+            List<Hash> overruled = new ArrayList<>(disputedRecords(device));
+            overruled.addAll(closed.contains(device) ? List.of(space) : List.of());
+            return new Action.Remove(device, kept, overruled, erase);
+          });
       rotateIfAble();
     }
   }
@@ -201,8 +214,14 @@ public final class Membership {
       overruled.addAll(workspace.directory.cutPromotionsBy(device));
     }
     overruled.addAll(disputedRecords(device));
-    Action removal =
-        new Action.Remove(device, kept, lastOf(new ArrayList<>(overruled), MAX_LISTED_IDS), false);
+    byte[] cited =
+        workspace.trust.list().revocationsOf(device).stream()
+            .map(RevocationEntry::encoded)
+            .filter(entry -> entry.length <= Action.Remove.MAX_REVOCATION_BYTES)
+            .min(Comparator.comparing(entry -> entry.length))
+            .orElse(new byte[0]);
+    List<Hash> listed = lastOf(new ArrayList<>(overruled), MAX_LISTED_IDS);
+    Action removal = Action.Remove.ofRevoked(device, kept, listed, cited);
     workspace.recorder.record(space, removal, Wrapping.NONE, new Batch());
     rotateIfAble();
   }

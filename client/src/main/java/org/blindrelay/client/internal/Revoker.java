@@ -21,6 +21,9 @@ import org.blindrelay.format.PublicKey;
 
 /** Makes an administrator's entries in the revocation list. */
 public final class Revoker {
+  /** With the longest credential, a removal can still cite a revocation that keeps this many. */
+  private static final int MAX_KEPT_IN_CITED = 64;
+
   private final Workspace workspace;
   private final Directory directory;
   private final PublicKey root;
@@ -39,7 +42,12 @@ public final class Revoker {
       throw new BlindrelayException("A device cannot revoke itself. Ask another administrator.");
     }
     if (list().revocationsOf(device).stream().noneMatch(each -> isOwn(each, erase))) {
-      publish(Revoke.keeping(device, erase, madeBy(device, true)));
+      Set<Hash> made = madeBy(device, true);
+      List<Revoke> parts = Revoke.keeping(device, erase, made);
+      if (made.size() > MAX_KEPT_IN_CITED) {
+        parts.add(Revoke.brief(device));
+      }
+      publish(parts);
     }
     return workspace.revokedMembers.removals().stream()
         .filter(due -> due.device().equals(device))

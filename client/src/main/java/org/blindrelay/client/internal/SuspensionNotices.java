@@ -9,7 +9,7 @@ import org.blindrelay.access.Role;
 import org.blindrelay.access.Suspension;
 import org.blindrelay.format.PublicKey;
 
-/** Tells a space's administrators of each device that an undone removal keeps out. */
+/** Tells a space's administrators of each device that an undone removal names. */
 final class SuspensionNotices {
   private SuspensionNotices() {}
 
@@ -29,7 +29,20 @@ final class SuspensionNotices {
               + (" when " + remover + " lost its role. " + name)
               + (target.equals(device) ? "" : ", whose grant rests on " + removed + "'s,")
               + " stays out until you decide: 'space remove' confirms that, and 'space add --role "
-              + (suspension.role() + "' lets it back in."));
+              + (suspension.role() + "' lets it back in.")
+              + (" If " + remover + " is at fault, 'space remove' it again, so that no more of its")
+              + " removals count.");
     }
+    rights
+        .ignoredRemovals()
+        .forEach(
+            (device, removal) -> {
+              String remover = workspace.keyring.deviceName(space.id(), removal.author());
+              String name = workspace.keyring.deviceName(space.id(), device);
+              notices.add(
+                  ("In " + space.label() + ", a removal of " + name + " by " + remover)
+                      + " came too late to count. If it was honest, 'space remove' the device. If"
+                      + (" not, 'space add --role " + rights.role(device) + "' ends this notice."));
+            });
   }
 }

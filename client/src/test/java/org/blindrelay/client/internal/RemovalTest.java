@@ -158,26 +158,25 @@ class RemovalTest {
   }
 
   @Test
-  void oneOfTwoAdministratorsWhoDemoteADeviceClosesThatAndItStaysAMember() {
+  void twoAdministratorsWhoDemoteADeviceBothCloseThatAndItStaysAMember() {
     Core deputy = office.member("deputy", Role.ADMIN);
     admin.grant(space, Map.of("leaver", Role.READER));
     deputy.grant(space, Map.of("leaver", Role.READER));
     office.settle(admin, deputy);
-    assertThat(Stream.of(admin, deputy).map(device -> device.caughtUp(space)))
-        .containsExactlyInAnyOrder(true, false);
+    assertThat(Stream.of(admin, deputy).map(device -> device.caughtUp(space))).containsOnly(true);
     office.settle(admin, deputy);
     assertThat(office.memberNames(admin)).contains("leaver");
   }
 
   @Test
-  void anotherAdministratorClosesADemotionOnceItsAuthorIsGone() {
+  void anotherAdministratorClosesADemotionWithoutWaitingForItsAuthor() {
     Core deputy = office.member("deputy", Role.ADMIN);
     deputy.grant(space, Map.of("leaver", Role.READER));
     office.carry(deputy, admin);
-    assertThat(admin.caughtUp(space)).isFalse();
-    admin.remove(space, "deputy");
-    admin.afterDownload();
     assertThat(admin.caughtUp(space)).isTrue();
+    office.write(leaver, "under-the-old-role");
+    office.carry(leaver, admin);
+    assertThat(office.fields(admin)).isEmpty();
   }
 
   @Test
@@ -244,6 +243,51 @@ class RemovalTest {
     mate.run(() -> mate.outbox().saved().vouchForAll(space));
     mate.with(parts -> parts.erasure().obeyRemovals());
     assertThat(Office.items(mate, space).isEmpty()).isNotEqualTo(known);
+  }
+
+  @Test
+  void aRevokedAdminsBackdatedRemovalOfItsRemoverChangesNothing() {
+    Core thief = office.administrator("thief");
+    for (int i = 0; i < 150; i++) {
+      office.enrol(thief, "crowd-" + i);
+    }
+    office.carryDirectory(thief, admin);
+    Office.revoke(admin, "thief");
+    Office.finishSync(admin);
+    thief.remove(space, "admin");
+    office.settle(thief, mate, admin);
+
+    assertThat(office.memberNames(mate)).containsExactly("admin", "leaver", "mate");
+    assertThat(admin.status().notices()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aFormerAdminsRemovalsStopCountingOnceItForksOrIsRemovedAgain(boolean forks) {
+    Core former = office.member("former", Role.ADMIN);
+    Core copy = office.twin(former);
+    admin.remove(space, "former");
+    former.remove(space, "leaver");
+    office.carry(former, admin);
+    admin.grant(space, Map.of("leaver", Role.WRITER));
+
+    former.remove(space, "mate");
+    office.carry(former, admin);
+    assertThat(office.memberNames(admin)).as("this may be honest").doesNotContain("mate");
+    admin.grant(space, Map.of("mate", Role.WRITER));
+
+    if (forks) {
+      copy.remove(space, "mate");
+      office.carry(copy, admin);
+    } else {
+      admin.remove(space, "former");
+      former.run(() -> former.workspace().membership(space).remove(List.of("mate"), true));
+      office.carry(former, admin);
+    }
+    assertThat(office.memberNames(admin)).contains("mate");
+    assertThat(admin.status().notices()).singleElement().asString().contains("too late", "mate");
+    admin.grant(space, Map.of("mate", Role.WRITER));
+    assertThat(admin.status().notices()).isEmpty();
   }
 
   private Role roleOf(Core device) {

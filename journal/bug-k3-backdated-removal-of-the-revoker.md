@@ -1,0 +1,24 @@
+# A revoked admin's backdated removal put the real admin out
+
+Status: partly fixed. It changes nothing once the thief's own removal is recorded. If it arrives before that, it still takes a third admin or the recovery key.
+
+The threat model had listed this, and the tester of access showed it: the thief removes its revoker, a shipmate who has not heard carries that in, and both are out.
+
+**Cause.** The two removals form a cycle, and nothing in the records said which author was revoked.
+
+| Option | Verdict |
+| --- | --- |
+| Let rights depend on the revocation list | Argued only. Devices and replicas with the same records would then disagree on who is a member. |
+| Put the replicas' cutoff in the removal, or a flag | Argued only. A thief can sign the same. |
+| Put the signed revocation in the removal | Built. A space's admin cannot make one. |
+
+Such a removal beats any plain one that opposes it, and that one suspends nobody. A founder's revocation can have 128 KiB in each part, which is too
+much for a record in every space. Signing a short one for the occasion would have let anyone publish it after a reinstatement. So a long revocation
+comes with a short entry in the list, and is annulled with it.
+
+**What remains.** An admin whom the thief's removal reaches first is no member, and can neither ask for the cutoff nor record anything. A stolen *organization*
+administrator with a modified client can cite a revocation of its own, which makes the old cycle. And an annulled revocation can still be cited.
+
+**Cost.** About 300 bytes in each such removal, and a new tag, so nodes must be upgraded first.
+
+**Tests.** `RightsTest.aRemovalThatCitesItsTargetsRevocation…`, `RemovalTest.aRevokedAdminsBackdatedRemoval…`, and a new case in `RightsPropertyTest`.
