@@ -75,8 +75,8 @@ public sealed interface Action {
    * Ends every grant of a device that does not follow this record.
    *
    * @param kept the heads of the device's bundles that stay in effect
-   * @param overruled records by the device that lose effect although this record follows them.
-   *     The founding record among them stands for every removal that this one has not seen.
+   * @param overruled records by the device that lose effect although this record follows them. The
+   *     founding record among them stands for every removal that this one has not seen.
    * @param erase whether the device is asked to erase the space
    * @param spared if this closes a demotion, the role up to which grants are not ended
    * @param revocation the entry of the revocation list that this carries out, or nothing

@@ -1,16 +1,17 @@
 package org.blindrelay.access;
 
 import java.util.ArrayList;
-import java.util.function.Function;
-import org.blindrelay.format.Hash;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Predicate;
-import org.blindrelay.format.PublicKey;
 import java.util.Set;
+import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.blindrelay.format.Hash;
+import org.blindrelay.format.PublicKey;
+
 /**
  * Says which failed removals suspend nobody, so that a former administrator cannot keep members out
  * for ever. Every answer depends only on the set of records.
@@ -50,7 +51,8 @@ final class IgnoredRemovals {
   /** Whether the recovery key has defeated it unseen. Nothing can put that in doubt. */
   boolean isShutOutByRecoveryKey(Hash failed, Disputes decided) {
     return winnersUnaware(failed, decided)
-        .anyMatch(winner -> winner.author().equals(recovery) && action(winner.id()).spared() == null);
+        .anyMatch(
+            winner -> winner.author().equals(recovery) && action(winner.id()).spared() == null);
   }
 
   /**

@@ -1,6 +1,5 @@
 package org.blindrelay.access;
 
-import org.blindrelay.format.PublicKey;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -8,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import org.blindrelay.format.Hash;
+import org.blindrelay.format.PublicKey;
 import org.blindrelay.format.Statement;
 import org.junit.jupiter.api.Test;
 

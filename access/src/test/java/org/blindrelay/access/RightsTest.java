@@ -1,14 +1,14 @@
 package org.blindrelay.access;
 
-import org.blindrelay.format.PublicKey;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.blindrelay.access.Role.ADMIN;
 import static org.blindrelay.access.Role.READER;
 import static org.blindrelay.access.Role.WRITER;
 
 import java.util.List;
 import org.blindrelay.format.Hash;
+import org.blindrelay.format.PublicKey;
 import org.blindrelay.format.Statement;
 import org.junit.jupiter.api.Test;
 
@@ -82,7 +82,8 @@ class RightsTest {
   void aRemovalThatCitesItsTargetsRevocationWinsACycleAndNoOtherMayBeCited() {
     byte[] revocation = scene.revocation("thief");
     PublicKey target = scene.id("thief");
-    scene.sign("ann", first, Action.Remove.ofRevoked(target, List.of(), List.of(), revocation), bob);
+    scene.sign(
+        "ann", first, Action.Remove.ofRevoked(target, List.of(), List.of(), revocation), bob);
     scene.remove("thief", thief, "ann", bob);
     scene.remove("puppet", scene.add("thief", thief, "puppet", ADMIN), "ann", bob);
     assertThat(scene.members()).containsExactly("ann", "bob");

@@ -11,11 +11,15 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.Locale;
 import java.util.Map;
+import java.util.regex.Pattern;
 import org.blindrelay.client.OrganizationView;
 import org.blindrelay.format.BlindrelayException;
 
 /** Where a roster's invites go. They replace earlier invites, and no other file. */
 final class InviteFolder {
+  private static final int MAX_NAME_BYTES = 255;
+  private static final Pattern ASCII = Pattern.compile("\\p{ASCII}+");
+
   private final Path folder;
 
   /** Makes the folder, or throws if one of these devices' invites would destroy something. */
@@ -29,6 +33,10 @@ final class InviteFolder {
         throw new BlindrelayException(
             ("on a memory stick, the invites of " + twin + " and " + device + " would be one file.")
                 + " Enrol one of them with 'device enroll'. Nothing was changed.");
+      } else if (nameOf(device).getBytes(UTF_8).length > MAX_NAME_BYTES) {
+        throw new BlindrelayException(
+            ("the name " + device + " is too long for a file. Enrol it with 'device enroll'.")
+                + " Nothing was changed.");
       } else if (Files.exists(file, LinkOption.NOFOLLOW_LINKS) && !isReplaceable(file)) {
         throw new BlindrelayException(
             (file + " exists, and is not an invite. Name another folder with --invites.")
@@ -43,7 +51,12 @@ final class InviteFolder {
   }
 
   private Path fileOf(String device) {
-    return folder.resolve(URLEncoder.encode(device, UTF_8) + ".json");
+    return folder.resolve(nameOf(device));
+  }
+
+  /** Only ASCII has characters that a file's name cannot hold. */
+  private static String nameOf(String device) {
+    return ASCII.matcher(device).replaceAll(run -> URLEncoder.encode(run.group(), UTF_8)) + ".json";
   }
 
   /** A run that was cut short may have left an empty file. */

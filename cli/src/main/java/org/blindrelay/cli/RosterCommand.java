@@ -97,12 +97,14 @@ final class RosterCommand implements Callable<Integer> {
       Map<String, Space> spaces = new HashMap<>();
       device.spaces().forEach(space -> spaces.put(space.name(), space));
       checkAgainst(device, spaces, skipRevoked(device, rows));
-      enroll(device);
-      roles.keySet().forEach(name -> spaces.computeIfAbsent(name, device::createSpace));
-      if (!override) {
-        skipOvertakenRows(device, spaces, rows);
+      InviteFolder folder =
+          invites == null || requests.isEmpty()
+              ? null
+              : new InviteFolder(invites, requests.keySet());
+      List<String> made = device.core().transact(() -> apply(device, spaces, rows));
+      if (folder != null) {
+        write(made, folder);
       }
-      roles.forEach((name, members) -> requireNonNull(spaces.get(name)).add(members));
     }
     Output.note(
         ("Enrolled " + Output.count(requests.size(), "device") + ", and set ")
@@ -215,22 +217,39 @@ final class RosterCommand implements Callable<Integer> {
     }
   }
 
-  private void enroll(Device device) throws IOException {
-    if (invites != null && !requests.isEmpty()) {
-      InviteFolder folder = new InviteFolder(invites, requests.keySet());
-      Table table = new Table("DEVICE", "REQUEST'S FINGERPRINT", "INVITE'S FINGERPRINT");
-      Iterator<String> names = requests.keySet().iterator();
-      for (String invite : device.organization().enroll(List.copyOf(requests.values()))) {
-        String name = names.next();
-        folder.write(name, invite);
-        table.row(
-            name,
-            requireNonNull(fingerprints.get(name)),
-            OrganizationView.fingerprintOfInvite(invite));
-      }
-      Output.print(table.lines());
-      Output.note(
-          "Each device must show the same fingerprints, at 'device request' and 'device join'.");
+  /** Returns the invites. It is one transaction, so a refusal takes all of it back. */
+  private List<String> apply(Device device, Map<String, Space> spaces, List<Row> rows) {
+    List<String> made = device.organization().enroll(List.copyOf(requests.values()));
+    roles.keySet().forEach(name -> spaces.computeIfAbsent(name, device::createSpace));
+    if (!override) {
+      skipOvertakenRows(device, spaces, rows);
     }
+    roles.forEach(
+        (name, members) -> {
+          try {
+            requireNonNull(spaces.get(name)).add(members);
+          } catch (BlindrelayException e) {
+            Row first =
+                rows.stream().filter(row -> row.space().equals(name)).findFirst().orElseThrow();
+            throw first.problem("in " + name + ": " + e.getMessage() + " Nothing was changed.");
+          }
+        });
+    return made;
+  }
+
+  private void write(List<String> made, InviteFolder folder) throws IOException {
+    Table table = new Table("DEVICE", "REQUEST'S FINGERPRINT", "INVITE'S FINGERPRINT");
+    Iterator<String> names = requests.keySet().iterator();
+    for (String invite : made) {
+      String name = names.next();
+      folder.write(name, invite);
+      table.row(
+          name,
+          requireNonNull(fingerprints.get(name)),
+          OrganizationView.fingerprintOfInvite(invite));
+    }
+    Output.print(table.lines());
+    Output.note(
+        "Each device must show the same fingerprints, at 'device request' and 'device join'.");
   }
 }

@@ -124,6 +124,26 @@ class EnrolmentCommandsTest {
   }
 
   @Test
+  void aRosterIsAppliedWholeOrNotAtAll() {
+    shell = new Shell(dir);
+    String name = "Ж".repeat(48);
+    ok(
+        """
+        as admin org create Tidewater > org.json
+        as one device request NAME > one.json
+        printf '%s\\n' device,space,role,request NAME,borealis,writer,one.json > crew.csv
+        as admin roster crew.csv --invites out --create-spaces
+        as one device join out/NAME.json
+        rm -r out
+        as admin space unfollow borealis
+        printf '%s\\n' device,space,role NAME,aurora,admin NAME,borealis,reader > crew.csv
+        """
+            .replace("NAME", name));
+    fails("as admin roster crew.csv --create-spaces", "line 3", "Follow it", "Nothing was changed");
+    assertThat(ok("as admin space list")).doesNotContain("aurora");
+  }
+
+  @Test
   void aFounderThatHoldsTheRecoveryKeyExportsItWithNoLock() {
     shell = new Shell(dir);
     Unlock lock = Unlock.passphrase("correct horse battery staple".toCharArray());

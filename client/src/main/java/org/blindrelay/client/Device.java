@@ -94,7 +94,8 @@ public final class Device implements AutoCloseable {
   }
 
   /**
-   * Creates a device in a new directory. Hand its {@link #enrolmentRequest} to an administrator.
+   * Creates a device in a new directory, or opens the one of that name in it. Hand its {@link
+   * #enrolmentRequest} to an administrator.
    */
   public static Device request(Path home, Unlock unlock, String deviceName, DeviceOptions options) {
     String checked = Names.checked("device", deviceName);

@@ -86,7 +86,7 @@ public final class Core implements LoopHost {
     return new Core(engine, identity, random, bundleLimit);
   }
 
-  /** Makes a device that is yet to be enrolled, or opens one of that name that still is. */
+  /** Makes a device that is yet to be enrolled, or opens the one of that name that is here. */
   public static Core request(Engine store, Random random, int bundleLimit, String deviceName) {
     return request(store, random, bundleLimit, deviceName, ContentKey.generate(random));
   }
@@ -96,7 +96,7 @@ public final class Core implements LoopHost {
       Engine store, Random random, int bundleLimit, String deviceName, ContentKey seed) {
     String name = Names.checked("device", deviceName);
     Identity earlier = Identity.load(store);
-    if (earlier != null && earlier.name().equals(name) && earlier.organization() == null) {
+    if (earlier != null && earlier.name().equals(name)) {
       return open(store, random, bundleLimit);
     }
     Core core = fresh(store, random, bundleLimit, seed, name);
@@ -205,8 +205,8 @@ public final class Core implements LoopHost {
                 "This device already belongs to another organization, "
                     + joined.name()
                     + ". Make a new request from an empty directory.");
-          } else if (workspace().trust.renews(invite.credential(), identity.credential())) {
-            Identity.putMembership(batch, joined, invite.credential());
+          } else {
+            new Credentials(workspace()).offer(invite.credential(), batch);
           }
           cluster.pinIfNone(invite.clusterJson(), batch);
         });
@@ -286,7 +286,7 @@ public final class Core implements LoopHost {
 
   @Override
   public byte[] credential() {
-    return with(parts -> identity.credential().encode());
+    return with(parts -> new Credentials(parts).best().encode());
   }
 
   @Override

@@ -1,7 +1,6 @@
 package org.blindrelay.client.internal;
 
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import org.blindrelay.access.AccessRecord;
 import org.blindrelay.access.DeviceKeys;
@@ -39,5 +38,4 @@ final class Demotions {
     }
     return due;
   }
-
 }

@@ -60,7 +60,7 @@ final class Directory {
     SpaceState state = workspace.spaces.current(space);
     return state != null
         && state.role() == Role.ADMIN
-        && workspace.identity.credential().isAdministrator()
+        && new Credentials(workspace).best().isAdministrator()
         && !workspace.revoker().isShutOut();
   }
 

@@ -1,6 +1,5 @@
 package org.blindrelay.client.internal;
 
-import org.blindrelay.access.RevocationEntry;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.toList;
 
@@ -19,6 +18,7 @@ import org.blindrelay.access.AccessRecord;
 import org.blindrelay.access.Action;
 import org.blindrelay.access.Chunks;
 import org.blindrelay.access.DeviceKeys;
+import org.blindrelay.access.RevocationEntry;
 import org.blindrelay.access.Rights;
 import org.blindrelay.access.Role;
 import org.blindrelay.access.SpaceAccess;
@@ -152,8 +152,8 @@ public final class Membership {
   }
 
   /**
-   * Removing a device again overrules what it did in a dispute, closes its history, and gives up those of its edits
-   * that wait for a key.
+   * Removing a device again overrules what it did in a dispute, closes its history, and gives up
+   * those of its edits that wait for a key.
    */
   private boolean isWorthRemoving(PublicKey device) {
     return isMemberOrSuspended(device)

@@ -31,7 +31,7 @@ final class RevocationNotices {
     } else if (workspace.revoker().isShutOut()) {
       notices.add(
           "The administrator who enrolled this device was revoked, so it cannot sync. Have another"
-              + " enrol its request again, then run 'device join'. Its work stays.");
+              + " enrol what 'device request' prints, then run 'device join'. Its work stays.");
     }
     for (SpaceState space : workspace.spaces.list()) {
       if (workspace.trust.doubts(space.id())) {

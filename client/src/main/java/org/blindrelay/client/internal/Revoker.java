@@ -70,7 +70,7 @@ public final class Revoker {
   }
 
   public boolean isShutOut() {
-    return list().shutOutBy(workspace.identity.credential()) != null;
+    return list().shutOutBy(new Credentials(workspace).best()) != null;
   }
 
   private boolean isOwn(RevocationEntry revocation, Erase erase) {

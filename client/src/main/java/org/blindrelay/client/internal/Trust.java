@@ -90,16 +90,6 @@ final class Trust {
         + (" written in it unless another administrator runs 'org vouch --space " + space + "'.");
   }
 
-  /** Whether an invite's credential is to replace one that was cut. Throws if it is no good. */
-  boolean renews(Credential offered, Credential present) {
-    if (list().shutOutBy(offered) != null
-        || list().isRevoked(offered.issuer(holdings.organization().recovery().id()))) {
-      throw new BlindrelayException(
-          "That invite is of no use: this device, or the administrator who made it, was revoked.");
-    }
-    return list().shutOutBy(present) != null;
-  }
-
   void requireWritable(Hash space) {
     if (list().isRevoked(self)) {
       throw new BlindrelayException("This device was revoked, and can change nothing.");

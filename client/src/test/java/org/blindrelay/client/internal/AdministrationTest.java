@@ -7,14 +7,18 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import org.blindrelay.access.Credential;
 import org.blindrelay.access.Role;
 import org.blindrelay.client.HeldEdits;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.FormatException;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.Item;
+import org.blindrelay.store.Engine;
 import org.blindrelay.store.MemoryEngine;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class AdministrationTest {
   private final Office office = new Office(3);
@@ -113,6 +117,26 @@ class AdministrationTest {
     assertThat(office.held(admin)).extracting(HeldEdits::author).containsExactly(older);
     revoke(admin, newer);
     assertThat(office.memberNames(admin)).containsExactly("admin");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void ofTwoInvitesTheOneThatIsNotCutIsUsedWhicheverCameFirst(boolean cutComesFirst) {
+    Core deputy = office.administrator("deputy");
+    revoke(admin, "deputy");
+    Engine engine = new MemoryEngine();
+    Core tablet = Core.request(engine, office.fork(), 1, "tablet");
+    String request = tablet.enrolmentRequest();
+    tablet.join((cutComesFirst ? deputy : admin).enroll(request));
+    tablet.close();
+    Core again = Core.request(engine, office.fork(), 1, "tablet");
+    again.join((cutComesFirst ? admin : deputy).enroll(again.enrolmentRequest()));
+    Office.inform(admin, again);
+
+    assertThat(again.enrolmentRequest()).isEqualTo(request);
+    assertThat(again.revocations().list().shutOutBy(Credential.decode(again.credential())))
+        .isNull();
+    assertThat(again.status().notices()).isEmpty();
   }
 
   @Test
