@@ -159,6 +159,27 @@ class SmallHeapTest extends WithPort {
     assertThat(Folders.size(dir.resolve("tablet").toFile())).isLessThan(200_000_000);
   }
 
+  @Test
+  void editsOfAnOldVersionCannotGrowADocumentPastWhatTheDeviceReads() throws InterruptedException {
+    Hash seen = share("forks", "").document("log").put("{}");
+    Port.sync(port.admin);
+    shell.ok(TABLET + "blindrelay sync");
+    String script =
+        """
+        text=$(head -c 150000 /dev/zero | tr '\\0' x)
+        url=$(cat tablet/app/url)/v1/spaces/forks/documents/log
+        for i in $(seq 40); do
+          echo '{"seen":["SEEN"],"patch":[{"op":"add","path":"/'$i'","value":"'$text'"}]}' |
+            curl -s -H @tablet/app/header -d @- $url/edits
+        done
+        """;
+    String answers = withTheApp(script.replace("SEEN", seen.toString()));
+    assertThat(answers).contains("with this edit, which was not made");
+    assertThat(shell.json(TABLET + "blindrelay doc get forks log").size())
+        .isEqualTo(answers.split("\"change\"", -1).length - 1)
+        .isGreaterThan(15);
+  }
+
   /** Signs 80,000 changes, none of which follows any other. */
   private static void forkEverywhere(Core core, Hash space, String name) {
     ChangeContext context = core.keyring().writeContext(space);
@@ -176,10 +197,14 @@ class SmallHeapTest extends WithPort {
   }
 
   private static String askTheApp(String route) throws InterruptedException {
+    return withTheApp("curl -sSf -X POST -H @tablet/app/header $(cat tablet/app/url)/v1/" + route);
+  }
+
+  private static String withTheApp(String script) throws InterruptedException {
     Shell.Job app = shell.start(TABLET + "exec blindrelay app --offline --no-open");
     try {
       app.awaitOutput("open.html");
-      return shell.ok("curl -sSf -X POST -H @tablet/app/header $(cat tablet/app/url)/v1/" + route);
+      return shell.ok(script);
     } finally {
       app.process().destroy();
       app.await();

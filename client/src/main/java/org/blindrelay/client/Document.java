@@ -74,7 +74,8 @@ public interface Document {
 
   /**
    * Creates or saves the document, writing only what differs, and brings it back if it was deleted.
-   * If nothing differs it writes nothing, and returns one of the {@link #heads}.
+   * If nothing differs it writes nothing, and returns an id that names the present version on this
+   * device, for {@link #editAt} or {@link #readAt}.
    */
   Hash put(JsonObject value);
 
@@ -99,15 +100,24 @@ public interface Document {
 
   /**
    * As {@link #edit}, but of the version that a user saw: its {@link #heads} then, or the id that
-   * the user's previous edit returned. Positions count in that version, and the change merges with
-   * whatever has arrived since. A version from long ago costs a read of the whole history. An edit
+   * the user's previous edit returned. Positions count in that version as it showed then, whatever
+   * has been held or admitted since, and the change merges with whatever has arrived. A version from long ago costs a read of the whole history. An edit
    * of a deleted version must undelete it.
    */
   Hash editAt(List<Hash> seen, Consumer<Transaction> edit);
 
   /**
-   * Repeats an {@link #editAt} whose outcome is unknown, as after a crash. If this device has made
-   * the same edit of the same version, this returns that change and writes nothing.
+   * The same for a write that may have to be sent again, as after a crash. Of all calls with this
+   * id and version, one makes the change, and each returns it. Another edit under them is refused.
+   *
+   * @param id any text that no other write of this version has, such as a random UUID
+   */
+  Hash editAt(List<Hash> seen, String id, Consumer<Transaction> edit);
+
+  /**
+   * Repeats an {@link #editAt} that had no id. If this device has made an equal edit of that
+   * version without one, this returns that change and writes nothing. Otherwise it makes it, and a
+   * first try that comes late is refused. Callers that may make equal edits need ids.
    */
   Hash repeatEditAt(List<Hash> seen, Consumer<Transaction> edit);
 
@@ -154,7 +164,11 @@ public interface Document {
    */
   Hash resolve(String conflict, int choice);
 
-  /** The changes that no other follows. Devices with equal heads hold equal histories. */
+  /**
+   * Names the present version: the changes that no other follows and, if edits before them are or
+   * were held, perhaps one more id that says which. Pass the list on whole. Devices with equal
+   * heads hold equal histories.
+   */
   List<Hash> heads();
 
   /** Every change that this device can read, each after those that it depends on. */

@@ -48,7 +48,7 @@ public final class ChangeSummary {
 
   /** Whether a change does nothing, as one that only joins heads. */
   public static boolean isEmpty(byte[] plaintext) {
-    return operations(plaintext).isEmpty();
+    return operations(plaintext).stream().allMatch(WriteMark::is);
   }
 
   /** Whether a change attaches any file. */

@@ -32,6 +32,10 @@ final class Crossings {
     return isCrossed;
   }
 
+  boolean hasHeld() {
+    return held.size() > 0;
+  }
+
   boolean isEmpty() {
     return latest.isEmpty() && held.size() == 0;
   }

@@ -187,6 +187,24 @@ public final class Document {
     return new Draft(editor.operations(), history);
   }
 
+  /**
+   * Holds a draft of an earlier version to the limit that {@link #edit} sets for this one. If it
+   * throws, drop this document.
+   *
+   * @param apply applies the draft's changes to this document
+   */
+  public void merge(Draft draft, Runnable apply) {
+    if (state().isOutline && draft.editsValue()) {
+      throw TooLargeException.ofDocument();
+    }
+    footprint.applyEdit(apply);
+  }
+
+  /** Whether any applied change is held. */
+  public boolean hasHeld() {
+    return state().crossings.hasHeld();
+  }
+
   /** A copy of the value, with its keys in order. A deleted document keeps its value. */
   public JsonObject value() {
     return state().wholeValue().toJson();

@@ -27,6 +27,7 @@ public final class Draft {
 
   private final byte[] plaintext;
   private final boolean empty;
+  private final boolean editsValue;
 
   Draft(List<Operation> operations, History history) {
     List<Map.Entry<Hash, History.Head>> entries = new ArrayList<>(history.heads().entrySet());
@@ -35,6 +36,7 @@ public final class Draft {
     int joins = Math.max(heads.size() - 2, 0) / (Change.MAX_DEPENDENCIES - 1);
     int depth = entries.isEmpty() ? 0 : entries.get(0).getValue().depth() + 1 + joins;
     empty = operations.isEmpty();
+    editsValue = operations.stream().anyMatch(operation -> operation.kind().isInValue());
     plaintext = OperationWriter.write(operations, history, depth);
     Editor.checkSize(plaintext.length);
   }
@@ -42,6 +44,10 @@ public final class Draft {
   /** Whether the transaction wrote nothing. */
   public boolean isEmpty() {
     return empty;
+  }
+
+  boolean editsValue() {
+    return editsValue;
   }
 
   /** The length of the plaintext in bytes. */

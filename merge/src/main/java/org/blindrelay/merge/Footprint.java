@@ -113,7 +113,7 @@ public final class Footprint {
    * of the limit, so that a device can always read what it wrote, and some more by others.
    */
   void tryOut(Runnable edit, Runnable takeBack) {
-    long room = limit / 4 * 3 - history.getAsLong();
+    long room = roomForEdits();
     long oldMeasured = measured;
     long oldGuessed = guessed;
     long after;
@@ -126,9 +126,27 @@ public final class Footprint {
       guessed = oldGuessed;
     }
     if (after > Math.max(room, 0) && after > measure()) {
-      throw new TooLargeException(
-          "with this edit, which was not made, the document", "put the rest in another document");
+      throw tooLargeWithEdit();
     }
+  }
+
+  /** Applies an edit for good, and then throws if {@link #tryOut} would have refused it. */
+  void applyEdit(Runnable edit) {
+    long before = measure();
+    edit.run();
+    long room = Math.max(roomForEdits(), before);
+    if (measured + guessed > room && measure() > room) {
+      throw tooLargeWithEdit();
+    }
+  }
+
+  private long roomForEdits() {
+    return limit / 4 * 3 - history.getAsLong();
+  }
+
+  private static TooLargeException tooLargeWithEdit() {
+    return new TooLargeException(
+        "with this edit, which was not made, the document", "put the rest in another document");
   }
 
   /** Throws if the document is too large. It may pass the limit by an eighth unnoticed. */

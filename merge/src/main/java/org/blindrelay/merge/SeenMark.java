@@ -35,10 +35,7 @@ public final class SeenMark {
       Set<String> tags = new TreeSet<>();
       editor.overwritten().forEach(node -> tags.add(UndoMark.tag(editor.history().ids.id(node))));
       HeldRun.of(held, editor.history()).forEach(run -> tags.add(run.word()));
-      Path name = Path.ROOT.key(PREFIX + String.join(" ", tags));
-      editor
-          .operations()
-          .add(0, new Operation(Kind.DETACH, name, Place.START, Ids.START, Value.NULL, Ids.START));
+      editor.operations().add(0, Operation.mark(PREFIX + String.join(" ", tags)));
     }
   }
 

@@ -110,15 +110,22 @@ final class DocumentRoutes {
 
   private Written edit(Call call) throws IOException {
     Document document = targets.document(call);
-    Fields body = call.fields("patch", "back_to", "deleted", "detach", "seen", "repeat");
+    Fields body = call.fields("patch", "back_to", "deleted", "detach", "seen", "id", "repeat");
     Consumer<Transaction> edit = editOf(document, body);
     Optional<List<Hash>> seen = body.texts("seen").map(Targets::changes);
-    if (body.flag("repeat")) {
-      List<Hash> version =
-          seen.orElseThrow(() -> HttpError.badRequest("\"repeat\" needs \"seen\"; add it"));
-      return new Written(document.repeatEditAt(version, edit));
+    Optional<String> id = body.text("id");
+    boolean isRepeat = body.flag("repeat");
+    if (seen.isEmpty()) {
+      if (isRepeat || id.isPresent()) {
+        throw HttpError.badRequest((isRepeat ? "\"repeat\"" : "\"id\"") + " needs \"seen\"; add it");
+      }
+      return new Written(document.edit(edit));
     }
-    return new Written(seen.isEmpty() ? document.edit(edit) : document.editAt(seen.get(), edit));
+    if (id.isPresent()) {
+      return new Written(document.editAt(seen.get(), id.get(), edit));
+    }
+    return new Written(
+        isRepeat ? document.repeatEditAt(seen.get(), edit) : document.editAt(seen.get(), edit));
   }
 
   private static Consumer<Transaction> editOf(Document document, Fields body) {

@@ -32,8 +32,13 @@ final class HistoryRoutes {
   private static final int MAX_VERSIONS = 100;
   private static final int REVISION_BYTES = 256;
 
-  /** A page of a history, and the heads of that very history. */
-  private record Past(List<Revision> revisions, int total, Set<Hash> heads) {}
+  /**
+   * A page of a history.
+   *
+   * @param heads the version that showed just before it was read
+   * @param tips the changes that no other in that very history follows, held ones too
+   */
+  private record Past(List<Revision> revisions, int total, List<Hash> heads, Set<Hash> tips) {}
 
   private final Targets targets;
 
@@ -52,14 +57,15 @@ final class HistoryRoutes {
     int skip = wanted.number("skip", 0, 999_999_999, 0);
     int limit = wanted.number("limit", 1, MAX_REVISIONS, 100);
     Deque<Revision> latest = new ArrayDeque<>();
-    Set<Hash> heads = new LinkedHashSet<>();
+    List<Hash> heads = targets.document(call).heads();
+    Set<Hash> tips = new LinkedHashSet<>();
     AtomicInteger total = new AtomicInteger();
     targets
         .document(call)
         .history(
             revision -> {
-              revision.dependencies().forEach(heads::remove);
-              heads.add(revision.id());
+              revision.dependencies().forEach(tips::remove);
+              tips.add(revision.id());
               latest.addFirst(revision);
               if (total.incrementAndGet() > skip + limit) {
                 latest.removeLast();
@@ -67,7 +73,7 @@ final class HistoryRoutes {
                 throw new TooLargeException("that much of the history", "skip fewer changes");
               }
             });
-    return new Past(latest.stream().skip(skip).toList(), total.get(), heads);
+    return new Past(latest.stream().skip(skip).toList(), total.get(), heads, tips);
   }
 
   private Object version(Call call) {

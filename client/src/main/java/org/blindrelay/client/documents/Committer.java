@@ -1,5 +1,7 @@
 package org.blindrelay.client.documents;
 
+import org.blindrelay.merge.WriteMark;
+import org.blindrelay.format.PublicKey;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -36,12 +38,14 @@ final class Committer {
 
   private final DocumentSource.Shared shared;
   private final DocumentCache cache;
+  private final PublicKey self;
   private boolean roomChecked;
   private long written;
 
-  Committer(DocumentSource.Shared shared, DocumentCache cache) {
+  Committer(DocumentSource.Shared shared, DocumentCache cache, PublicKey self) {
     this.shared = shared;
     this.cache = cache;
+    this.self = self;
   }
 
   /** Throws unless this device may write to the space, and has room to. */
@@ -70,39 +74,65 @@ final class Committer {
   }
 
   Hash commit(Request request) {
-    ChangeContext context = checkWritable(request.address().space());
-    return cache.with(request.address(), document -> commit(request, context, document));
+    if (request.base() == null) {
+      // Otherwise it may have been made already, and is then answered whatever has changed since.
+      checkWritable(request.address().space());
+    }
+    return cache.with(request.address(), document -> commit(request, document));
   }
 
-  private Hash commit(Request request, ChangeContext context, LoadedDocument document) {
+  private Hash commit(Request request, LoadedDocument document) {
     SeenVersion.Base base = request.base();
+    String tag = base == null ? null : base.tag();
+    if (tag != null) {
+      document.undamaged(); // Another try may be in the damaged bundle.
+    }
     SeenVersion seen =
-        base == null || SeenVersion.isAt(document.merged(), base.changes())
+        base == null || base.names(document.merged(), document.held())
             ? null
-            : SeenVersion.of(document.source, base.changes());
-    Set<Hash> held = document.replay().held();
-    Consumer<Transaction> steps =
-        held.isEmpty() ? request.edit() : request.edit().andThen(edit -> SeenMark.add(edit, held));
+            : SeenVersion.of(document.source, base);
+    Set<Hash> held = seen == null ? document.replay().held() : seen.held;
     Draft draft =
         (seen == null ? document.replay().merged() : seen.merged)
-            .edit(steps.andThen(edit -> markSettled(edit, document)));
-    if (seen != null && base != null && base.repeated()) {
-      Optional<Hash> made = seen.made(draft, context.author());
-      if (made.isPresent()) {
-        return made.get();
+            .edit(request.edit().andThen(edit -> mark(edit, tag, held, document)));
+    if (base != null && base.held() != null) {
+      Hash made = Tries.made(draft, self, seen == null ? document.replay().heldTips() : seen.later());
+      if (made != null) {
+        return made;
       }
     }
+    ChangeContext context = checkWritable(request.address().space());
+    VersionNames names = new VersionNames(document.source);
     if (draft.isEmpty() && !request.evenIfEmpty()) {
-      return document.merged().heads().get(0);
+      return names.oneFor(document);
     }
     DocumentKey key = Objects.requireNonNull(document.source.keys.key(context.epoch()));
     Edit edit = Edit.of(draft, shared.cipher(), key, context, request.address().topic());
+    boolean isStored = false;
+    try {
+      if (seen != null) {
+        Replay present = document.replay();
+        present.merged().merge(draft, () -> edit.decrypted().forEach(present::apply));
+      }
+      names.noteEdit(edit.id(), held);
+      store(request, edit, document, seen);
+      isStored = true;
+    } finally {
+      if (!isStored) {
+        cache.forget(request.address());
+      }
+    }
+    return edit.id();
+  }
+
+  private void store(
+      Request request, Edit edit, LoadedDocument document, @Nullable SeenVersion seen) {
     LoadedDocument current = document;
     for (int i = 0; i < edit.changes().size(); i++) {
       Change change = edit.changes().get(i);
       List<Hash> parts = change.id().equals(edit.id()) ? request.parts() : List.of();
       if (!append(current, change, parts, seen)) {
-        shared.backlog().seal(context.space());
+        shared.backlog().seal(request.address().space());
         current = cache.with(request.address(), refreshed -> refreshed);
         if (!append(current, change, parts, seen)) {
           throw new IllegalStateException("a change does not fit in an empty bundle");
@@ -119,10 +149,16 @@ final class Committer {
         current = cache.with(request.address(), reloaded -> reloaded);
       }
     }
-    return edit.id();
   }
 
-  private static void markSettled(Transaction edit, LoadedDocument document) {
+  private static void mark(
+      Transaction edit, @Nullable String tag, Set<Hash> held, LoadedDocument document) {
+    if (tag != null) {
+      WriteMark.add(edit, tag);
+    }
+    if (!held.isEmpty()) {
+      SeenMark.add(edit, held);
+    }
     try {
       SettledMark.add(edit, new StoredPast(document.source, false));
     } catch (StoredPast.Unavailable | TooLargeException e) {

@@ -116,7 +116,7 @@ final class CrossedUndos {
     watched().add(document);
     return reversal.commit(
         (base, edit) -> {
-          SeenVersion.Base version = base == null ? null : new SeenVersion.Base(base, false);
+          SeenVersion.Base version = base == null ? null : SeenVersion.Base.asHeldNow(base);
           return documents.committer.commit(
               new Committer.Request(document, edit, List.of(), true, version));
         });

@@ -66,7 +66,7 @@ public final class Documents {
         new DocumentSource.Shared(
             holdings, outbox, keyring, new ChangeCipher(random), new BundleReader(), backlog);
     cache = new DocumentCache(shared);
-    committer = new Committer(shared, cache);
+    committer = new Committer(shared, cache, signer.publicKey());
     upkeep = new Upkeep(shared, cache, signer);
     previews = new Previews(engine);
     uploads = new Uploads(holdings, signer.publicKey());

@@ -1,5 +1,7 @@
 package org.blindrelay.client.documents;
 
+import java.util.stream.Collectors;
+import java.util.Set;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
@@ -118,6 +120,13 @@ final class LoadedDocument {
     Document onlyHeld = empty();
     replay.heldTips().forEach(onlyHeld::apply);
     return onlyHeld;
+  }
+
+  /** The held changes in {@link #merged}. */
+  Set<Hash> held() {
+    return replay.merged().changeCount() > 0
+        ? replay.held()
+        : replay.heldTips().stream().map(tip -> tip.id()).collect(Collectors.toSet());
   }
 
   /** At least its bytes in memory. */

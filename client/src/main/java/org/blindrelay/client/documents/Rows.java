@@ -46,6 +46,8 @@ enum Rows {
   CROSSED("dx"),
   /** A space, to the access version for which its documents with either row were last marked. */
   CROSSED_ACCESS("dv"),
+  /** A document and an id that {@link VersionNames} gave out, to the ids that it stands for. */
+  VERSION_NAME("dn"),
   /** A space, and then the keys of its catalog: its indexes' contents and its feed. */
   CATALOG("qc");
 

@@ -1,5 +1,11 @@
 package org.blindrelay.client.documents;
 
+import org.jspecify.annotations.Nullable;
+import org.blindrelay.merge.WriteMark;
+import org.blindrelay.format.BlindrelayException;
+import java.util.HashSet;
+import java.util.Collection;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -20,50 +26,79 @@ final class SeenVersion {
   /**
    * Names the version.
    *
-   * @param repeated whether the edit may have been made already
+   * @param held the token of the changes that its reader saw held, or null for those that are now
+   * @param tag the edit's {@link WriteMark}, if it gets one
    */
-  record Base(List<Hash> changes, boolean repeated) {}
+  record Base(Set<Hash> heads, @Nullable Hash held, @Nullable String tag) {
+    static Base asHeldNow(List<Hash> heads) {
+      return new Base(Set.copyOf(heads), null, null);
+    }
+
+    boolean names(Document document, Set<Hash> itsHeld) {
+      return isAt(document, heads) && (held == null || held.equals(VersionNames.tokenOf(itsHeld)));
+    }
+  }
 
   final Document merged;
+
+  /** The changes that have no effect in it. */
+  final Set<Hash> held = new HashSet<>();
 
   /** The changes that were read: all of them, or all since the snapshot. */
   private final History history = new History();
 
+  private final List<Change> tipsInSnapshot = new ArrayList<>();
   private final Map<Hash, Hash> bundleOf = new HashMap<>();
 
   /**
    * Starts from the local snapshot if the version follows it, as a recent one nearly always does.
    */
-  static SeenVersion of(DocumentSource source, List<Hash> changes) {
+  static SeenVersion of(DocumentSource source, Base base) {
     SnapshotShelf.Saved saved = new SnapshotShelf(source, SnapshotShelf.Use.LOADING).load();
     if (saved != null) {
-      SeenVersion recent = new SeenVersion(source, changes, saved);
-      // Heads name a version exactly, so equal ones show that nothing is missing or extra.
-      if (!saved.replay().isSpoiled() && isAt(recent.merged, changes)) {
+      SeenVersion recent = new SeenVersion(source, base.heads, saved);
+      if (!saved.replay().isSpoiled() && base.names(recent.merged, recent.held)) {
         return recent;
       }
     }
-    return new SeenVersion(source, changes);
+    return new SeenVersion(source, base);
   }
 
-  static boolean isAt(Document document, List<Hash> heads) {
+  static boolean isAt(Document document, Collection<Hash> heads) {
     return Set.copyOf(document.heads()).equals(Set.copyOf(heads));
   }
 
-  private SeenVersion(DocumentSource source, List<Hash> changes) {
+  private SeenVersion(DocumentSource source, Base base) {
     read(source, 0);
-    merged = history.at(changes, source::isName);
+    Set<Hash> heldThen = base.held == null ? null : new VersionNames(source).heldBy(base.held);
+    merged = new Document(source::isName);
+    for (Change change : history.upTo(base.heads)) {
+      boolean wasHeld = heldThen == null ? change.held() : heldThen.contains(change.id());
+      if (wasHeld) {
+        held.add(change.id());
+      }
+      merged.apply(
+          new Change(
+              change.id(), change.author(), change.dependencies(), change.plaintext(), wasHeld));
+    }
+    if (heldThen == null && base.held != null && !base.held.equals(VersionNames.tokenOf(held))) {
+      throw new BlindrelayException(
+          "this device cannot tell which edits were held in that version, so the edit was not"
+              + " made; read the document again, and make it there");
+    }
   }
 
-  private SeenVersion(DocumentSource source, List<Hash> changes, SnapshotShelf.Saved saved) {
+  private SeenVersion(DocumentSource source, Set<Hash> heads, SnapshotShelf.Saved saved) {
     Replay replay = saved.replay();
     merged = replay.merged();
+    tipsInSnapshot.addAll(replay.heldTips());
     for (Hash head : merged.heads()) {
       replay.bundlesOf(List.of(head)).forEach(bundle -> bundleOf.put(head, bundle));
     }
     read(source, SnapshotNote.decode(saved.note()).position());
-    Set<Hash> past = history.pastOf(changes);
+    Set<Hash> past = history.pastOf(heads);
     history.all().stream().filter(change -> past.contains(change.id())).forEach(replay::apply);
+    held.addAll(replay.held());
   }
 
   private void read(DocumentSource source, long after) {
@@ -79,20 +114,11 @@ final class SeenVersion {
     history.add(source.keys, source.unsealed(), false);
   }
 
-  /** The change that this author made of an equal draft, if there is one. */
-  Optional<Hash> made(Draft draft, PublicKey author) {
-    List<Change> all = history.all();
-    Draft.Sealer lookUp =
-        (dependencies, plaintext) ->
-            all.stream()
-                .filter(change -> change.author().equals(author))
-                .filter(change -> change.dependencies().equals(dependencies))
-                .filter(change -> Arrays.equals(change.plaintext(), plaintext))
-                .map(Change::id)
-                .findFirst()
-                .orElse(Hash.ZERO);
-    List<Change> found = draft.seal(author, lookUp);
-    return Optional.of(found.get(found.size() - 1).id()).filter(id -> !id.equals(Hash.ZERO));
+  /** Every change that follows the version, held or not, and some others. */
+  List<Change> later() {
+    List<Change> changes = history.all();
+    changes.addAll(tipsInSnapshot);
+    return changes;
   }
 
   /** As {@link Replay#sourcesOf}, which knows the bundles of the present heads only. */

@@ -1,5 +1,6 @@
 package org.blindrelay.client.documents;
 
+import org.blindrelay.merge.WriteMark;
 import com.google.gson.JsonElement;
 import com.google.gson.JsonObject;
 import java.io.IOException;
@@ -117,15 +118,20 @@ final class StoredDocument implements Document {
 
   @Override
   public Hash editAt(List<Hash> seen, Consumer<Transaction> edit) {
-    return editAt(new SeenVersion.Base(seen, false), edit);
+    return editTagged(seen, null, edit);
+  }
+
+  @Override
+  public Hash editAt(List<Hash> seen, String id, Consumer<Transaction> edit) {
+    return editTagged(seen, WriteMark.tagOf(id), edit);
   }
 
   @Override
   public Hash repeatEditAt(List<Hash> seen, Consumer<Transaction> edit) {
-    return editAt(new SeenVersion.Base(seen, true), edit);
+    return editTagged(seen, WriteMark.REPEAT, edit);
   }
 
-  private Hash editAt(SeenVersion.Base base, Consumer<Transaction> edit) {
+  private Hash editTagged(List<Hash> seen, @Nullable String tag, Consumer<Transaction> edit) {
     Consumer<Transaction> unlessItStaysDeleted =
         transaction -> {
           boolean wasDeleted = transaction.isDeleted();
@@ -134,7 +140,12 @@ final class StoredDocument implements Document {
             throw deleted();
           }
         };
-    return locked(() -> commit(unlessItStaysDeleted, List.of(), true, base));
+    return locked(
+        () -> {
+          VersionNames.Version version = new VersionNames(source()).read(seen);
+          SeenVersion.Base base = new SeenVersion.Base(version.heads(), version.held(), tag);
+          return commit(unlessItStaysDeleted, List.of(), true, base);
+        });
   }
 
   @Override
@@ -162,7 +173,7 @@ final class StoredDocument implements Document {
   public DocumentStatus status() {
     return locked(
         () -> {
-          if (heads().isEmpty()) {
+          if (latest().isEmpty()) {
             throw missing();
           }
           SpaceReader reader = new SpaceReader(documents, space);
@@ -221,12 +232,12 @@ final class StoredDocument implements Document {
   }
 
   private boolean endsWithEdit() {
-    return UndoLog.endsWithEdit(source(), host.signer().publicKey(), heads());
+    return UndoLog.endsWithEdit(source(), host.signer().publicKey(), latest());
   }
 
   private <T> T askUndoLog(
       Function<UndoLog, Collection<Hash>> choice, Function<UndoLog, T> question) {
-    return UndoLog.ask(source(), host.signer().publicKey(), heads(), choice, question);
+    return UndoLog.ask(source(), host.signer().publicKey(), latest(), choice, question);
   }
 
   @Override
@@ -269,7 +280,27 @@ final class StoredDocument implements Document {
 
   @Override
   public List<Hash> heads() {
+    return locked(
+        () -> {
+          if (documents.preview(address()) == null) {
+            return documents.cache.with(address(), new VersionNames(source())::of);
+          }
+          List<Hash> name = latest();
+          if (view(merged -> merged.hasHeld())) {
+            name.add(VersionNames.UNKNOWN);
+          }
+          return name;
+        });
+  }
+
+  /** The changes that no other follows. */
+  private List<Hash> latest() {
     return view(merged -> merged.heads());
+  }
+
+  /** The heads of a version that a caller names. */
+  private List<Hash> headsOf(List<Hash> name) {
+    return locked(() -> List.copyOf(new VersionNames(source()).read(name).heads()));
   }
 
   @Override
@@ -306,14 +337,14 @@ final class StoredDocument implements Document {
 
   @Override
   public JsonObject readAt(List<Hash> changes) {
-    return locked(() -> History.of(withHistory())).at(changes, spelling()::equals).value();
+    return locked(() -> History.of(withHistory())).at(headsOf(changes), spelling()::equals).value();
   }
 
   @Override
   public void readVersions(List<List<Hash>> versions, Consumer<Version> reader) {
     PastVersions past =
         new PastVersions(locked(() -> History.of(withHistory())), spelling()::equals);
-    versions.forEach(changes -> reader.accept(past.at(changes)));
+    versions.forEach(changes -> reader.accept(past.at(headsOf(changes))));
   }
 
   @Override
@@ -321,7 +352,7 @@ final class StoredDocument implements Document {
     if (changes.isEmpty()) {
       throw new BlindrelayException("no version was named; take a change from the history");
     }
-    return new Rollback(locked(() -> History.of(withHistory())).at(changes, spelling()::equals));
+    return new Rollback(locked(() -> History.of(withHistory())).at(headsOf(changes), spelling()::equals));
   }
 
   @Override

@@ -54,14 +54,18 @@ public final class WholeDocument implements AutoCloseable {
     document = new StoredDocument(core.documents(), core, space, name);
     chunks = new AttachmentStore(core.documents(), core, space);
     version =
-        document.viewWhole(
-            merged ->
-                new Version(
-                    merged.heads(),
-                    merged.exists(),
-                    merged.exists() && !merged.isDeleted() ? merged.value() : null,
-                    merged.attachments(),
-                    merged.footprint()));
+        core.transact(
+            () -> {
+              List<Hash> heads = document.heads();
+              return document.viewWhole(
+                  merged ->
+                      new Version(
+                          heads,
+                          merged.exists(),
+                          merged.exists() && !merged.isDeleted() ? merged.value() : null,
+                          merged.attachments(),
+                          merged.footprint()));
+            });
   }
 
   /** Throws {@link FormatException} if a document or an attachment cannot be called so. */

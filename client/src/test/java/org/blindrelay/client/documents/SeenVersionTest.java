@@ -4,6 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.blindrelay.access.Role;
+import org.blindrelay.merge.Transaction;
 import java.util.Random;
 import org.blindrelay.client.Conflict;
 import org.blindrelay.client.internal.Office;
@@ -13,6 +17,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 class SeenVersionTest {
+  private static final Consumer<Transaction> COUNT = edit -> edit.increment("/n", 1);
+
   private final Office office = new Office(1);
   private final Tablet ours = Tablet.join(office, "ours");
   private final Tablet theirs = Tablet.join(office, "theirs");
@@ -65,8 +71,56 @@ class SeenVersionTest {
     ours.crash();
     assertThat(ours.report().repeatEditAt(seen, edit -> edit.increment("/n", 1))).isEqualTo(made);
     ours.report().repeatEditAt(seen, edit -> edit.increment("/n", 10));
-    ours.report().editAt(seen, edit -> edit.increment("/n", 1));
-    assertThat(ours.report().json()).contains("\"n\":12");
+    ours.report().editAt(seen, edit -> edit.increment("/n", 100));
+    ours.report().editAt(seen, edit -> edit.increment("/n", 100));
+    assertThat(ours.report().json()).contains("\"n\":211");
+  }
+
+  @Test
+  void aFirstTryThatItsRepeatOvertookIsRefused() {
+    ours.report().repeatEditAt(seen, COUNT);
+    assertThatThrownBy(() -> ours.report().editAt(seen, COUNT)).hasMessageContaining("an id");
+    assertThat(ours.report().json()).contains("\"n\":1,");
+  }
+
+  @Test
+  void equalWritesAreToldApartByTheirIds() {
+    Hash first = ours.report().editAt(seen, "first", COUNT);
+    Hash second = ours.report().editAt(seen, "second", COUNT);
+    ours.report().repeatEditAt(seen, COUNT);
+    ours.crash();
+    assertThat(ours.report().editAt(seen, "first", COUNT)).isEqualTo(first);
+    assertThat(ours.report().editAt(seen, "second", COUNT)).isEqualTo(second);
+    assertThatThrownBy(() -> ours.report().editAt(seen, "first", edit -> edit.remove("/bow")))
+        .hasMessageContaining("id of its own");
+    assertThat(ours.report().json()).contains("\"n\":3,", "bow");
+    assertThat(ours.report().history()).last().matches(r -> r.summary().equals("increment /n"));
+  }
+
+  @Test
+  void aWriteThatWasMadeIsFoundThoughItIsHeldAndTheDeviceOnlyReads() {
+    Hash made = ours.report().editAt(seen, COUNT);
+    ours.core.seal();
+    office.admin.remove(office.space, "ours");
+    office.admin.grant(office.space, Map.of("ours", Role.READER));
+    ours.pullFrom(theirs);
+    assertThat(ours.report().held()).hasSize(1);
+    assertThat(ours.report().repeatEditAt(seen, COUNT)).isEqualTo(made);
+    assertThatThrownBy(() -> ours.report().editAt(seen, "new", COUNT))
+        .hasMessageContaining("writer");
+  }
+
+  @Test
+  void anUnchangedPutWritesNothingAndNamesTheWholeVersion() {
+    theirs.report().edit(edit -> edit.splice("/notes", 0, 0, "The "));
+    ours.report().edit(edit -> edit.splice("/notes", 5, 0, "is "));
+    ours.pullFrom(theirs);
+    List<Hash> saved = List.of(ours.report().put(ours.report().read()));
+    assertThat(ours.report().history()).hasSize(3);
+    ours.crash();
+    assertThat(ours.report().readAt(saved)).isEqualTo(ours.report().read());
+    ours.report().editAt(saved, edit -> edit.splice("/notes", 12, 5, "dry"));
+    assertThat(ours.report().json()).contains("The hull is dry\"");
   }
 
   @Test

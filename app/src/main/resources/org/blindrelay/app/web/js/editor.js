@@ -119,7 +119,8 @@ export class Editor extends EventTarget {
 
   /** Takes back what lies between a past version and the one with the heads `seen`. */
   goBack(version, seen) {
-    this.#add({ edit: { back_to: version }, base: { seen }, step: this.steps.alone() });
+    const id = crypto.randomUUID();
+    this.#add({ edit: { back_to: version }, id, base: { seen }, step: this.steps.alone() });
   }
 
   attach(name, file) {
@@ -206,10 +207,10 @@ export class Editor extends EventTarget {
     const last = this.outbox.writes.at(-1);
     const fits = last?.size + size <= MAX_BATCH_CHARACTERS;
     if (!fits || last.isSent || last.step !== step || last.base !== base) {
-      this.#add({ edit: { patch: [operation] }, base, step, size });
+      this.#add({ edit: { patch: [operation] }, id: crypto.randomUUID(), base, step, size });
     } else {
       const edit = { patch: [...last.edit.patch, operation] };
-      this.#add({ edit, base, step, size: last.size + size, hasGrown: true }, last);
+      this.#add({ ...last, edit, size: last.size + size, hasGrown: true }, last);
     }
   }
 
@@ -223,7 +224,7 @@ export class Editor extends EventTarget {
 
   async #send(write) {
     write.isSent = true;
-    // A draft with only its first keystrokes would not be a repeat, and would type them twice.
+    // A draft with only its first keystrokes would be another edit under this id, and be refused.
     if (write.hasGrown) await this.draft.caughtUp();
     const remark = await send(this, write);
     if (remark) this.remarks.push(remark);

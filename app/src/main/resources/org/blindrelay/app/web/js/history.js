@@ -19,7 +19,7 @@ export function showHistory(editor, canWrite) {
   const versionsAt = (at) => lines('POST', editor.path('versions'), { at });
   const keyOf = (row) => [row.before, row.after].join(' ');
   const described = new Map();
-  let [timeline, total, fetched, wanted] = [null, 0, 0, ROWS];
+  let [timeline, heads, total, fetched, wanted] = [null, [], 0, 0, ROWS];
 
   async function showList() {
     // The last row may be only part of a spell until the one below it is known.
@@ -28,7 +28,7 @@ export function showHistory(editor, canWrite) {
         'GET',
         `${editor.path('history')}?skip=${fetched}&limit=${REVISIONS}`,
       );
-      if (!timeline) [timeline, total] = [new Timeline(page.heads), page.total];
+      if (!timeline) [timeline, heads, total] = [new Timeline(page.tips), page.heads, page.total];
       timeline.add(page.revisions);
       fetched += page.revisions.length;
       if (fetched >= page.total) break;
@@ -80,13 +80,13 @@ export function showHistory(editor, canWrite) {
   }
 
   async function showVersion(row, isPresent) {
-    const [version, present] = await versionsAt([row.version, timeline.heads]);
+    const [version, present] = await versionsAt([row.version, heads]);
     const past = new Editor(editor.space, editor.name);
     past.value = version.value;
     const form = reportForm(past, { below: [photoNames(version.attachments)] });
     form.element.disabled = true;
     const goBack = () => {
-      editor.goBack(row.version, timeline.heads);
+      editor.goBack(row.version, heads);
       dialog.close();
     };
     const split = () => {

@@ -6,7 +6,7 @@
 //   command  { method, target, body }, with `ifDone`, the error that a repeat of it gets, and
 //            `isChoice` if the user should choose afresh when it is refused; or one that is `pinned`;
 //   undo     true, to take back the step's changes.
-// A write is `doubtful` if it may have been made already.
+// A write is `doubtful` if it may have been made already. The device knows an edit by its `id`.
 
 import { call } from './api.js';
 import { contentOf } from './drafts.js';
@@ -30,8 +30,8 @@ export async function send(editor, write) {
   return changes.length > 0 ? sendCommand(editor, undo, write) : undefined;
 }
 
-async function sendEdit(editor, { edit, base, step, doubtful }) {
-  const body = { ...edit, seen: base.seen, repeat: doubtful };
+async function sendEdit(editor, { edit, base, step, id, doubtful }) {
+  const body = { ...edit, seen: base.seen, id, repeat: doubtful };
   const { change } = await call('POST', editor.path('edits'), body);
   base.seen = [change];
   step.changes.push(change);
@@ -58,7 +58,7 @@ async function sendCommand(editor, command, write) {
   try {
     if (command.headsAt && !command.body.seen) {
       const { heads } = await call('GET', editor.path(...command.headsAt));
-      command.body = { ...command.body, seen: heads, repeat: true };
+      command.body = { ...command.body, seen: heads, id: crypto.randomUUID() };
       await editor.redraft();
     }
     const { change } = await call(method, editor.path(...target), command.body);
