@@ -101,8 +101,8 @@ public interface Document {
   /**
    * As {@link #edit}, but of the version that a user saw: its {@link #heads} then, or the id that
    * the user's previous edit returned. Positions count in that version as it showed then, whatever
-   * has been held or admitted since, and the change merges with whatever has arrived. A version from long ago costs a read of the whole history. An edit
-   * of a deleted version must undelete it.
+   * has been held or admitted since, and the change merges with whatever has arrived. A version
+   * from long ago costs a read of the whole history. An edit of a deleted version must undelete it.
    */
   Hash editAt(List<Hash> seen, Consumer<Transaction> edit);
 

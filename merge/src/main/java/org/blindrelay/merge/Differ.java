@@ -2,51 +2,108 @@ package org.blindrelay.merge;
 
 import com.google.gson.JsonArray;
 import com.google.gson.JsonElement;
+import com.google.gson.JsonNull;
 import com.google.gson.JsonObject;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** Makes a value equal to a given one by writing only what differs, so other edits survive. */
-final class Differ {
-  private final Editor editor;
+public final class Differ {
+  /** Takes differences as the calls of a {@link Transaction} that would make them, in order. */
+  public interface Listener {
+    void set(String pointer, JsonElement value);
 
-  Differ(Editor editor) {
-    this.editor = editor;
+    void remove(String pointer);
+
+    void insert(String list, int index, JsonElement value);
+
+    void move(String list, int from, int to);
+
+    void splice(String pointer, int at, int delete, String insert);
   }
 
-  void update(Location location, JsonElement wanted) {
+  private final Editor editor;
+
+  /** If there is one, it gets the differences, and only lists are edited, to keep their indexes. */
+  private final @Nullable Listener listener;
+
+  Differ(Editor editor) {
+    this(editor, null);
+  }
+
+  private Differ(Editor editor, @Nullable Listener listener) {
+    this.editor = editor;
+    this.listener = listener;
+  }
+
+  /** Tells what {@link Transaction#put} would write to the value, however much that is. */
+  public static void list(Document document, JsonObject wanted, Listener listener) {
+    document.edit(
+        transaction -> {
+          Editor editor = transaction.editor;
+          new Differ(editor, listener).update(editor.root(), wanted);
+          editor.operations().clear();
+        });
+  }
+
+  void update(Location root, JsonElement wanted) {
+    update(root, "", wanted);
+  }
+
+  private void update(Location location, String pointer, JsonElement wanted) {
     if (location.is(ValueType.MAP) && wanted instanceof JsonObject object) {
-      updateMap(location, object);
+      updateMap(location, pointer, object);
     } else if (location.is(ValueType.LIST) && wanted instanceof JsonArray array) {
-      updateList(location, array);
+      updateList(location, pointer, array);
     } else if (location.is(ValueType.TEXT) && location.length() > 0 && Json.isString(wanted)) {
       // An empty string is overwritten instead: two people who fill in a blank field conflict.
-      updateText(location, Json.checkText(wanted.getAsString()));
+      updateText(location, pointer, Json.checkText(wanted.getAsString()));
     } else if (!Json.equal(location.toJson(), wanted)) {
-      editor.set(location.path, wanted);
+      set(location.path, pointer, wanted);
     }
   }
 
-  private void updateMap(Location map, JsonObject wanted) {
+  private void set(Path path, String pointer, JsonElement value) {
+    if (listener == null) {
+      editor.set(path, value);
+    } else {
+      listener.set(pointer, value);
+    }
+  }
+
+  /** Only a listener needs pointers. */
+  private String child(String pointer, Object step) {
+    return listener == null ? pointer : Pointer.child(pointer, step.toString());
+  }
+
+  private void updateMap(Location map, String pointer, JsonObject wanted) {
     for (Map.Entry<String, Slot> entry : map.map().entries()) {
-      if (!wanted.has(entry.getKey())) {
-        editor.remove(map, map.path.key(entry.getKey()));
+      String key = entry.getKey();
+      if (wanted.has(key)) {
+        continue;
+      }
+      if (listener == null) {
+        editor.remove(map, map.path.key(key));
+      } else {
+        listener.remove(child(pointer, key));
       }
     }
     for (Map.Entry<String, JsonElement> entry : wanted.entrySet()) {
-      Location child = map.child(entry.getKey());
+      String key = entry.getKey();
+      Location child = map.child(key);
       if (child == null) {
-        editor.set(map.path.key(Json.checkText(entry.getKey())), entry.getValue());
+        set(map.path.key(Json.checkText(key)), child(pointer, key), entry.getValue());
       } else {
-        update(child, entry.getValue());
+        update(child, child(pointer, key), entry.getValue());
       }
     }
   }
 
-  private void updateList(Location list, JsonArray wanted) {
+  private void updateList(Location list, String pointer, JsonArray wanted) {
     int[] oldIndexes = RowPairing.pair(list.toJson().getAsJsonArray(), wanted);
     List<Location> had = new ArrayList<>();
     BitSet kept = new BitSet();
@@ -57,6 +114,9 @@ final class Differ {
     for (int i = had.size() - 1; i >= 0; i--) {
       if (!kept.get(i)) {
         editor.remove(list, had.get(i).path);
+        if (listener != null) {
+          listener.remove(child(pointer, i));
+        }
       }
     }
     int[] staying =
@@ -66,22 +126,30 @@ final class Differ {
     int next = 0;
     for (int i = 0; i < oldIndexes.length; i++) {
       if (oldIndexes[i] == RowPairing.NEW) {
-        editor.insert(list, next++, wanted.get(i));
+        editor.insert(list, next, listener == null ? wanted.get(i) : JsonNull.INSTANCE);
+        if (listener != null) {
+          listener.insert(pointer, next, wanted.get(i));
+        }
+        next++;
         continue;
       }
       Location item = had.get(oldIndexes[i]);
       int at = items.indexOf(item.path.item);
       if (staying[i] < 0) {
-        editor.move(list, at, at < next ? next - 1 : next);
+        int to = at < next ? next - 1 : next;
+        editor.move(list, at, to);
+        if (listener != null) {
+          listener.move(pointer, at, to);
+        }
         at = items.indexOf(item.path.item);
       }
       next = at + 1;
-      update(item, wanted.get(i));
+      update(item, child(pointer, at), wanted.get(i));
     }
   }
 
   /** Compares by words: by letters, unrelated words would share some and merge into nonsense. */
-  private void updateText(Location text, String wanted) {
+  private void updateText(Location text, String pointer, String wanted) {
     List<String> had = Words.split(text.slot().text().content());
     List<String> words = Words.split(wanted);
     int[] starts = new int[had.size() + 1];
@@ -91,8 +159,12 @@ final class Differ {
     for (Alignment.Gap gap : phrases(Alignment.gapsFromEnd(had, words), had)) {
       int at = starts[gap.oldStart()];
       List<String> inserted = words.subList(gap.newStart(), gap.newStart() + gap.newLength());
-      editor.splice(
-          text, at, starts[gap.oldStart() + gap.oldLength()] - at, String.join("", inserted));
+      int erased = starts[gap.oldStart() + gap.oldLength()] - at;
+      if (listener == null) {
+        editor.splice(text, at, erased, String.join("", inserted));
+      } else {
+        listener.splice(pointer, at, erased, String.join("", inserted));
+      }
     }
   }
 

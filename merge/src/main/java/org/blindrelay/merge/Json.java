@@ -16,6 +16,7 @@ import java.io.IOException;
 import java.io.StringReader;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.UnaryOperator;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.blindrelay.format.FormatException;
@@ -126,12 +127,24 @@ public final class Json {
 
   /** Prints on one line, with keys sorted by UTF-16 code unit. */
   public static String print(JsonElement value) {
-    return COMPACT.toJson(sorted(value));
+    return COMPACT.toJson(sorted(value, scalar -> scalar));
+  }
+
+  /** As {@link #print}, with one spelling for each number, so that equal values print alike. */
+  static String printByValue(JsonElement value) {
+    return COMPACT.toJson(sorted(value, Json::respelt));
+  }
+
+  private static JsonElement respelt(JsonElement scalar) {
+    return isNumber(scalar)
+        ? new JsonPrimitive(
+            new ExactNumber(ExactNumber.format(ExactNumber.parseSum(scalar.getAsString()))))
+        : scalar;
   }
 
   /** As {@link #print}, indented. */
   public static String pretty(JsonElement value) {
-    return PRETTY.toJson(sorted(value));
+    return PRETTY.toJson(sorted(value, scalar -> scalar));
   }
 
   /** Equality as RFC 6902 has it. Gson's own would compare numbers as doubles. */
@@ -231,19 +244,19 @@ public final class Json {
     return array;
   }
 
-  private static JsonElement sorted(JsonElement value) {
+  private static JsonElement sorted(JsonElement value, UnaryOperator<JsonElement> scalars) {
     if (value instanceof JsonObject object) {
       JsonObject copy = new JsonObject();
       for (Map.Entry<String, JsonElement> entry : new TreeMap<>(object.asMap()).entrySet()) {
-        copy.add(entry.getKey(), sorted(entry.getValue()));
+        copy.add(entry.getKey(), sorted(entry.getValue(), scalars));
       }
       return copy;
     }
     if (value instanceof JsonArray array) {
       JsonArray copy = new JsonArray(array.size());
-      array.forEach(item -> copy.add(sorted(item)));
+      array.forEach(item -> copy.add(sorted(item, scalars)));
       return copy;
     }
-    return value;
+    return scalars.apply(value);
   }
 }

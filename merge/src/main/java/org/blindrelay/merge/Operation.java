@@ -76,12 +76,17 @@ record Operation(Kind kind, Path path, Place place, long subject, Value value, l
 
   /** Whether it only says something about its change. */
   boolean isMark() {
-    return UndoMark.is(this) || SeenMark.is(this) || SettledMark.is(this) || WriteMark.is(this);
+    return UndoMark.is(this)
+        || SeenMark.is(this)
+        || SettledMark.is(this)
+        || WriteMark.is(this)
+        || PieceMark.is(this);
   }
 
   /** The removal of an attachment that cannot exist, since its name starts with NUL. */
   static Operation mark(String name) {
-    return new Operation(Kind.DETACH, Path.ROOT.key(name), Place.START, Ids.START, Value.NULL, Ids.START);
+    return new Operation(
+        Kind.DETACH, Path.ROOT.key(name), Place.START, Ids.START, Value.NULL, Ids.START);
   }
 
   /** Makes an operation, taking the ids that it needs. Writer and reader both come through here. */

@@ -28,7 +28,7 @@ final class Row {
   private Row(int index, JsonElement value) {
     this.index = index;
     this.isScalar = !value.isJsonObject() && !value.isJsonArray();
-    this.printed = Json.print(value);
+    this.printed = Json.printByValue(value);
     if (value instanceof JsonArray array) {
       for (int i = 0; i < array.size(); i++) {
         addField("/" + i, array.get(i));
@@ -50,7 +50,7 @@ final class Row {
     if (value instanceof JsonObject object) {
       object.asMap().forEach((key, child) -> addField(Pointer.child(column, key), child));
     } else {
-      fields.put(column, Json.print(value));
+      fields.put(column, Json.printByValue(value));
     }
   }
 }

@@ -42,6 +42,8 @@ class SavedRowsTest extends TwoDevices {
           {'frame':'F0','mm':12},{'frame':'F1','mm':11} | {'frame':'F1','mm':11},{'frame':'F0','mm':12} | 0 | 1
           {'frame':'F0','mm':12} | {'frame':'F9','mm':12} | 0 | -1
           {'id':1,'text':'dent'} | {'id':2,'text':'dent'} | 0 | -1
+          {'id':1,'mm':12},{'id':2,'mm':11} | {'id':1.0,'mm':12.0},{'id':2e0,'mm':11.00} | 1 | 1
+          {'at':1,'mm':[12]},{'at':2,'mm':[11]} | {'at':2.0,'mm':[11.0]},{'at':1.0,'mm':[12.0]} | 1 | 0
           {'id':1,'text':'dent'},{'id':2,'text':'rust'} | {'id':2,'text':'dent'},{'id':1,'text':'hole'} | 0 | 1
           {'at':1,'is':'sound'},{'at':2,'is':'pitted'} | {'at':1,'is':'pitted'},{'at':2,'is':'cracked'} | 1 | 1
           {'at':1,'mm':12},{'at':2,'mm':11} | {'at':1,'mm':11},{'at':2,'mm':12} | 0 | 0

@@ -117,7 +117,8 @@ final class DocumentRoutes {
     boolean isRepeat = body.flag("repeat");
     if (seen.isEmpty()) {
       if (isRepeat || id.isPresent()) {
-        throw HttpError.badRequest((isRepeat ? "\"repeat\"" : "\"id\"") + " needs \"seen\"; add it");
+        throw HttpError.badRequest(
+            (isRepeat ? "\"repeat\"" : "\"id\"") + " needs \"seen\"; add it");
       }
       return new Written(document.edit(edit));
     }

@@ -1,22 +1,26 @@
 package org.blindrelay.client.documents;
 
-import org.blindrelay.merge.WriteMark;
-import org.blindrelay.format.PublicKey;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Supplier;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.Change;
 import org.blindrelay.format.ChangeContext;
 import org.blindrelay.format.Hash;
+import org.blindrelay.format.PublicKey;
+import org.blindrelay.merge.Document;
 import org.blindrelay.merge.Draft;
+import org.blindrelay.merge.PieceMark;
 import org.blindrelay.merge.SeenMark;
 import org.blindrelay.merge.SettledMark;
 import org.blindrelay.merge.SnapshotException;
 import org.blindrelay.merge.TooLargeException;
 import org.blindrelay.merge.Transaction;
+import org.blindrelay.merge.WriteMark;
 import org.blindrelay.secrets.DocumentKey;
 import org.jspecify.annotations.Nullable;
 
@@ -96,26 +100,24 @@ final class Committer {
         (seen == null ? document.replay().merged() : seen.merged)
             .edit(request.edit().andThen(edit -> mark(edit, tag, held, document)));
     if (base != null && base.held() != null) {
-      Hash made = Tries.made(draft, self, seen == null ? document.replay().heldTips() : seen.later());
+      Hash made =
+          Tries.made(draft, self, seen == null ? document.replay().heldTips() : seen.later());
       if (made != null) {
         return made;
       }
     }
     ChangeContext context = checkWritable(request.address().space());
-    VersionNames names = new VersionNames(document.source);
     if (draft.isEmpty() && !request.evenIfEmpty()) {
-      return names.oneFor(document);
+      return new VersionNames(document.source).oneFor(document);
     }
-    DocumentKey key = Objects.requireNonNull(document.source.keys.key(context.epoch()));
-    Edit edit = Edit.of(draft, shared.cipher(), key, context, request.address().topic());
+    Edit edit = encrypt(draft, context, document);
     boolean isStored = false;
     try {
       if (seen != null) {
         Replay present = document.replay();
         present.merged().merge(draft, () -> edit.decrypted().forEach(present::apply));
       }
-      names.noteEdit(edit.id(), held);
-      store(request, edit, document, seen);
+      store(request, edit, held, document, seen);
       isStored = true;
     } finally {
       if (!isStored) {
@@ -125,8 +127,48 @@ final class Committer {
     return edit.id();
   }
 
-  private void store(
-      Request request, Edit edit, LoadedDocument document, @Nullable SeenVersion seen) {
+  /**
+   * Makes edits of one document's present version into one, in as many changes. Nothing is written
+   * until the results are called, which must be done in order and in this transaction.
+   */
+  List<Supplier<Hash>> prepare(List<Request> requests) {
+    Address address = requests.get(0).address();
+    ChangeContext context = checkWritable(address.space());
+    Function<LoadedDocument, List<Supplier<Hash>>> all = copy -> prepare(requests, context, copy);
+    return requests.size() == 1 ? cache.with(address, all) : cache.withCopy(address, all);
+  }
+
+  private List<Supplier<Hash>> prepare(
+      List<Request> requests, ChangeContext context, LoadedDocument document) {
+    Document merged = document.replay().merged();
+    Set<Hash> held = Set.copyOf(document.replay().held());
+    List<Supplier<Hash>> writes = new ArrayList<>();
+    for (Request request : requests) {
+      boolean isLast = writes.size() == requests.size() - 1;
+      Consumer<Transaction> steps =
+          request.edit().andThen(edit -> mark(edit, null, held, document));
+      Draft draft = merged.edit(isLast ? steps : steps.andThen(PieceMark::add));
+      Edit edit = encrypt(draft, context, document);
+      if (!isLast) {
+        edit.applyTo(merged);
+      }
+      writes.add(() -> cache.with(request.address(), now -> store(request, edit, held, now, null)));
+    }
+    return writes;
+  }
+
+  private Edit encrypt(Draft draft, ChangeContext context, LoadedDocument document) {
+    DocumentKey key = Objects.requireNonNull(document.source.keys.key(context.epoch()));
+    return Edit.of(draft, shared.cipher(), key, context, document.source.address.topic());
+  }
+
+  private Hash store(
+      Request request,
+      Edit edit,
+      Set<Hash> held,
+      LoadedDocument document,
+      @Nullable SeenVersion seen) {
+    new VersionNames(document.source).noteEdit(edit.id(), held);
     LoadedDocument current = document;
     for (int i = 0; i < edit.changes().size(); i++) {
       Change change = edit.changes().get(i);
@@ -149,6 +191,7 @@ final class Committer {
         current = cache.with(request.address(), reloaded -> reloaded);
       }
     }
+    return edit.id();
   }
 
   private static void mark(

@@ -31,6 +31,16 @@ final class DocumentCache {
     }
   }
 
+  /** As {@link #with}, for an action that may spoil the document, which is then not kept. */
+  <T> T withCopy(Address address, Function<LoadedDocument, T> action) {
+    return with(
+        address,
+        document -> {
+          forget(address);
+          return action.apply(document);
+        });
+  }
+
   /** Takes a document one step toward its current state, and returns whether it is there. */
   boolean advance(Address address) {
     try {

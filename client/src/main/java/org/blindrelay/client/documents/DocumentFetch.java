@@ -21,6 +21,7 @@ import org.blindrelay.format.Topic;
 import org.blindrelay.merge.Change;
 import org.blindrelay.merge.Document;
 import org.blindrelay.merge.Footprint;
+import org.blindrelay.merge.PieceMark;
 import org.blindrelay.merge.SnapshotException;
 import org.blindrelay.merge.TooLargeException;
 import org.blindrelay.reconcile.SnapshotIndex;
@@ -174,7 +175,7 @@ final class DocumentFetch {
             },
             name -> host.transact(() -> source.isName(name)));
     check(merged.changeCount() == header.changeCount(), "its body contradicts its header");
-    preview.tail().forEach(merged::apply);
+    PieceMark.finished(preview.tail()).forEach(merged::apply);
     check(!merged.hasWaiting(), "later changes do not fit on it");
     return preview;
   }

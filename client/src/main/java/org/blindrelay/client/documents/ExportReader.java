@@ -32,6 +32,7 @@ import org.blindrelay.format.Statement;
 import org.blindrelay.format.Topic;
 import org.blindrelay.format.Verifier;
 import org.blindrelay.merge.Document;
+import org.blindrelay.merge.PieceMark;
 import org.blindrelay.secrets.ChangeCipher;
 import org.blindrelay.secrets.DocumentKey;
 import org.jspecify.annotations.Nullable;
@@ -87,7 +88,7 @@ public final class ExportReader {
     check(in.read() < 0, "there are bytes after the last entry");
     check(access.isMember(exporter), "the exporter is no member of the space");
     Document document = new Document(name::equals);
-    history.inOrder().forEach(document::apply);
+    PieceMark.finished(history.inOrder()).forEach(document::apply);
     check(document.name().equals(Optional.of(name)), "the changes are not of that document");
     return new VerifiedHistory(
         organization,

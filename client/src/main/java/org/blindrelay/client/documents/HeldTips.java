@@ -12,11 +12,13 @@ import java.util.Map;
 import java.util.Set;
 import org.blindrelay.format.Hash;
 import org.blindrelay.merge.Change;
+import org.blindrelay.merge.PieceMark;
 
 /**
  * Keeps held changes out of a document until one in effect depends on them. New edits then do not
  * follow what their authors could not see, and so conflict with it once it is admitted, where they
- * would else overwrite it.
+ * would else overwrite it. The {@linkplain PieceMark pieces} of an edit are kept out in the same
+ * way, until its last change comes.
  */
 final class HeldTips {
   private record Tip(Change change, long arrival) {}
@@ -29,9 +31,14 @@ final class HeldTips {
   private long arrivals;
   private long bytes;
 
-  /** Returns the changes to merge now, this one last, or none if it is kept out. */
-  List<Change> offer(Change change) {
-    if (change.held() && !wanted.contains(change.id())) {
+  /**
+   * Returns the changes to merge now, this one last, or none if it is kept out.
+   *
+   * @param isOutline whether the document shows no value, and has no room for the pieces of one
+   */
+  List<Change> offer(Change change, boolean isOutline) {
+    if ((change.held() || (!isOutline && PieceMark.isIn(change)))
+        && !wanted.contains(change.id())) {
       if (tips.putIfAbsent(change.id(), new Tip(change, arrivals++)) == null) {
         bytes += change.footprint();
       }

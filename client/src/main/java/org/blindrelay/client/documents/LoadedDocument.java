@@ -1,12 +1,12 @@
 package org.blindrelay.client.documents;
 
-import java.util.stream.Collectors;
-import java.util.Set;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.blindrelay.client.documents.SnapshotShelf.Use;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.Change;
@@ -190,6 +190,9 @@ final class LoadedDocument {
     List<String> warnings = new ArrayList<>();
     if (isOutline) {
       warnings.add("its value is too large for this device's memory");
+    }
+    if (replay.hasUnfinishedEdit()) {
+      warnings.add("an import has arrived only in part, and is not shown; sync to get the rest");
     }
     long damaged = unread.values().stream().filter(Hash.ZERO::equals).count();
     if (damaged > 0) {

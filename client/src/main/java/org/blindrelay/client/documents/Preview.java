@@ -14,6 +14,7 @@ import org.blindrelay.format.Part;
 import org.blindrelay.format.Statement;
 import org.blindrelay.merge.Change;
 import org.blindrelay.merge.Document;
+import org.blindrelay.merge.PieceMark;
 import org.blindrelay.secrets.ContentKey;
 import org.jspecify.annotations.Nullable;
 
@@ -50,7 +51,7 @@ record Preview(
     ContentKey key = source.shared.keyring().key(snapshot.space(), header.epoch());
     Document merged =
         SnapshotBody.read(header, Objects.requireNonNull(key), this::kept, source::isName);
-    tail.forEach(merged::apply);
+    PieceMark.finished(tail).forEach(merged::apply);
     return merged;
   }
 

@@ -66,7 +66,14 @@ public final class Replay {
 
   /** The held changes that it has left out. */
   List<org.blindrelay.merge.Change> heldTips() {
-    return tips.changes();
+    List<org.blindrelay.merge.Change> changes = tips.changes();
+    changes.removeIf(change -> !change.held());
+    return changes;
+  }
+
+  /** Whether it has left out pieces of an edit whose end it lacks. */
+  boolean hasUnfinishedEdit() {
+    return tips.changes().stream().anyMatch(tip -> !tip.held() && !merged.contains(tip.id()));
   }
 
   public Document merged() {
@@ -119,7 +126,7 @@ public final class Replay {
 
   void apply(org.blindrelay.merge.Change change) {
     if (leavesOutTips) {
-      for (org.blindrelay.merge.Change due : tips.offer(change)) {
+      for (org.blindrelay.merge.Change due : tips.offer(change, merged.isOutline())) {
         merge(due);
         tips.merged(due, merged.hasWaiting());
       }

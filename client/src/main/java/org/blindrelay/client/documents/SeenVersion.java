@@ -1,22 +1,18 @@
 package org.blindrelay.client.documents;
 
-import org.jspecify.annotations.Nullable;
-import org.blindrelay.merge.WriteMark;
-import org.blindrelay.format.BlindrelayException;
-import java.util.HashSet;
-import java.util.Collection;
 import java.util.ArrayList;
-import java.util.Arrays;
+import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
+import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.Hash;
-import org.blindrelay.format.PublicKey;
 import org.blindrelay.merge.Change;
 import org.blindrelay.merge.Document;
-import org.blindrelay.merge.Draft;
+import org.blindrelay.merge.WriteMark;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An earlier version of a document, rebuilt so that an edit can follow it rather than the present.

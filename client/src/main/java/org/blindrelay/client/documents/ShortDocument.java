@@ -13,6 +13,7 @@ import org.blindrelay.format.Topic;
 import org.blindrelay.merge.Document;
 import org.blindrelay.merge.Footprint;
 import org.blindrelay.merge.Past;
+import org.blindrelay.merge.PieceMark;
 import org.blindrelay.secrets.ChangeCipher;
 import org.blindrelay.secrets.ContentKey;
 import org.blindrelay.secrets.DocumentKey;
@@ -86,7 +87,7 @@ final class ShortDocument {
       DocumentKey key = Objects.requireNonNull(own.get(change.context().epoch()));
       opened.add(keys.decrypt(key, change, false));
     }
-    opened.forEach(merged::apply);
+    PieceMark.finished(opened).forEach(merged::apply);
     return reader.apply(merged, opened::forEach);
   }
 }

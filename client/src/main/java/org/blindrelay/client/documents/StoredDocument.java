@@ -1,6 +1,5 @@
 package org.blindrelay.client.documents;
 
-import org.blindrelay.merge.WriteMark;
 import com.google.gson.JsonElement;
 import com.google.gson.JsonObject;
 import java.io.IOException;
@@ -37,6 +36,7 @@ import org.blindrelay.merge.ChangeSummary;
 import org.blindrelay.merge.Resolution;
 import org.blindrelay.merge.Rollback;
 import org.blindrelay.merge.Transaction;
+import org.blindrelay.merge.WriteMark;
 import org.blindrelay.sync.SyncHost;
 import org.jspecify.annotations.Nullable;
 
@@ -144,7 +144,7 @@ final class StoredDocument implements Document {
         () -> {
           VersionNames.Version version = new VersionNames(source()).read(seen);
           SeenVersion.Base base = new SeenVersion.Base(version.heads(), version.held(), tag);
-          return commit(unlessItStaysDeleted, List.of(), true, base);
+          return documents.committer.commit(request(unlessItStaysDeleted, List.of(), true, base));
         });
   }
 
@@ -275,14 +275,14 @@ final class StoredDocument implements Document {
   }
 
   StoredPast past() {
-    return new StoredPast(source(), documents.preview(address()) != null);
+    return new StoredPast(source(), isPreview());
   }
 
   @Override
   public List<Hash> heads() {
     return locked(
         () -> {
-          if (documents.preview(address()) == null) {
+          if (!isPreview()) {
             return documents.cache.with(address(), new VersionNames(source())::of);
           }
           List<Hash> name = latest();
@@ -352,21 +352,25 @@ final class StoredDocument implements Document {
     if (changes.isEmpty()) {
       throw new BlindrelayException("no version was named; take a change from the history");
     }
-    return new Rollback(locked(() -> History.of(withHistory())).at(headsOf(changes), spelling()::equals));
+    return new Rollback(
+        locked(() -> History.of(withHistory())).at(headsOf(changes), spelling()::equals));
   }
 
   @Override
   public Hash attach(String attachmentName, InputStream content) {
     try (Upload upload = new Upload(documents, host, space)) {
       Attachment attachment = upload.encrypt(attachmentName, content);
-      return locked(() -> upload.commit(() -> attach(attachmentName, attachment)));
+      return locked(
+          () ->
+              upload.commit(
+                  () -> documents.committer.commit(attaching(attachmentName, attachment))));
     }
   }
 
-  /** Commits an attachment whose parts are stored. Needs the lock. */
-  Hash attach(String attachmentName, Attachment attachment) {
+  /** The edit that adds an attachment whose parts are stored. Needs the lock. */
+  Committer.Request attaching(String attachmentName, Attachment attachment) {
     Consumer<Transaction> edit = tx -> tx.attach(attachmentName, attachment.encode());
-    return commit(unlessDeleted(edit), attachment.content().roots(), true);
+    return request(unlessDeleted(edit), attachment.content().roots(), true, null);
   }
 
   @Override
@@ -443,11 +447,15 @@ final class StoredDocument implements Document {
     return chunks.read(attachmentName, find(attachmentName), out);
   }
 
-  Hash commit(Consumer<Transaction> edit, List<Hash> parts, boolean evenIfEmpty) {
-    return commit(edit, parts, evenIfEmpty, null);
+  private Hash commit(Consumer<Transaction> edit, List<Hash> parts, boolean evenIfEmpty) {
+    return documents.committer.commit(request(edit, parts, evenIfEmpty, null));
   }
 
-  private Hash commit(
+  Committer.Request request(Consumer<Transaction> edit) {
+    return request(edit, List.of(), true, null);
+  }
+
+  private Committer.Request request(
       Consumer<Transaction> edit,
       List<Hash> parts,
       boolean evenIfEmpty,
@@ -464,8 +472,16 @@ final class StoredDocument implements Document {
             documents.editing = false;
           }
         };
-    return documents.committer.commit(
-        new Committer.Request(address(), named, parts, evenIfEmpty, base));
+    return new Committer.Request(address(), named, parts, evenIfEmpty, base);
+  }
+
+  <T> T withCopy(Function<org.blindrelay.merge.Document, T> trial) {
+    return locked(
+        () -> documents.cache.withCopy(address(), copy -> trial.apply(copy.replay().merged())));
+  }
+
+  boolean isPreview() {
+    return documents.preview(address()) != null;
   }
 
   private Consumer<Transaction> unlessDeleted(Consumer<Transaction> edit) {
@@ -508,7 +524,7 @@ final class StoredDocument implements Document {
   }
 
   private void requireHistory() {
-    if (documents.preview(address()) != null) {
+    if (isPreview()) {
       throw new BlindrelayException(
           quoted() + " was fetched ahead of its history, and can only be read; sync first");
     }

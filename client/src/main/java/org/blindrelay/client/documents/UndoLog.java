@@ -19,6 +19,7 @@ import org.blindrelay.format.PublicKey;
 import org.blindrelay.merge.Change;
 import org.blindrelay.merge.ChangeSummary;
 import org.blindrelay.merge.Document;
+import org.blindrelay.merge.PieceMark;
 import org.blindrelay.merge.Reversal;
 import org.blindrelay.merge.SnapshotException;
 import org.blindrelay.merge.UndoHistory;
@@ -55,6 +56,7 @@ final class UndoLog {
   private final Set<Hash> standing = new HashSet<>();
 
   private final Set<Hash> toUndo = new LinkedHashSet<>();
+  private final Set<Hash> pieces = new HashSet<>();
   private final Set<Hash> toRedo = new LinkedHashSet<>();
 
   /** Whether a reversal took back something from before {@link #history}. */
@@ -103,7 +105,7 @@ final class UndoLog {
     }
     History whole = History.of(source);
     UndoHistory undos = new UndoHistory(Document::new, whole.upTo(heads), reversalsOf(source));
-    return question.apply(new UndoLog(self, whole.all(), undos));
+    return question.apply(new UndoLog(self, PieceMark.finished(whole.all()), undos));
   }
 
   private static Map<Hash, List<Hash>> reversalsOf(DocumentSource source) {
@@ -172,23 +174,27 @@ final class UndoLog {
     } else if (!ChangeSummary.isEmpty(change.plaintext())) {
       toUndo.add(change.id());
       toRedo.clear();
+      if (PieceMark.isIn(change)) {
+        pieces.add(change.id());
+      }
     } else {
       return;
     }
     standing.add(change.id());
   }
 
-  /** The latest edit that can be undone, or nothing. */
+  /** The latest edit that can be undone, with all its pieces, or nothing. */
   List<Hash> nextUndo() {
-    return top(toUndo);
+    List<Hash> stack = new ArrayList<>(toUndo);
+    int first = Math.max(stack.size() - 1, 0);
+    while (first > 0 && pieces.contains(stack.get(first - 1))) {
+      first--;
+    }
+    return stack.subList(first, stack.size());
   }
 
   List<Hash> nextRedo() {
-    return top(toRedo);
-  }
-
-  private static List<Hash> top(Set<Hash> stack) {
-    return new ArrayList<>(stack).subList(Math.max(stack.size() - 1, 0), stack.size());
+    return new ArrayList<>(toRedo).subList(Math.max(toRedo.size() - 1, 0), toRedo.size());
   }
 
   /** The edit that takes back some of this device's changes. */

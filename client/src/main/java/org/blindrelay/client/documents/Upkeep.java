@@ -146,7 +146,10 @@ final class Upkeep {
         new PublishedSnapshots(new DocumentSource(shared, document), bookmark);
     bookmark = null;
     // Uploading a snapshot would take along unacked items that it needs, out of their order.
-    boolean canPublish = mayPublish && shared.outbox().unsentItems() == 0;
+    boolean canPublish =
+        mayPublish
+            && shared.outbox().unsentItems() == 0
+            && !cache.with(document, loaded -> loaded.replay().hasUnfinishedEdit());
     boolean wanted;
     try {
       wanted = !snapshots.audit() || snapshots.isBehind(changeCount);

@@ -110,7 +110,9 @@ final class VersionNames {
     return held == null ? null : new TreeSet<>(held);
   }
 
-  /** Reading must work on a full disk. An edit is then refused if other changes are held by then. */
+  /**
+   * Reading must work on a full disk. An edit is then refused if other changes are held by then.
+   */
   private Hash keep(Set<Hash> held) {
     if (held.isEmpty()) {
       return NONE_HELD;

@@ -5,11 +5,14 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Supplier;
 import org.blindrelay.client.internal.Core;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.FormatException;
@@ -84,6 +87,23 @@ public final class WholeDocument implements AutoCloseable {
     return version.written;
   }
 
+  /** Whether this device has no change to it at all. */
+  public boolean isNew() {
+    return version.heads.isEmpty();
+  }
+
+  /** Throws {@link FormatException} if it was only fetched, and so cannot be written. */
+  public void checkHasHistory() {
+    FormatException.check(
+        !core.transact(document::isPreview),
+        "document '" + document.name() + "' was fetched ahead of its history; sync first");
+  }
+
+  /** Runs a trial, under the lock, on a copy of the document that it may change. */
+  public <T> T withCopy(Function<org.blindrelay.merge.Document, T> trial) {
+    return document.withCopy(trial);
+  }
+
   /** Null unless it exists. */
   public @Nullable JsonObject value() {
     return version.value;
@@ -120,7 +140,9 @@ public final class WholeDocument implements AutoCloseable {
     upload.storeRest();
   }
 
-  /** Makes these edits, and attaches the uploads. The caller's transaction makes them one. */
+  /**
+   * Makes these edits, and attaches the uploads. They are stored, and show, together or not at all.
+   */
   public void write(List<Consumer<Transaction>> edits) {
     if (!document.heads().equals(version.heads)) {
       throw new Untouched("document '" + document.name() + "' was edited meanwhile; try again");
@@ -129,17 +151,21 @@ public final class WholeDocument implements AutoCloseable {
   }
 
   private void commit(List<Consumer<Transaction>> edits) {
-    long before = core.documents().committer.written();
+    List<Committer.Request> requests = new ArrayList<>();
+    edits.forEach(edit -> requests.add(document.request(edit)));
+    uploads.forEach(one -> requests.add(document.attaching(one.name, one.attachment)));
+    Iterator<Supplier<Hash>> writes;
     try {
-      document.commit(edits.get(0), List.of(), false);
+      writes = core.documents().committer.prepare(requests).iterator();
     } catch (StoreException e) {
       throw e;
     } catch (BlindrelayException e) {
-      boolean untouched = core.documents().committer.written() == before;
-      throw untouched ? new Untouched(String.valueOf(e.getMessage())) : e;
+      throw new Untouched(String.valueOf(e.getMessage()));
     }
-    edits.subList(1, edits.size()).forEach(edit -> document.commit(edit, List.of(), false));
-    uploads.forEach(one -> one.upload.commit(() -> document.attach(one.name, one.attachment)));
+    for (int i = 0; i < edits.size(); i++) {
+      var unused = writes.next().get();
+    }
+    uploads.forEach(one -> one.upload.commit(writes.next()));
   }
 
   /** Deletes the uploads that were not attached. Call it outside any transaction. */

@@ -149,7 +149,11 @@ public final class Importer {
         && Json.equal(present, form.value())) {
       unchanged++;
     } else {
-      List<Consumer<Transaction>> edits = Pieces.of(form.value(), length, document.footprint());
+      document.checkHasHistory();
+      List<Consumer<Transaction>> edits =
+          present != null && Json.equal(present, form.value())
+              ? List.of()
+              : Pieces.of(form.value(), length, document);
       upload(form, document);
       batch.add(new Ready(number, document, edits));
       batchBytes += Footprint.of(form.value()) + document.footprint();

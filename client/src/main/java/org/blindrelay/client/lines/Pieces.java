@@ -1,99 +1,133 @@
 package org.blindrelay.client.lines;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.google.gson.JsonArray;
 import com.google.gson.JsonElement;
+import com.google.gson.JsonNull;
 import com.google.gson.JsonObject;
 import com.google.gson.JsonPrimitive;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
-import org.blindrelay.format.BlindrelayException;
+import org.blindrelay.client.documents.WholeDocument;
 import org.blindrelay.format.Encoder;
 import org.blindrelay.format.FormatException;
 import org.blindrelay.format.PublicKey;
+import org.blindrelay.merge.Differ;
 import org.blindrelay.merge.Document;
 import org.blindrelay.merge.Draft;
-import org.blindrelay.merge.Footprint;
 import org.blindrelay.merge.Pointer;
 import org.blindrelay.merge.TooLargeException;
 import org.blindrelay.merge.Transaction;
 
 /**
- * Splits a value into edits that each fit in a change. A document can grow, edit by edit, far past
- * the size of one, and must still come back from an export.
+ * Splits what differs between a document and a value into edits that each fit in a change. A
+ * document can grow, edit by edit, far past the size of one, and must still come back from an
+ * export.
  */
-final class Pieces {
+final class Pieces implements Differ.Listener {
   /** Leaves room for the name, and for longer references in a document that has a history. */
   private static final int EDIT_BYTES = org.blindrelay.client.Document.MAX_EDIT_BYTES * 2 / 3;
 
   /** No JSON this short takes more than {@link #EDIT_BYTES} once encoded. */
   private static final int SURELY_SMALL_BYTES = 8 << 10;
 
+  /** Nor does removing all of a document with this footprint add much to that. */
+  private static final int SURELY_SMALL_FOOTPRINT = 64 << 10;
+
+  /** A string up to this is written as one value, as by a put, and a longer one is typed. */
+  private static final int STRING_BYTES = EDIT_BYTES * 3 / 4;
+
   private static final int TEXT_CODE_POINTS = 16 << 10;
+  private static final String KEY_TOO_LONG = "one of its keys is too long to store; shorten it";
   private static final PublicKey NOBODY = PublicKey.fromBytes(new byte[PublicKey.BYTES]);
 
   private record Step(Consumer<Transaction> edit, int characters) {}
 
   private final List<Step> steps = new ArrayList<>();
   private final List<Consumer<Transaction>> edits = new ArrayList<>();
-  private final Document trial = new Document();
+  private final Document trial;
 
-  private Pieces() {}
+  private Pieces(Document trial) {
+    this.trial = trial;
+  }
 
-  /**
-   * Edits that make any document equal to the value. All have been tried on an empty one.
-   *
-   * @param presentBytes the footprint of the document that they are for
-   */
-  static List<Consumer<Transaction>> of(JsonObject value, int printedBytes, long presentBytes) {
+  /** Edits that make the document equal to the value. All have been tried on a copy of it. */
+  static List<Consumer<Transaction>> of(
+      JsonObject value, int printedBytes, WholeDocument document) {
     Consumer<Transaction> whole = edit -> edit.put(value);
-    if (printedBytes <= SURELY_SMALL_BYTES
-        || (printedBytes <= EDIT_BYTES && new Document().edit(whole).size() <= EDIT_BYTES)) {
+    if (printedBytes <= SURELY_SMALL_BYTES && document.footprint() <= SURELY_SMALL_FOOTPRINT) {
       return List.of(whole);
     }
-    Pieces pieces = new Pieces();
-    pieces.edits.add(edit -> edit.put(new JsonObject()));
-    pieces.fill("", value);
+    if (document.isNew()) {
+      return printedBytes <= EDIT_BYTES && new Document().edit(whole).size() <= EDIT_BYTES
+          ? List.of(whole)
+          : new Pieces(new Document()).split(value);
+    }
+    return document.withCopy(copy -> new Pieces(copy).split(value));
+  }
+
+  private List<Consumer<Transaction>> split(JsonObject value) {
+    add(Transaction::undelete, 0, JsonNull.INSTANCE);
     try {
-      pieces.pack();
+      Differ.list(trial, value, this);
+      pack();
     } catch (TooLargeException e) {
       throw TooLargeException.ofDocument();
-    } catch (BlindrelayException tooLarge) {
-      throw new FormatException("one of its keys is too long to store; shorten it", tooLarge);
     }
-    // A piece that was refused would leave the ones before it written.
-    if (presentBytes + pieces.trial.footprint() > Footprint.LIMIT / 10 * 7) {
-      throw TooLargeException.ofDocument();
+    return edits;
+  }
+
+  @Override
+  public void set(String pointer, JsonElement value) {
+    JsonElement start = start(value);
+    add(edit -> edit.set(pointer, start), keyLength(pointer), start);
+    fill(pointer, value);
+  }
+
+  @Override
+  public void remove(String pointer) {
+    add(edit -> edit.remove(pointer), keyLength(pointer), JsonNull.INSTANCE);
+  }
+
+  @Override
+  public void insert(String list, int index, JsonElement value) {
+    JsonElement start = start(value);
+    add(edit -> edit.insert(list, index, start), 0, start);
+    fill(list + "/" + index, value);
+  }
+
+  @Override
+  public void move(String list, int from, int to) {
+    add(edit -> edit.move(list, from, to), 0, JsonNull.INSTANCE);
+  }
+
+  @Override
+  public void splice(String pointer, int at, int delete, String insert) {
+    int[] points = insert.codePoints().toArray();
+    for (int from = 0; from == 0 || from < points.length; from += TEXT_CODE_POINTS) {
+      int place = at + from;
+      int erased = from == 0 ? delete : 0;
+      String text = new String(points, from, Math.min(TEXT_CODE_POINTS, points.length - from));
+      add(edit -> edit.splice(pointer, place, erased, text), 0, new JsonPrimitive(text));
     }
-    return pieces.edits;
   }
 
   private void fill(String pointer, JsonElement value) {
     if (value instanceof JsonObject object) {
-      object
-          .asMap()
-          .forEach(
-              (key, child) -> {
-                String at = Pointer.child(pointer, key);
-                JsonElement start = start(child);
-                add(edit -> edit.set(at, start), key.length(), start);
-                fill(at, child);
-              });
+      object.asMap().forEach((key, child) -> set(Pointer.child(pointer, key), child));
     } else if (value instanceof JsonArray list) {
       for (int i = 0; i < list.size(); i++) {
-        int index = i;
-        JsonElement start = start(list.get(i));
-        add(edit -> edit.insert(pointer, index, start), 0, start);
-        fill(pointer + "/" + i, list.get(i));
+        insert(pointer, i, list.get(i));
       }
     } else if (isLong(value)) {
-      int[] points = value.getAsString().codePoints().toArray();
-      for (int from = 0; from < points.length; from += TEXT_CODE_POINTS) {
-        int at = from;
-        String text = new String(points, at, Math.min(TEXT_CODE_POINTS, points.length - at));
-        add(edit -> edit.splice(pointer, at, 0, text), 0, new JsonPrimitive(text));
-      }
+      splice(pointer, 0, 0, value.getAsString());
     }
+  }
+
+  private static int keyLength(String pointer) {
+    return pointer.length() - pointer.lastIndexOf('/');
   }
 
   private void add(Consumer<Transaction> edit, int keyCharacters, JsonElement value) {
@@ -110,12 +144,15 @@ final class Pieces {
   }
 
   private static boolean isLong(JsonElement value) {
-    return value.isJsonPrimitive() && value.getAsString().length() > TEXT_CODE_POINTS;
+    return value.isJsonPrimitive()
+        && value.getAsString().length() > TEXT_CODE_POINTS
+        && value.getAsString().getBytes(UTF_8).length > STRING_BYTES;
   }
 
   private void pack() {
     for (int from = 0, to = 0; from < steps.size(); from = to) {
       for (int characters = 0; to < steps.size() && characters < EDIT_BYTES / 2; to++) {
+        FormatException.check(steps.get(to).characters <= EDIT_BYTES, KEY_TOO_LONG);
         characters += steps.get(to).characters;
       }
       tryOut(steps.subList(from, to));
@@ -132,7 +169,7 @@ final class Pieces {
           .seal(NOBODY, (dependencies, plaintext) -> new Encoder().varint(edits.size()).hash())
           .forEach(trial::apply);
     } else {
-      FormatException.check(group.size() > 1, "a single step is too large");
+      FormatException.check(group.size() > 1, KEY_TOO_LONG);
       tryOut(group.subList(0, group.size() / 2));
       tryOut(group.subList(group.size() / 2, group.size()));
     }

@@ -5,20 +5,17 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
 import java.util.Map;
-import java.util.function.Consumer;
-import org.blindrelay.access.Role;
-import org.blindrelay.merge.Transaction;
 import java.util.Random;
+import org.blindrelay.access.Role;
 import org.blindrelay.client.Conflict;
 import org.blindrelay.client.internal.Office;
 import org.blindrelay.format.Bundle;
 import org.blindrelay.format.Hash;
+import org.blindrelay.merge.Transaction;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 class SeenVersionTest {
-  private static final Consumer<Transaction> COUNT = edit -> edit.increment("/n", 1);
-
   private final Office office = new Office(1);
   private final Tablet ours = Tablet.join(office, "ours");
   private final Tablet theirs = Tablet.join(office, "theirs");
@@ -78,19 +75,20 @@ class SeenVersionTest {
 
   @Test
   void aFirstTryThatItsRepeatOvertookIsRefused() {
-    ours.report().repeatEditAt(seen, COUNT);
-    assertThatThrownBy(() -> ours.report().editAt(seen, COUNT)).hasMessageContaining("an id");
+    ours.report().repeatEditAt(seen, SeenVersionTest::count);
+    assertThatThrownBy(() -> ours.report().editAt(seen, SeenVersionTest::count))
+        .hasMessageContaining("an id");
     assertThat(ours.report().json()).contains("\"n\":1,");
   }
 
   @Test
   void equalWritesAreToldApartByTheirIds() {
-    Hash first = ours.report().editAt(seen, "first", COUNT);
-    Hash second = ours.report().editAt(seen, "second", COUNT);
-    ours.report().repeatEditAt(seen, COUNT);
+    Hash first = ours.report().editAt(seen, "first", SeenVersionTest::count);
+    Hash second = ours.report().editAt(seen, "second", SeenVersionTest::count);
+    ours.report().repeatEditAt(seen, SeenVersionTest::count);
     ours.crash();
-    assertThat(ours.report().editAt(seen, "first", COUNT)).isEqualTo(first);
-    assertThat(ours.report().editAt(seen, "second", COUNT)).isEqualTo(second);
+    assertThat(ours.report().editAt(seen, "first", SeenVersionTest::count)).isEqualTo(first);
+    assertThat(ours.report().editAt(seen, "second", SeenVersionTest::count)).isEqualTo(second);
     assertThatThrownBy(() -> ours.report().editAt(seen, "first", edit -> edit.remove("/bow")))
         .hasMessageContaining("id of its own");
     assertThat(ours.report().json()).contains("\"n\":3,", "bow");
@@ -99,14 +97,14 @@ class SeenVersionTest {
 
   @Test
   void aWriteThatWasMadeIsFoundThoughItIsHeldAndTheDeviceOnlyReads() {
-    Hash made = ours.report().editAt(seen, COUNT);
+    Hash made = ours.report().editAt(seen, SeenVersionTest::count);
     ours.core.seal();
     office.admin.remove(office.space, "ours");
     office.admin.grant(office.space, Map.of("ours", Role.READER));
     ours.pullFrom(theirs);
     assertThat(ours.report().held()).hasSize(1);
-    assertThat(ours.report().repeatEditAt(seen, COUNT)).isEqualTo(made);
-    assertThatThrownBy(() -> ours.report().editAt(seen, "new", COUNT))
+    assertThat(ours.report().repeatEditAt(seen, SeenVersionTest::count)).isEqualTo(made);
+    assertThatThrownBy(() -> ours.report().editAt(seen, "new", SeenVersionTest::count))
         .hasMessageContaining("writer");
   }
 
@@ -171,5 +169,9 @@ class SeenVersionTest {
     theirs.pullFrom(ours);
     assertThat(ours.report().json()).isEqualTo(theirs.report().json());
     assertThat(ours.report().json().chars().filter(c -> c == '#')).hasSize(60);
+  }
+
+  private static void count(Transaction edit) {
+    edit.increment("/n", 1);
   }
 }

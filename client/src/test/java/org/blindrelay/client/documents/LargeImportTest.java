@@ -1,0 +1,157 @@
+package org.blindrelay.client.documents;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.gson.JsonArray;
+import com.google.gson.JsonObject;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.util.Collections;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
+import org.blindrelay.client.ImportOptions;
+import org.blindrelay.client.ImportResult;
+import org.blindrelay.client.internal.Office;
+import org.blindrelay.client.lines.Importer;
+import org.blindrelay.format.Bundle;
+import org.blindrelay.format.Item;
+import org.blindrelay.merge.Json;
+import org.junit.jupiter.api.Test;
+
+/** Imports that take several changes, beside other devices. Each change gets its own bundle. */
+class LargeImportTest {
+  private static final ImportOptions REPLACE = ImportOptions.defaults().withReplace(true);
+
+  private final Office office = new Office(1);
+  private final Tablet laptop = Tablet.join(office, "laptop", 1);
+  private final Tablet tablet = Tablet.join(office, "tablet");
+
+  private static JsonObject report(int rows, String filler) {
+    JsonArray list = new JsonArray();
+    for (int i = 0; i < rows; i++) {
+      list.add(Json.parse("{\"id\": %d, \"mm\": 12.5, \"note\": \"%s\"}".formatted(i, filler)));
+    }
+    JsonObject report = new JsonObject();
+    report.add("rows", list);
+    return report;
+  }
+
+  private void load(Tablet device, JsonObject value) {
+    assertThat(load(device, value, "", REPLACE).problems()).isEmpty();
+    assertThat(device.report().json()).isEqualTo(Json.print(value));
+  }
+
+  private ImportResult load(Tablet device, JsonObject value, String rest, ImportOptions options) {
+    String line = "{\"name\":\"report\",\"value\":" + value + (rest.isEmpty() ? "}" : rest);
+    var in = new ByteArrayInputStream(line.getBytes(UTF_8));
+    return new Importer(device.core, office.space, in, options).run();
+  }
+
+  @Test
+  void aCorrectedFileWritesOnlyWhatDiffersAndSoMergesWithOtherWork() {
+    JsonObject value = report(300, "x".repeat(1000));
+    value.addProperty("log", "A long day. ".repeat(20_000));
+    load(laptop, value);
+    tablet.pullFrom(laptop);
+    int changes = laptop.report().history().size();
+
+    value.getAsJsonArray("rows").get(7).getAsJsonObject().addProperty("mm", 11);
+    load(laptop, value);
+    assertThat(laptop.report().history()).hasSize(changes + 1);
+    load(tablet, value);
+    tablet.report().edit(edit -> edit.remove("/rows/9"));
+    laptop.pullFrom(tablet);
+
+    value.getAsJsonArray("rows").remove(9);
+    assertThat(laptop.report().json()).isEqualTo(Json.print(value));
+    assertThat(laptop.report().conflicts()).isEmpty();
+  }
+
+  @Test
+  void randomCorrectionsComeOutAsTheyWereGiven() {
+    Random random = new Random(1);
+    for (int round = 0; round < 6; round++) {
+      JsonObject value = report(400, ("a/~" + round % 3).repeat(150));
+      Collections.shuffle(value.getAsJsonArray("rows").asList().subList(100, 300), random);
+      value.getAsJsonArray("rows").asList().removeIf(row -> random.nextInt(5) == 0);
+      value.addProperty("k/" + round % 2, round);
+      String middle = ("é🚢" + round).repeat(random.nextInt(40_000));
+      value.addProperty("log", "Fore. ".repeat(20_000) + middle + " Aft.");
+      load(laptop, value);
+    }
+  }
+
+  @Test
+  void aSmallValueReplacesOneWhoseRemovalTakesSeveralChanges() {
+    JsonObject value = new JsonObject();
+    IntStream.range(0, 3000).forEach(i -> value.addProperty("k".repeat(100) + i, i));
+    load(laptop, value);
+    assertThat(load(laptop, report(1, ""), "", REPLACE.withCheckOnly(true)).problems()).isEmpty();
+    assertThat(laptop.report().read()).isEqualTo(value);
+    load(laptop, report(1, ""));
+  }
+
+  @Test
+  void untilItsLastChangeArrivesTheOldValueShowsAndCanBeEdited() {
+    laptop.report().put("{\"title\": \"old\"}");
+    tablet.pullFrom(laptop);
+    load(laptop, report(300, "x".repeat(1000)));
+    deliverAllButTheLast();
+
+    assertThat(listed()).isEqualTo("{\"title\":\"old\"}");
+    assertThat(tablet.report().json()).isEqualTo("{\"title\":\"old\"}");
+    assertThat(tablet.report().warnings()).singleElement().asString().contains("only in part");
+    for (int i = 0; i < 1100; i++) {
+      tablet.report().edit(edit -> edit.set("/by", "tablet"));
+    }
+    tablet.restart();
+    assertThat(tablet.report().read().keySet()).containsExactly("by", "title");
+
+    tablet.pullFrom(laptop);
+    assertThat(tablet.report().read().keySet()).containsExactly("by", "rows");
+    assertThat(tablet.report().read().getAsJsonArray("rows")).hasSize(300);
+    assertThat(tablet.report().warnings()).isEmpty();
+  }
+
+  @Test
+  void aNewDocumentDoesNotShowWithoutItsAttachments() {
+    String file =
+        ",\"attachments\":{\"a\":1}}\n"
+            + "{\"name\":\"report\",\"attachment\":\"a\",\"offset\":0,\"data\":\"AA==\"}";
+    assertThat(load(laptop, report(1, ""), file, REPLACE).problems()).isEmpty();
+    assertThat(laptop.report().attachment("a", new ByteArrayOutputStream())).isOne();
+    deliverAllButTheLast();
+    assertThat(listed()).isEmpty();
+    assertThat(tablet.report().exists()).isFalse();
+    tablet.pullFrom(laptop);
+    assertThat(tablet.report().attachments()).containsExactly("a");
+  }
+
+  @Test
+  void oneUndoTakesAllOfItBack() {
+    laptop.report().put("{\"title\": \"old\"}");
+    load(laptop, report(300, "x".repeat(1000)));
+    laptop.report().undo();
+    assertThat(laptop.report().json()).isEqualTo("{\"title\":\"old\"}");
+  }
+
+  private void deliverAllButTheLast() {
+    List<Item> items = Office.items(laptop.core, office.space);
+    List<Bundle> bundles = laptop.bundles();
+    items.removeIf(item -> item.id().equals(bundles.get(bundles.size() - 1).id()));
+    Office.deliver(laptop.core, items, tablet.core);
+    tablet.restart();
+  }
+
+  /** The value as lists and queries read it. */
+  private String listed() {
+    return tablet.core.transact(
+        () -> {
+          SpaceReader reader = new SpaceReader(tablet.core.documents(), office.space);
+          var topic = tablet.core.keyring().topic(office.space, "report");
+          return reader.read(topic, reader.view()).shown().get().json();
+        });
+  }
+}
