@@ -31,6 +31,10 @@ groups:
         for: 15m
         annotations:
           summary: No peer has supplied a sound copy. The node's log names the object.
+      - alert: BackupFailed
+        expr: blindrelay_backup_failed > 0
+        annotations:
+          summary: The node's last backup failed. The file backup.failed in its directory says why.
       - alert: DiskFailing
         expr: increase(blindrelay_scrub_finds_total[1d]) > 0 or increase(blindrelay_store_reopenings_total[1d]) > 0 or blindrelay_rows_lost_total > 0
         annotations:

@@ -40,6 +40,7 @@ final class Neighbours implements Nodes {
   private final Shards shards;
   private final NewsBatches batches;
   private final Scout scout;
+ private final Farewells farewells;
   private final Random random;
   private boolean started;
   private boolean checking;
@@ -57,7 +58,8 @@ final class Neighbours implements Nodes {
         new Gateway(config, environment, maps, shards.revocations, shards.verifier, this);
     this.peers = new Peers(config, environment, maps, this::received, this::lost);
     this.news = new MapFollower(config, environment, maps, this::ask, this::adopted);
-    this.random = environment.random();
+    this.farewells = new Farewells(config, environment, maps);
+ this.random = environment.random();
     this.scout = new Scout(new Search(), loop, environment.dialer(), SCOUT_EVERY_MILLIS);
     this.batches = new NewsBatches(loop, this::ask);
   }
@@ -169,6 +171,7 @@ final class Neighbours implements Nodes {
 
   private void seat(ClusterMap map) {
     shards.adopt(map);
+ farewells.adopt(map);
     checks = 0;
     askAtCheck = CHECKS_BEFORE_ASKING;
     checkLater();

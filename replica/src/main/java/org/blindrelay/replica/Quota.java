@@ -1,5 +1,6 @@
 package org.blindrelay.replica;
 
+import org.blindrelay.store.PartUses;
 import org.blindrelay.format.Decoder;
 import org.blindrelay.format.Encoder;
 import org.blindrelay.format.PublicKey;
@@ -9,10 +10,10 @@ import org.blindrelay.store.Store;
 import org.blindrelay.wire.Refusal;
 
 /**
- * How many new bytes one device has uploaded to this replica. Past the operator's quota its uploads
+ * How many new bytes one device has uploaded to this replica, less what has been reclaimed. Past the operator's quota its uploads
  * are refused, and stay on the device until the quota is raised.
  */
-final class Quota {
+public final class Quota {
   /** About what an object's index rows take, so that tiny ones are not free. */
   private static final int BYTES_PER_OBJECT = 256;
 
@@ -29,17 +30,28 @@ final class Quota {
 
   /** Stores an object and counts it, or throws {@link Refused}. One that is refused is free. */
   void charge(int bytes, Runnable storing) {
-    if (used < 0) {
-      byte[] saved = store.meta(name);
-      used = saved == null ? 0 : new Decoder(saved).varint();
-    }
-    if (used + bytes + BYTES_PER_OBJECT > maxBytes) {
+    if (used() + bytes + BYTES_PER_OBJECT > maxBytes) {
       throw new Refused(
           Refusal.Reason.OVER_QUOTA,
           "this device is over its quota of " + maxBytes + " bytes; ask the operator to raise it");
     }
     storing.run();
     used += bytes + BYTES_PER_OBJECT;
+  }
+
+  private long used() {
+    if (used < 0) {
+      byte[] saved = store.meta(name);
+      used = saved == null ? 0 : new Decoder(saved).varint();
+    }
+    return used;
+  }
+
+  /** Gives back what a part cost, once it has been deleted. */
+  public static void refund(Store store, PartUses.Charge charge) {
+    Quota quota = new Quota(store, charge.payer(), 0);
+    quota.used = Math.max(0, quota.used() - charge.bytes() - BYTES_PER_OBJECT);
+    quota.save();
   }
 
   void save() {

@@ -86,7 +86,9 @@ final class Writes {
           () -> takeItem(Item.parseStored(space.id(), put.getItems(index).toByteArray()), index));
     }
     quota.save();
-    if (refused != null && holdings.isAccessDamaged(space.id())) {
+    if (refused != null && !replica.shard.disk.hasRoom()) {
+      refused = diskFull(); // It may have kept out the very grant that is missing.
+    } else if (refused != null && holdings.isAccessDamaged(space.id())) {
       refused = Refused.accessDamaged(); // Its verdict on anyone's rights may be wrong.
     }
     stored.addAllIncarnations(replica.incarnations());
@@ -210,7 +212,7 @@ final class Writes {
   private void takePart(Part part) {
     if (!space.holdsPart(part.id())) {
       require(isOrWasMember());
-      store(part.encoded(), () -> space.addPart(part));
+      store(part.encoded(), () -> space.addPart(part, uploader));
     }
     replica.shard.reservations.arrived(space.id(), part.id(), part.encoded().length);
   }
@@ -276,9 +278,13 @@ final class Writes {
 
   private void store(byte[] body, Runnable storing) {
     if (!replica.shard.disk.hasRoom()) {
-      throw new Refused(Refusal.Reason.DISK_FULL, "the server's disk is full; tell its operator");
+      throw diskFull();
     }
     quota.charge(body.length, storing);
+  }
+
+  private static Refused diskFull() {
+    return new Refused(Refusal.Reason.DISK_FULL, "the server's disk is full; tell its operator");
   }
 
   private void sendReceipt(boolean withStored) {

@@ -45,6 +45,10 @@ final class Gauges {
         "blindrelay_store_bytes",
         "The size of the store's files.",
         files == null ? 0 : Arrays.stream(files).mapToLong(File::length).sum());
+    out.gauge(
+        "blindrelay_backup_failed",
+        "1 if the last backup of this node failed.",
+        new BackupMark(data.resolve("..").normalize()).isSet() ? 1 : 0);
     out.gauge("blindrelay_disk_free_bytes", "Room on the store's disk.", folder.getUsableSpace());
     out.gauge("blindrelay_disk_size_bytes", "The size of that disk.", folder.getTotalSpace());
   }

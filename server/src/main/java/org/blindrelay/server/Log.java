@@ -1,5 +1,11 @@
 package org.blindrelay.server;
 
+import java.util.logging.SimpleFormatter;
+import java.util.logging.Logger;
+import java.util.logging.LogRecord;
+import java.util.logging.Level;
+import java.util.logging.Handler;
+import java.util.Arrays;
 import com.google.gson.JsonObject;
 import java.io.PrintStream;
 import java.io.PrintWriter;
@@ -54,6 +60,31 @@ final class Log {
 
   static void bug(String message, Throwable cause) {
     ERROR.write(message, cause);
+  }
+
+  /** Sends here what libraries log, which would else reach standard error in a form of its own. */
+  static void adopt(Logger libraries, Log log) {
+    Arrays.stream(libraries.getHandlers()).forEach(libraries::removeHandler);
+    libraries.addHandler(
+        new Handler() {
+          @Override
+          public void publish(LogRecord record) {
+            if (record.getLevel().intValue() >= Level.WARNING.intValue()) {
+              String message = new SimpleFormatter().formatMessage(record);
+              log.write(record.getLoggerName() + ": " + message, record.getThrown());
+            }
+          }
+
+          @Override
+          public void flush() {}
+
+          @Override
+          public void close() {}
+        });
+  }
+
+  static void adoptLibraries() {
+    adopt(Logger.getLogger(""), WARNING);
   }
 
   synchronized void write(String message, @Nullable Throwable cause) {

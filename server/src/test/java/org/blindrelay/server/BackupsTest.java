@@ -69,6 +69,28 @@ class BackupsTest {
   }
 
   @Test
+  void aBackupOfARottenIndexFailsAndTheNodeShowsThatUntilOneSucceeds() throws IOException {
+    backUp(2);
+    Path table =
+        Disk.tree(node.data()).stream()
+            .filter(file -> file.toString().endsWith(".sst"))
+            .findFirst()
+            .orElseThrow();
+    byte[] sound = Files.readAllBytes(table);
+    byte[] rotten = sound.clone();
+    rotten[10] ^= 1;
+    Files.write(table, rotten);
+
+    assertThatThrownBy(() -> backups.create(node, 2, 0)).hasMessageContaining("node's own index");
+    assertThat(backups.list()).hasSize(1);
+    assertThat(new BackupMark(node.path()).isSet()).isTrue();
+
+    Files.write(table, sound);
+    backUp(2);
+    assertThat(new BackupMark(node.path()).isSet()).isFalse();
+  }
+
+  @Test
   void aNewBackupRestoresWhicheverFileOfAnEarlierOneHasRotted() throws IOException {
     backUp(1);
     for (String kind : List.of(".sst", ".segment_", "identity.json", "checksums")) {

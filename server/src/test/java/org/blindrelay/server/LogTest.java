@@ -1,5 +1,8 @@
 package org.blindrelay.server;
 
+import java.util.logging.Logger;
+import java.util.logging.Level;
+import java.util.logging.ConsoleHandler;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -43,5 +46,20 @@ class LogTest {
     log.write("later", null);
     assertThat(lines()).hasSize(Log.BURST_LINES + 1);
     assertThat(lines().get(Log.BURST_LINES).get("dropped_before").getAsInt()).isEqualTo(70);
+  }
+
+  @Test
+  void whatALibraryLogsIsOneLineToo() {
+    Logger library = Logger.getAnonymousLogger();
+    library.setUseParentHandlers(false);
+    library.addHandler(new ConsoleHandler());
+    Log.adopt(library, log);
+
+    library.info("chatter");
+    library.log(Level.SEVERE, "cannot flush", new IllegalStateException("why"));
+
+    assertThat(library.getHandlers()).hasSize(1);
+    assertThat(lines()).hasSize(1);
+    assertThat(lines().get(0).get("stack").getAsString()).contains("why");
   }
 }

@@ -272,4 +272,14 @@ class DamageStoriesTest {
 
     assertThat(quay.upToDate(quay.ben).changesReceived()).isEqualTo(30);
   }
+
+  @Test
+  void aNearlyFullClusterSaysSoOfANewSpace() {
+    disks.forEach(disk -> disk.fullUntil(Long.MAX_VALUE));
+    quay.edit(quay.admin, quay.found(quay.anna), 1);
+
+    String said = quay.sync(quay.admin).problems().toString();
+
+    assertThat(said).contains("disk is full").doesNotContain("damaged", "not a member");
+  }
 }

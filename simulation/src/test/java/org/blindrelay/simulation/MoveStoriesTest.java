@@ -281,6 +281,23 @@ class MoveStoriesTest {
   }
 
   @Test
+  void foundersThatComeBackKnowingNoOtherNodeAreToldThatTheyHaveLeft() {
+    quay.scheduler.sleep(SECOND);
+    List<Server> founders = List.copyOf(world.servers);
+    var backups = founders.stream().map(server -> server.disk().backUp()).toList();
+    List.of(0, 1, 2).forEach(this::replace);
+    quay.edit(quay.ben, space, 1);
+    quay.upToDate(quay.ben);
+    List.of(0, 1, 2).forEach(node -> decide(edit -> edit.setState(node, ClusterMap.State.RETIRED)));
+    founders.forEach(one -> one.replaceDisk(backups.get(one.node()), quay.scheduler.now()));
+    quay.scheduler.sleep(SECOND / 10);
+    await(() -> founders.stream().allMatch(this::knowsOrVotes));
+
+    assertThat(founders).allMatch(one -> one.map().equals(world.map));
+    assertThat(quay.upToDate(quay.anna).changesReceived()).isEqualTo(1);
+  }
+
+  @Test
   void restoredFormerReplicasThatWereCutOffLearnItOnceTheyAreNot() {
     String bystander = Server.host(3);
     restoreFormerReplicas(

@@ -1,5 +1,7 @@
 package org.blindrelay.store;
 
+import org.blindrelay.format.Part;
+import org.blindrelay.format.PublicKey;
 import static org.blindrelay.store.Engine.Table.BODIES;
 import static org.blindrelay.store.Engine.Table.INDEX;
 
@@ -17,6 +19,9 @@ import org.jspecify.annotations.Nullable;
 public final class PartUses {
   /** That a part was needed in the pass that began at this time, or has been idle since it. */
   public record Use(boolean needed, long time) {}
+
+  /** That a device uploaded a part of so many bytes. */
+  public record Charge(PublicKey payer, int bytes) {}
 
   private final SpaceStore space;
   private final Engine engine;
@@ -45,6 +50,17 @@ public final class PartUses {
     }
     Decoder in = new Decoder(row);
     return new Use(in.u8() == 1, in.varint());
+  }
+
+  /** Null unless a device uploaded the part to this very store. */
+  public @Nullable Charge chargeFor(Hash part) {
+    byte[] row = engine.get(INDEX, key(Row.PART, part));
+    if (row == null) {
+      return null;
+    }
+    Decoder in = new Decoder(row);
+    in.hashes();
+    return in.remaining() == 0 ? null : new Charge(in.publicKey(), in.varint(Part.MAX_BYTES));
   }
 
   public void record(List<Hash> parts, Use use) {

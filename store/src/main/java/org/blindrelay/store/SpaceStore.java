@@ -1,5 +1,6 @@
 package org.blindrelay.store;
 
+import org.blindrelay.format.PublicKey;
 import static org.blindrelay.store.Engine.Table.BODIES;
 import static org.blindrelay.store.Engine.Table.INDEX;
 import static org.blindrelay.store.Store.POSITION_BYTES;
@@ -365,13 +366,19 @@ public final class SpaceStore {
    * knowing of its children. So those that are not here take over the mark.
    */
   public void addPart(Part part) {
+    addPart(part, null);
+  }
+
+  /** The same, with the device whose quota is charged for it; see {@link PartUses#chargeFor}. */
+  public void addPart(Part part, @Nullable PublicKey payer) {
     boolean mends = isDamaged(part.id());
     if (mends && partChildren(part.id()) == null) {
       part.children().stream().filter(child -> !holdsPart(child)).forEach(this::markPartDamaged);
     }
     Batch batch = numbered(new Batch());
     byte[] key = key(Row.PART, part.id());
-    batch.put(INDEX, key, new Encoder().ids(part.children()).toBytes());
+    Encoder row = new Encoder().ids(part.children());
+    batch.put(INDEX, key, (payer == null ? row : row.id(payer).varint(part.encoded().length)).toBytes());
     writeBody(batch, key, part.encoded(), part.id(), mends);
   }
 

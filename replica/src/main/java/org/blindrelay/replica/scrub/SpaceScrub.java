@@ -1,5 +1,6 @@
 package org.blindrelay.replica.scrub;
 
+import org.blindrelay.replica.Quota;
 import java.util.List;
 import org.blindrelay.format.Bundle;
 import org.blindrelay.format.Hash;
@@ -140,9 +141,17 @@ final class SpaceScrub {
     if (use.time() > times.idleBy) {
       return false;
     }
-    uses.drop(part);
+    drop(part);
     events.measured(Measure.RECLAIMED_PARTS, 1);
     return true;
+  }
+
+  private void drop(Hash part) {
+    PartUses.Charge charge = uses.chargeFor(part);
+    uses.drop(part);
+    if (charge != null) {
+      Quota.refund(holdings.store(), charge);
+    }
   }
 
   private void checkPart(Hash part) {
@@ -168,7 +177,7 @@ final class SpaceScrub {
     for (Store.Damage damage : space.damage(MAX_FORGOTTEN)) {
       if (damage.isPart() && !needed.equals(uses.of(damage.id()))) {
 
-        uses.drop(damage.id());
+        drop(damage.id());
       }
     }
   }

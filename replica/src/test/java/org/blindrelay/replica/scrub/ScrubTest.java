@@ -1,5 +1,7 @@
 package org.blindrelay.replica.scrub;
 
+import org.blindrelay.format.Decoder;
+import org.blindrelay.format.Encoder;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -299,5 +301,23 @@ class ScrubTest {
     passAndWait();
 
     assertThat(store.damage(10)).extracting(Store.Damage::id).containsExactly(chunk.id());
+  }
+
+  @Test
+  void aReclaimedPartIsGivenBackToItsUploadersQuotaOnce() {
+    String quota = "uploaded/" + author.publicKey();
+    engine.write(store.putMeta(new Batch(), quota, new Encoder().varint(10_000).toBytes()));
+    Part kept = Part.of(List.of(), noise());
+    Part idle = Part.of(List.of(), noise());
+    List.of(kept, idle).forEach(part -> space().addPart(part, author.publicKey()));
+    history(kept);
+    part();
+
+    for (int pass = 0; pass < 4; pass++) {
+      passAndWait();
+    }
+
+    assertThat(new Decoder(store.meta(quota)).varint())
+        .isEqualTo(10_000 - 256 - idle.encoded().length);
   }
 }

@@ -38,7 +38,11 @@ final class PacedFiles {
     long start = System.nanoTime();
     try (DiskFile source = new DiskFile(from, READ)) {
       for (long at = 0, size = source.size(); at < size; at += chunk.limit()) {
-        source.read(chunk.clear().limit((int) Math.min(CHUNK_BYTES, size - at)), at);
+        try {
+          source.read(chunk.clear().limit((int) Math.min(CHUNK_BYTES, size - at)), at);
+        } catch (IOException e) {
+          throw new IOException("cannot read " + from + ": " + e.getMessage(), e);
+        }
         checksum.update(chunk.array(), 0, chunk.limit());
         if (target != null) {
           target.write(chunk, at);

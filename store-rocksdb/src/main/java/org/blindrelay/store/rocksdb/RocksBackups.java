@@ -74,7 +74,8 @@ public final class RocksBackups {
                       settings.families(familiesIn(checkpoint)),
                       families)) {
             try {
-              String list = segments.add(checkpoint.resolve(Segment.FOLDER), bytesPerSecond);
+              requireSound(db);
+ String list = segments.add(checkpoint.resolve(Segment.FOLDER), bytesPerSecond);
               engine.createNewBackupWithMetadata(db, label + SEPARATOR + list, false);
             } finally {
               families.forEach(ColumnFamilyHandle::close);
@@ -86,6 +87,18 @@ public final class RocksBackups {
           purge(engine, all, keep);
           return made;
         });
+  }
+
+  /** The backup's own checksums are of the files as they are now, and would vouch for any rot. */
+  private static void requireSound(RocksDB index) {
+    try {
+      index.verifyChecksum();
+    } catch (RocksDBException e) {
+      throw new StoreException(
+          ("no backup was made, since the node's own index cannot be read (" + e.getMessage())
+              + "); check its disk, and rebuild the node from its peers",
+          e);
+    }
   }
 
   /** A node that has yet to be restarted after an upgrade has fewer. */

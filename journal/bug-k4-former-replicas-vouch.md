@@ -1,0 +1,29 @@
+# Former replicas that came back with old disks said "up to date"
+
+Status: partly fixed. Three such nodes that the cluster cannot reach still do.
+
+The project's own record had it ([forgotten moves](forgotten-moves.md)), and the tester of known bugs wrote the script. The three founders are replaced, and later started again from copies of their folders, beside the running cluster. A
+tablet with the old map was "up to date" without an acked edit, and its own edit was "saved" by the three. The script showed it again for me.
+
+## Cause
+
+A node asks one outside its partitions for the map. The founders' old map names no such node, and the cluster never called on a node that had left.
+
+## Fix
+
+It does now. `Farewells` gives each departed node two live ones, which call at its address every 2 s and, if its old certificate answers, introduce themselves with the whole map. That is the way in which a new node
+already introduces itself, so nothing is new on the wire. A restarted replica waits 4 s for old leases, so the call nearly always comes before its vote. The node then exits, as any that has left.
+
+## What is left
+
+- Three old disks that nobody can reach see the same frames whether the cluster lives or has burnt; that entry has the argument. Only a word from outside could settle it, and asking for one whenever no disk can be proved
+  would stop the cluster after every power cut of three nodes.
+- Three *empty* disks do not wait for leases, and so may answer until the next call. A node with over eight departed ones to call takes longer to come round.
+
+## Cost
+
+One attempt to connect each second, for ever, at the address of each node that has left, unless a live node has that address.
+
+## Test
+
+`MoveStoriesTest.foundersThatComeBackKnowingNoOtherNodeAreToldThatTheyHaveLeft`.
