@@ -8,4 +8,4 @@ There were two causes. Every inbox with a notice counted as having damaged right
 [the rights that have a hole](bug-disks-8-damaged-removal-serves-removed-device.md). And once the full disk had kept a grant out, the next item was refused as a stranger's, which
 replaced the true reason. A replica without room now gives that as the reason for any upload that it refuses. So a device that is really no member waits, and hears so once there is room.
 
-Test: `DamageStoriesTest.aNearlyFullClusterSaysSoOfANewSpace`.
+Tests: `DamageStoriesTest.aNearlyFullClusterSaysSoOfANewSpace` for the first cause, and `aClusterThatFillsAfterTheNoticesAndBeforeTheGrantsSaysSoToo` for the second.

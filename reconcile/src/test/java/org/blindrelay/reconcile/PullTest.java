@@ -1,5 +1,7 @@
 package org.blindrelay.reconcile;
 
+import org.blindrelay.wire.Listing;
+import java.util.function.Consumer;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayDeque;
@@ -87,6 +89,10 @@ class PullTest {
   }
 
   private Pull.Outcome pull() {
+    return pull(Pull::start);
+  }
+
+  private Pull.Outcome pull(Consumer<Pull> start) {
     bytes = 0;
     requests = 0;
     Deque<Runnable> replies = new ArrayDeque<>();
@@ -103,7 +109,7 @@ class PullTest {
                   });
         };
     Pull pull = new Pull(new Everything(), new Pull.Target(SPACE, OWNER, null), wire, done -> {});
-    pull.start();
+    start.accept(pull);
     while (!replies.isEmpty() && framesLeft-- > 0) {
       replies.remove().run();
     }
@@ -290,6 +296,28 @@ class PullTest {
     tamper = frame -> frame;
     assertThat(pull()).isEqualTo(Pull.Outcome.COMPLETE);
     assertThat(size()).isEqualTo(3);
+  }
+
+  /** Nothing signs the listings of a device's prefetch, so a gateway can make them up. */
+  @Test
+  void anUnsignedClaimThatTheLogHasChangedMovesNoCursor() {
+    add(source, 0, 3);
+    pull();
+    add(source, 3, 5);
+    SpaceStore stored = reader.store().space(SPACE);
+    Cursor before = stored.cursor(OWNER);
+    Listing.Builder lie = Listing.newBuilder().setStatus(Listing.Status.DIVERGED);
+    lie.setRoot(Wire.bytes(stored.tree().root()));
+    lie.setEnd(Wire.place(source.store().space(SPACE).end()));
+    tamper = frame -> frame.toBuilder().setListing(lie).build();
+
+    Pull.Outcome outcome = pull(pull -> pull.followLog(stored.mark(OWNER), false));
+
+    assertThat(stored.cursor(OWNER)).isEqualTo(before);
+    assertThat(outcome).isEqualTo(Pull.Outcome.FAILED);
+    tamper = frame -> frame;
+    pull();
+    assertThat(size()).isEqualTo(5);
   }
 
   @Test

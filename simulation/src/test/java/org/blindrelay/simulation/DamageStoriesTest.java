@@ -282,4 +282,23 @@ class DamageStoriesTest {
 
     assertThat(said).contains("disk is full").doesNotContain("damaged", "not a member");
   }
+
+  @Test
+  void aClusterThatFillsAfterTheNoticesAndBeforeTheGrantsSaysSoToo() {
+    Hash fresh = quay.found(quay.anna);
+    quay.edit(quay.admin, fresh, 1);
+    quay.loses = (from, frame) -> frame.getPut().getSpace().equals(Wire.bytes(fresh));
+    quay.sync(quay.admin);
+    quay.loses =
+        (from, frame) -> {
+          if (frame.getPut().getSpace().equals(Wire.bytes(fresh))) {
+            disks.forEach(disk -> disk.fullUntil(Long.MAX_VALUE));
+          }
+          return false;
+        };
+
+    String said = quay.sync(quay.admin).problems().toString();
+
+    assertThat(said).contains("disk is full").doesNotContain("not a member");
+  }
 }

@@ -1,5 +1,6 @@
 package org.blindrelay.simulation;
 
+import java.util.Comparator;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.blindrelay.simulation.Quay.core;
 import static org.blindrelay.simulation.machine.Scheduler.MILLI;
@@ -99,10 +100,8 @@ class DamageSweepTest {
 
   private static Hash history(Quay quay) {
     Hash space = quay.found();
-    Map<String, Role> crew = new LinkedHashMap<>();
-    quay.world.tablets.stream().skip(1).forEach(tablet -> crew.put(tablet.name, Role.WRITER));
-    Core admin = core(quay.admin);
-    admin.grant(space, crew);
+    grantToAll(quay, space);
+ Core admin = core(quay.admin);
     admin.remove(space, quay.world.tablets.get(3).name);
     List.of(quay.admin, quay.anna).forEach(quay::upToDate);
     quay.edit(quay.anna, space, 2);
@@ -176,5 +175,35 @@ class DamageSweepTest {
       quay.world.checkAckedItemsSurvive();
     }
     assertThat(call).isGreaterThan(20);
+  }
+
+  @Test
+  void anEditUnderAKeyWhoseSheetsTheHostLostCanBeReadByEveryMember() {
+    Quay quay = new Quay(Scenario.Host.FORGETFUL, TABLETS, 20 * MILLI);
+    Hash space = quay.found();
+    grantToAll(quay, space);
+    List.of(quay.admin, quay.anna).forEach(quay::upToDate);
+    quay.scheduler.sleep(4 * SECOND);
+    Runnable restore = quay.backUp();
+    core(quay.admin).remove(space, quay.ben.name);
+    List.of(quay.admin, quay.anna).forEach(quay::upToDate);
+    restore.run();
+    quay.edit(quay.anna, space, 1);
+
+    quay.upToDate(quay.anna);
+
+    JsonObject report = document(quay.anna, space, "report").read();
+    List<Tablet> readers = new ArrayList<>(quay.world.tablets.subList(3, TABLETS));
+    readers.sort(Comparator.comparing(tablet -> tablet.id));
+    for (Tablet reader : List.of(readers.get(0), readers.get(readers.size() - 1))) {
+      quay.upToDate(reader);
+      assertThat(document(reader, space, "report").read()).isEqualTo(report);
+    }
+  }
+
+  private static void grantToAll(Quay quay, Hash space) {
+    Map<String, Role> crew = new LinkedHashMap<>();
+    quay.world.tablets.stream().skip(1).forEach(tablet -> crew.put(tablet.name, Role.WRITER));
+    core(quay.admin).grant(space, crew);
   }
 }

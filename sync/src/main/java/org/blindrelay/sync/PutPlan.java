@@ -43,6 +43,9 @@ final class PutPlan {
 
   private boolean skipped;
 
+  /** Whether a record waits for its sheets. No bundle overtakes it, as it may bring that one's key. */
+  private boolean recordIsBehind;
+
   PutPlan(Holdings holdings, Hash space, int frameBytes) {
     this.frameBytes = frameBytes;
     this.holdings = holdings;
@@ -101,7 +104,9 @@ final class PutPlan {
         blocked.add(id);
         left.add(job);
       } else if (behindAttachments.contains(id)
+          || (recordIsBehind && !job.step.isRecord)
           || !Collections.disjoint(behindAttachments, job.needs)) {
+        recordIsBehind |= job.step.isRecord;
         behindAttachments.add(id);
         withAttachments.add(job.step);
       } else {

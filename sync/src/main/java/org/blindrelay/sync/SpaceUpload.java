@@ -403,10 +403,30 @@ final class SpaceUpload {
     }
   }
 
+  /** If so, the next round starts afresh, so that no edit under such a key is acked before them. */
+  private boolean replacesSheets() {
+    boolean any = false;
+    for (Entry entry : unacked.values()) {
+      if (entry.kind() == Outbox.Kind.ACCESS && (withheld || lacked.contains(entry.id()))) {
+        Item record = upload.acks.itemToSend(entry);
+        any |=
+            record != null
+                && holdings.missingParts(record).stream()
+                    .anyMatch(sheet -> withheld || lacked.contains(sheet))
+                && round.host.replaceSheets(space, entry.id());
+      }
+    }
+    return any;
+  }
+
   private void settled() {
     if (offering && offers.isEmpty() && open.isEmpty()) {
       offering = false;
-      planBodies(withheld);
+      if (replacesSheets()) {
+        finish(false);
+      } else {
+        planBodies(withheld);
+      }
     } else {
       awaitReceiptsIfAllSent();
     }

@@ -59,6 +59,12 @@ public interface SyncHost {
    */
   boolean caughtUp(Hash space);
 
+  /**
+   * Called when an access record is about to go up without some sheets of keys, which the cluster
+   * lacks too. Returns whether it published anything in their place.
+   */
+  boolean replaceSheets(Hash space, Hash record);
+
   /** A message for each key that this device lacks in a space. */
   List<String> missingKeys(Hash space);
 

@@ -352,6 +352,11 @@ public final class Core implements LoopHost {
   }
 
   @Override
+  public boolean replaceSheets(Hash space, Hash record) {
+    return with(parts -> new KeyRepairs(parts, parts.holdings.access(space)).sendToAll(record));
+  }
+
+  @Override
   public List<String> missingKeys(Hash space) {
     return with(parts -> parts.standing().missingKeys(space));
   }

@@ -1,5 +1,6 @@
 package org.blindrelay.client.internal;
 
+import org.blindrelay.access.Role;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -67,6 +68,31 @@ final class KeyRepairs {
     }
   }
 
+  /**
+   * Wraps an epoch's key to every member, once, if this device has it and writes here. Returns
+   * whether it did.
+   */
+  boolean sendToAll(Hash id) {
+    PublicKey self = workspace.identity.id();
+    if (workspace.holdings.isAccessDamaged(space)
+        || !access.has(id)
+        || !(access.record(id).action() instanceof Action.StartsEpoch)
+        || Recorder.grantOf(access, self, Role.WRITER) == null
+        || workspace.keys.key(space, id) == null
+        || !workspace.recorder.safeEpochs.mayHandOn(access, access.record(id))) {
+      return false;
+    }
+    for (AccessRecord record : access.records()) {
+      if (record.action() instanceof Action.Repair repair
+          && repair.repaired().equals(id)
+          && record.author().equals(self)) {
+        return false;
+      }
+    }
+    return send(
+        access.record(id), List.of(id), Recorder.currentKeys(access, access.rights().everGranted()));
+  }
+
   private void mendGrant(AccessRecord grant, List<Hash> newest) {
     List<Hash> missed = unsent(grant, newest);
     missed.removeIf(
@@ -85,13 +111,14 @@ final class KeyRepairs {
     return unsent;
   }
 
-  private void send(AccessRecord repaired, List<Hash> epochs, List<DeviceKeys> lacking) {
+  private boolean send(AccessRecord repaired, List<Hash> epochs, List<DeviceKeys> lacking) {
     List<DeviceKeys> to = new ArrayList<>(lacking);
     to.removeIf(each -> workspace.trust.bars(access, each.id()));
-    if (!epochs.isEmpty() && !to.isEmpty()) {
-      Wraps wraps = workspace.recorder.wrap(space, workspace.keys.keys(space, epochs), to);
-      workspace.recorder.record(
-          space, new Action.Repair(epochs, repaired.id()), wraps, new Batch());
+    if (epochs.isEmpty() || to.isEmpty()) {
+      return false;
     }
+    Wraps wraps = workspace.recorder.wrap(space, workspace.keys.keys(space, epochs), to);
+    workspace.recorder.record(space, new Action.Repair(epochs, repaired.id()), wraps, new Batch());
+    return true;
   }
 }
