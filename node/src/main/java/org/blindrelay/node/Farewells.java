@@ -1,14 +1,14 @@
 package org.blindrelay.node;
 
-import org.blindrelay.host.Maps;
-import org.blindrelay.host.NodeEnvironment;
-import org.blindrelay.host.NodeConfig;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import org.blindrelay.format.ClusterMap;
 import org.blindrelay.format.Hash;
+import org.blindrelay.host.Maps;
+import org.blindrelay.host.NodeConfig;
+import org.blindrelay.host.NodeEnvironment;
 import org.blindrelay.reconcile.Hellos;
 import org.blindrelay.reconcile.Link;
 import org.blindrelay.wire.Frame;

@@ -40,7 +40,7 @@ final class Neighbours implements Nodes {
   private final Shards shards;
   private final NewsBatches batches;
   private final Scout scout;
- private final Farewells farewells;
+  private final Farewells farewells;
   private final Random random;
   private boolean started;
   private boolean checking;
@@ -59,7 +59,7 @@ final class Neighbours implements Nodes {
     this.peers = new Peers(config, environment, maps, this::received, this::lost);
     this.news = new MapFollower(config, environment, maps, this::ask, this::adopted);
     this.farewells = new Farewells(config, environment, maps);
- this.random = environment.random();
+    this.random = environment.random();
     this.scout = new Scout(new Search(), loop, environment.dialer(), SCOUT_EVERY_MILLIS);
     this.batches = new NewsBatches(loop, this::ask);
   }
@@ -171,7 +171,7 @@ final class Neighbours implements Nodes {
 
   private void seat(ClusterMap map) {
     shards.adopt(map);
- farewells.adopt(map);
+    farewells.adopt(map);
     checks = 0;
     askAtCheck = CHECKS_BEFORE_ASKING;
     checkLater();

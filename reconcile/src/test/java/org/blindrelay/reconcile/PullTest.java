@@ -1,13 +1,12 @@
 package org.blindrelay.reconcile;
 
-import org.blindrelay.wire.Listing;
-import java.util.function.Consumer;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import org.blindrelay.access.DeviceKeys;
 import org.blindrelay.access.Organization;
@@ -27,6 +26,7 @@ import org.blindrelay.store.PositionSet;
 import org.blindrelay.store.SpaceStore;
 import org.blindrelay.store.Store;
 import org.blindrelay.wire.Frame;
+import org.blindrelay.wire.Listing;
 import org.blindrelay.wire.Objects;
 import org.junit.jupiter.api.Test;
 

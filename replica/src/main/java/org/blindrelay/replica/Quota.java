@@ -1,17 +1,17 @@
 package org.blindrelay.replica;
 
-import org.blindrelay.store.PartUses;
 import org.blindrelay.format.Decoder;
 import org.blindrelay.format.Encoder;
 import org.blindrelay.format.PublicKey;
 import org.blindrelay.reconcile.Refused;
 import org.blindrelay.store.Batch;
+import org.blindrelay.store.PartUses;
 import org.blindrelay.store.Store;
 import org.blindrelay.wire.Refusal;
 
 /**
- * How many new bytes one device has uploaded to this replica, less what has been reclaimed. Past the operator's quota its uploads
- * are refused, and stay on the device until the quota is raised.
+ * How many new bytes one device has uploaded to this replica, less what has been reclaimed. Past
+ * the operator's quota its uploads are refused, and stay on the device until the quota is raised.
  */
 public final class Quota {
   /** About what an object's index rows take, so that tiny ones are not free. */

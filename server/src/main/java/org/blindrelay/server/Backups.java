@@ -55,11 +55,13 @@ public final class Backups {
           stores.list().forEach(earlier -> requireSame(earlier.label(), name));
           CheckpointRequest request = new CheckpointRequest(node);
           try {
-            return new BackupMark(node.path()).around(() -> {
-            request.make();
-            files.copyFrom(node.path());
-            return describe(stores.add(request.checkpoint(), name, keep, bytesPerSecond));
-            });
+            return new BackupMark(node.path())
+                .around(
+                    () -> {
+                      request.make();
+                      files.copyFrom(node.path());
+                      return describe(stores.add(request.checkpoint(), name, keep, bytesPerSecond));
+                    });
           } finally {
             Disk.deleteTree(request.checkpoint());
           }

@@ -47,7 +47,7 @@ public final class ServerMain {
    */
   public static void run(Path path) {
     CompletableFuture<Void> libraries = Libraries.load();
- Log.adoptLibraries();
+    Log.adoptLibraries();
     try {
       run(new NodeDirectory(path));
     } finally {

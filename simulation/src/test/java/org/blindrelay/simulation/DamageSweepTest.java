@@ -1,6 +1,5 @@
 package org.blindrelay.simulation;
 
-import java.util.Comparator;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.blindrelay.simulation.Quay.core;
 import static org.blindrelay.simulation.machine.Scheduler.MILLI;
@@ -10,6 +9,7 @@ import com.google.gson.JsonObject;
 import com.google.protobuf.ByteString;
 import java.io.ByteArrayOutputStream;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -101,7 +101,7 @@ class DamageSweepTest {
   private static Hash history(Quay quay) {
     Hash space = quay.found();
     grantToAll(quay, space);
- Core admin = core(quay.admin);
+    Core admin = core(quay.admin);
     admin.remove(space, quay.world.tablets.get(3).name);
     List.of(quay.admin, quay.anna).forEach(quay::upToDate);
     quay.edit(quay.anna, space, 2);

@@ -1,7 +1,5 @@
 package org.blindrelay.store;
 
-import org.blindrelay.format.Part;
-import org.blindrelay.format.PublicKey;
 import static org.blindrelay.store.Engine.Table.BODIES;
 import static org.blindrelay.store.Engine.Table.INDEX;
 
@@ -10,6 +8,8 @@ import java.util.List;
 import org.blindrelay.format.Decoder;
 import org.blindrelay.format.Encoder;
 import org.blindrelay.format.Hash;
+import org.blindrelay.format.Part;
+import org.blindrelay.format.PublicKey;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,6 +1,5 @@
 package org.blindrelay.store;
 
-import org.blindrelay.format.PublicKey;
 import static org.blindrelay.store.Engine.Table.BODIES;
 import static org.blindrelay.store.Engine.Table.INDEX;
 import static org.blindrelay.store.Store.POSITION_BYTES;
@@ -17,6 +16,7 @@ import org.blindrelay.format.Hash;
 import org.blindrelay.format.Invariant;
 import org.blindrelay.format.Item;
 import org.blindrelay.format.Part;
+import org.blindrelay.format.PublicKey;
 import org.blindrelay.format.Topic;
 import org.blindrelay.format.Verified;
 import org.jspecify.annotations.Nullable;
@@ -378,7 +378,8 @@ public final class SpaceStore {
     Batch batch = numbered(new Batch());
     byte[] key = key(Row.PART, part.id());
     Encoder row = new Encoder().ids(part.children());
-    batch.put(INDEX, key, (payer == null ? row : row.id(payer).varint(part.encoded().length)).toBytes());
+    batch.put(
+        INDEX, key, (payer == null ? row : row.id(payer).varint(part.encoded().length)).toBytes());
     writeBody(batch, key, part.encoded(), part.id(), mends);
   }
 

@@ -43,7 +43,9 @@ final class PutPlan {
 
   private boolean skipped;
 
-  /** Whether a record waits for its sheets. No bundle overtakes it, as it may bring that one's key. */
+  /**
+   * Whether a record waits for its sheets. No bundle overtakes it, as it may bring that one's key.
+   */
   private boolean recordIsBehind;
 
   PutPlan(Holdings holdings, Hash space, int frameBytes) {

@@ -1,6 +1,5 @@
 package org.blindrelay.client.internal;
 
-import org.blindrelay.access.Role;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -9,6 +8,7 @@ import org.blindrelay.access.AccessRecord;
 import org.blindrelay.access.Action;
 import org.blindrelay.access.Chunks;
 import org.blindrelay.access.DeviceKeys;
+import org.blindrelay.access.Role;
 import org.blindrelay.access.SpaceAccess;
 import org.blindrelay.access.Wraps;
 import org.blindrelay.format.Hash;
@@ -90,7 +90,9 @@ final class KeyRepairs {
       }
     }
     return send(
-        access.record(id), List.of(id), Recorder.currentKeys(access, access.rights().everGranted()));
+        access.record(id),
+        List.of(id),
+        Recorder.currentKeys(access, access.rights().everGranted()));
   }
 
   private void mendGrant(AccessRecord grant, List<Hash> newest) {

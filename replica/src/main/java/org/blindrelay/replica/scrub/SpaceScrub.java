@@ -1,6 +1,5 @@
 package org.blindrelay.replica.scrub;
 
-import org.blindrelay.replica.Quota;
 import java.util.List;
 import org.blindrelay.format.Bundle;
 import org.blindrelay.format.Hash;
@@ -10,6 +9,7 @@ import org.blindrelay.host.Measure;
 import org.blindrelay.host.NodeEvents;
 import org.blindrelay.reconcile.Holdings;
 import org.blindrelay.reconcile.SnapshotIndex;
+import org.blindrelay.replica.Quota;
 import org.blindrelay.store.PartUses;
 import org.blindrelay.store.PartUses.Use;
 import org.blindrelay.store.SpaceStore;

@@ -1,7 +1,5 @@
 package org.blindrelay.replica.scrub;
 
-import org.blindrelay.format.Decoder;
-import org.blindrelay.format.Encoder;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -18,6 +16,8 @@ import org.blindrelay.access.Organization;
 import org.blindrelay.format.BundleBuilder;
 import org.blindrelay.format.Change;
 import org.blindrelay.format.ChangeContext;
+import org.blindrelay.format.Decoder;
+import org.blindrelay.format.Encoder;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.Item;
 import org.blindrelay.format.Part;

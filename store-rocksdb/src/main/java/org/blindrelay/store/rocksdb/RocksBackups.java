@@ -75,7 +75,7 @@ public final class RocksBackups {
                       families)) {
             try {
               requireSound(db);
- String list = segments.add(checkpoint.resolve(Segment.FOLDER), bytesPerSecond);
+              String list = segments.add(checkpoint.resolve(Segment.FOLDER), bytesPerSecond);
               engine.createNewBackupWithMetadata(db, label + SEPARATOR + list, false);
             } finally {
               families.forEach(ColumnFamilyHandle::close);
