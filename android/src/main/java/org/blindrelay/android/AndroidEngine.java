@@ -5,12 +5,17 @@ import static org.blindrelay.store.sqlite.SqliteSchema.nameOf;
 import android.database.Cursor;
 import android.database.sqlite.SQLiteDatabaseCorruptException;
 import android.database.sqlite.SQLiteDatabaseLockedException;
+import android.database.sqlite.SQLiteDiskIOException;
 import android.database.sqlite.SQLiteException;
 import android.database.sqlite.SQLiteFullException;
 import java.io.ByteArrayOutputStream;
+import java.io.File;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Random;
 import java.util.function.Function;
 import org.blindrelay.store.Batch;
 import org.blindrelay.store.DamagedException;
@@ -30,6 +35,7 @@ import org.jspecify.annotations.Nullable;
  * <p>Android passes rows through a window of 2 MB, so scans go by pages and long values in slices.
  */
 final class AndroidEngine implements Engine {
+  private static final int SPARE_BYTES = 256 * 1024;
   private static final int SLICE_BYTES = 512 * 1024;
   private static final int FIRST_PAGE_ROWS = 8;
   private static final int MAX_PAGE_ROWS = 256;
@@ -47,8 +53,8 @@ final class AndroidEngine implements Engine {
   AndroidEngine(Path file, boolean fsync) {
     this.file = file.toAbsolutePath();
     this.fsync = fsync;
-    use(opened -> true);
     this.room = SqliteSchema.room(this.file);
+    use(opened -> true);
   }
 
   @Override
@@ -202,13 +208,40 @@ final class AndroidEngine implements Engine {
         disconnect();
       }
       if (connection == null) {
-        connection = new Connection(file, fsync);
+        connection = connect();
       }
       return work.apply(connection);
     } catch (SQLiteException e) {
       disconnect();
       throw new StoreException(trouble(e).explain(file, e.getMessage()), e);
     }
+  }
+
+  /**
+   * Android writes a few pages whenever it opens a file. So a spare file holds that much room, and
+   * gives it up if the disk is full.
+   */
+  private Connection connect() {
+    File spare = new File(file + "-spare");
+    Connection opened;
+    try {
+      opened = new Connection(file, fsync);
+    } catch (SQLiteException e) {
+      if (hasRoom() || !spare.delete()) {
+        throw e;
+      }
+      return new Connection(file, fsync);
+    }
+    if (spare.length() < SPARE_BYTES && hasRoom()) {
+      byte[] incompressible = new byte[SPARE_BYTES];
+      new Random().nextBytes(incompressible);
+      try {
+        Files.write(spare.toPath(), incompressible);
+      } catch (IOException e) {
+        // The next opening tries again.
+      }
+    }
+    return opened;
   }
 
   private void disconnect() {
@@ -220,10 +253,11 @@ final class AndroidEngine implements Engine {
     }
   }
 
-  private static SqliteTrouble trouble(SQLiteException e) {
+  private SqliteTrouble trouble(SQLiteException e) {
     if (e instanceof SQLiteDatabaseLockedException) {
       return SqliteTrouble.BUSY;
-    } else if (e instanceof SQLiteFullException) {
+    } else if (e instanceof SQLiteFullException
+        || (e instanceof SQLiteDiskIOException && !hasRoom())) {
       return SqliteTrouble.FULL;
     }
     return e instanceof SQLiteDatabaseCorruptException

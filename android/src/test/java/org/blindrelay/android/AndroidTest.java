@@ -116,6 +116,12 @@ public class AndroidTest {
   }
 
   @Test
+  public void aSpareFileHoldsTheRoomThatOpeningNeeds() {
+    android.openStore(path("a.db"), true).close();
+    assertThat(path("a.db-spare")).hasSize(256 * 1024);
+  }
+
+  @Test
   public void deletedRowsGiveTheirRoomBack() throws IOException {
     try (Engine engine = android.openStore(path("a.db"), true)) {
       engine.write(new Batch().put(BODIES, KEY, new byte[12 << 20]));

@@ -29,6 +29,8 @@ import org.blindrelay.store.ForwardingEngine;
 import org.blindrelay.store.StoreException;
 import org.blindrelay.store.sqlite.SqliteEngine;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 
 /** What someone finds who gets at a device's folder. */
@@ -39,6 +41,35 @@ class DeviceFolderTest {
   private static final int PHOTO_BYTES = 9 << 20;
 
   @TempDir Path dir;
+
+  /** Exits with 0 if it could open the device. */
+  public static void main(String[] args) {
+    Device.open(Path.of(args[0]), OLD, OPTIONS.withLockWait(Duration.ZERO)).close();
+  }
+
+  private static boolean anotherProcessOpens(Path home) throws IOException, InterruptedException {
+    String java = Path.of(System.getProperty("java.home"), "bin", "java").toString();
+    String classes = System.getProperty("java.class.path");
+    Process other =
+        new ProcessBuilder(java, "-cp", classes, DeviceFolderTest.class.getName(), home.toString())
+            .redirectErrorStream(true)
+            .start();
+    String output = new String(other.getInputStream().readAllBytes(), ISO_8859_1);
+    assertThat(other.waitFor() == 0 || output.contains("is in use")).as(output).isTrue();
+    return other.exitValue() == 0;
+  }
+
+  @Test
+  @EnabledOnOs(OS.LINUX)
+  void anApplicationThatCopiesItsOwnFolderStillHoldsItAndNotTheCopy() throws Exception {
+    Path home = dir.resolve("admin");
+    try (Device unused = Device.createOrganization(home, OLD, "Tidewater", OPTIONS)) {
+      Path backup = copy(home, "backup");
+      assertThat(anotherProcessOpens(home)).isFalse();
+      assertThat(anotherProcessOpens(backup)).isTrue();
+    }
+    assertThat(anotherProcessOpens(home)).isTrue();
+  }
 
   @Test
   void aPassphraseThatIsQuicklyGuessedLocksNothing() {

@@ -3,8 +3,10 @@ package org.blindrelay.client;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.blindrelay.store.Engine.Table.BODIES;
 import static org.blindrelay.store.Engine.Table.PRIVATE;
 
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -13,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.blindrelay.access.Role;
+import org.blindrelay.client.internal.Core;
 import org.blindrelay.client.internal.Office;
 import org.blindrelay.format.Hash;
 import org.blindrelay.store.Batch;
@@ -129,6 +132,78 @@ class SalvageTest {
       assertThat(tablet.space("aurora").document("log").read().keySet())
           .contains("f0", "f99")
           .hasSizeBetween(80, 100);
+    }
+  }
+
+  @Test
+  void soundEditsStayWhileAnAccessRecordIsDamaged() throws IOException {
+    try (Device tablet = Device.open(home, KEY, OPTIONS)) {
+      tablet.space("aurora").document("hull").put("{\"a\": 1}");
+    }
+    rot(home, keys(home).stream().filter(key -> key.startsWith("m")).findFirst().orElseThrow());
+    List<byte[]> bodies = new ArrayList<>();
+    try (Engine file = SqliteEngine.open(home.resolve("store.db"), false)) {
+      file.scanKeys(BODIES, new byte[1], new byte[] {1}, bodies::add);
+    }
+    for (byte[] body : bodies) {
+      Path copy = copy(home, "copy" + bodies.indexOf(body));
+      try (Engine file = SqliteEngine.open(copy.resolve("store.db"), false)) {
+        file.write(new Batch().put(BODIES, body, new byte[100]));
+      }
+      assertThat(Device.salvage(copy, KEY, OPTIONS).notes()).noneMatch(n -> n.contains("lost"));
+      assertThat(keys(copy)).anyMatch(key -> key.startsWith("up"));
+    }
+  }
+
+  private static long fileBytes(Device device, String document) {
+    return device
+        .space("aurora")
+        .document(document)
+        .attachment("crack", new ByteArrayOutputStream());
+  }
+
+  @Test
+  void aFileOutlivesItsDocumentsFirstEditAndWhatIsSpelledOutOutlivesFreeing() {
+    try (Device tablet = Device.open(home, KEY, OPTIONS)) {
+      Document hull = tablet.space("aurora").document("hull");
+      hull.put("{\"template\": \"" + "x".repeat(2900) + "\"}");
+      hull.edit(edit -> edit.set("/notes", "y".repeat(200)));
+      hull.attach("crack", new byte[1000]);
+    }
+    rot(home, keys(home).stream().filter(key -> key.startsWith("up")).findFirst().orElseThrow());
+
+    List<String> spelledOut = Device.salvage(home, KEY, OPTIONS).toEnterAgain();
+
+    try (Device tablet = Device.open(home, KEY, OPTIONS)) {
+      assertThat(fileBytes(tablet, tablet.space("aurora").documents().get(0))).isEqualTo(1000);
+      Core core = tablet.core();
+      core.seal();
+      core.run(() -> core.outbox().erase(space));
+      core.run(() -> core.outbox().saved().vouchForAll(space));
+      tablet.space("aurora").freeStorage();
+    }
+    assertThat(Device.salvage(home, KEY, OPTIONS).toEnterAgain())
+        .isNotEmpty()
+        .isEqualTo(spelledOut);
+  }
+
+  @Test
+  void aFileOutlivesTheDevicesKeys() {
+    try (Device tablet = Device.open(home, KEY, OPTIONS)) {
+      tablet.space("aurora").document("hull").attach("crack", new byte[1000]);
+    }
+    rot(home, keys(home).stream().filter(key -> key.endsWith("self")).findFirst().orElseThrow());
+    assertThat(Device.salvage(home, KEY, OPTIONS).notes()).anyMatch(n -> n.contains("is kept"));
+    try (Device tablet = Device.open(home, KEY, OPTIONS)) {
+      tablet.join(admin.enroll(tablet.enrolmentRequest()));
+      admin.space("aurora").add(tablet.name(), Role.WRITER);
+      carry(admin, tablet);
+    }
+
+    Device.salvage(home, KEY, OPTIONS);
+
+    try (Device tablet = Device.open(home, KEY, OPTIONS)) {
+      assertThat(fileBytes(tablet, "hull")).isEqualTo(1000);
     }
   }
 

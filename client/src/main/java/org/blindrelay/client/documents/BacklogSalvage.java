@@ -1,5 +1,6 @@
 package org.blindrelay.client.documents;
 
+import static java.util.Objects.requireNonNull;
 import static org.blindrelay.store.Engine.Table.PRIVATE;
 
 import java.util.ArrayList;
@@ -68,6 +69,11 @@ public final class BacklogSalvage {
     return Rows.OPEN_BUNDLE.isKindOf(key) || Rows.OPEN_PAGE.isKindOf(key);
   }
 
+  /** Whether a private row holds what a salvage has kept or spelled out. */
+  public static boolean isKeptWork(byte[] key) {
+    return Rows.LEFTOVERS.isKindOf(key) || Rows.RESCUED.isKindOf(key);
+  }
+
   /** The spaces that have unsealed changes, readable or not. */
   public static Set<Hash> spaces(Engine engine) {
     Set<Hash> spaces = new TreeSet<>();
@@ -87,16 +93,15 @@ public final class BacklogSalvage {
     byte[] head = engine.getUnlessDamaged(PRIVATE, Rows.OPEN_BUNDLE.key(space).toBytes());
     readPages(head == null ? 0 : OpenBundle.pagesNamedBy(head));
     ChangeContext context = pages.isEmpty() ? null : findContext();
-    if (context == null && !pages.isEmpty() && shared.holdings().isAccessDamaged(space)) {
-      throw new BlindrelayException(
-          "Unsynced edits cannot be checked while an access record is damaged. Sync first, with the"
-              + " cluster or a shipmate. Nothing was changed.");
-    }
-    boolean sound = head != null && context != null && context.author().equals(self);
-    if (lostPages == 0 && sound && givenUp.isEmpty()) {
+    boolean isOurs = context == null || context.author().equals(self);
+    if (lostPages == 0 && head != null && isOurs && givenUp.isEmpty()) {
       return;
+    } else if (context == null && !pages.isEmpty()) {
+      throw new BlindrelayException(
+          "Some unsynced edits can be read, but not decrypted while an access record or key of"
+              + " their space is damaged. Read a shipmate's file of that whole space, and salvage"
+              + " again. Nothing was changed.");
     }
-    lostPages += context == null ? pages.size() : 0;
     if (lostPages > 0) {
       notes.accept(lostPages + " of the pages of unsynced edits could not be read, and are lost");
     }
@@ -163,13 +168,54 @@ public final class BacklogSalvage {
       Topic topic = orphan.change().document();
       byte[] plaintext = Optional.ofNullable(decrypt(orphan.change())).orElse(new byte[0]);
       String name = nameOf(topic, plaintext);
-      if (mayMakeAgain && name != null && makeAgain(orphan, name, plaintext)) {
+      if (mayMakeAgain && !orphan.parts().isEmpty()) {
+        rescue(orphan, name != null ? name : "salvaged-" + topic.brief(), plaintext);
+      } else if (mayMakeAgain && name != null && makeAgain(name, plaintext, List.of())) {
         remade.add(name);
         remadeChanges++;
       } else if (!ChangeSummary.isEmpty(plaintext)) {
         unusable.computeIfAbsent(topic, unused -> new ArrayList<>()).add(plaintext);
       }
     }
+  }
+
+  /** Such a change has the only key to its file, so it is kept until it can be made again. */
+  private void rescue(OpenBundle.Stored orphan, String name, byte[] plaintext) {
+    if (makeAgain(name, plaintext, orphan.parts())) {
+      remade.add(name);
+      remadeChanges++;
+    } else {
+      byte[] row = new Encoder().string(name).bytes(plaintext).ids(orphan.parts()).toBytes();
+      byte[] key = Rows.RESCUED.key(space).id(orphan.change().id()).toBytes();
+      engine.write(new Batch().put(PRIVATE, key, row));
+      notes.accept("a file of " + name + " is kept; salvage again once this device may write");
+    }
+  }
+
+  /** Attaches the files that an earlier salvage had to keep, and returns how many it could. */
+  public int attachRescued() {
+    int attached = 0;
+    for (byte[] key : keys(engine, Rows.RESCUED.key(space).toBytes())) {
+      Decoder in = new Decoder(requireNonNull(engine.get(PRIVATE, key)));
+      String name = in.string();
+      if (makeAgain(name, in.bytes(), in.hashes())) {
+        engine.write(new Batch().delete(PRIVATE, key));
+        notes.accept("a file that an earlier salvage kept is attached to " + name);
+        attached++;
+      }
+    }
+    return attached;
+  }
+
+  /** Whether a salvage has kept files of a space, which deleting its chunks would destroy. */
+  public static boolean keepsFiles(Engine engine, Hash space) {
+    return !keys(engine, Rows.RESCUED.key(space).toBytes()).isEmpty();
+  }
+
+  /** Whether a salvage has kept anything of a space that exists nowhere else. */
+  public static boolean keepsWork(Engine engine, Hash space) {
+    byte[] spelledOut = engine.get(PRIVATE, Rows.LEFTOVERS.key(space).toBytes());
+    return keepsFiles(engine, space) || (spelledOut != null && spelledOut.length > 0);
   }
 
   /** Takes a change into the backlog as it is, if it is this device's and its past is whole. */
@@ -261,24 +307,25 @@ public final class BacklogSalvage {
                 .orElseGet(() -> ChangeSummary.name(plaintext).orElse(null)));
   }
 
-  private boolean makeAgain(OpenBundle.Stored orphan, String name, byte[] plaintext) {
+  private boolean makeAgain(String name, byte[] plaintext, List<Hash> parts) {
     if (!Leftover.standsAlone(plaintext)) {
       return false;
     }
-    Address address = new Address(space, orphan.change().document());
+    long before = documents.committer.written();
     try {
       documents.committer.commit(
           new Committer.Request(
-              address,
+              new Address(space, shared.keyring().topic(space, name)),
               Leftover.repeat(plaintext).andThen(edit -> edit.name(name)),
-              orphan.parts(),
+              parts,
               true,
               null));
       return true;
-    } catch (StoreException e) {
-      throw e;
-    } catch (BlindrelayException mayNotWrite) {
-      return false;
+    } catch (BlindrelayException e) {
+      if (e instanceof StoreException || documents.committer.written() != before) {
+        throw e;
+      }
+      return false; // This device may not write.
     }
   }
 

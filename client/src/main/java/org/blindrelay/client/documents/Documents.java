@@ -3,11 +3,13 @@ package org.blindrelay.client.documents;
 import static org.blindrelay.store.Engine.Table.PRIVATE;
 
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -143,8 +145,17 @@ public final class Documents {
 
   /** Deletes this package's rows of a space, unsealed changes included. */
   public void erase(Hash space) {
+    erase(space, EnumSet.allOf(Rows.class));
+  }
+
+  /** The same, but for what a salvage has spelled out, which no sync would bring back. */
+  public void free(Hash space) {
+    erase(space, EnumSet.complementOf(EnumSet.of(Rows.LEFTOVERS)));
+  }
+
+  private void erase(Hash space, Set<Rows> kinds) {
     Engine engine = shared.holdings().store().engine();
-    for (Rows rows : Rows.values()) {
+    for (Rows rows : kinds) {
       Deletion.inPages(engine, PRIVATE, rows.key(space).toBytes());
     }
     upkeep.forget(space);

@@ -18,6 +18,8 @@ enum Rows {
   OPEN_PAGE("up"),
   /** A space, to what a salvage could only spell out of its unsealed changes. */
   LEFTOVERS("ul"),
+  /** A space and a change that attached a file, to what a salvage could not yet make again. */
+  RESCUED("ur"),
   /** A document, to its local snapshot. */
   SNAPSHOT("sl"),
   /** A document and a digest, to a section of its local snapshot. */

@@ -30,7 +30,15 @@ import org.jspecify.annotations.Nullable;
 public final class DeviceHome implements AutoCloseable {
   private static final String STORE_FILE = "store.db";
   private static final Set<String> OWN_FILES =
-      Set.of("key", "key.new", "lock", "app", STORE_FILE, "store.db-wal", "store.db-journal");
+      Set.of(
+          "key",
+          "key.new",
+          "lock",
+          "app",
+          STORE_FILE,
+          "store.db-wal",
+          "store.db-journal",
+          "store.db-spare");
 
   /**
    * How to open a directory.

@@ -10,6 +10,7 @@ import org.blindrelay.access.RevocationEntry;
 import org.blindrelay.access.RevocationEntry.Erase;
 import org.blindrelay.access.Rights;
 import org.blindrelay.access.SpaceAccess;
+import org.blindrelay.client.documents.BacklogSalvage;
 import org.blindrelay.client.documents.SpaceReader;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.Decoder;
@@ -142,6 +143,7 @@ public final class Erasure {
 
   private long unsavedChanges(Hash space) {
     return workspace.outbox.saved().unsaved(space).changes()
-        + workspace.documents.unsealedChanges(space);
+        + workspace.documents.unsealedChanges(space)
+        + (BacklogSalvage.keepsWork(engine, space) ? 1 : 0);
   }
 }

@@ -5,6 +5,7 @@ import static org.blindrelay.store.Engine.Table.PRIVATE;
 import java.util.ArrayList;
 import java.util.List;
 import org.blindrelay.access.Chunks;
+import org.blindrelay.client.documents.BacklogSalvage;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.Bundle;
 import org.blindrelay.format.Hash;
@@ -58,6 +59,9 @@ public final class Freeing {
           state.label()
               + " holds work that no complete sync has covered, so nothing was deleted. Sync with"
               + " the cluster first. To download no more of it, unfollow it before that.");
+    } else if (BacklogSalvage.keepsFiles(engine, space)) {
+      throw new BlindrelayException(
+          state.label() + " holds files that a salvage has kept. Salvage again to attach them.");
     }
     workspace.keyring.setFollowed(space, false);
     coverage.outdateRunningSyncs();
@@ -119,7 +123,7 @@ public final class Freeing {
       throw new BlindrelayException(
           "An access record of " + state.label() + " could not be read. Sync, and free it again.");
     }
-    workspace.documents.erase(space);
+    workspace.documents.free(space);
     workspace.outbox.erase(space);
     Batch batch = new Batch().put(PRIVATE, Rows.SPACE.key(space), state.unexamined().encode());
     Rows.KEPT.deleteAll(engine, batch, space);

@@ -134,6 +134,8 @@ public final class Salvage {
       batch.put(PRIVATE, key, EMPTY);
     } else if (Keys.startsWith(key, SpaceReader.indexesKey().toBytes())) {
       notes.accept("a space's list of indexes is lost; declare them again");
+    } else if (BacklogSalvage.isKeptWork(key)) {
+      notes.accept("some of what an earlier salvage kept is lost");
     } else if (Rows.UNSHARED.isKindOf(key)) {
       notes.accept("an enrolment, promotion or revocation since the last sync is lost; repeat it");
     } else if (Arrays.equals(key, Identity.CLUSTER)) {
@@ -165,18 +167,32 @@ public final class Salvage {
       otherFaults +=
           (int) withBacklog.stream().filter(one -> BacklogSalvage.lacksRows(engine, one)).count();
     }
-    if (damaged.isEmpty() && otherFaults == 0) {
-      return;
+    if (!damaged.isEmpty() || otherFaults > 0) {
+      rebuild(core, logs, withBacklog);
     }
+    for (Hash space : spaces) {
+      otherFaults += backlogOf(core, space).attachRescued();
+    }
+  }
+
+  private BacklogSalvage backlogOf(Core core, Hash space) {
+    return new BacklogSalvage(
+        core.workspace().documents, space, core.identity().id(), notesOn(core, space));
+  }
+
+  private Consumer<String> notesOn(Core core, Hash space) {
+    return note -> notes.accept("in " + core.describe(space) + ": " + note);
+  }
+
+  private void rebuild(Core core, Map<Hash, LogSalvage> logs, Set<Hash> withBacklog) {
+    Workspace parts = core.workspace();
     parts.holdings.mendFromOwnCopies();
     parts.directory.startOver();
     parts.spaces.startOver();
     logs.forEach(
         (space, log) -> {
-          Consumer<String> named = note -> notes.accept("in " + core.describe(space) + ": " + note);
-          log.notes().forEach(named);
-          BacklogSalvage backlog =
-              new BacklogSalvage(parts.documents, space, core.identity().id(), named);
+          log.notes().forEach(notesOn(core, space));
+          BacklogSalvage backlog = backlogOf(core, space);
           if (withBacklog.contains(space) || !log.givenUp().isEmpty()) {
             backlog.run(log.givenUp(), log.dropped());
           }

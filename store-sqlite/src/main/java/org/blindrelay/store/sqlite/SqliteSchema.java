@@ -42,7 +42,7 @@ public final class SqliteSchema {
 
   /** A checkpoint needs room for the log twice over, so even a small disk keeps half for that. */
   public static DiskRoom room(Path file) {
-    return new DiskRoom(file.toFile(), RESERVE_BYTES, 2);
+    return new DiskRoom(file.toAbsolutePath().toFile().getParentFile(), RESERVE_BYTES, 2);
   }
 
   public static List<String> settings(boolean fsync) {

@@ -4,14 +4,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.blindrelay.store.Engine.Table.BODIES;
 import static org.blindrelay.store.Engine.Table.INDEX;
+import static org.blindrelay.store.Engine.Table.PRIVATE;
 
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
+import java.util.Arrays;
 import org.blindrelay.store.Batch;
+import org.blindrelay.store.DamagedException;
 import org.blindrelay.store.Engine;
 import org.blindrelay.store.EngineContract;
+import org.blindrelay.store.StoreException;
 import org.junit.jupiter.api.Test;
 
 public class SqliteEngineTest extends EngineContract {
@@ -55,6 +59,22 @@ public class SqliteEngineTest extends EngineContract {
         engine.sync();
       }
       assertThat(Files.size(dir.resolve("store-wal"))).isLessThan(16L << 20);
+    }
+  }
+
+  /** SQLite says the same of a read that fails, and a damaged private row is given up. */
+  @Test
+  void onlyABodyIsCalledDamagedWhenSqliteCannotReadItsPage() throws IOException {
+    try (Engine engine = open(dir)) {
+      engine.write(new Batch().put(BODIES, key(1), key(1)).put(PRIVATE, key(1), key(1)));
+    }
+    byte[] file = Files.readAllBytes(dir.resolve("store"));
+    Arrays.fill(file, 2 * SqliteSchema.PAGE_BYTES, file.length, (byte) 0xff);
+    Files.write(dir.resolve("store"), file);
+    try (Engine engine = open(dir)) {
+      assertThatThrownBy(() -> engine.get(BODIES, key(1))).isInstanceOf(DamagedException.class);
+      assertThatThrownBy(() -> engine.get(PRIVATE, key(1)))
+          .isExactlyInstanceOf(StoreException.class);
     }
   }
 
