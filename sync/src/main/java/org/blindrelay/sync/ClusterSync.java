@@ -28,6 +28,10 @@ public final class ClusterSync {
   public static final String SLOW_LINK =
       "the link's round trip is too long to prove that nothing newer has been saved";
   private static final int MIN_BULK_BYTES = 32 * 1024;
+
+  /** On one link. A single refusal often passes, and is not worth a handshake. */
+  private static final int MAX_ROUNDS_MISSING_REPLICA = 2;
+
   private static final String CUT_OFF = "it cannot reach the other replicas";
 
   /** A moment by both of the device's clocks. */
@@ -66,6 +70,7 @@ public final class ClusterSync {
   private @Nullable Moment completed;
   private @Nullable Instant currentAsOf;
   private int notEnrolledReplies;
+  private int roundsMissingReplica;
   private Stage stage = Stage.CONNECTING;
   private boolean onlyCaches;
 
@@ -202,6 +207,7 @@ public final class ClusterSync {
 
     @Override
     public void lost(String reason, boolean notEnrolled) {
+      roundsMissingReplica = 0;
       troubles.removeIf(trouble -> trouble.startsWith("no link"));
       troubles.add("no link to the cluster; last tried " + reason);
       if (completed != null) {
@@ -262,7 +268,12 @@ public final class ClusterSync {
       } else if (round.gatewayCutOff) {
         connector.drop(CUT_OFF);
       } else {
-        rounds.next().after(rounds.pacing.backOffMillis(round), ClusterSync.this::startPass);
+        // The replica that it cannot reach may be sound, and make a quorum at another gateway.
+        Runnable next =
+            round.missedReplica && ++roundsMissingReplica == MAX_ROUNDS_MISSING_REPLICA
+                ? () -> connector.drop(CUT_OFF)
+                : ClusterSync.this::startPass;
+        rounds.next().after(rounds.pacing.backOffMillis(round), next);
       }
     }
 

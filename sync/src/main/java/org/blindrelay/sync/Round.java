@@ -48,6 +48,9 @@ final class Round {
   /** Whether the gateway could not reach enough replicas, so that another might do better. */
   boolean gatewayCutOff;
 
+  /** Whether a space had no quorum while the gateway could not reach one of its replicas. */
+  boolean missedReplica;
+
   /** Whether the gateway has shown that it has the round's requests. */
   boolean reachedGateway;
 
@@ -194,6 +197,7 @@ final class Round {
   void noQuorum(Hash space, String toDo, Set<String> refusals) {
     List<Integer> lost = new ArrayList<>(replicas(space));
     lost.retainAll(unreachable);
+    missedReplica |= !lost.isEmpty();
     Quorums quorums = quorums(space);
     gatewayCutOff |=
         quorums.canForm(slot -> true)

@@ -1,0 +1,42 @@
+package org.blindrelay.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.blindrelay.simulation.Scenario.Host.HONEST;
+import static org.blindrelay.simulation.machine.Scheduler.MILLI;
+import static org.blindrelay.simulation.machine.Scheduler.SECOND;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import org.blindrelay.format.Hash;
+import org.junit.jupiter.api.Test;
+
+/** A gateway that still answers, but through which a sync cannot end, is left for another. */
+class PartlyCutStoriesTest {
+  private final Quay quay = new Quay(HONEST, 3, 10 * MILLI);
+  private final Hash space = quay.found(quay.anna);
+  private final List<String> dialled = new ArrayList<>();
+
+  @Test
+  void oneThatCannotAckAndCannotReachOneOfTheOthers() {
+    quay.world.tablets.forEach(quay::upToDate);
+    quay.world.servers.get(0).disk().fullUntil(Long.MAX_VALUE);
+    Set<String> cut = Set.of(Server.host(0), Server.host(1));
+    quay.loses =
+        (from, frame) -> {
+          String to = from.other().program().host();
+          if (frame.getHello().hasDeviceCredential()) {
+            dialled.add(to);
+          }
+          return cut.contains(from.program().host()) && cut.contains(to);
+        };
+    quay.scheduler.sleep(10 * SECOND);
+
+    for (int i = 0; i < 8; i++) {
+      quay.edit(quay.anna, space, 1);
+      quay.upToDate(quay.anna);
+    }
+
+    assertThat(dialled).contains(Server.host(0));
+  }
+}
