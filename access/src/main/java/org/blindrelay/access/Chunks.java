@@ -2,6 +2,7 @@ package org.blindrelay.access;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.ToIntFunction;
 
 /** Cuts lists to fit a limit. */
 public final class Chunks {
@@ -12,6 +13,19 @@ public final class Chunks {
     List<List<T>> chunks = new ArrayList<>();
     for (int from = 0; from < all.size(); from += size) {
       chunks.add(all.subList(from, Math.min(all.size(), from + size)));
+    }
+    return chunks;
+  }
+
+  /** The same, and none weighs more than {@code bytes} unless it is a single element. */
+  public static <T> List<List<T>> of(List<T> all, int size, int bytes, ToIntFunction<T> weight) {
+    List<List<T>> chunks = new ArrayList<>();
+    for (int from = 0, to = 0; from < all.size(); from = to) {
+      int left = bytes - weight.applyAsInt(all.get(to++));
+      while (to < all.size() && to - from < size && weight.applyAsInt(all.get(to)) <= left) {
+        left -= weight.applyAsInt(all.get(to++));
+      }
+      chunks.add(all.subList(from, to));
     }
     return chunks;
   }

@@ -1,8 +1,6 @@
 package org.blindrelay.gateway;
 
 import com.google.protobuf.ByteString;
-import java.util.ArrayDeque;
-import java.util.Deque;
 import java.util.Map;
 import org.blindrelay.access.Credential;
 import org.blindrelay.access.RevocationEntry;
@@ -16,6 +14,7 @@ import org.blindrelay.host.Measure;
 import org.blindrelay.reconcile.Link;
 import org.blindrelay.reconcile.Loop;
 import org.blindrelay.reconcile.Refused;
+import org.blindrelay.reconcile.Responder;
 import org.blindrelay.reconcile.RevocationWire;
 import org.blindrelay.reconcile.Wire;
 import org.blindrelay.wire.Frame;
@@ -23,12 +22,14 @@ import org.blindrelay.wire.Pulse;
 import org.blindrelay.wire.Push;
 import org.blindrelay.wire.Refusal;
 import org.blindrelay.wire.Release;
+import org.jspecify.annotations.Nullable;
 
 /**
- * One device's connection to its gateway. Its requests go on in order, once it is admitted and
- * while it is within its allowance.
+ * One device's connection to its gateway. Its requests go on in order, once it is admitted, while
+ * it is within its allowance, and when there is {@link Room}. Fetches wait apart, so that a slow
+ * download holds up no upload.
  */
-final class DeviceSession implements Link.Listener {
+final class DeviceSession implements Link.Listener, Room.Tenant {
   /** Far above the windows that a client keeps to. */
   private static final int MAX_HELD_BYTES = 8 * 1024 * 1024;
 
@@ -36,8 +37,8 @@ final class DeviceSession implements Link.Listener {
   private static final int MAX_HELD_FRAMES = 8192;
   private static final int LINE_FULL_RETRY_MILLIS = 5000;
 
-  /** A live edit is no larger. */
-  private static final int MAX_LIGHT_BYTES = 16 * 1024;
+  /** An upload that takes longer to arrive comes over a slow link, and so takes no place. */
+  private static final int ARRIVAL_MILLIS = 1000;
 
   private static final int MAX_LIGHT_ITEMS = 8;
 
@@ -51,7 +52,10 @@ final class DeviceSession implements Link.Listener {
   private final RevocationService revocations;
   private final Gateway gateway;
   private final Loop loop;
-  private final Deque<Frame> held = new ArrayDeque<>();
+  private final Room room;
+  private final Held held;
+  private final Held fetches;
+  private final ReadAhead reading;
   private final Relay relay;
   private final Map<ByteString, Integer> pushed = new LruMap<>(REMEMBERED_PUSHES);
   private final Pulses pulses;
@@ -62,7 +66,12 @@ final class DeviceSession implements Link.Listener {
   /** The newest version of the map that the device has, or has been sent. */
   private long mapVersion;
 
-  private long heldBytes;
+  /** Runs while it keeps a place for the upload that it was admitted with. */
+  private Loop.@Nullable Timer arrival;
+
+  /** It was admitted with more to read, and that has yet to be seen. */
+  private boolean expected;
+
   private long syncingSince;
   private int awaitedAcks;
   private boolean inLine;
@@ -81,6 +90,10 @@ final class DeviceSession implements Link.Listener {
     this.device = device;
     this.account = account;
     this.link = link;
+    this.room = gateway.room;
+    this.held = new Held(room);
+    this.fetches = new Held(room);
+    this.reading = new ReadAhead(link, loop, this::stopped);
     this.relay = new Relay(gateway, this::send);
     this.pulses = new Pulses(loop, this::pulse, this::beat);
     this.wait = new Wait(gateway, hello.getHello(), this::send, this::admit);
@@ -92,7 +105,8 @@ final class DeviceSession implements Link.Listener {
   }
 
   private void pulse(Pulse.Builder pulse) {
-    pulse.setHolding(!held.isEmpty() || awaitedAcks > 0).setReceivedBytes(link.bytesReceived());
+    boolean holding = held.size() + fetches.size() > 0 || reading.isStopped() || awaitedAcks > 0;
+    pulse.setHolding(holding).setReceivedBytes(link.bytesReceived());
     send(Frame.newBuilder().setPulse(pulse));
   }
 
@@ -108,9 +122,7 @@ final class DeviceSession implements Link.Listener {
     RevocationEntry by = revocations.list().shutOutBy(credential);
     if (by != null && !shutOut) {
       shutOut = true;
-      sentOn = true;
-      held.clear();
-      wait.leave();
+      serveNoMore();
       link.send(RevocationWire.refusal(credential, by, revocations.list()).build());
       link.finish();
     }
@@ -119,8 +131,7 @@ final class DeviceSession implements Link.Listener {
   /** If the node is stopping, sends the device on, unless that would break off its sync. */
   void leaveUnlessSyncing() {
     if (gateway.reception.isLeaving() && !sentOn && (idle || !admitted)) {
-      wait.leave();
-      sentOn = true;
+      serveNoMore();
       gateway.sendOn(link);
     }
   }
@@ -129,9 +140,9 @@ final class DeviceSession implements Link.Listener {
   public void closed(Link ended, String reason) {
     setIdle(true);
     pulses.stop();
-    held.clear();
+    serveNoMore();
+    room.leave(this);
     gateway.unregister(number, this);
-    wait.leave();
     relay.close(onBehalf(Frame.newBuilder().setRelease(Release.newBuilder().setUnwatch(true))));
   }
 
@@ -140,58 +151,158 @@ final class DeviceSession implements Link.Listener {
     if (sentOn || revocations.isAnswered(frame.getRevocations())) {
       return;
     }
-    if (admitted && idle && isBulk(frame)) {
-      admitted = false; // A device that stays online waits its turn too, but not for a live edit.
-      inLine = false;
+    if (isBulk(frame)) {
+      wakeForBulk();
     }
     pulses.ask(frame.getPulseMs());
     setIdle(frame.getRelease().getIdle());
+    if (!idle) {
+      expected = false;
+      endArrival();
+    }
+    (Responder.serves(frame) ? fetches : held).add(frame);
+    joinLine();
+    drain();
+    long bytes = held.bytes() + fetches.bytes();
+    if (bytes > MAX_HELD_BYTES || held.size() + fetches.size() > MAX_HELD_FRAMES) {
+      link.abort();
+    } else if (bytes > ReadAhead.BYTES && room.holdsTooMuch()) {
+      defer();
+    }
+    leaveUnlessSyncing();
+  }
+
+  /** The link has more than was to be read. */
+  private void stopped() {
+    if (!sentOn) {
+      wakeForBulk();
+      joinLine();
+      setPulses();
+    }
+  }
+
+  /** A device that stays online waits its turn too, but not for a live edit. */
+  private void wakeForBulk() {
+    if (admitted && idle && !expected) {
+      admitted = false;
+      inLine = false;
+    }
+  }
+
+  private void joinLine() {
     if (!admitted && !inLine) {
-      inLine = wait.join();
-      if (!inLine) {
-        gateway.events.measured(Measure.DEVICES_DEFERRED, 1);
-        send(Wire.busy("too many devices are waiting", LINE_FULL_RETRY_MILLIS));
-        link.finish();
-        return;
+      syncingSince = loop.nowMillis();
+      inLine = true;
+      if (!wait.join()) {
+        defer();
       }
     }
-    heldBytes += frame.getSerializedSize();
-    if (heldBytes > MAX_HELD_BYTES || held.size() == MAX_HELD_FRAMES) {
-      link.abort();
-    } else {
-      held.add(frame);
-      drain();
-      leaveUnlessSyncing();
-    }
+  }
+
+  private void defer() {
+    gateway.events.measured(Measure.DEVICES_DEFERRED, 1);
+    send(Wire.busy("too many devices are waiting", LINE_FULL_RETRY_MILLIS));
+    serveNoMore();
+    link.finish();
+  }
+
+  private void serveNoMore() {
+    sentOn = true;
+    held.clear();
+    fetches.clear();
+    endArrival();
+    wait.leave();
+    room.served(this);
   }
 
   private static boolean isBulk(Frame first) {
     return first.hasPut()
-        && (first.getSerializedSize() > MAX_LIGHT_BYTES
+        && (first.getSerializedSize() > Wire.MAX_LIGHT_BYTES
             || first.getPut().getOfferedItems().size() > MAX_LIGHT_ITEMS * Hash.BYTES);
   }
 
   private void admit() {
     admitted = true;
-    pulses.enter(idle ? Pulses.State.IDLE : Pulses.State.SYNCING);
+    expected = reading.isStopped();
+    if (expected) {
+      // Otherwise all who wait with an upload would be admitted before the first had been read.
+      arrival = loop.after(ARRIVAL_MILLIS, this::arrivalIsLate);
+    }
+    setPulses();
     gateway.events.took(Measure.ADMISSION_WAIT, loop.nowMillis() - syncingSince);
     drain();
   }
 
-  private void drain() {
-    while (admitted && !throttled && !held.isEmpty()) {
-      Allowance allowance = gateway.allowance(account);
-      long delay = allowance.waitMillis(loop.nowMillis());
-      if (delay > 0) {
-        throttled = true;
-        loop.after(delay, this::unthrottle);
-      } else {
-        Frame frame = held.remove();
-        heldBytes -= frame.getSerializedSize();
-        allowance.spend(RequestCost.ofRequest(frame), loop.nowMillis());
-        route(frame);
-      }
+  private void arrivalIsLate() {
+    endArrival();
+    drain();
+  }
+
+  private void endArrival() {
+    if (arrival != null) {
+      arrival.cancel();
+      arrival = null;
     }
+  }
+
+  @Override
+  public void retry() {
+    drain();
+  }
+
+  @Override
+  public long linkBytes() {
+    return link.queuedBytes() + (isUploading() ? link.arrivingBytes() : 0);
+  }
+
+  @Override
+  public boolean isUploading() {
+    return !sentOn && reading.isUnlimited();
+  }
+
+  private void drain() {
+    while (forwardFirst(held) || forwardFirst(fetches)) {
+      room.served(this);
+    }
+    if (sentOn) {
+      return;
+    } else if (held.lack != Room.Lack.NOTHING || fetches.lack != Room.Lack.NOTHING) {
+      room.await(this);
+    } else {
+      room.served(this);
+    }
+    if (admitted && (expected || !idle) && held.bytes() < ReadAhead.BYTES) {
+      reading.unlimit();
+      room.grew(this, 0);
+    } else if (reading.isUnlimited() || (admitted && held.size() == 0)) {
+      reading.renew();
+    }
+    relay.keepPlace(
+        arrival != null || held.lack == Room.Lack.NODES || fetches.lack == Room.Lack.NODES);
+  }
+
+  /** Returns whether there was one that could go. */
+  private boolean forwardFirst(Held queue) {
+    Frame frame = queue.first();
+    queue.lack = Room.Lack.NOTHING;
+    if (frame == null || !admitted || throttled) {
+      return false;
+    }
+    Allowance allowance = gateway.allowance(account);
+    long delay = allowance.waitMillis(loop.nowMillis());
+    if (delay > 0) {
+      throttled = true;
+      loop.after(delay, this::unthrottle);
+      return false;
+    }
+    queue.lack = room.lack(number, link, frame);
+    if (queue.lack != Room.Lack.NOTHING) {
+      return false;
+    }
+    queue.removeFirst();
+    allowance.spend(RequestCost.ofRequest(frame), loop.nowMillis());
+    route(frame);
+    return true;
   }
 
   private void unthrottle() {
@@ -245,8 +356,7 @@ final class DeviceSession implements Link.Listener {
   /** Its peers would refuse it. A device whose request fits the map knows nodes that would not. */
   private boolean leaveIfGone(ClusterMap map) {
     if (map.isGone(gateway.self)) {
-      sentOn = true;
-      held.clear();
+      serveNoMore();
       Reception.sendOn(link, "it has left the cluster");
     }
     return sentOn;
@@ -278,10 +388,23 @@ final class DeviceSession implements Link.Listener {
     if (frame.hasPush() && pushed.put(push.getId(), node) != null && push.getMoreCount() == 0) {
       return; // After a hedged read, or one of all replicas, more than one of them pushes.
     }
-    replies.add(
-        frame.toBuilder().clearSession().clearMapVersion().clearBehind().setNode(node).build());
+    Frame.Builder passed = frame.toBuilder().clearSession().clearMapVersion().clearBehind();
+    if (frame.hasPush() && link.queuedBytes() >= room.share()) {
+      // Nobody asked for it, so it has no room. The device fetches what a push only names.
+      passed.setPush(withoutItems(push));
+    }
+    replies.add(passed.setNode(node).build());
     relay.replied(node, frame);
     replies.flushUnless(relay.awaits(frame.getRequest()));
+    if (held.size() + fetches.size() > 0) {
+      drain();
+    }
+  }
+
+  private static Push withoutItems(Push push) {
+    Push.Builder bare = push.toBuilder().clearItem().clearMore();
+    push.getMoreList().forEach(more -> bare.addMore(more.toBuilder().clearItem()));
+    return bare.build();
   }
 
   /** Requests to the node may have been lost. */
@@ -296,7 +419,13 @@ final class DeviceSession implements Link.Listener {
       gateway.events.took(Measure.SYNC, loop.nowMillis() - syncingSince);
     }
     idle = now;
-    pulses.enter(idle ? Pulses.State.IDLE : admitted ? Pulses.State.SYNCING : Pulses.State.IN_LINE);
+    setPulses();
+  }
+
+  private void setPulses() {
+    boolean rests = idle && (admitted || !reading.isStopped());
+    pulses.enter(
+        rests ? Pulses.State.IDLE : admitted ? Pulses.State.SYNCING : Pulses.State.IN_LINE);
   }
 
   private void send(Frame.Builder frame) {
@@ -308,6 +437,7 @@ final class DeviceSession implements Link.Listener {
     if (!shutOut) {
       gateway.allowance(account).spend(RequestCost.ofBytes(frame), loop.nowMillis());
       pulses.spoke();
+      room.grew(this, frame.getSerializedSize());
       link.send(frame);
     }
   }

@@ -43,6 +43,7 @@ public final class Gateway {
   final int self;
   final Loop loop;
   final Admission admission;
+  final Room room;
   final OtherLines lines = new OtherLines();
   final ReplyTimes replyTimes;
   final Reception reception;
@@ -70,6 +71,8 @@ public final class Gateway {
     this.loop = environment.gateway();
     this.events = environment.events();
     this.admission = new Admission(loop, this::keepsUp);
+    this.room =
+        new Room(loop, self, config.bufferBytes(), maps::current, nodes::isSuspect, this::spares);
     this.replyTimes = new ReplyTimes();
     this.reception = new Reception(loop, nodes::isCaughtUp);
     this.revocations =
@@ -186,7 +189,7 @@ public final class Gateway {
   }
 
   private boolean keepsUp() {
-    return nodes.backlogFrames() < MAX_BACKLOG_FRAMES && !spares(self);
+    return nodes.backlogFrames() < MAX_BACKLOG_FRAMES && !spares(self) && !room.isFull();
   }
 
   /** Whether to leave a node out of what others can do as well. */
@@ -199,6 +202,7 @@ public final class Gateway {
     if (revocations.gossip.received(frame)) {
       return;
     }
+    room.replied(node, frame);
     replyTimes.replied(node, frame, loop.nowMillis());
     DeviceSession session = sessions.get(frame.getSession());
     if (session != null) {
@@ -216,6 +220,7 @@ public final class Gateway {
   /** Requests to the node may have been lost. */
   public void lost(int node) {
     replyTimes.lost(node);
+    room.lost(node);
     new ArrayList<>(sessions.values()).forEach(session -> session.lost(node));
     revocations.gossip.lost(node);
   }

@@ -169,6 +169,21 @@ final class NoticeGate implements Link.Listener {
     }
 
     @Override
+    public long queuedBytes() {
+      return courier.queuedBytes();
+    }
+
+    @Override
+    public long arrivingBytes() {
+      return courier.arrivingBytes();
+    }
+
+    @Override
+    public void readUpTo(long limit, Runnable reached) {
+      courier.readUpTo(limit, reached);
+    }
+
+    @Override
     public long bytesSent() {
       return courier.bytesSent();
     }

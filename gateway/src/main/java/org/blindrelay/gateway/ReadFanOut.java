@@ -182,12 +182,16 @@ final class ReadFanOut {
 
   private void add(Map<Integer, Read.Builder> reads, Question question, int slot, boolean pushes) {
     question.asked.set(slot);
+    Ask.Builder ask = question.ask.toBuilder();
+    if (!pushes && read().getWatch()) {
+      ask.setUnwatched(true);
+    }
+    if (slot != ask.getSource()) {
+      ask.clearStreamBytes(); // It would not stream, so no room is to be kept for that.
+    }
     reads
         .computeIfAbsent(question.members.get(slot), unused -> read().toBuilder().clearAsks())
-        .addAsks(
-            pushes || !read().getWatch()
-                ? question.ask
-                : question.ask.toBuilder().setUnwatched(true).build());
+        .addAsks(ask);
   }
 
   private Map<Integer, Frame> frames(Map<Integer, Read.Builder> reads) {

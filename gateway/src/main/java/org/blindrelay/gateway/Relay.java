@@ -39,6 +39,7 @@ final class Relay {
 
   private @Nullable Frame lastRelease;
   private boolean busy;
+  private boolean keepsPlace;
 
   /** {@code device} is told of nodes that will not reply. */
   Relay(Gateway gateway, Consumer<Frame.Builder> device) {
@@ -104,7 +105,10 @@ final class Relay {
     Set<Integer> failed = new TreeSet<>();
     routes.forEach(
         (node, share) -> {
-          if (!gateway.nodes.send(node, share)) {
+          Frame fitted = gateway.room.fit(node, share);
+          if (!gateway.room.isBehind(node, fitted) && gateway.nodes.send(node, fitted)) {
+            gateway.room.sent(node, fitted);
+          } else {
             failed.add(node);
           }
         });
@@ -181,12 +185,19 @@ final class Relay {
 
   /** The device has gone. Its leases stay until they expire: it may be about to complete. */
   void close(Frame unwatch) {
+    keepsPlace = false;
     awaitNothing();
     pushing.forEach(node -> gateway.nodes.send(node, unwatch));
   }
 
+  /** Says whether the device takes a place although it may be waiting for no reply. */
+  void keepPlace(boolean now) {
+    keepsPlace = now;
+    updateBusy();
+  }
+
   private void updateBusy() {
-    if (busy == awaited.isEmpty()) {
+    if (busy != (keepsPlace || !awaited.isEmpty())) {
       busy = !busy;
       gateway.admission.setBusy(busy);
     }

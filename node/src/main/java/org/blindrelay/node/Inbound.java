@@ -112,12 +112,20 @@ final class Inbound implements Link.Listener {
       revocations.heard(node, frame.getRevocationsHash());
       neighbours.news.heard(node, frame.getMapVersion());
       gateway.overhear(node, frame);
-      shards.dispatch(frame, link::send);
+      shards.dispatch(frame, reply -> sendUnlessBehind(link, reply));
     } else if (frame.hasInspect() && frame.getInspect().getSpace().isEmpty()) {
       shards.dispatch(frame, link::send);
     } else {
       Frame.Builder refusal = Refused.wrongEpoch().frame().setMapVersion(map.version());
       link.send(refusal.setRequest(frame.getRequest()).setSession(frame.getSession()).build());
+    }
+  }
+
+  /** All other large replies had room kept for them. A follower asks for its feed again. */
+  private static void sendUnlessBehind(Link link, Frame reply) {
+    if (reply.getFeed().getSerializedSize() <= Wire.MAX_LIGHT_BYTES
+        || link.queuedBytes() <= Link.MAX_QUEUED_BYTES / 3) {
+      link.send(reply);
     }
   }
 

@@ -13,6 +13,7 @@ import org.blindrelay.host.NodeConfig;
 import org.blindrelay.host.NodeEnvironment;
 import org.blindrelay.host.NodeEvents;
 import org.blindrelay.reconcile.Loop;
+import org.blindrelay.reconcile.Responder;
 import org.blindrelay.reconcile.Scout;
 import org.blindrelay.replica.PartitionReport;
 import org.blindrelay.replica.Shards;
@@ -39,6 +40,7 @@ final class Neighbours implements Nodes {
   private final Maps maps;
   private final Shards shards;
   private final NewsBatches batches;
+  final PullWindows pulls;
   private final Scout scout;
   private final Farewells farewells;
   private final Random random;
@@ -61,6 +63,7 @@ final class Neighbours implements Nodes {
     this.farewells = new Farewells(config, environment, maps);
     this.random = environment.random();
     this.scout = new Scout(new Search(), loop, environment.dialer(), SCOUT_EVERY_MILLIS);
+    this.pulls = new PullWindows(loop, this::stamp, peers::send);
     this.batches = new NewsBatches(loop, this::ask);
   }
 
@@ -94,7 +97,15 @@ final class Neighbours implements Nodes {
   /** Sends one of this node's replicas' own requests. May be called from any loop. */
   void sendSoon(int node, Frame.Builder frame) {
     loop.execute(
-        frame.hasGrowth() ? () -> batches.add(node, frame.build()) : () -> ask(node, frame));
+        () -> {
+          if (frame.hasGrowth()) {
+            batches.add(node, frame.build());
+          } else if (Responder.serves(frame)) {
+            pulls.ask(node, frame);
+          } else {
+            ask(node, frame);
+          }
+        });
   }
 
   private void ask(int node, Frame.Builder frame) {
@@ -154,6 +165,7 @@ final class Neighbours implements Nodes {
       return;
     }
     news.heard(node, frame.getMapVersion());
+    pulls.received(node, frame);
     if (frame.hasReplica()) {
       shards.dispatch(frame, reply -> {});
     } else {

@@ -37,7 +37,7 @@ public final class Node {
     this.environment = environment;
     this.shards = new Shards(config, environment, maps, revocations);
     this.neighbours = new Neighbours(config, environment, maps, shards);
-    shards.open(engine, neighbours::sendSoon);
+    shards.open(engine, neighbours::sendSoon, neighbours.pulls::isHolding);
   }
 
   /** Starts catching up. Links may be accepted before or after. */

@@ -45,6 +45,10 @@ final class Peers {
   private static final int UNREACHABLE_AFTER_MILLIS = 5000;
   private static final int REDIAL_AFTER_CHECKS = 30;
   private static final int MIN_DIAL_GAP_MILLIS = 100;
+
+  /** Nothing more is queued for a peer that is this far behind, so that its link stays open. */
+  private static final int MAX_BEHIND_BYTES = Link.MAX_QUEUED_BYTES * 3 / 4;
+
   private static final Frame PING = Frame.newBuilder().setPing(Ping.getDefaultInstance()).build();
 
   private final NodeConfig config;
@@ -163,7 +167,7 @@ final class Peers {
         silentChecks = 0;
         bytesAtWatch = 0;
       }
-      if (link == null) {
+      if (link == null || link.queuedBytes() > MAX_BEHIND_BYTES) {
         return false;
       }
       link.send(frame);

@@ -31,7 +31,7 @@ import org.jspecify.annotations.Nullable;
  * full and an interrupted attachment resumes. Memory is bounded by the intake's window.
  */
 final class Fetcher {
-  private static final int GET_BYTES = 512 * 1024;
+  static final int GET_BYTES = 512 * 1024;
   private static final int MIN_WEIGHT = 256;
   private static final int PARTS_PER_GET = 8;
 

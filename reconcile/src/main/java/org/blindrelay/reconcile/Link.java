@@ -41,6 +41,22 @@ public interface Link {
   /** Closes the link now. */
   void abort();
 
+  /** About how much has been sent, and has yet to be written to the socket. */
+  default long queuedBytes() {
+    return 0;
+  }
+
+  /** The memory that a frame takes which has begun to arrive. */
+  default long arrivingBytes() {
+    return 0;
+  }
+
+  /**
+   * Has a node's link read nothing more once {@link #bytesReceived} has reached a limit, until that
+   * is raised. {@code reached} runs, on any thread, whenever it stops with more to read.
+   */
+  default void readUpTo(long limit, Runnable reached) {}
+
   /** Bytes written to the socket so far, or to the stream where the socket is out of reach. */
   long bytesSent();
 

@@ -20,6 +20,7 @@ import org.blindrelay.store.TreePath;
 import org.blindrelay.wire.Ask;
 import org.blindrelay.wire.Descend;
 import org.blindrelay.wire.Frame;
+import org.blindrelay.wire.FrameOrBuilder;
 import org.blindrelay.wire.Get;
 import org.blindrelay.wire.Listing;
 import org.blindrelay.wire.Objects;
@@ -53,7 +54,7 @@ public final class Responder {
   }
 
   /** Whether {@link #serve} takes this kind of frame. */
-  public static boolean serves(Frame frame) {
+  public static boolean serves(FrameOrBuilder frame) {
     return frame.hasList() || frame.hasDescend() || frame.hasGet() || frame.hasLocate();
   }
 

@@ -33,9 +33,10 @@ final class Shipment {
   private static final int FRAME_BYTES = 64 * 1024;
   static final int MAX_BYTES = 4 * 1024 * 1024;
 
-  /** Leaves room for the item that passes it, with its parts. */
-  static final int MAX_STREAM_BYTES =
-      MAX_BYTES - Item.MAX_BYTES - MAX_RIDING_PARTS * Part.MAX_BYTES;
+  /** Of one item, with its parts. */
+  static final int MAX_WEIGHT = Item.MAX_BYTES + MAX_RIDING_PARTS * Part.MAX_BYTES;
+
+  static final int MAX_STREAM_BYTES = MAX_BYTES - MAX_WEIGHT;
 
   private final Holdings holdings;
   private final SpaceStore space;
@@ -80,14 +81,17 @@ final class Shipment {
     return shipment.finish();
   }
 
-  /** The items that follow a listing, which is told of them. It stops once past the budget. */
+  /** The items that follow a listing, which is told of them. It stops at one that does not fit. */
   static List<Objects> stream(
       Holdings holdings, Ask ask, List<LogEntry> entries, int budget, Listing.Builder listing) {
     Shipment shipment = new Shipment(holdings, Wire.hash(ask.getSpace()), false, true);
     Set<Long> held = new HashSet<>(ask.getHeldList());
-    for (int i = 0; i < entries.size() && shipment.totalBytes < budget; i++) {
+    for (int i = 0; i < entries.size(); i++) {
       LogEntry entry = entries.get(i);
       if (held.isEmpty() || !held.contains(entry.id().longAt(0))) {
+        if (!shipment.fits(entry, budget - shipment.totalBytes)) {
+          break;
+        }
         byte[] body = shipment.item(entry.position(), entry.partCount() > 0);
         shipment.add(listing.getStreamedCount(), entry.id(), body);
         listing.addStreamed(i);
@@ -95,6 +99,18 @@ final class Shipment {
     }
     listing.setStreamedBytes(shipment.totalBytes);
     return listing.getStreamedCount() == 0 ? List.of() : shipment.finish();
+  }
+
+  /** A weight counts each part as a full one, so where that decides, the parts are measured. */
+  private boolean fits(LogEntry entry, int room) {
+    int left = room - entry.bytes();
+    byte[] encoded = left >= 0 && weight(entry) > room ? space.bodyToSend(entry.position()) : null;
+    List<Hash> parts = encoded == null ? List.of() : ridingParts(encoded);
+    for (int i = 0; i < parts.size() && left >= 0; i++) {
+      byte[] body = space.partToSend(parts.get(i));
+      left -= body == null ? 0 : body.length;
+    }
+    return left >= 0;
   }
 
   private List<Objects> finish() {

@@ -30,7 +30,7 @@ public final class SnapshotIndex {
   /** How many of a document's snapshots, counting from the newest, are offered and audited. */
   public static final int CONSIDERED = 3;
 
-  private static final int MAX_LISTED_IDS = 8192;
+  static final int MAX_LISTED_IDS = 8192;
   private static final int MAX_LISTED_DOCUMENTS = 256;
 
   /** Snapshots have topics of their own, so that they can be listed without the documents. */

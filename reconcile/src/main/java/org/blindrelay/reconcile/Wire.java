@@ -22,6 +22,15 @@ public final class Wire {
   /** How many spaces one Read may name. */
   public static final int MAX_ASKS = 256;
 
+  /** How many ids one node lists for one Read, in all its spaces. */
+  public static final int MAX_IDS_PER_READ = 16_384;
+
+  /** What to pack into one frame. It leaves room for all that is wrapped around it. */
+  public static final int MAX_BATCH_BYTES = Link.MAX_FRAME_BYTES * 3 / 4;
+
+  /** A live edit's frame is no larger. */
+  public static final int MAX_LIGHT_BYTES = 16 * 1024;
+
   private Wire() {}
 
   /** Wraps an array that nobody will change. */

@@ -3,6 +3,7 @@ package org.blindrelay.replica;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import org.blindrelay.access.Chunks;
 import org.blindrelay.format.Encoder;
 import org.blindrelay.format.PublicKey;
 import org.blindrelay.host.NodeConfig;
@@ -17,8 +18,8 @@ import org.blindrelay.wire.Objects;
 import org.blindrelay.wire.Read;
 
 /**
- * A node's one signed answer to a Read, to which each of its shards adds its spaces. A shard adds
- * only what it can vouch for at that moment, so waiting for the others is no different from a slow
+ * A node's signed answer to a Read, to which each of its shards adds its spaces. A shard adds only
+ * what it can vouch for at that moment, so waiting for the others is no different from a slow
  * network. Thread-safe.
  */
 final class JointAnswer {
@@ -32,11 +33,15 @@ final class JointAnswer {
   private final List<Entry> entries = new ArrayList<>();
   private int shardsLeft;
 
+  /** Each shard's share of the ids. A listing that its share cuts short says that there is more. */
+  final int idsPerShard;
+
   JointAnswer(NodeConfig config, Frame request, int shards, Consumer<Frame.Builder> reply) {
     this.config = config;
     this.request = request;
     this.read = request.getRead();
     this.shardsLeft = shards;
+    this.idsPerShard = Wire.MAX_IDS_PER_READ / Math.max(2, shards);
     this.reply = reply;
   }
 
@@ -48,16 +53,21 @@ final class JointAnswer {
         return;
       }
     }
+    Chunks.of(entries, Wire.MAX_ASKS, Wire.MAX_BATCH_BYTES, one -> one.listing.getSerializedSize())
+        .forEach(this::send);
+  }
+
+  private void send(List<Entry> batch) {
     PublicKey device = PublicKey.fromBytes(request.getDevice().toByteArray());
     Encoder signed = Vouching.beginAnswer(config.map().cluster(), device, read);
     Answer.Builder answer = Answer.newBuilder();
-    for (Entry entry : entries) {
+    for (Entry entry : batch) {
       Vouching.addListing(signed, entry.ask, entry.quorums, entry.slot, entry.listing);
       answer.addListings(entry.listing);
     }
     answer.setSignature(Wire.bytes(config.signer().sign(signed.hash())));
     reply.accept(Frame.newBuilder().setAnswer(answer));
-    for (Entry entry : entries) {
+    for (Entry entry : batch) {
       entry.stream.forEach(objects -> reply.accept(Frame.newBuilder().setObjects(objects)));
     }
   }

@@ -4,6 +4,7 @@ import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import org.blindrelay.reconcile.Loop;
 import org.blindrelay.reconcile.Mailbox;
+import org.blindrelay.reconcile.Wire;
 import org.blindrelay.wire.Frame;
 
 /**
@@ -14,7 +15,9 @@ import org.blindrelay.wire.Frame;
 final class Lanes {
   private static final int MAX_BULK_BYTES = 64 * 1024 * 1024;
   private static final int MAX_URGENT_BYTES = 16 * 1024 * 1024;
-  private static final int MAX_URGENT_PUT_BYTES = 16 * 1024;
+
+  /** Of the node's budget, so that eight full shards fit a small heap. */
+  private static final int BULK_FRACTION = 4;
 
   private static final int MAX_OVERTAKING = 64;
 
@@ -24,10 +27,10 @@ final class Lanes {
   private final Mailbox urgent;
   private final Queue<Runnable> urgentTasks = new ConcurrentLinkedQueue<>();
 
-  Lanes(Loop loop, GroupCommit disk) {
+  Lanes(Loop loop, GroupCommit disk, long bufferBytes) {
     this.loop = loop;
     this.disk = disk;
-    this.bulk = new Mailbox(loop, MAX_BULK_BYTES);
+    this.bulk = new Mailbox(loop, Math.min(MAX_BULK_BYTES, bufferBytes / BULK_FRACTION));
     this.urgent = new Mailbox(this::queueUrgent, MAX_URGENT_BYTES);
   }
 
@@ -54,7 +57,7 @@ final class Lanes {
     return frame.hasRelease()
         || frame.getRead().getLeaseMs() > 0
         || frame.getRead().getWatch()
-        || (frame.getPut().getAlone() && frame.getSerializedSize() <= MAX_URGENT_PUT_BYTES);
+        || (frame.getPut().getAlone() && frame.getSerializedSize() <= Wire.MAX_LIGHT_BYTES);
   }
 
   private void queueUrgent(Runnable task) {

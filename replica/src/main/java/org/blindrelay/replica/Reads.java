@@ -22,7 +22,6 @@ import org.blindrelay.wire.Read;
 /** One shard's part of the answer to a device's Read. */
 final class Reads {
   private static final int MAX_NONCE_BYTES = 32;
-  private static final int MAX_IDS = 8192;
   private static final int MAX_DAMAGED_IDS = 128;
   private static final int MAX_STREAM_BYTES = 8 * 1024 * 1024;
 
@@ -35,10 +34,11 @@ final class Reads {
   private final Consumer<Frame.Builder> reply;
   private final List<Entry> entries = new ArrayList<>();
   private final Map<Hash, Long> shown = new LinkedHashMap<>();
-  private int idsLeft = MAX_IDS;
+  private int idsLeft;
   private int streamBytesLeft = MAX_STREAM_BYTES;
 
-  Reads(Shard shard, PublicKey device, Frame request, Consumer<Frame.Builder> reply) {
+  Reads(Shard shard, PublicKey device, Frame request, int maxIds, Consumer<Frame.Builder> reply) {
+    this.idsLeft = maxIds;
     this.shard = shard;
     this.device = device;
     this.request = request;

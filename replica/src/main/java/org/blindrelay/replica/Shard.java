@@ -3,6 +3,7 @@ package org.blindrelay.replica;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.blindrelay.format.FormatException;
@@ -44,6 +45,7 @@ final class Shard {
       MarkedEngine engine,
       NodeEvents events,
       BiConsumer<Integer, Frame.Builder> sendToPeer,
+      BooleanSupplier pullsAreHeld,
       Standing standing,
       Verifier verifier,
       KnownRevocations revocations) {}
@@ -70,9 +72,9 @@ final class Shard {
     this.watchers = new Watchers(loop, disk);
     this.reservations = new Reservations(loop);
     this.slowLane = new SlowLane(loop);
-    this.pulls = new PullQueue(loop, slowLane::isEmpty);
+    this.pulls = new PullQueue(loop, () -> slowLane.isEmpty() && !host.pullsAreHeld.getAsBoolean());
     this.seats = new Seats(this, host.config.map());
-    this.lanes = new Lanes(loop, disk);
+    this.lanes = new Lanes(loop, disk, host.config.bufferBytes());
   }
 
   /** Publishes a report once what it claims is durable. */
@@ -109,7 +111,9 @@ final class Shard {
   private void read(Frame frame, Consumer<Frame.Builder> reply, JointAnswer answer) {
     deviceRequests++;
     refusing(
-        () -> new Reads(this, standingDevice(frame), frame, reply).answer(answer::add),
+        () ->
+            new Reads(this, standingDevice(frame), frame, answer.idsPerShard, reply)
+                .answer(answer::add),
         refusal -> {
           reply.accept(refusal);
           answer.add(List.of());

@@ -17,6 +17,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.blindrelay.format.ClusterMap;
@@ -68,7 +69,11 @@ public final class Shards {
     this.standing = new Standing(config.self(), environment.events());
   }
 
-  public void open(MarkedEngine engine, BiConsumer<Integer, Frame.Builder> sendToPeer) {
+  /** {@code pullsAreHeld} says whether some of what was sent still waits for room at its peer. */
+  public void open(
+      MarkedEngine engine,
+      BiConsumer<Integer, Frame.Builder> sendToPeer,
+      BooleanSupplier pullsAreHeld) {
     long process = environment.random().nextLong();
     Shard.Host host =
         new Shard.Host(
@@ -77,6 +82,7 @@ public final class Shards {
             engine,
             environment.events(),
             sendToPeer,
+            pullsAreHeld,
             standing,
             verifier,
             revocations);

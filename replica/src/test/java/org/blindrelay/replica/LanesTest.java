@@ -6,6 +6,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import org.blindrelay.host.NodeConfig;
 import org.blindrelay.reconcile.Loop;
 import org.blindrelay.reconcile.ManualLoop;
 import org.blindrelay.store.Batch;
@@ -26,7 +27,7 @@ class LanesTest {
   private final Engine engine = new MemoryEngine();
   private final ManualLoop diskLoop = new ManualLoop();
   private final GroupCommit disk = new GroupCommit(engine, new DiskSyncer(engine, diskLoop), loop);
-  private final Lanes lanes = new Lanes(loop, disk);
+  private final Lanes lanes = new Lanes(loop, disk, NodeConfig.DEFAULT_BUFFER_BYTES);
 
   private final class StoppedClock implements Loop {
     @Override

@@ -33,6 +33,9 @@ final class ChannelLink extends FramedLink {
   /** After this much, reading pauses until the listener's owner has worked through its queue. */
   private static final int PACE_BYTES = 512 << 10;
 
+  /** The listener can limit reading only once it has had the first frame. */
+  private static final int STRANGER_READ_BYTES = 32 << 10;
+
   /** Other links get their turn after this many writes. */
   private static final int WRITES_PER_TURN = 4;
 
@@ -199,7 +202,13 @@ final class ChannelLink extends FramedLink {
   }
 
   private void read() throws IOException {
+    long room = stranger ? STRANGER_READ_BYTES : mayRead();
+    if (room == 0) {
+      want(SelectionKey.OP_READ, false);
+      return;
+    }
     ByteBuffer in = reactor.incoming.clear().put(unread);
+    in.limit(in.position() + (int) Math.min(room, in.remaining()));
     int count = requireNonNull(channel).read(in);
     if (count < 0) {
       fail(null);
@@ -320,6 +329,11 @@ final class ChannelLink extends FramedLink {
   protected void delivered(int weight) {
     stranger = false;
     unpacedBytes += weight;
+  }
+
+  @Override
+  protected void resumeReading() {
+    reactor.execute(() -> want(SelectionKey.OP_READ, true));
   }
 
   @Override

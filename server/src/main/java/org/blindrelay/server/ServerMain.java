@@ -22,6 +22,9 @@ import org.blindrelay.transport.TlsIdentity;
 
 /** Runs one node from its directory, until the process is told to end. */
 public final class ServerMain {
+  /** Of the heap. What waits for devices, for its turn and for the shards takes up to half. */
+  private static final int BUFFER_FRACTION = 8;
+
   private ServerMain() {}
 
   /** Takes the node's directory. */
@@ -143,7 +146,8 @@ public final class ServerMain {
         self,
         signer,
         Organization.fromJson(organization),
-        directory.settings().deviceQuotaBytes());
+        directory.settings().deviceQuotaBytes(),
+        Runtime.getRuntime().maxMemory() / BUFFER_FRACTION);
   }
 
   private static Dialer dialer(Dialer network) {

@@ -17,6 +17,7 @@ import java.security.Provider;
 import java.security.Security;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Random;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -260,6 +261,30 @@ class LinkTest {
     assertThat(listening.frames).isEmpty();
     caughtUp.complete(null);
     await(listening.reason);
+  }
+
+  @Test
+  void aNodeReadsNoFurtherThanItsLimitAndGoesOnWhenThatIsRaised() throws Exception {
+    listen(Pair.DEVICE_TO_NODE);
+    Link link = dial(Pair.DEVICE_TO_NODE);
+    Heard listening = next(accepted);
+    next(listening.frames);
+    Link reader = await(listening.link);
+    BlockingQueue<Long> stops = new LinkedBlockingQueue<>();
+    reader.readUpTo(30_000, () -> stops.add(reader.bytesReceived()));
+    byte[] bytes = new byte[1_000_000];
+    new Random(1).nextBytes(bytes);
+    Frame large = Frame.newBuilder().setDevice(ByteString.copyFrom(bytes)).build();
+    link.send(large);
+
+    assertThat(next(stops)).isEqualTo(30_000);
+    assertThat(reader.arrivingBytes()).isLessThanOrEqualTo(32_768);
+    reader.readUpTo(100_000, () -> stops.add(reader.bytesReceived()));
+    assertThat(next(stops)).isEqualTo(100_000);
+    assertThat(listening.frames).isEmpty();
+
+    reader.readUpTo(Long.MAX_VALUE, () -> {});
+    assertThat(next(listening.frames)).isEqualTo(large);
   }
 
   @ParameterizedTest

@@ -62,7 +62,14 @@ final class Server implements Durability.Replica {
 
   /** Gives its next process the present map, and the node's keys in it. */
   void configure() {
-    config = new NodeConfig(world.map, node(), world.nodeKeys.get(node()), organization());
+    config =
+        new NodeConfig(
+            world.map,
+            node(),
+            world.nodeKeys.get(node()),
+            organization(),
+            config.deviceQuotaBytes(),
+            world.bufferBytes);
   }
 
   Organization organization() {

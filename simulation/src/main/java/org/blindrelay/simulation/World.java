@@ -14,6 +14,7 @@ import org.blindrelay.format.ClusterMap;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.Item;
 import org.blindrelay.format.Signer;
+import org.blindrelay.host.NodeConfig;
 import org.blindrelay.reconcile.Quorums;
 import org.blindrelay.reconcile.Wire;
 import org.blindrelay.simulation.check.Durability;
@@ -63,6 +64,9 @@ final class World {
 
   /** Whether half of the servers' processes scrub, and reclaim within a second. */
   boolean scrubs = true;
+
+  /** What a server that is configured from now on may keep for its devices' links. */
+  long bufferBytes = NodeConfig.DEFAULT_BUFFER_BYTES;
 
   /** When every server last went back to a backup. */
   long rolledBackAt = -1;

@@ -33,7 +33,7 @@ final class Quay {
   /** Between a tablet and a server, before up to a quarter more of jitter. */
   static final long ROUND_TRIP = 200 * MILLI;
 
-  final Scheduler scheduler = new Scheduler(1, null);
+  final Scheduler scheduler;
   final World world;
   final Tablet admin;
   final Tablet anna;
@@ -52,7 +52,12 @@ final class Quay {
 
   /** There is one partition, so any nodes past the third hold nothing. */
   Quay(Scenario.Host host, int nodes, int tablets, long roundTrip) {
-    world = new World(scheduler, new Scenario(host, nodes, 1, 1, tablets, 0, 0, 0));
+    this(1, new Scenario(host, nodes, 1, 1, tablets, 0, 0, 0), roundTrip);
+  }
+
+  Quay(long seed, Scenario scenario, long roundTrip) {
+    scheduler = new Scheduler(seed, null);
+    world = new World(scheduler, scenario);
     Founding.populate(world, image -> new Tablet(world, image, roundTrip / 2, false));
     admin = world.tablets.get(0);
     anna = world.tablets.get(1);

@@ -28,7 +28,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class Download {
   private static final int NONCE_BYTES = 16;
-  private static final int MAX_ASKS_PER_READ = 256;
   static final int MAX_SPACES_FETCHING = 24;
 
   interface Events {
@@ -89,7 +88,9 @@ final class Download {
   void start(int leaseMillis, boolean watch) {
     this.leaseMillis = leaseMillis;
     round.onUnreachable(node -> spaces().forEach(space -> space.unreachable(node)));
-    for (List<SpaceDownload> batch : Chunks.of(spaces(), MAX_ASKS_PER_READ)) {
+    for (List<SpaceDownload> batch :
+        Chunks.of(
+            spaces(), Wire.MAX_ASKS, Wire.MAX_BATCH_BYTES, one -> one.ask().getSerializedSize())) {
       Read.Builder builder =
           Read.newBuilder().setNonce(nonce).setLeaseMs(leaseMillis).setWatch(watch);
       builder.setQuorumOnly(quorumOnly);

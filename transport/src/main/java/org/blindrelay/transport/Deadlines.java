@@ -103,7 +103,7 @@ final class Deadlines {
       sent = link.bytesSent();
       sentAt = now;
     }
-    if (link.bytesReceived() != received) {
+    if (link.bytesReceived() != received || link.isStopped()) {
       received = link.bytesReceived();
       receivedAt = now;
     }

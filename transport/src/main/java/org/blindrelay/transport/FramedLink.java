@@ -41,6 +41,9 @@ public abstract class FramedLink implements Link {
   private final Queue<Frame> queue = new ArrayDeque<>();
 
   private long queuedBytes;
+  private volatile long readLimit = Long.MAX_VALUE;
+  private Runnable onReadLimit = () -> {};
+  private volatile boolean stopped;
   private boolean writing;
   private boolean owesSignOfLife;
   private @Nullable String goodbye;
@@ -60,7 +63,9 @@ public abstract class FramedLink implements Link {
   private FramedLink(@Nullable Listener listener, @Nullable Acceptor acceptor) {
     this.listener = listener;
     this.acceptor = acceptor;
-    this.reader = new RecordReader(acceptor != null, this::deliver, this::hearGoodbye);
+    this.reader =
+        new RecordReader(
+            acceptor != null, () -> readLimit != Long.MAX_VALUE, this::deliver, this::hearGoodbye);
     this.deadlines = new Deadlines(this, acceptor != null);
   }
 
@@ -75,6 +80,9 @@ public abstract class FramedLink implements Link {
 
   /** Called after the listener has taken a frame that holds about this much memory. */
   protected void delivered(int weight) {}
+
+  /** Called, on any thread, once more may be read after {@link #mayRead} has returned zero. */
+  protected void resumeReading() {}
 
   /** Starts the link's clocks, and returns whether there is room for it. Call this first. */
   protected final boolean begin() {
@@ -137,11 +145,48 @@ public abstract class FramedLink implements Link {
     return null;
   }
 
-  /** About how much waits to be written. */
-  protected final long queuedBytes() {
+  @Override
+  public final long queuedBytes() {
     synchronized (queue) {
       return queuedBytes;
     }
+  }
+
+  @Override
+  public final long arrivingBytes() {
+    return reader.arrivingBytes();
+  }
+
+  @Override
+  public final void readUpTo(long limit, Runnable reached) {
+    synchronized (queue) {
+      readLimit = closed ? Long.MAX_VALUE : limit;
+      onReadLimit = reached;
+      if (!stopped || readLimit <= received.get()) {
+        return;
+      }
+      stopped = false;
+    }
+    resumeReading();
+  }
+
+  /** How much may be read now that there is something. After zero, await {@link #resumeReading}. */
+  protected final long mayRead() {
+    Runnable reached;
+    synchronized (queue) {
+      if (readLimit > received.get()) {
+        return readLimit - received.get();
+      }
+      stopped = true;
+      reached = onReadLimit;
+    }
+    reached.run();
+    return 0;
+  }
+
+  /** Whether the other side's silence is this side's doing. */
+  final boolean isStopped() {
+    return stopped;
   }
 
   private Records dequeue() {
@@ -314,7 +359,9 @@ public abstract class FramedLink implements Link {
       }
       closed = true;
       queue.clear();
+      queuedBytes = 0;
     }
+    readUpTo(Long.MAX_VALUE, () -> {});
     later(
         () -> {
           synchronized (calls) {

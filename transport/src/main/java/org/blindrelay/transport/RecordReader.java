@@ -7,6 +7,8 @@ import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.UnsafeByteOperations;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.blindrelay.format.FormatException;
 import org.blindrelay.reconcile.Link;
@@ -21,16 +23,24 @@ final class RecordReader {
   /** The first frame comes from someone unknown, and needs to hold only a Hello. */
   private static final int MAX_FIRST_FRAME_BYTES = 64 << 10;
 
+  /** A link that may stop reading half way through a frame keeps only about what it has read. */
+  private static final int FIRST_PIECE_BYTES = 32 << 10;
+
+  private final BooleanSupplier mayStop;
   private final Consumer<Frame> frames;
   private final Consumer<String> goodbye;
   private boolean stranger;
   private boolean ended;
   private int header;
   private int filled;
+  private int length;
   private byte @Nullable [] body;
+  private volatile int arrivingBytes;
 
-  RecordReader(boolean stranger, Consumer<Frame> frames, Consumer<String> goodbye) {
+  RecordReader(
+      boolean stranger, BooleanSupplier mayStop, Consumer<Frame> frames, Consumer<String> goodbye) {
     this.stranger = stranger;
+    this.mayStop = mayStop;
     this.frames = frames;
     this.goodbye = goodbye;
   }
@@ -43,19 +53,28 @@ final class RecordReader {
         if (++filled < Records.HEADER_BYTES) {
           continue;
         }
-        body = new byte[checkedLength()];
+        length = checkedLength();
+        body = new byte[mayStop.getAsBoolean() ? Math.min(length, FIRST_PIECE_BYTES) : length];
         filled = 0;
+      } else if (filled == body.length) {
+        body = Arrays.copyOf(body, mayStop.getAsBoolean() ? Math.min(length, 2 * filled) : length);
       }
       int count = Math.min(in.remaining(), body.length - filled);
       in.get(body, filled, count);
       filled += count;
-      if (filled == body.length) {
+      if (filled == length) {
         byte[] whole = body;
         body = null;
         filled = 0;
         deliver(whole);
       }
     }
+    arrivingBytes = body == null ? 0 : body.length;
+  }
+
+  /** The memory that an unfinished record takes. Any thread may call. */
+  int arrivingBytes() {
+    return arrivingBytes;
   }
 
   private int kind() {

@@ -3,7 +3,9 @@ package org.blindrelay.simulation.machine;
 import static java.util.Objects.requireNonNull;
 import static org.blindrelay.simulation.machine.Scheduler.MILLI;
 
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
 import java.util.function.IntConsumer;
 import org.blindrelay.reconcile.Link;
@@ -25,6 +27,13 @@ public final class Socket implements Link {
   private final Program program;
   private final Listener listener;
   private final List<Frame> early = new ArrayList<>();
+
+  /** What has arrived past the limit on reading. */
+  private final Deque<Frame> unread = new ArrayDeque<>();
+
+  private long readLimit = Long.MAX_VALUE;
+  private Runnable onReadLimit = () -> {};
+  private boolean stopped;
   private @Nullable Socket other;
   private Line.@Nullable Flow flow;
   private boolean open;
@@ -102,6 +111,9 @@ public final class Socket implements Link {
     }
     bytesSent += frame.getSerializedSize();
     drainedAt = Math.max(drainedAt, scheduler.now()) + frame.getSerializedSize() / BYTES_PER_MICRO;
+    if (queuedBytes() > MAX_QUEUED_BYTES) {
+      throw new Violation("crash: " + program.host() + " overflowed the queue of a link");
+    }
     scheduler.mix(frame.toByteString().hashCode());
     List<Frame> frames = List.of(frame);
     for (Network.Tap tap : network.taps) {
@@ -170,7 +182,19 @@ public final class Socket implements Link {
   }
 
   private void deliver(Frame frame) {
-    if (open && !closed) {
+    unread.add(frame);
+    read();
+  }
+
+  private void read() {
+    while (open && !closed && !unread.isEmpty() && !stopped) {
+      if (bytesReceived + unread.element().getSerializedSize() >= readLimit) {
+        stopped = true;
+        partlyReceived = Math.max(partlyReceived, readLimit - bytesReceived);
+        onReadLimit.run();
+        return;
+      }
+      Frame frame = unread.remove();
       partlyReceived = 0;
       bytesReceived += frame.getSerializedSize() + 1;
       scheduler.log(() -> "  " + other().describe(frame));
@@ -211,6 +235,21 @@ public final class Socket implements Link {
       closed = true;
       network.sockets.remove(this);
       program.networkLoop().execute(() -> listener.closed(this, reason));
+    }
+  }
+
+  @Override
+  public long queuedBytes() {
+    return closed ? 0 : bytesSent - bytesSent();
+  }
+
+  @Override
+  public void readUpTo(long limit, Runnable reached) {
+    readLimit = limit;
+    onReadLimit = reached;
+    if (stopped) {
+      stopped = false;
+      program.networkLoop().execute(this::read);
     }
   }
 
