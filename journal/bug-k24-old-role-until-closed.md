@@ -7,8 +7,9 @@ And only the demotion's author closed it, so one that stayed at sea or unfollowe
 
 **Fix.** Since closings no longer clash, any admin closes a demotion. Two tests demanded that only one did; they now demand that each does, and that the device stays a member.
 
-**Not built.** Replicas could note a cutoff for a demotion, and members hold what lies past it, as [for a revocation](bug-k6-revoked-edits-through-a-shipmate.md). I ran out of time for
-that. Until some admin syncs, a modified client's edits and grants under the old role still have effect. Remove a device that you distrust.
+**Not built.** Replicas could note a cutoff for a demotion, and members hold what lies past it, as [for a revocation](bug-k6-revoked-edits-through-a-shipmate.md). I left that out: it
+needs closing to wait for the replicas' answer, and I had too little time to test it. Until some admin syncs, edits and grants under the old role still have effect,
+both a modified client's and those of a tablet that has not heard. A tester has since written a script for that case. Remove a device that you distrust.
 
 **Cost.** Admins who sync at the same moment each start a key.
 
