@@ -4,6 +4,7 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Map;
 import org.blindrelay.format.Hash;
+import org.blindrelay.format.Item;
 import org.blindrelay.simulation.check.Ledger;
 import org.blindrelay.simulation.machine.Violation;
 import org.blindrelay.store.LogEntry;
@@ -56,6 +57,11 @@ final class SavedClaims {
         }
       }
     }
+  }
+
+  boolean isSaved(Item item) {
+    long position = stored(item.space()).position(item.id());
+    return position != 0 && !unsaved(item.space()).get(Math.toIntExact(position));
   }
 
   private BitSet unsaved(Hash space) {

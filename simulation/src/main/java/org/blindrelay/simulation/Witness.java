@@ -116,14 +116,15 @@ final class Witness implements SyncListener {
   }
 
   /**
-   * A removed device cannot repair a damaged item, so its listener never gets that item. Two
-   * replicas must have fsynced it all the same.
+   * A removed device cannot repair a damaged item, so its listener never gets that item. It must
+   * have had its receipts all the same, and two replicas must have fsynced it.
    */
   private List<Ledger.Entry> ackedUnheard() {
     Disk disk = run.image.disk();
     return world.ledger.entries().stream()
         .filter(entry -> world.edits.wasRemoved(entry.item().space(), tablet.id))
         .filter(entry -> !disk.holdsIntact(entry.body()) && world.durability.hasTwoFsyncs(entry))
+        .filter(entry -> claims.isSaved(entry.item()))
         .toList();
   }
 

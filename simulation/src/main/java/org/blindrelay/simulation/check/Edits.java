@@ -1,5 +1,7 @@
 package org.blindrelay.simulation.check;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.gson.JsonObject;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -88,6 +90,11 @@ public final class Edits {
         }
       }
     }
+    for (String mark : shown.onlyOffered()) {
+      if (!mayBeCovered(requireNonNull(byMark.get(mark)))) {
+        throw new Violation("saved work: " + device + " shows " + mark + " only in a conflict");
+      }
+    }
     Set<String> untrailed = new TreeSet<>(marks);
     for (List<String> trail : shown.trails()) {
       if (new HashSet<>(trail).size() != trail.size()) {
@@ -116,6 +123,12 @@ public final class Edits {
         .forEach(edit -> unshown.add(edit.mark));
     unshown.removeAll(shown.marks());
     return unshown;
+  }
+
+  /** Only work that was held can be written over unseen, with whatever was built into it. */
+  private boolean mayBeCovered(Edit edit) {
+    return mayBeHeld(edit)
+        || edit.saw.stream().anyMatch(earlier -> mayBeHeld(byMark.getOrDefault(earlier, edit)));
   }
 
   private boolean mayBeHeld(Edit edit) {

@@ -44,6 +44,17 @@ public record Shown(JsonObject value, List<Offer> offers) {
     return !marks().equals(new Shown(value, List.of()).marks());
   }
 
+  /** The marks that a conflict offers, and that the value lacks in their group or in its trail. */
+  Set<String> onlyOffered() {
+    Shown plain = new Shown(value, List.of());
+    Set<String> whole = new TreeSet<>();
+    plain.trails().forEach(whole::addAll);
+    whole.retainAll(plain.marks());
+    Set<String> offered = marks();
+    offered.removeAll(whole);
+    return offers.isEmpty() ? Set.of() : offered;
+  }
+
   List<List<String>> trails() {
     return versionsOf(TRAIL).stream()
         .map(

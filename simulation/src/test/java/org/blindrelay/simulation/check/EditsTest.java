@@ -85,10 +85,14 @@ class EditsTest {
     Shown.Offer elsewhere = new Shown.Offer("/field0", mark.value());
     Shown.Offer trail = new Shown.Offer("/trail", JsonParser.parseString("[e0]"));
 
+    assertThatThrownBy(() -> show(covering, elsewhere, trail)).hasMessageContaining("without e0");
+    assertThatThrownBy(() -> show(covering, mark, trail))
+        .hasMessageContaining("only in a conflict");
+
+    edits.removed(Hash.ZERO, ana, Set.of());
     assertThat(edits.unshown(Set.of(first), hull, json(covering, mark), Set.of())).isEmpty();
     assertThatCode(() -> show(covering, mark, trail)).doesNotThrowAnyException();
     assertThatThrownBy(() -> show(covering, mark)).hasMessageContaining("hides part of [e0]");
-    assertThatThrownBy(() -> show(covering, elsewhere, trail)).hasMessageContaining("without e0");
   }
 
   private void show(String value, Shown.Offer... offers) {
