@@ -276,4 +276,23 @@ class LocalApiTest {
         .map(row -> row.getAsJsonObject().get(key).getAsString())
         .toList();
   }
+
+  @Test
+  void noKeyOfABodyIsIgnored() {
+    String path = DOCS + "strict";
+    api.ok("PUT", path, "{'notes': 'Coating sound', 'n': 1}");
+    for (String step :
+        List.of(
+            "{'op': 'splice', 'path': '/notes', 'at': 8, 'delete': 5, 'value': 'cracked'}",
+            "{'op': 'increment', 'path': '/n', 'by': 1, 'value': 5}")) {
+      api.fails(409, "POST", path + "/edits", "{'patch': [" + step + "]}", "is unknown");
+    }
+    for (String end : List.of("/restore", "/redo", "/admit", "/attachments/a/fetch")) {
+      api.fails(400, "POST", path + end, "{'only': 1}", "is unknown");
+    }
+    for (String end : List.of("", "/attachments/a")) {
+      api.fails(400, "DELETE", path + end, "{'seen': []}", "is unknown");
+    }
+    assertThat(ship.ours("strict").history()).hasSize(1);
+  }
 }

@@ -3,6 +3,9 @@ package org.blindrelay.app;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.blindrelay.app.Browser.eventually;
 
+import java.io.IOException;
+import java.nio.file.Files;
+import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -15,7 +18,7 @@ class TwoTabsTest extends OpenSurvey {
   @BeforeEach
   void openASecondTab() {
     first = browser.driver.getWindowHandle();
-    browser.driver.switchTo().newWindow(WindowType.TAB);
+    browser.driver.switchTo().newWindow(WindowType.WINDOW);
     openTheApp();
     browser.press("Annual survey");
     browser.field("/notes");
@@ -40,5 +43,26 @@ class TwoTabsTest extends OpenSurvey {
     ship.serve();
     eventually(() -> assertThat(stored("/notes")).contains("1 is sound.", "2 is cracked."));
     assertThat(stored("/notes")).contains("Tank 1 is sound.", "Tank 2 is cracked.");
+  }
+
+  @Test
+  void oneTabTellsOfTheOthersUnsentWorkAndSendsItWhenThatCloses() throws IOException {
+    String second = browser.driver.getWindowHandle();
+    browser.driver.executeScript(
+        """
+        const real = window.fetch;
+        window.fetch = (target, options) =>
+          target.includes('/attachments/') ? new Promise(() => {}) : real(target, options);""");
+    addPhotos(List.of(Files.writeString(dir.resolve("keel.raw"), "Keel")));
+    browser.awaitText(".unsent-warning", "This browser keeps");
+
+    browser.driver.switchTo().window(first);
+    browser.awaitText(".state", "Storing");
+    browser.awaitText(".row .badges", "Storing");
+    browser.awaitText(".sync", "storing");
+    browser.driver.switchTo().window(second).close();
+    browser.driver.switchTo().window(first);
+    eventually(() -> assertThat(ship.ours(SURVEY).attachments()).hasSize(1));
+    awaitStored();
   }
 }

@@ -260,4 +260,15 @@ class UnsentWorkTest extends OpenSurvey {
     browser.press("Try again");
     eventually(() -> assertThat(stored("/notes")).isEqualTo("Bow sound. Stern dry. Keel bent."));
   }
+
+  @Test
+  void theListOfWhatIsNotSavedHasDeletionsAndReportsThatOnlyThePageHas() {
+    ship.ours(SURVEY).delete();
+    browser.driver.findElement(By.xpath("//label[span='Not saved']/input")).click();
+    browser.awaitText(".rows", "Deleted");
+    ship.stop();
+    browser.press("New report");
+    browser.field("/title").sendKeys("Keel check");
+    browser.awaitText(".rows", "Keel check");
+  }
 }

@@ -10,6 +10,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.function.Consumer;
 import org.blindrelay.format.Hash;
 import org.blindrelay.merge.Json;
@@ -120,6 +121,12 @@ public interface Document {
    * first try that comes late is refused. Callers that may make equal edits need ids.
    */
   Hash repeatEditAt(List<Hash> seen, Consumer<Transaction> edit);
+
+  /**
+   * Where a caret in a text of a version that a user saw belongs now: behind the same character.
+   * Empty if the text was since removed or overwritten.
+   */
+  OptionalInt follow(List<Hash> seen, String pointer, int position);
 
   /** Hides the document. This wins over concurrent edits, which {@link #restore} brings back. */
   Hash delete();

@@ -5,11 +5,18 @@ import com.google.gson.JsonElement;
 import com.google.gson.JsonObject;
 import java.math.BigDecimal;
 import java.util.List;
+import java.util.Map;
 import org.blindrelay.format.BlindrelayException;
 import org.jspecify.annotations.Nullable;
 
 /** JSON Patch (RFC 6902), with {@code splice} and {@code increment}, as edits of a transaction. */
 final class JsonPatch {
+  /** The standard's own operations must ignore keys that they do not know. */
+  private static final Map<String, List<String>> OWN_KEYS =
+      Map.of(
+          "splice", List.of("op", "path", "at", "delete", "insert"),
+          "increment", List.of("op", "path", "by"));
+
   private final Transaction transaction;
   private final Location root;
 
@@ -40,6 +47,7 @@ final class JsonPatch {
   private void step(JsonObject step) {
     String op = string(step, "op");
     String path = string(step, "path");
+    checkKeys(step, OWN_KEYS.get(op));
     switch (op) {
       case "add" -> add(path, member(step, "value"));
       case "remove" -> transaction.remove(path);
@@ -64,6 +72,14 @@ final class JsonPatch {
       default ->
           throw Pointer.error(
               op, "is unknown; use add, remove, replace, move, copy, test, splice or increment");
+    }
+  }
+
+  private static void checkKeys(JsonObject step, @Nullable List<String> known) {
+    for (String key : step.keySet()) {
+      if (known != null && !known.contains(key)) {
+        throw Pointer.error(key, "is unknown here; use " + known);
+      }
     }
   }
 

@@ -29,7 +29,7 @@ final class AttachmentRoutes {
     routes.addStream("GET", PATH, this::download);
     routes.add("PUT", PATH, this::upload);
     routes.add("DELETE", PATH, this::detach);
-    routes.add("POST", PATH + "/fetch", this::fetch);
+    routes.addBare(PATH + "/fetch", this::fetch);
     routes.add("GET", PATH + "/history", this::history);
   }
 

@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.blindrelay.app.api.Targets.Written;
@@ -22,6 +23,7 @@ import org.blindrelay.client.DocumentStatus;
 import org.blindrelay.format.Hash;
 import org.blindrelay.merge.TooLargeException;
 import org.blindrelay.merge.Transaction;
+import org.jspecify.annotations.Nullable;
 
 /** Reading and writing one document. */
 final class DocumentRoutes {
@@ -37,7 +39,8 @@ final class DocumentRoutes {
       List<String> attachments,
       Map<String, Hash> attachmentIds,
       List<Held> held,
-      List<String> warnings) {}
+      List<String> warnings,
+      @Nullable List<Integer> selection) {}
 
   /** What there is to know even of a document that is deleted, or whose every edit is held. */
   private record State(List<Hash> heads, List<Conflict> conflicts, List<Held> held) {}
@@ -58,16 +61,16 @@ final class DocumentRoutes {
     routes.add("PUT", DOCUMENT, this::put);
     routes.add("DELETE", DOCUMENT, call -> new Written(targets.existing(call).delete()));
     routes.add("POST", DOCUMENT + "/edits", this::edit);
-    routes.add(
-        "POST", DOCUMENT + "/restore", call -> new Written(targets.document(call).restore()));
+    routes.addBare(DOCUMENT + "/restore", call -> new Written(targets.document(call).restore()));
     routes.add("POST", DOCUMENT + "/resolve", this::resolve);
-    routes.add("POST", DOCUMENT + "/admit", this::admit);
+    routes.addBare(DOCUMENT + "/admit", this::admit);
     routes.add("POST", DOCUMENT + "/undo", this::undo);
-    routes.add("POST", DOCUMENT + "/redo", call -> new Written(targets.document(call).redo()));
+    routes.addBare(DOCUMENT + "/redo", call -> new Written(targets.document(call).redo()));
   }
 
   /** Each read takes the device's lock anew, so a change may land between two of them. */
   private View view(Call call) {
+    Fields asked = call.parameters("seen", "text", "from", "to");
     for (int attempt = 0; attempt < MAX_READ_ATTEMPTS; attempt++) {
       Document document = targets.existing(call);
       List<Hash> heads = document.heads();
@@ -81,12 +84,28 @@ final class DocumentRoutes {
               document.attachments(),
               document.attachmentIds(),
               held(document),
-              document.warnings());
+              document.warnings(),
+              selection(document, asked));
       if (document.heads().equals(heads)) {
         return view;
       }
     }
     throw new HttpError(Code.BUSY, "the document is changing too fast to read; try again");
+  }
+
+  /** Where a selection in a text of an earlier version is now, if that is asked and can be told. */
+  private static @Nullable List<Integer> selection(Document document, Fields asked) {
+    if (Stream.of("seen", "text", "from", "to").allMatch(key -> asked.value(key).isEmpty())) {
+      return null;
+    }
+    List<Hash> seen = Targets.changes(List.of(asked.requiredText("seen").split(",", -1)));
+    String text = asked.requiredText("text");
+    asked.required("from");
+    int from = asked.number("from", 0, 999_999_999, 0);
+    int to = asked.number("to", from, 999_999_999, from);
+    OptionalInt start = document.follow(seen, text, from);
+    OptionalInt end = to == from ? start : document.follow(seen, text, to);
+    return start.isPresent() && end.isPresent() ? List.of(start.getAsInt(), end.getAsInt()) : null;
   }
 
   private State state(Call call) {

@@ -14,6 +14,7 @@ import org.blindrelay.app.http.Fields;
 import org.blindrelay.app.http.HttpError;
 import org.blindrelay.app.http.Routes;
 import org.blindrelay.client.Document;
+import org.blindrelay.client.DocumentStatus;
 import org.blindrelay.client.Filter;
 import org.blindrelay.client.Index;
 import org.blindrelay.client.Query;
@@ -91,10 +92,13 @@ final class QueryRoutes {
 
   /** Rows for documents that a query may not find. */
   private QueryResult listed(Call call, Function<Space, List<String>> lister) throws IOException {
-    Fields body = call.fields("limit", "select");
+    Fields body = call.fields("limit", "select", "unsaved");
     int limit = body.number("limit", 1, MAX_ROWS, USUAL_ROWS);
     Space space = targets.space(call);
-    List<String> names = lister.apply(space);
+    List<String> names = new ArrayList<>(lister.apply(space));
+    if (body.flag("unsaved")) {
+      names.removeIf(name -> space.document(name).status() == DocumentStatus.SAVED);
+    }
     List<QueryResult.Row> rows = new ArrayList<>();
     List<String> warnings = new ArrayList<>();
     long bytes = 0;

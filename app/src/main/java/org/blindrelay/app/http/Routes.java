@@ -51,6 +51,17 @@ public final class Routes {
     routes.add(new Route(method, parts(path), action));
   }
 
+  /** Adds a POST that takes no keys. */
+  public void addBare(String path, Handler handler) {
+    add(
+        "POST",
+        path,
+        call -> {
+          call.fields();
+          return handler.answer(call);
+        });
+  }
+
   public void addStream(String method, String path, Streamer streamer) {
     routes.add(new Route(method, parts(path), (exchange, call) -> streamer.stream(call)));
   }
@@ -61,7 +72,11 @@ public final class Routes {
     for (Route route : routes) {
       Optional<Map<String, String>> names = route.match(parts);
       if (names.isPresent() && route.method.equals(exchange.getRequestMethod())) {
-        route.action.run(exchange, new Call(exchange, names.get()));
+        Call call = new Call(exchange, names.get());
+        if (route.method.equals("GET") || route.method.equals("DELETE")) {
+          call.fields(); // None of them takes a body.
+        }
+        route.action.run(exchange, call);
         return;
       }
       names.ifPresent(unused -> allowed.add(route.method));

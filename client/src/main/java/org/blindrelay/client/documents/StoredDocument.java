@@ -13,6 +13,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -32,6 +33,7 @@ import org.blindrelay.format.FormatException;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.PublicKey;
 import org.blindrelay.merge.Attachments;
+import org.blindrelay.merge.Caret;
 import org.blindrelay.merge.ChangeSummary;
 import org.blindrelay.merge.Resolution;
 import org.blindrelay.merge.Rollback;
@@ -141,10 +143,31 @@ final class StoredDocument implements Document {
           }
         };
     return locked(
+        () ->
+            documents.committer.commit(
+                request(unlessItStaysDeleted, List.of(), true, base(seen, tag))));
+  }
+
+  private SeenVersion.Base base(List<Hash> seen, @Nullable String tag) {
+    VersionNames.Version version = new VersionNames(source()).read(seen);
+    return new SeenVersion.Base(version.heads(), version.held(), tag);
+  }
+
+  @Override
+  public OptionalInt follow(List<Hash> seen, String pointer, int position) {
+    return locked(
         () -> {
-          VersionNames.Version version = new VersionNames(source()).read(seen);
-          SeenVersion.Base base = new SeenVersion.Base(version.heads(), version.held(), tag);
-          return documents.committer.commit(request(unlessItStaysDeleted, List.of(), true, base));
+          requireHistory();
+          SeenVersion.Base base = base(seen, null);
+          return documents.cache.with(
+              address(),
+              now -> {
+                org.blindrelay.merge.Document then =
+                    base.names(now.merged(), now.held())
+                        ? now.merged()
+                        : SeenVersion.of(now.source, base).merged;
+                return Caret.follow(then, pointer, position, now.merged());
+              });
         });
   }
 

@@ -11,11 +11,21 @@ const PATIENCE_MS = 5000;
 /** The drafts that this page owns, or waits to. */
 const claimed = new Set();
 
-/** Gives each draft to a `newEditor(space, name)`, as soon as no other page owns it. */
-export async function resumeDrafts(newEditor) {
+/** Tells the other pages of each new draft. It says nothing else, since any page may listen. */
+const news = new BroadcastChannel('drafts');
+
+/** By their ids, the `space`, `name` and `value` of the drafts that other pages own. */
+export const othersDrafts = new Map();
+
+/**
+ * Gives each draft, also any that comes later, to a `newEditor(space, name)` as soon as no other
+ * page owns it. It calls back when {@link othersDrafts} changes.
+ */
+export async function resumeDrafts(newEditor, onChange) {
+  news.onmessage = () => resumeDrafts(newEditor, onChange).catch(() => {});
   for (const record of await askKeeper('ids')) {
     const [id] = record.split('/');
-    if (!claimed.has(id)) new Draft(id).resume(newEditor);
+    if (!claimed.has(id)) new Draft(id).resume(newEditor, onChange);
   }
 }
 
@@ -38,15 +48,26 @@ export class Draft {
     );
   }
 
-  async resume(newEditor) {
+  async resume(newEditor, onChange) {
+    const early = await this.#read();
+    if (early) othersDrafts.set(this.#id, early);
+    onChange();
     await this.#lock;
+    const unsent = await this.#read();
+    if (unsent === null) this.delete();
+    if (unsent) {
+      unsent.writes.forEach(({ photo }) => photo && this.#files.set(photo.id, null));
+      newEditor(unsent.space, unsent.name).resume(unsent, this);
+    }
+    othersDrafts.delete(this.#id);
+    onChange();
+  }
+
+  /** Gives null if it is gone, and undefined if it does not open. */
+  async #read() {
     // Another device that once had this port may have left one, which this key does not open.
     const blob = await askKeeper('get', this.#id).catch(() => undefined);
-    if (blob === null) this.delete();
-    if (!blob) return;
-    const unsent = unpack(parse(await blob.text()));
-    unsent.writes.forEach(({ photo }) => photo && this.#files.set(photo.id, null));
-    newEditor(unsent.space, unsent.name).resume(unsent, this);
+    return blob && unpack(parse(await blob.text()));
   }
 
   /** Stores an editor's unsent work. It never fails, but then leaves `isKept` false. */
@@ -57,6 +78,7 @@ export class Draft {
     added.forEach((photo) => (photo.id = `${this.#id}/${crypto.randomUUID()}`));
     const record = askKeeper('put', this.#id, new Blob([JSON.stringify(pack(unsent))]));
     this.#record = record;
+    if (version === 1) record.then(() => news.postMessage(null)).catch(() => {});
     added.forEach(({ id, file }) => this.#files.set(id, askKeeper('put', id, file)));
     this.#dropFilesBut(photos);
     if (added.length > 0) this.isKept = false;

@@ -38,6 +38,10 @@ export class Editor extends EventTarget {
   draft = null;
   /** Why writes were given up, until the user has read it. */
   remarks = [];
+  /** Gives the `text` of the field that is being typed in, its `pointer`, `from` and `to`; or null. */
+  selection = () => null;
+  /** What that gave for the text that was last replaced, with `from` and `to` as they are now. */
+  movedSelection = null;
   #drafted = 0;
   #base = { seen: [] };
   #edits = 0;
@@ -128,11 +132,12 @@ export class Editor extends EventTarget {
   }
 
   detach(name) {
-    this.command(pinned({ detach: name }, [], 'refused'));
+    this.#addInTurn({ detach: name });
   }
 
+  /** What is typed afterwards goes beside the deletion, as a shipmate's edit would. */
   delete() {
-    this.command(pinned({ deleted: true }, [], 'deleted'));
+    this.#addInTurn({ deleted: true }, true);
   }
 
   restore() {
@@ -201,6 +206,12 @@ export class Editor extends EventTarget {
     this.#read();
   }
 
+  /** An edit of the version on the screen, which does not overtake the photos before it. */
+  #addInTurn(edit, isAside) {
+    const [id, base, step] = [crypto.randomUUID(), this.#base, this.steps.alone()];
+    this.#add({ edit, id, base, step, isAside, isInTurn: true });
+  }
+
   /** A step's keystrokes gather in one write, for as long as that waits behind another. */
   #addOperation(operation, base, step) {
     const size = JSON.stringify(operation).length;
@@ -255,17 +266,33 @@ export class Editor extends EventTarget {
     while (this.#stale && this.#isQuiet) {
       this.#stale = false;
       const edits = this.#edits;
-      const answer = await call('GET', this.path()).catch((error) => error);
+      const selection = this.selection();
+      const answer = await this.#fetch(selection).catch((error) => error);
       if (['deleted', 'not_found'].includes(answer.code)) {
         answer.state = await call('GET', this.path('state')).catch(() => undefined);
       }
-      if (edits !== this.#edits || !this.#isQuiet) this.#stale = true;
-      else this.#take(answer);
+      const hasMoved = JSON.stringify(selection) !== JSON.stringify(this.selection());
+      if (edits !== this.#edits || !this.#isQuiet || hasMoved) this.#stale = true;
+      else this.#take(answer, selection);
     }
     this.#reading = false;
   }
 
-  #take(answer) {
+  /** Only the device knows whose letter is whose, so it says where the selection has gone. */
+  async #fetch(selection) {
+    const plain = () => call('GET', this.path());
+    const { seen } = this.#base;
+    if (!selection || seen.length === 0 || selection.text !== this.get(selection.pointer))
+      return plain();
+    const { pointer: text, from, to } = selection;
+    const query = new URLSearchParams({ seen, text, from, to });
+    // The report must show even if that earlier version can no longer be had.
+    return call('GET', `${this.path()}?${query}`).catch(plain);
+  }
+
+  #take(answer, selection) {
+    const [from, to] = answer.selection ?? [];
+    this.movedSelection = answer.selection ? { ...selection, from, to } : null;
     if (!(answer instanceof Error)) {
       const { value, conflicts, held, warnings, status } = answer;
       const attachments = answer.attachments.map((name) => [name, answer.attachment_ids[name]]);

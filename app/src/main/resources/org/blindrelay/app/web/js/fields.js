@@ -12,7 +12,14 @@ export function textField(editor, place, label, { lines, ...options }) {
   const area = h('textarea', {
     rows: lines,
     oninput: () => editor.type(place(), area.value.toWellFormed(), area.selectionEnd),
+    onfocus: () => (editor.selection = selection),
   });
+  const selection = () => {
+    if (document.activeElement !== area) return null;
+    const { value: text, selectionStart, selectionEnd } = area;
+    const [from, to] = [selectionStart, selectionEnd].map((at) => [...text.slice(0, at)].length);
+    return { text, pointer: place(), from, to };
+  };
   const field = typedField(editor, place, label, area, options);
   const update = () => field.show(asText(editor.get(place()))) && fitHeight(area);
   return { element: field.element, update };
@@ -47,7 +54,7 @@ function typedField(editor, place, label, input, { hint = '', classes = '' } = {
     markDispute(element, editor, place());
     if (text === shown) return false;
     shown = text;
-    if (text !== input.value) replaceText(input, text);
+    if (text !== input.value) replaceText(input, text, editor.movedSelection);
     return true;
   };
   return { element, show };
@@ -109,14 +116,20 @@ export function checkField(editor, place, label) {
   return { element, update };
 }
 
-/** Shows a shipmate's edit, keeping the caret and the selection with the words that they were at. */
-function replaceText(input, text) {
+/**
+ * Shows a shipmate's edit, with the selection where the device has `found` it. Text that was
+ * overwritten has no letter in common with the old, and there it stays with equal words.
+ */
+function replaceText(input, text, found) {
   const { value: before, selectionStart, selectionEnd, selectionDirection } = input;
   input.value = text;
-  if (document.activeElement === input) {
-    const moved = (caret) => moveCaret(before, input.value, caret);
-    input.setSelectionRange(moved(selectionStart), moved(selectionEnd), selectionDirection);
-  }
+  if (document.activeElement !== input) return;
+  const shown = (at) => [...text].slice(0, at).join('').replaceAll('\r\n', '\n').length;
+  const [start, end] =
+    found?.text === before
+      ? [found.from, found.to].map(shown)
+      : [selectionStart, selectionEnd].map((caret) => moveCaret(before, input.value, caret));
+  input.setSelectionRange(start, end, selectionDirection);
 }
 
 /** For browsers that lack the style sheet's field-sizing. */

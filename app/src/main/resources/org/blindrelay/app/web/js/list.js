@@ -18,7 +18,7 @@ const FILTERS = {
   Deleted: 'deleted',
 };
 
-export function reportList({ onOpen, onNew, statusOf }) {
+export function reportList({ onOpen, onNew, statusOf, unsent }) {
   const declared = new Set();
   let [space, current, filter, limit] = [null, null, 'All', PAGE];
   let [rows, stale, loading] = [[], false, false];
@@ -83,11 +83,22 @@ export function reportList({ onOpen, onNew, statusOf }) {
     const result = await (typeof FILTERS[filter] === 'string'
       ? call('POST', path('spaces', asked, FILTERS[filter]), { limit, select })
       : find(asked, select));
+    if (listsAllUnsaved()) {
+      const body = { limit, select, unsaved: true };
+      const deleted = await call('POST', path('spaces', asked, 'deleted'), body);
+      result.rows.push(...deleted.rows.map((row) => ({ ...row, isDeleted: true })));
+      result.total += deleted.total;
+    }
     if (asked !== space) return;
     rows = result.rows;
     more.hidden = rows.length >= result.total || limit >= MAX_ROWS;
     footer.textContent = [tally(result.total), ...result.warnings.map(inOwnWords)].join(' ');
     draw();
+  }
+
+  /** No query finds deletions, or what only the browser has. */
+  function listsAllUnsaved() {
+    return filter === 'Not saved' && !search.value;
   }
 
   async function find(asked, select) {
@@ -121,8 +132,14 @@ export function reportList({ onOpen, onNew, statusOf }) {
   }
 
   function draw() {
-    show(rows.map((row) => row.name)).forEach(({ element: item }, index) => {
-      const row = { ...rows[index], status: statusOf(rows[index].name) ?? rows[index].status };
+    const all = new Map(rows.map((row) => [row.name, row]));
+    for (const { name, value } of listsAllUnsaved() ? unsent() : []) {
+      if (!all.has(name)) all.set(name, { name, value, status: 'storing' });
+    }
+    footer.hidden = rows.length === 0 && all.size > 0;
+    const listed = [...all.values()];
+    show([...all.keys()]).forEach(({ element: item }, index) => {
+      const row = { ...listed[index], status: statusOf(listed[index].name) ?? listed[index].status };
       item.setAttribute('aria-current', row.name === current);
       redraw(item, row, () => summary(row));
     });
@@ -154,12 +171,12 @@ function inOwnWords(warning) {
   );
 }
 
-function summary({ name, value, status, has_conflicts: disputed }) {
+function summary({ name, value, status, has_conflicts: disputed, isDeleted }) {
   const open = openFindings(value).length;
   const facts = [asText(value.vessel), asText(value.date), open > 0 && count(open, 'open finding')];
   return [
     h('strong', {}, titleOf(name, value)),
-    h('span.muted', {}, facts.filter(Boolean).join(' · ')),
+    h('span.muted', {}, [isDeleted && 'Deleted', ...facts].filter(Boolean).join(' · ')),
     h('span.badges', {}, badge(status), disputed && badge('undecided')),
   ];
 }

@@ -13,7 +13,7 @@ import { acceptLink } from './session.js';
 import { syncStatus } from './status.js';
 import { lastPlace, rememberPlace, unlockStorage } from './storage.js';
 import { ignoreSecondTaps } from './taps.js';
-import { unsentStatus, unsentWarnings } from './unsent.js';
+import { unsentReports, unsentStatus, unsentWarnings } from './unsent.js';
 
 const RECONNECT_MS = 500;
 const RECHECK_MS = 2000;
@@ -29,7 +29,12 @@ let inTouch = true;
 
 const sync = syncStatus();
 const unsent = unsentWarnings(() => editors);
-const list = reportList({ onOpen: open, onNew: create, statusOf });
+const list = reportList({
+  onOpen: open,
+  onNew: create,
+  statusOf,
+  unsent: () => unsentReports(editors).filter((each) => each.space === space),
+});
 const device = h('span.device');
 const spaces = h('select', {
   'aria-label': 'Space',
@@ -46,9 +51,9 @@ function canWrite() {
   return ['writer', 'admin'].includes(role());
 }
 
-/** A report's badge, if the page has edits of it that the device may not. */
+/** A report's badge, if any tab has edits of it that the device may not. */
 function statusOf(name) {
-  return unsentStatus(editors.filter((each) => each.space === space && each.name === name));
+  return unsentStatus(editors, (each) => each.space === space && each.name === name);
 }
 
 function enter(name) {
@@ -166,7 +171,7 @@ async function showFirstStatus() {
 
 /** Without storage there are no drafts, and the warning about unsent edits then says so. */
 function takeUpDrafts() {
-  return resumeDrafts(newEditor).catch(() => {});
+  return resumeDrafts(newEditor, () => status && update()).catch(() => {});
 }
 
 /** A browser allows a server six connections, so a tab that is out of sight gives up its stream. */

@@ -81,7 +81,7 @@ export class Outbox {
   /** Edits overtake photos, which they never depend on. All else goes in order. */
   #next() {
     const first = this.writes.find((write) => !write.photo);
-    return first?.edit ? first : this.writes[0];
+    return first?.edit && !first.isInTurn ? first : this.writes[0];
   }
 
   #change(writes) {

@@ -28,15 +28,23 @@ export function reportView(editor, { onBack, canWrite, isAdmin, statusOf }) {
   const redo = iconButton('Redo', 'redo', () => editor.reverse('redo'));
   [undo, redo].forEach((arrow) => arrow.classList.add('repeats'));
   const toDecide = conflictsButton(editor);
-  // A field's own undo would take back shipmates' typing too.
-  const onkeydown = (event) => {
-    if (!(event.ctrlKey || event.metaKey) || event.key.toLowerCase() !== 'z') return;
+  // The browser's own undo would take back typing, shipmates' too, wherever the focus is.
+  const reverse = (event, isRedo) => {
     event.preventDefault();
-    (event.shiftKey ? redo : undo).click();
+    if (!isElsewhere() && !document.querySelector('dialog[open]')) (isRedo ? redo : undo).click();
+  };
+  const isElsewhere = () => document.activeElement?.matches('[type=search]');
+  const onkeydown = (event) => {
+    if ((event.ctrlKey || event.metaKey) && event.key.toLowerCase() === 'z' && !isElsewhere())
+      reverse(event, event.shiftKey);
+  };
+  addEventListener('keydown', onkeydown);
+  const onbeforeinput = (event) => {
+    if (event.inputType.startsWith('history')) reverse(event, event.inputType === 'historyRedo');
   };
   const element = h(
     'article.report',
-    { onkeydown },
+    { onbeforeinput },
     h('header.toolbar', {}, back, state, toDecide.element, undo, redo, past),
     h('div.scroll', {}, h('div.page', {}, held.element, notes, form.element, remove)),
   );
@@ -75,6 +83,7 @@ export function reportView(editor, { onBack, canWrite, isAdmin, statusOf }) {
   }
 
   const dispose = () => {
+    removeEventListener('keydown', onkeydown);
     editor.setComposing(false);
     form.dispose();
   };

@@ -6,7 +6,7 @@
 
 const PAUSE_MS = 500;
 const REACH_PX = 24;
-const GUARDED = 'button:not(.repeats), [type=checkbox]';
+const GUARDED = 'button:not(.repeats), [type=checkbox], .choice [type=radio]';
 
 export function ignoreSecondTaps() {
   let first = null;

@@ -1,13 +1,23 @@
 // The warning about edits that the device has not stored, and the ways to keep them.
 
 import { button, h, icon, redraw, saveAs, sentence } from './dom.js';
-import { contentOf } from './drafts.js';
+import { contentOf, othersDrafts } from './drafts.js';
 import { captionOf, titleOf } from './layout.js';
 
-/** The badge for these editors' outboxes, or undefined if the device has all that they did. */
-export function unsentStatus(editors) {
-  if (editors.some((editor) => editor.outbox.problem)) return 'unsent';
-  return editors.some((editor) => editor.outbox.isBusy) ? 'storing' : undefined;
+/**
+ * The badge for the reports that pass the test, or undefined if the device has all that was done to
+ * them, in these editors and in other tabs.
+ */
+export function unsentStatus(editors, test = () => true) {
+  const own = editors.filter(test);
+  if (own.some((editor) => editor.outbox.problem)) return 'unsent';
+  const isStoring = own.some((editor) => editor.outbox.isBusy);
+  return isStoring || [...othersDrafts.values()].some(test) ? 'storing' : undefined;
+}
+
+/** The `space`, `name` and `value` of each report with edits that the device has not stored. */
+export function unsentReports(editors) {
+  return [...editors.filter((editor) => !editor.outbox.isEmpty), ...othersDrafts.values()];
 }
 
 export function unsentWarnings(editors) {

@@ -1,7 +1,8 @@
 // How each kind of write goes to the device. A write is plain data, so that a draft can keep it.
 //
 // All have a `step`, which collects the changes that Undo takes back, and one of:
-//   edit     a body for /edits, of the version `base.seen`, which then moves on to its change;
+//   edit     a body for /edits, of the version `base.seen`, which then moves on to its change
+//            unless it `isAside`;
 //   photo    { name, size, file }, with the `id` of its copy in place of `file` after a reload;
 //   command  { method, target, body }, with `ifDone`, the error that a repeat of it gets, and
 //            `isChoice` if the user should choose afresh when it is refused; or one that is `pinned`;
@@ -16,8 +17,8 @@ import { captionOf } from './layout.js';
  * A command that is an edit of whatever version is there when its turn comes, as `headsAt` tells.
  * That version goes into the draft first, so a repeat cannot override what was done since.
  */
-export function pinned(body, headsAt, ifDone) {
-  return { method: 'POST', target: ['edits'], body, headsAt, ifDone };
+export function pinned(body, headsAt) {
+  return { method: 'POST', target: ['edits'], body, headsAt };
 }
 
 /** Throws if the write must wait. If it is given up, this resolves to why. */
@@ -30,10 +31,10 @@ export async function send(editor, write) {
   return changes.length > 0 ? sendCommand(editor, undo, write) : undefined;
 }
 
-async function sendEdit(editor, { edit, base, step, id, doubtful }) {
+async function sendEdit(editor, { edit, base, step, id, doubtful, isAside }) {
   const body = { ...edit, seen: base.seen, id, repeat: doubtful };
   const { change } = await call('POST', editor.path('edits'), body);
-  base.seen = [change];
+  if (!isAside) base.seen = [change];
   step.changes.push(change);
 }
 

@@ -1,0 +1,107 @@
+package org.blindrelay.app;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.blindrelay.app.Browser.eventually;
+
+import org.junit.jupiter.api.Test;
+import org.openqa.selenium.Keys;
+import org.openqa.selenium.WebElement;
+import org.openqa.selenium.interactions.Actions;
+
+/** Each key and tap acts on what the user saw, whatever has moved or arrived meanwhile. */
+class SlipsTest extends OpenSurvey {
+  @Test
+  void theCaretStaysBehindTheUsersOwnLettersBesideEqualOnesOfAShipmate() {
+    WebElement notes = browser.field("/notes");
+    // The order of two letters typed at one place is by chance, so it is tried several times.
+    for (int round = 0; round < 8; round++) {
+      String start = stored("/notes") + "|";
+      ship.theirs(SURVEY).edit(edit -> edit.splice("/notes", start.length() - 1, 0, "|"));
+      ship.meet();
+      eventually(() -> assertThat(value(notes)).isEqualTo(start));
+      browser.driver.executeScript(
+          "arguments[0].focus(); arguments[0].selectionStart = 1e6", notes);
+      ship.theirs(SURVEY).edit(edit -> edit.splice("/notes", start.length(), 0, "Frame 12."));
+      type("Frame");
+      eventually(() -> assertThat(stored("/notes")).isEqualTo(start + "Frame"));
+      ship.meet();
+      eventually(() -> assertThat(value(notes)).hasSize(start.length() + 14));
+      type(" 47.");
+      eventually(() -> assertThat(stored("/notes")).hasSize(start.length() + 18));
+      assertThat(stored("/notes")).isIn(start + "Frame 12.Frame 47.", start + "Frame 47.Frame 12.");
+      ship.meet();
+    }
+  }
+
+  @Test
+  void theCaretFollowsItsLetterThoughAnEqualWordIsPutBeforeIt() {
+    browser.field("/findings/1/text").sendKeys(Keys.HOME, "Frame ");
+    eventually(() -> assertThat(stored("/findings/1/text")).isEqualTo("Frame Cracked weld"));
+    ship.meet();
+    ship.theirs(SURVEY)
+        .edit(
+            edit -> {
+              edit.splice("/findings/1/text", 0, 0, "Frame 12. ");
+              edit.set("/findings/0/text", "Worn");
+            });
+    ship.meet();
+    eventually(() -> assertThat(value(browser.field("/findings/0/text"))).isEqualTo("Worn"));
+    type("47. ");
+    eventually(
+        () -> assertThat(stored("/findings/1/text")).isEqualTo("Frame 12. Frame 47. Cracked weld"));
+  }
+
+  @Test
+  void aDeletionIsOfTheVersionThatShowedWhenItWasDecided() {
+    ship.stop();
+    browser.press("Delete report");
+    browser.driver.switchTo().alert().accept();
+    ship.theirs(SURVEY).edit(edit -> edit.set("/hull/plating", "defect"));
+    ship.meet();
+    ship.serve();
+    eventually(() -> assertThat(ship.ours(SURVEY).isDeleted()).isTrue());
+    assertThat(ship.ours(SURVEY).conflicts()).hasSize(1);
+  }
+
+  @Test
+  void removingAPhotoLeavesOneThatTookItsNameMeanwhile() {
+    ship.theirs(SURVEY).attach("bow.raw", new byte[1]);
+    ship.meet();
+    browser.press("bow.raw");
+    ship.stop();
+    browser.press("Remove from report");
+    ship.theirs(SURVEY).attach("bow.raw", new byte[2]);
+    ship.meet();
+    ship.serve();
+    typeAndAwait();
+    assertThat(ship.ours(SURVEY).attachments()).containsExactly("bow.raw");
+  }
+
+  @Test
+  void controlZTakesBackTheLastStepThoughItsButtonIsGone() {
+    typeAndAwait();
+    browser.press("Remove finding");
+    eventually(() -> assertThat(ship.ours(SURVEY).json()).doesNotContain("Worn anode"));
+    new Actions(browser.driver).keyDown(Keys.CONTROL).sendKeys("z").keyUp(Keys.CONTROL).perform();
+    eventually(() -> assertThat(ship.ours(SURVEY).json()).contains("Worn anode"));
+    assertThat(stored("/notes")).endsWith("!");
+  }
+
+  @Test
+  void aDoubleTapOnADisputedRatingRatesNothingElse() {
+    browser.resize(1180, 2400); // With nothing to scroll, the rows move when the card goes.
+    ship.theirs(SURVEY).edit(edit -> edit.set("/hull/plating", "defect"));
+    ship.ours(SURVEY).edit(edit -> edit.set("/hull/plating", "good"));
+    ship.meet();
+    browser.find(".conflict");
+    browser.doubleTap("[aria-label='Shell plating'] label.monitor");
+    typeAndAwait();
+    assertThat(ship.ours(SURVEY).get("/hull").orElseThrow())
+        .hasToString("{\"plating\":\"monitor\"}");
+  }
+
+  /** Types wherever the caret is. */
+  private static void type(String keys) {
+    new Actions(browser.driver).sendKeys(keys).perform();
+  }
+}

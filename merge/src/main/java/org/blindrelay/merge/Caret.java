@@ -1,0 +1,65 @@
+package org.blindrelay.merge;
+
+import java.util.OptionalInt;
+import java.util.function.LongUnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/** Follows a position in a text from one version to a later one, by which characters are which. */
+public final class Caret {
+  private Caret() {}
+
+  /**
+   * The position behind the character that it was behind, or where that was. Empty if there was no
+   * such position, or the text has been removed or overwritten.
+   *
+   * @param pointer the text's place in the earlier version
+   */
+  public static OptionalInt follow(Document earlier, String pointer, int at, Document later) {
+    Location text = new Location(earlier.state().wholeValue()).find(pointer);
+    if (text == null
+        || !(text.is(ValueType.STRING) || text.is(ValueType.TEXT))
+        || at < 0
+        || at > text.length()
+        || !earlier.heads().stream().allMatch(later::contains)) {
+      return OptionalInt.empty();
+    }
+    LongUnaryOperator there = id -> earlier.history.renumber(id, later.history);
+    Slot now = find(later.state().wholeValue(), text.path.withItems(there));
+    if (now != null && now.type() == ValueType.STRING && text.is(ValueType.STRING)) {
+      boolean isSame = there.applyAsLong(idAt(text, 0)) == Ids.seed(now.winner().node());
+      return isSame ? OptionalInt.of(at) : OptionalInt.empty();
+    }
+    if (now == null || now.type() != ValueType.TEXT) {
+      return OptionalInt.empty();
+    }
+    if (at == 0) {
+      return OptionalInt.of(0);
+    }
+    Sequence characters = now.text().sequence();
+    long left = there.applyAsLong(idAt(text, at - 1));
+    if (!characters.contains(left)) {
+      return OptionalInt.empty();
+    }
+    int before = characters.indexOf(left);
+    boolean shows = before < characters.visibleLength() && characters.idAt(before) == left;
+    return OptionalInt.of(shows ? before + 1 : before);
+  }
+
+  private static long idAt(Location text, int index) {
+    return text.is(ValueType.STRING)
+        ? Ids.seed(text.slot().winner().node()) + index
+        : text.slot().text().sequence().idAt(index);
+  }
+
+  private static @Nullable Slot find(SharedMap root, Path path) {
+    Slot slot = root.get(String.valueOf(path.prefix(1).key));
+    for (int steps = 2; steps <= path.length && slot != null; steps++) {
+      Path step = path.prefix(steps);
+      if (slot.type() != (step.key == null ? ValueType.LIST : ValueType.MAP)) {
+        return null;
+      }
+      slot = step.key == null ? slot.list().slot(step.item) : slot.map().get(step.key);
+    }
+    return slot;
+  }
+}
