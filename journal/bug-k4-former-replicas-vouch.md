@@ -1,6 +1,6 @@
 # Former replicas that came back with old disks said "up to date"
 
-Status: partly fixed. Three such nodes that the cluster cannot reach still do.
+Status: partly fixed. For three such nodes that the cluster cannot reach, the status is: no fix.
 
 The project's own record had it ([forgotten moves](forgotten-moves.md)), and the tester of known bugs wrote the script. The three founders are replaced, and later started again from copies of their folders, beside the running cluster. A
 tablet with the old map was "up to date" without an acked edit, and its own edit was "saved" by the three. The script showed it again for me.

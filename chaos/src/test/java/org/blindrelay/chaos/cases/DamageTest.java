@@ -133,7 +133,8 @@ class DamageTest {
     String sought = new String(value, ISO_8859_1);
     int hits = 0;
     try (Stream<Path> files = Files.walk(data)) {
-      for (Path file : files.filter(path -> path.toString().endsWith(".segment")).toList()) {
+      for (Path file :
+          files.filter(path -> path.toString().matches(".*\\.(segment|packed)")).toList()) {
         byte[] bytes = Files.readAllBytes(file);
         int at = new String(bytes, ISO_8859_1).indexOf(sought);
         if (at >= 0) {

@@ -82,7 +82,20 @@ final class Committer {
       // Otherwise it may have been made already, and is then answered whatever has changed since.
       checkWritable(request.address().space());
     }
+    narrowFrontier(request.address());
     return cache.with(request.address(), document -> commit(request, document));
+  }
+
+  /**
+   * Names a wide frontier in bundles of empty changes. Each of this device's bundles needs the one
+   * before, so the ack of the edit that follows covers them all.
+   */
+  private void narrowFrontier(Address address) {
+    while (cache.with(address, document -> document.replay().hasWideFrontier())) {
+      Request empty = new Request(address, edit -> {}, List.of(), true, null);
+      cache.with(address, document -> commit(empty, document));
+      shared.backlog().seal(address.space());
+    }
   }
 
   private Hash commit(Request request, LoadedDocument document) {

@@ -211,6 +211,11 @@ public final class Replay {
     return List.copyOf(frontier);
   }
 
+  /** Whether a new change would have a past, and could not name the whole frontier. */
+  boolean hasWideFrontier() {
+    return frontier.size() > MAX_NAMED_FRONTIER && !merged.heads().isEmpty();
+  }
+
   long bundleCount() {
     return bundleCount;
   }

@@ -8,7 +8,6 @@ import org.blindrelay.access.AccessRecord;
 import org.blindrelay.access.Action;
 import org.blindrelay.access.Chunks;
 import org.blindrelay.access.DeviceKeys;
-import org.blindrelay.access.Role;
 import org.blindrelay.access.SpaceAccess;
 import org.blindrelay.access.Wraps;
 import org.blindrelay.format.Hash;
@@ -69,15 +68,15 @@ final class KeyRepairs {
   }
 
   /**
-   * Wraps an epoch's key to every member, once, if this device has it and writes here. Returns
-   * whether it did.
+   * Wraps an epoch's key to every member, once, if this device is one and has it. Returns whether
+   * it did.
    */
   boolean sendToAll(Hash id) {
     PublicKey self = workspace.identity.id();
     if (workspace.holdings.isAccessDamaged(space)
         || !access.has(id)
         || !(access.record(id).action() instanceof Action.StartsEpoch)
-        || Recorder.grantOf(access, self, Role.WRITER) == null
+        || !access.isMember(self)
         || workspace.keys.key(space, id) == null
         || !workspace.recorder.safeEpochs.mayHandOn(access, access.record(id))) {
       return false;

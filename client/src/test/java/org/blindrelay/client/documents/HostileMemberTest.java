@@ -7,7 +7,9 @@ import com.google.gson.JsonObject;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.OutputStream;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.LongStream;
 import org.blindrelay.client.Document;
 import org.blindrelay.client.VerifiedHistory;
@@ -51,6 +53,29 @@ class HostileMemberTest {
       case MAKES_MANY_HEADS -> 1200;
       default -> 0;
     };
+  }
+
+  /** One head follows them all, and names none of their bundles. */
+  @Test
+  void anEditNeedsEveryBundleOfItsPastHoweverManyAreUnrelated() {
+    Vandal vandal = new Vandal(1);
+    List<Hash> heads = vandal.heads();
+    for (int i = 0; i < 2200; i++) {
+      Change change = vandal.change(heads, new byte[0]);
+      vandal.offer(vandal.bundle(change), vandal.honest.core);
+      heads = List.of(change.id());
+    }
+
+    vandal.honest.report().edit(edit -> edit.set("/text", "cracked"));
+    vandal.honest.core.seal();
+
+    List<Bundle> bundles = vandal.honest.bundles();
+    Set<Hash> needed = new HashSet<>(List.of(bundles.get(bundles.size() - 1).id()));
+    for (int i = bundles.size() - 1; i >= 0; i--) {
+      assertThat(needed.contains(bundles.get(i).id())).as("bundle %d is needed", i).isTrue();
+      needed.addAll(bundles.get(i).needs());
+    }
+    assertThat(vandal.honest.report().read().get("text").getAsString()).isEqualTo("cracked");
   }
 
   static LongStream seeds() {
