@@ -20,7 +20,8 @@ waits, and it is reported as held.
 Roles still depend on the records alone. What is held no longer does, for this interval: two members differ until both have synced.
 
 **Cost.** One question to each replica from each member, for each revoked writer that no admin has removed yet. At sea, saved work of the lost
-tablet that a shipmate brings stays held until port. Cached documents of the space are merged again when the answer changes anything.
+tablet that a shipmate brings stays held until port. Cached documents of the space are merged again when the answer changes anything. If a log is put back in order
+while some of that device's bundles are undated, all of them wait for the next answer.
 
 **What remains.** A member that got the edit before the news shows it until its next sync. Edits that reach the cluster before the revocation are the member's own.
 

@@ -70,9 +70,31 @@ final class LateBundles {
 
   Dating of(Hash space, PublicKey device) {
     byte[] row = engine.get(PRIVATE, key(space, device));
-    if (row == null) {
-      return new Dating(NONE, Set.of());
-    }
+    return row == null ? new Dating(NONE, Set.of()) : decode(row);
+  }
+
+  /** For a log whose items are to move: a device with any undated bundle now has no dated one. */
+  void forgetPositions(Hash space) {
+    Batch batch = new Batch();
+    engine.scan(
+        PRIVATE,
+        Rows.LATE.key(space),
+        (key, row) -> {
+          Dating known = decode(row);
+          if (known.firstUndated != NONE) {
+            batch.put(PRIVATE, key, encode(new Dating(1, known.late)));
+          }
+          return true;
+        });
+    engine.write(batch);
+    changed.accept(space);
+  }
+
+  private static byte[] encode(Dating dating) {
+    return new Encoder().fixed(dating.firstUndated, Long.BYTES).ids(dating.late).toBytes();
+  }
+
+  private static Dating decode(byte[] row) {
     Decoder in = new Decoder(row);
     return new Dating(in.fixed(Long.BYTES), new TreeSet<>(in.hashes()));
   }
@@ -106,8 +128,7 @@ final class LateBundles {
   }
 
   private void save(Hash space, PublicKey device, Dating dating) {
-    byte[] row = new Encoder().fixed(dating.firstUndated, Long.BYTES).ids(dating.late).toBytes();
-    engine.write(new Batch().put(PRIVATE, key(space, device), row));
+    engine.write(new Batch().put(PRIVATE, key(space, device), encode(dating)));
     changed.accept(space);
   }
 

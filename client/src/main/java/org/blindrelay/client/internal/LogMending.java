@@ -67,6 +67,7 @@ final class LogMending {
   private void forgetPositions(Hash space) {
     workspace.documents.forgetPositions(space);
     workspace.outbox.saved().listPositions(space);
+    workspace.keyring.late().forgetPositions(space);
     Batch batch = new Batch();
     SpaceState state = workspace.spaces.stored(space);
     if (state != null) {

@@ -51,6 +51,21 @@ class LateWorkTest {
   }
 
   @Test
+  void beforeTheLogIsReorderedAllOfAnUndatedDevicesWorkWaitsForTheNextDating() {
+    office.write(lost, "shown");
+    office.carry(lost, mate);
+    revokeAndTellMate();
+    Hash forged = write("forged");
+    office.carry(lost, mate);
+    mate.run(() -> mate.keyring().late().forgetPositions(space));
+    assertThat(office.held(mate)).hasSize(2);
+
+    mate.run(() -> mate.outbox().saved().vouchForAll(space));
+    date(forged);
+    assertThat(office.fields(mate)).containsExactly("shown");
+  }
+
+  @Test
   void theRemovalHasTheLastWordAndKeepsWhatWasOnlyUndated() {
     revokeAndTellMate();
     office.write(lost, "saved");
