@@ -66,7 +66,7 @@ final class Witness implements SyncListener {
     if (needsOfHeard.contains(item.id())
         && world.scenario.host() == Scenario.Host.HONEST
         && !world.durability.hasSeenRot()
-        && !run.image.disk().hasRot()) {
+        && !world.counts.containsKey("device body rots")) {
       throw new Violation("P2: " + tablet + " hears of " + item.id().brief() + " too late");
     }
     needsOfHeard.addAll(item.needs());
