@@ -1,6 +1,6 @@
 # libraries-6: a clock that was set back hid a sleep during a lease
 
-Status: fixed, but for one case on systems other than Linux and Android.
+Status: fixed. No fix for one case on systems other than Linux and Android, where no clock shows the sleep.
 
 The tester of libraries left it as a lead: a sleep during a lease, with the wall clock set back by as much, gave "up to date" without an acked edit
 in 2 of 2 of that tester's runs. There is no script, and we did not repeat it on real processes.

@@ -14,3 +14,6 @@ The seeds of `SimulationTest` pass with both.
 
 After a rollback of the whole cluster, "some server has it" still counts the disk of a process that has been replaced. Such a process answers with the node's key,
 so a device cannot tell it from its successor. The calm still demands three copies.
+
+In a sweep of 1,799 further seeds, one failed for a reason that we did not find: an administrator and its clone had both removed a device, its edits were
+admitted and offered as covered work, and after a later sync they were neither shown nor offered. That check is an old one, and is unchanged.
