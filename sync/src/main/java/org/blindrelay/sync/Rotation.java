@@ -44,6 +44,8 @@ final class Rotation {
     }
     int node = nodes.get(place++ % nodes.size());
     node = node != avoided ? node : nodes.get(place++ % nodes.size());
+    // Unless the device insists, the referrer would only send it on again.
+    node = node != referrer ? node : nodes.get(place++ % nodes.size());
     return new Turn(node, false, place);
   }
 
