@@ -69,7 +69,7 @@ final class ClusterStatusText {
             .filter(node -> !status.node(node).answers() && !status.node(node).standing().isGone())
             .filter(node -> status.node(node).state() != State.INCOMPATIBLE)
             .toList();
-    if (2 * status.votersReady() <= status.voters().size() && !away.isEmpty()) {
+    if (!status.canChangeMap() && !away.isEmpty()) {
       lines.add(
           ("Syncs go on where partitions have two replicas. Start " + Trouble.name(away))
               + ", or name the dead in 'cluster lost'.");

@@ -201,7 +201,7 @@ final class MembershipCommands {
       if (noWait.set) {
         Output.note((undo ? "Refilling " : "Draining ") + nodes + ".");
       } else if (undo) {
-        admin.awaitSettled();
+        admin.awaitJoined(nodes.numbers);
         Output.note("Refilled " + nodes + ".");
       } else {
         admin.awaitEmpty(nodes.numbers);
@@ -218,7 +218,7 @@ final class MembershipCommands {
 
     @Override
     void run(Operator operator, Administration admin) {
-      admin.drain(nodes.numbers);
+      admin.remove(nodes.numbers);
       admin.retire(nodes.numbers);
       Output.note("Removed " + nodes + ".");
     }
@@ -246,10 +246,11 @@ final class MembershipCommands {
       }
       List<String> hosts =
           host == null ? List.of() : List.of(host.contains("/") ? host : host + "/" + old.zone());
-      add(operator, admin, hosts, 1, List.of(node.number));
+      List<Integer> added = add(operator, admin, hosts, 1, List.of(node.number));
       if (noWait.set) {
-        Output.note("Finish with 'cluster remove --node " + node.number + "'.");
+        Output.note("Node " + node.number + " leaves once it is empty; see 'cluster wait'.");
       } else {
+        admin.awaitAnswer(added);
         admin.retire(List.of(node.number));
         Output.note("Replaced node " + node.number + ".");
       }

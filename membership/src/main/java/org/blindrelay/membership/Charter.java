@@ -4,6 +4,8 @@ import static org.blindrelay.format.FormatException.check;
 
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
 import org.blindrelay.format.ClusterMap;
 import org.blindrelay.format.MapCodec;
 import org.blindrelay.reconcile.Wire;
@@ -18,13 +20,32 @@ import org.jspecify.annotations.Nullable;
  * @param votersSince the version that named them
  * @param replaceAfterSeconds how long a node may be silent and keep its partitions; zero for ever
  * @param absent the nodes that are draining because of their silence, and not by order
+ * @param departures the draining nodes that are to be retired
  */
 public record Charter(
     ClusterMap map,
     List<Integer> voters,
     long votersSince,
     long replaceAfterSeconds,
-    List<Integer> absent) {
+    List<Integer> absent,
+    List<Departure> departures) {
+  /** A node that leaves once it is empty, and its successor, if it has one, has come. */
+  public record Departure(int node, @Nullable Integer successor) {
+    static Departure of(org.blindrelay.wire.control.Departure sent) {
+      return new Departure(sent.getNode(), sent.hasSuccessor() ? sent.getSuccessor() : null);
+    }
+
+    public org.blindrelay.wire.control.Departure toWire() {
+      var sent = org.blindrelay.wire.control.Departure.newBuilder().setNode(node);
+      return (successor == null ? sent : sent.setSuccessor(successor)).build();
+    }
+
+    /** Whether the map has no reason to keep the node. */
+    public boolean isDue(ClusterMap map) {
+      return successor == null || map.nodes().get(successor).state() == ClusterMap.State.ACTIVE;
+    }
+  }
+
   /** Longer than a reboot, and short beside the time between two failures in one triple. */
   public static final long DEFAULT_REPLACE_AFTER_SECONDS = 15 * 60;
 
@@ -34,10 +55,15 @@ public record Charter(
     check(
         !voters.isEmpty() && new HashSet<>(voters).size() == voters.size(),
         "a cluster needs voters, all different");
-    for (List<Integer> nodes : List.of(voters, absent)) {
+    List<Integer> departing =
+        departures.stream()
+            .flatMap(each -> Stream.of(each.node, each.successor))
+            .filter(Objects::nonNull)
+            .toList();
+    for (List<Integer> nodes : List.of(voters, absent, departing)) {
       check(
           nodes.stream().allMatch(node -> node >= 0 && node < map.nodes().size()),
-          "a voter or an absent node is not in the map");
+          "a voter, or a node that is absent or departs, is not in the map");
     }
     check(votersSince >= 1 && votersSince <= map.version(), "the voters are newer than the map");
     check(
@@ -45,6 +71,17 @@ public record Charter(
         "the time after which a node is replaced must be 0 or more, and a year at most");
     voters = List.copyOf(voters);
     absent = List.copyOf(absent);
+    departures = departures.stream().filter(each -> !map.isGone(each.node)).toList();
+  }
+
+  /** One in which no node is to depart. */
+  public Charter(
+      ClusterMap map,
+      List<Integer> voters,
+      long votersSince,
+      long replaceAfterSeconds,
+      List<Integer> absent) {
+    this(map, voters, votersSince, replaceAfterSeconds, absent, List.of());
   }
 
   /** What every node of a cluster derives from the map that the cluster was made with. */
@@ -61,7 +98,8 @@ public record Charter(
         update.getVotersList(),
         update.getVotersSince(),
         update.getReplaceAfterSeconds(),
-        update.getAbsentList());
+        update.getAbsentList(),
+        update.getDeparturesList().stream().map(Departure::of).toList());
   }
 
   public static Charter of(CharterUpdate whole) {
@@ -80,6 +118,7 @@ public record Charter(
         .setVotersSince(votersSince)
         .setReplaceAfterSeconds(replaceAfterSeconds)
         .addAllAbsent(absent)
+        .addAllDepartures(departures.stream().map(Departure::toWire).toList())
         .build();
   }
 

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Proposes the next charter: it steps moves along, drains a node that stays silent, takes it back
- * if it returns, and keeps the voters on sound nodes.
+ * if it returns, keeps the voters on sound nodes, and retires those that were told to depart.
  *
  * <p>Safety rests on one report only: a move finishes once its newcomer has voted in the joint
  * epoch. A stale or wrong census can otherwise cost time, but no data. It never declares a node
@@ -40,6 +40,7 @@ public final class Controller {
   public @Nullable Charter next(Charter charter, Census census, long nowMillis) {
     Charter next = attendance(charter, census, nowMillis);
     next = next == null ? voters(charter, census) : next;
+    next = next == null ? retirement(charter, census, nowMillis) : next;
     return next == null ? moves(charter, census, nowMillis) : next;
   }
 
@@ -113,7 +114,34 @@ public final class Controller {
     }
     ClusterMap next = charter.map().edit().build();
     return new Charter(
-        next, voters, next.version(), charter.replaceAfterSeconds(), charter.absent());
+        next,
+        voters,
+        next.version(),
+        charter.replaceAfterSeconds(),
+        charter.absent(),
+        charter.departures());
+  }
+
+  /** A node that runs first hands over its copies. */
+  private static @Nullable Charter retirement(Charter charter, Census census, long nowMillis) {
+    for (Charter.Departure departure : charter.departures()) {
+      int node = departure.node();
+      Integer successor = departure.successor();
+      boolean empty =
+          census.answers(node)
+              ? census.holds(node) == 0
+              : census.silentMillis(node, nowMillis) >= ABORT_AFTER_MILLIS;
+      if (empty
+          && charter.loads()[node] == 0
+          && !charter.voters().contains(node)
+          && departure.isDue(charter.map())
+          && (successor == null || census.answers(successor))) {
+        MapEdit edit = charter.map().edit();
+        edit.setState(node, State.RETIRED);
+        return with(charter, edit, charter.absent());
+      }
+    }
+    return null;
   }
 
   private @Nullable Charter moves(Charter charter, Census census, long nowMillis) {
@@ -216,7 +244,8 @@ public final class Controller {
         charter.voters(),
         charter.votersSince(),
         charter.replaceAfterSeconds(),
-        absent);
+        absent,
+        charter.departures());
   }
 
   /** Counts the moves that each node has a part in. */

@@ -66,6 +66,16 @@ public final class Orders {
             order.getResumeList())) {
       absent.removeAll(named);
     }
+    List<Charter.Departure> departures = new ArrayList<>(charter.departures());
+    departures.removeIf(each -> order.getResumeList().contains(each.node()));
+    for (var sent : order.getDepartList()) {
+      Charter.Departure departure = Charter.Departure.of(sent);
+      check(order.getDrainList().contains(departure.node()), "a node must be drained to depart");
+      if (!departures.contains(departure) && !map.isGone(departure.node())) {
+        departures.removeIf(each -> each.node() == departure.node());
+        departures.add(departure);
+      }
+    }
     if (order.hasSeeds()) {
       check(order.getSeeds().getAddressesCount() <= MAX_SEEDS, "16 seeds are the most");
       edit.setSeeds(order.getSeeds().getAddressesList());
@@ -80,10 +90,11 @@ public final class Orders {
         next.nodes().equals(map.nodes())
             && next.seeds().equals(map.seeds())
             && absent.equals(charter.absent())
+            && departures.equals(charter.departures())
             && after == charter.replaceAfterSeconds();
     return same
         ? charter
-        : new Charter(next, charter.voters(), charter.votersSince(), after, absent);
+        : new Charter(next, charter.voters(), charter.votersSince(), after, absent, departures);
   }
 
   private static void put(ClusterMap map, MapEdit edit, Order.Entry entry) {

@@ -151,20 +151,27 @@ public record Trouble(
             ("no answer from " + name(nodes) + ", which may hold more than the restored or empty ")
                 + name(behind),
             "start " + name(nodes) + ". A node that is gone for good must be declared lost",
-            "lost --node " + nodes.stream().map(String::valueOf).collect(joining(",")));
+            lose(silentOutsiders));
       }
       if (!silent.isEmpty()) {
         int node = silent.stream().sorted().toList().get(0);
         String reason = "no answer from " + name(silent);
         if (voting < 2) {
+          SortedSet<Integer> dead = new TreeSet<>(silent);
+          List<Integer> voters =
+              charter.voters().stream().filter(n -> !charter.map().isGone(n)).toList();
+          if (2 * voters.stream().filter(census::answers).count() <= voters.size()) {
+            // The order can be decided only if it also names the voters that are missing.
+            voters.stream().filter(n -> !census.answers(n)).forEach(dead::add);
+          }
           return of(
               behind.isEmpty()
                   ? reason
                   : reason + ", without which " + name(behind) + " cannot catch up after a restart",
-              ("start " + name(silent) + ". If node " + node + " is gone for good,")
-                  + " declare it lost. It may hold the only copy of an acked change, so that"
+              ("start " + name(silent) + ". A node that is gone for good")
+                  + " can be declared lost. It may hold the only copy of an acked change, so that"
                   + " takes --accept-data-loss",
-              "lost --node " + node);
+              lose(dead));
         }
         return charter.map().nodes().get(node).state() == ClusterMap.State.ACTIVE
             ? of(reason, unlessReplaced(node, outage), "replace --node " + node)
@@ -173,6 +180,10 @@ public record Trouble(
       return behind.isEmpty()
           ? leaving(plan, lost.get(0), name(lost) + " declared lost")
           : of(name(behind) + " catching up", "nothing needs doing", "");
+    }
+
+    private static String lose(SortedSet<Integer> nodes) {
+      return "lost --node " + nodes.stream().map(String::valueOf).collect(joining(","));
     }
 
     private String unlessReplaced(int node, boolean outage) {

@@ -86,6 +86,37 @@ class ControllerTest {
   }
 
   @Test
+  void aNodeThatIsToDepartIsRetiredWithNoFurtherOrder() {
+    order(Order.newBuilder().addDrain(2).addDepart(new Charter.Departure(2, null).toWire()));
+    charter = Charter.of(charter.whole());
+    settle();
+    assertThat(charter.map().nodes().get(2).state()).isEqualTo(State.RETIRED);
+    assertThat(charter.departures()).isEmpty();
+  }
+
+  @Test
+  void aReplacedNodeStaysUntilItsSuccessorHasCome() {
+    silent.add(6);
+    order(add(6).addDrain(2).addDepart(new Charter.Departure(2, 6).toWire()));
+    pass(LONG_MILLIS);
+    assertThat(charter.map().nodes().get(2).state()).isEqualTo(State.DRAINING);
+
+    silent.clear();
+    settle();
+    assertThat(charter.map().nodes().get(2).state()).isEqualTo(State.RETIRED);
+  }
+
+  @Test
+  void theCommandForTwoDeadVotersOfThreeNamesBoth() {
+    charter = Maps.ring(3, 12);
+    silent.addAll(List.of(1, 2));
+    settle();
+    assertThat(Trouble.find(charter, census))
+        .extracting(Trouble::command)
+        .containsExactly("lost --node 1,2");
+  }
+
+  @Test
   void aReportFromAnEarlierAttemptFinishesNoMove() {
     copying.add(6);
     order(add(6));

@@ -1,6 +1,5 @@
 package org.blindrelay.server;
 
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -13,6 +12,7 @@ import org.blindrelay.format.ClusterMap;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.PublicKey;
 import org.blindrelay.membership.Charter;
+import org.blindrelay.membership.Charter.Departure;
 import org.blindrelay.membership.Endangered;
 import org.blindrelay.membership.Plan;
 import org.blindrelay.membership.Trouble;
@@ -44,9 +44,15 @@ public final class Administration {
   /**
    * Enters new nodes in the map, and lays out a directory for each. Returns their numbers.
    *
-   * @param replaced nodes to drain in the same decision, so that their partitions move only once
+   * @param replaced nodes to drain in the same decision, so that their partitions move only once.
+   *     They leave once the first new node has come.
    */
   public List<Integer> add(List<Host> hosts, List<Integer> replaced) {
+    Path lock = operator.dir().resolve("add.lock");
+    return Disk.locked(lock, "another command that adds nodes", () -> addAlone(hosts, replaced));
+  }
+
+  private List<Integer> addAlone(List<Host> hosts, List<Integer> replaced) {
     operator.status();
     List<ClusterMap.Node> known = operator.charter().map().nodes();
     if (known.stream().noneMatch(node -> node.zone().isEmpty())
@@ -60,7 +66,11 @@ public final class Administration {
       Addresses.parse(host.address());
       int number =
           IntStream.range(0, known.size())
-              .filter(n -> !replaced.contains(n) && wasAdded(known.get(n), host))
+              .filter(
+                  n ->
+                      !replaced.contains(n)
+                          && wasAdded(known.get(n), host)
+                          && succeeds(n, replaced))
               .findFirst()
               .orElse(known.size() + order.getPutCount());
       if (number >= known.size()) {
@@ -68,17 +78,15 @@ public final class Administration {
       }
       numbers.add(number);
     }
+    replaced.forEach(node -> order.addDepart(new Departure(node, numbers.get(0)).toWire()));
     operator.order(order);
-    Charter charter = operator.charter();
-    String organization = Disk.read(operator.dir().resolve(NodeDirectory.ORGANIZATION_FILE));
-    for (int number : numbers) {
-      Path path = directory(number).path();
-      if (Files.exists(path) && !Files.exists(path.resolve(NodeDirectory.MAP_FILE))) {
-        Disk.write(path.resolve(NodeDirectory.ORGANIZATION_FILE), organization);
-        CharterFile.publish(path, charter);
-      }
-    }
     return numbers;
+  }
+
+  /** Whether an earlier order had that node replace these. */
+  private boolean succeeds(int node, List<Integer> replaced) {
+    return replaced.stream()
+        .allMatch(old -> operator.charter().departures().contains(new Departure(old, node)));
   }
 
   /** Whether an earlier run of the same command got that far. */
@@ -91,6 +99,13 @@ public final class Administration {
 
   public void drain(List<Integer> nodes) {
     order(Order.newBuilder().addAllDrain(nodes));
+  }
+
+  /** Drains nodes, and has the cluster retire them once they are empty. */
+  public void remove(List<Integer> nodes) {
+    Order.Builder order = Order.newBuilder().addAllDrain(nodes);
+    nodes.forEach(node -> order.addDepart(new Departure(node, null).toWire()));
+    order(order);
   }
 
   public void resume(List<Integer> nodes) {
@@ -155,11 +170,14 @@ public final class Administration {
     operator.order(order);
   }
 
-  /** Waits until no move is left, and every active node serves. */
+  /** Waits until no move or departure is left, every active node serves, and no partition waits. */
   public void awaitSettled() {
     await(
         status ->
             status.movesLeft() == 0
+                && status.waiting() == 0
+                && operator.charter().departures().stream()
+                    .noneMatch(each -> each.isDue(operator.charter().map()))
                 && status.nodes().stream()
                     .filter(node -> node.standing() == ClusterMap.State.ACTIVE)
                     .allMatch(node -> node.state() == LocalCluster.State.SERVING));
@@ -168,6 +186,20 @@ public final class Administration {
   /** The same, and throws if the cluster has settled by giving up on any of these nodes. */
   public void awaitJoined(List<Integer> nodes) {
     awaitSettled();
+    requireActive(nodes);
+  }
+
+  /** Waits until new nodes answer. Throws if the cluster gives up on any first. */
+  public void awaitAnswer(List<Integer> nodes) {
+    await(
+        status ->
+            nodes.stream()
+                .map(status::node)
+                .allMatch(node -> node.answers() || node.standing() != ClusterMap.State.ACTIVE));
+    requireActive(nodes);
+  }
+
+  private void requireActive(List<Integer> nodes) {
     ClusterStatus status = operator.status();
     List<Integer> absent =
         nodes.stream()

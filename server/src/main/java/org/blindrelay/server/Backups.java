@@ -3,7 +3,6 @@ package org.blindrelay.server;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.util.Objects.requireNonNull;
 
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -66,7 +65,7 @@ public final class Backups {
             Disk.deleteTree(request.checkpoint());
           }
         };
-    return exclusively(() -> locked(node.path().resolve("backup.lock"), "a backup", copy));
+    return exclusively(() -> Disk.locked(node.path().resolve("backup.lock"), "a backup", copy));
   }
 
   /** The ids of the backups that lack a file of their index, or cannot read one. */
@@ -103,7 +102,7 @@ public final class Backups {
             .orElseThrow(
                 () -> new BlindrelayException(dir + " has no such backup; see 'backup list'"));
     Disk.createFolder(node.path());
-    return exclusively(() -> locked(node.lock(), "the node", () -> restoreInto(node, backup)));
+    return exclusively(() -> Disk.locked(node.lock(), "the node", () -> restoreInto(node, backup)));
   }
 
   /**
@@ -176,19 +175,9 @@ public final class Backups {
   }
 
   private <T> T exclusively(Supplier<T> work) {
-    return locked(dir.resolve("lock"), "another backup command", work);
-  }
-
-  private static <T> T locked(Path file, String holder, Supplier<T> work) {
-    String busy = holder + " is running in " + file.getParent() + "; let it end, or stop it";
-    return Disk.attempt(
-        "unlock",
-        file,
-        () -> {
-          try (FileChannel unused =
-              Disk.tryLock(file).orElseThrow(() -> new BlindrelayException(busy))) {
-            return work.get();
-          }
-        });
+    // Nobody here can change backups that are on a read-only disk.
+    return Files.isWritable(dir)
+        ? Disk.locked(dir.resolve("lock"), "another backup command", work)
+        : work.get();
   }
 }

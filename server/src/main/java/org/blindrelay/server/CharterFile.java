@@ -29,6 +29,7 @@ final class CharterFile {
       long votersSince,
       long replaceAfterSeconds,
       @Nullable List<Integer> absent,
+      @Nullable List<Charter.Departure> departures,
       JsonElement map) {}
 
   private CharterFile() {}
@@ -51,7 +52,8 @@ final class CharterFile {
           numbers(text.voters),
           text.votersSince,
           text.replaceAfterSeconds,
-          numbers(text.absent));
+          numbers(text.absent),
+          text.departures == null ? List.of() : numbers(text.departures));
     } catch (JsonParseException | FormatException e) {
       throw new BlindrelayException(file + " is damaged (" + e.getMessage() + ")" + remedy, e);
     }
@@ -66,6 +68,7 @@ final class CharterFile {
             charter.votersSince(),
             charter.replaceAfterSeconds(),
             charter.absent(),
+            charter.departures(),
             map);
     Disk.write(dir.resolve(NAME), GSON.toJson(text) + "\n");
   }
@@ -76,7 +79,7 @@ final class CharterFile {
     Disk.write(dir.resolve(NodeDirectory.MAP_FILE), ClusterMapJson.print(charter.map()));
   }
 
-  private static List<Integer> numbers(@Nullable List<Integer> nodes) {
+  private static <T> List<T> numbers(@Nullable List<T> nodes) {
     if (nodes == null || nodes.stream().anyMatch(Objects::isNull)) {
       throw new FormatException("a list of nodes is missing");
     }

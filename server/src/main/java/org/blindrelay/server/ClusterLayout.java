@@ -16,6 +16,7 @@ import org.blindrelay.access.Organization;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.ClusterMap;
 import org.blindrelay.format.Signer;
+import org.blindrelay.membership.Charter;
 import org.blindrelay.transport.Addresses;
 import org.blindrelay.transport.ClusterMapJson;
 
@@ -77,6 +78,21 @@ public final class ClusterLayout {
         throw new BlindrelayException(
             (file + " belongs to a cluster whose " + MAP_FILE + " is missing; copy that back from")
                 + " any node's folder, or choose another directory for a new cluster");
+      }
+    }
+  }
+
+  /** Gives the map to the folders of added nodes, in case their command did not live to. */
+  static void complete(Path dir, Charter charter) {
+    for (int number = 0; number < charter.map().nodes().size(); number++) {
+      NodeDirectory node = node(dir, number);
+      if (Files.exists(node.path().resolve(NodeDirectory.IDENTITY_FILE))
+          && !Files.exists(node.path().resolve(MAP_FILE))
+          && !Files.exists(node.data())
+          && node.signer().publicKey().equals(charter.map().nodes().get(number).key())) {
+        Disk.write(
+            node.path().resolve(ORGANIZATION_FILE), Disk.read(dir.resolve(ORGANIZATION_FILE)));
+        CharterFile.publish(node.path(), charter);
       }
     }
   }

@@ -11,6 +11,7 @@ import org.blindrelay.membership.Census;
 import org.blindrelay.membership.Charter;
 import org.blindrelay.membership.Plan;
 import org.blindrelay.membership.Trouble;
+import org.blindrelay.membership.link.Caller;
 import org.blindrelay.membership.steward.Watch;
 import org.blindrelay.reconcile.Quorums;
 import org.blindrelay.server.LocalCluster.State;
@@ -85,6 +86,18 @@ public record ClusterStatus(
         voting[node] += census.votes(node, partition, map) ? 1 : 0;
       }
     }
+    List<Integer> frozen =
+        IntStream.range(0, held.length)
+            .parallel()
+            .filter(
+                node ->
+                    replies
+                        .getOrDefault(node, Note.getDefaultInstance())
+                        .getFailure()
+                        .endsWith(Caller.SILENT))
+            .filter(node -> Ports.holdsConnections(map.nodes().get(node).address()))
+            .boxed()
+            .toList();
     List<Member> members = new ArrayList<>();
     int ready = 0;
     for (int node = 0; node < held.length; node++) {
@@ -96,7 +109,8 @@ public record ClusterStatus(
               .running()
               .map(ProcessHandle::pid)
               .orElse(0L);
-      State state = pid == 0 && !reply.hasCondition() ? State.DOWN : State.SILENT;
+      State state =
+          pid == 0 && !reply.hasCondition() && !frozen.contains(node) ? State.DOWN : State.SILENT;
       if (census.answers(node)) {
         state = voting[node] == held[node] ? State.SERVING : State.CATCHING_UP;
       } else if (census.isIncompatible(node)) {
@@ -162,8 +176,8 @@ public record ClusterStatus(
     return nodes.get(ClusterLayout.checked(number, nodes.size()));
   }
 
-  /** Whether a majority of the voters is ready. */
+  /** Whether a majority of the voters that are not lost is ready. */
   public boolean canChangeMap() {
-    return 2 * votersReady > voters.size();
+    return 2 * votersReady > voters.stream().filter(n -> !node(n).standing().isGone()).count();
   }
 }

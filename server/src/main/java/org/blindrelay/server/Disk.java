@@ -15,6 +15,7 @@ import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.blindrelay.format.BlindrelayException;
 
@@ -82,6 +83,20 @@ public final class Disk {
           }
           channel.close();
           return Optional.empty();
+        });
+  }
+
+  /** Works under a file's lock, or says who has it. */
+  static <T> T locked(Path file, String holder, Supplier<T> work) {
+    String busy = holder + " is running in " + file.getParent() + "; let it end, or stop it";
+    return attempt(
+        "unlock",
+        file,
+        () -> {
+          try (FileChannel unused =
+              tryLock(file).orElseThrow(() -> new BlindrelayException(busy))) {
+            return work.get();
+          }
         });
   }
 

@@ -40,17 +40,19 @@ final class Gauges {
 
   static void ofDisk(Exposition out, Path data) {
     File folder = data.toFile();
-    File[] files = folder.listFiles();
-    out.gauge(
-        "blindrelay_store_bytes",
-        "The size of the store's files.",
-        files == null ? 0 : Arrays.stream(files).mapToLong(File::length).sum());
+    out.gauge("blindrelay_store_bytes", "The size of the store's files.", bytesOf(folder));
     out.gauge(
         "blindrelay_backup_failed",
         "1 if the last backup of this node failed.",
         new BackupMark(data.resolve("..").normalize()).isSet() ? 1 : 0);
     out.gauge("blindrelay_disk_free_bytes", "Room on the store's disk.", folder.getUsableSpace());
     out.gauge("blindrelay_disk_size_bytes", "The size of that disk.", folder.getTotalSpace());
+  }
+
+  /** A file that has just been deleted counts as empty. */
+  private static long bytesOf(File file) {
+    File[] inside = file.listFiles();
+    return inside == null ? file.length() : Arrays.stream(inside).mapToLong(Gauges::bytesOf).sum();
   }
 
   static void ofProcess(Exposition out) {

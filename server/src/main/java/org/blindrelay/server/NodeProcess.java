@@ -8,18 +8,21 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.blindrelay.format.BlindrelayException;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One node's background process, whoever started it. Thread-safe.
  *
- * <p>A node writes its pid file once it listens. That pid is believed only while its command line
- * names this node's directory, so a recycled one is never signalled.
+ * <p>A node writes its pid file once it listens, and whoever starts it writes another at once. A
+ * pid is believed only while its command line names this node's directory, so a recycled one is
+ * never signalled.
  */
 final class NodeProcess {
   private static final Duration START_LIMIT = Duration.ofMinutes(3);
   private static final Duration STOP_LIMIT = Duration.ofSeconds(15);
+  private static final Duration DYING_LIMIT = Duration.ofSeconds(5);
   private static final int LOG_TAIL_LINES = 3;
 
   private final NodeDirectory node;
@@ -37,21 +40,28 @@ final class NodeProcess {
       return Optional.of(own.toHandle());
     }
     String signature = NodeCommand.signature(node);
-    return recordedPid()
-        .flatMap(ProcessHandle::of)
-        .filter(process -> process.info().commandLine().orElse("").endsWith(signature));
+    return Stream.of(node.pid(), spawned())
+        .flatMap(file -> pidIn(file).flatMap(ProcessHandle::of).stream())
+        .filter(process -> process.info().commandLine().orElse("").endsWith(signature))
+        .findFirst();
+  }
+
+  private Path spawned() {
+    return node.path().resolve("pid.spawned");
   }
 
   /** Starts the process unless it runs, and does not wait for it. */
   synchronized void spawn(Supplier<ProcessBuilder> command) {
     if (running().isEmpty()) {
       Disk.attempt("delete", node.pid(), () -> Files.deleteIfExists(node.pid()));
-      child = Disk.attempt("start a node in", node.path(), command.get()::start);
+      Process started = Disk.attempt("start a node in", node.path(), command.get()::start);
+      child = started;
+      Disk.attempt("write", spawned(), () -> Files.writeString(spawned(), started.pid() + "\n"));
     }
   }
 
   void awaitListening() {
-    if (!Polling.until(START_LIMIT, () -> recordedPid().equals(Optional.of(require().pid())))) {
+    if (!Polling.until(START_LIMIT, () -> pidIn(node.pid()).equals(Optional.of(require().pid())))) {
       throw failure("does not listen");
     }
   }
@@ -80,7 +90,7 @@ final class NodeProcess {
             });
   }
 
-  /** Asks the node to stop, and kills it if it does not. */
+  /** Asks the node to stop, and kills it if it does not. Throws if it is not one of these. */
   synchronized void stop() {
     running()
         .ifPresent(
@@ -92,6 +102,12 @@ final class NodeProcess {
                 destroy(process);
               }
             });
+    if (Files.exists(node.lock()) && !Polling.until(DYING_LIMIT, this::isGone)) {
+      throw new BlindrelayException(
+          "the node in "
+              + node.path()
+              + " runs, and was not started by 'cluster up' or 'start'; stop it where it was started");
+    }
   }
 
   synchronized void kill() {
@@ -150,13 +166,14 @@ final class NodeProcess {
             () -> {
               lock.close();
               Files.deleteIfExists(node.pid());
+              Files.deleteIfExists(spawned());
               return true;
             });
   }
 
-  private Optional<Long> recordedPid() {
+  private static Optional<Long> pidIn(Path file) {
     try {
-      return Optional.of(Long.parseLong(Files.readString(node.pid()).strip()));
+      return Optional.of(Long.parseLong(Files.readString(file).strip()));
     } catch (IOException | NumberFormatException e) {
       return Optional.empty();
     }

@@ -63,6 +63,7 @@ public final class Operator implements AutoCloseable {
   /** Another operator of the same directory may have got further. */
   private static synchronized void keep(Path dir, Charter charter) {
     if (CharterFile.read(dir).version() < charter.version()) {
+      ClusterLayout.complete(dir, charter);
       CharterFile.publish(dir, charter);
     }
   }

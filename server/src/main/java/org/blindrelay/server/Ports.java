@@ -6,7 +6,9 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.NetworkInterface;
 import java.net.ServerSocket;
+import java.net.Socket;
 import java.net.SocketException;
+import java.net.SocketTimeoutException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
@@ -30,6 +32,8 @@ final class Ports {
   private static final int LAST = 65_535;
   private static final int MAX_TRIES = 200;
   private static final Queue<DatagramSocket> RESERVED = new ConcurrentLinkedQueue<>();
+
+  private static final int PROBE_MILLIS = 500;
 
   private Ports() {}
 
@@ -104,6 +108,24 @@ final class Ports {
     try {
       InetAddress host = Addresses.resolve(address).getAddress();
       return host.isLoopbackAddress() || NetworkInterface.getByInetAddress(host) != null;
+    } catch (IOException | BlindrelayException e) {
+      return false;
+    }
+  }
+
+  /**
+   * Whether a process has that port, even a frozen one. A proxy with nobody behind it accepts too,
+   * but then hangs up.
+   */
+  static boolean holdsConnections(String address) {
+    try (Socket socket = new Socket()) {
+      socket.connect(Addresses.resolve(address), PROBE_MILLIS);
+      socket.setSoTimeout(PROBE_MILLIS);
+      try {
+        return socket.getInputStream().read() >= 0;
+      } catch (SocketTimeoutException e) {
+        return true;
+      }
     } catch (IOException | BlindrelayException e) {
       return false;
     }

@@ -28,6 +28,9 @@ public final class Caller implements Calls {
   /** Stands in for a node's number. */
   public static final int OPERATOR = -1;
 
+  /** How a failure ends if nothing came back at all, not even a refusal. */
+  public static final String SILENT = " does not answer";
+
   private static final long IDLE_MILLIS = 200_000;
 
   private record Pending(Consumer<Note> reply, Loop.Timer deadline) {}
@@ -107,7 +110,7 @@ public final class Caller implements Calls {
     }
 
     private void late(long call, long receivedBefore) {
-      String why = "node " + node + " does not answer";
+      String why = "node " + node + SILENT;
       if (link.bytesReceived() == receivedBefore) {
         end(Calls.failure(why).build());
       } else {

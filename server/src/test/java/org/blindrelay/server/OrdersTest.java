@@ -1,0 +1,103 @@
+package org.blindrelay.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.channels.FileChannel;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import org.blindrelay.server.ClusterLayout.Host;
+import org.blindrelay.wire.control.Order;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** An operator's command reports success only for what has happened. */
+class OrdersTest {
+  private static final Duration PATIENCE = Duration.ofSeconds(Heard.PATIENCE_SECONDS);
+
+  @TempDir Path dir;
+  private final int basePort = LocalCluster.freeBasePort(5);
+  private LocalCluster cluster;
+  private Operator operator;
+  private Administration admin;
+
+  @BeforeEach
+  void create() {
+    LocalCluster.Options options = LocalCluster.Options.defaults().withOwned(true);
+    cluster = LocalCluster.create(dir, 3, basePort, LocalClusterTest.ORGANIZATION, options);
+    operator = new Operator(dir);
+    admin = new Administration(operator, line -> {}, PATIENCE);
+  }
+
+  @AfterEach
+  void down() {
+    operator.close();
+    cluster.down();
+  }
+
+  private Host host(int node) {
+    String address = "127.0.0.1:" + (basePort + node);
+    return new Host(address, address, "");
+  }
+
+  @Test
+  void aNodeThatSomebodyElseRunsIsNeitherStoppedNorDown() throws IOException {
+    try (FileChannel unusedLock = ClusterLayout.node(dir, 2).tryLock().orElseThrow();
+        ServerSocket unusedPort =
+            new ServerSocket(basePort + 2, 50, InetAddress.getLoopbackAddress())) {
+      assertThatThrownBy(() -> cluster.stop(2))
+          .hasMessageContaining("stop it where it was started");
+      assertThat(operator.status().nodes())
+          .extracting(ClusterStatus.Member::state)
+          .containsExactly(
+              LocalCluster.State.DOWN, LocalCluster.State.DOWN, LocalCluster.State.SILENT);
+    }
+  }
+
+  @Test
+  void ofTwoAdditionsAtOnceOneIsRefusedBeforeItWritesAnything() throws IOException {
+    try (FileChannel unused = Disk.tryLock(dir.resolve("add.lock")).orElseThrow()) {
+      assertThatThrownBy(() -> admin.add(List.of(host(3)), List.of()))
+          .hasMessageContaining("another command");
+    }
+    assertThat(dir.resolve("node-3")).doesNotExist();
+  }
+
+  @Test
+  void anAdditionWhoseCommandEndedIsCompletedAndReplacesNoOtherNode() {
+    cluster.up();
+    NodeDirectory added = ClusterLayout.node(dir, 3);
+    operator.order(Order.newBuilder().addPut(operator.endorse(3, added.createOnce(host(3)), 1)));
+    cluster.refresh();
+    cluster.up();
+
+    assertThatThrownBy(() -> admin.add(List.of(host(3)), List.of(0)))
+        .hasMessageContaining("would have the address");
+  }
+
+  @Test
+  void aClusterWhosePartitionsAllWaitIsNotSettled() {
+    cluster.up();
+    cluster.kill(1);
+    cluster.kill(2);
+    admin.lose(List.of(1, 2), true);
+
+    assertThat(Polling.until(PATIENCE, () -> operator.status().canChangeMap())).isTrue();
+    Administration brief = new Administration(operator, line -> {}, Duration.ofSeconds(1));
+    assertThatThrownBy(brief::awaitSettled).hasMessageContaining("partitions wait");
+  }
+
+  @Test
+  void theStoresSizeCountsItsSegments() {
+    Disk.write(dir.resolve("store/segments/1.segment"), "x".repeat(5000));
+    Exposition out = new Exposition();
+    Gauges.ofDisk(out, dir.resolve("store"));
+    assertThat(out.toString()).contains("blindrelay_store_bytes 5000");
+  }
+}
