@@ -175,9 +175,6 @@ public final class Backups {
   }
 
   private <T> T exclusively(Supplier<T> work) {
-    // Nobody here can change backups that are on a read-only disk.
-    return Files.isWritable(dir)
-        ? Disk.locked(dir.resolve("lock"), "another backup command", work)
-        : work.get();
+    return Disk.locked(dir.resolve("lock"), "another backup command", work);
   }
 }

@@ -1,0 +1,11 @@
+# operator-9: an interrupted `cluster add` leaves a folder that cannot start
+
+Status: fixed.
+
+**Found by** the tester of the operator's tools. Killed while the voters decided, the command left a node in the map whose folder had no map.
+
+**Cause.** Those files were written by the command, after the decision.
+
+**Fix.** They are written by whichever command first learns a map with that node's key, before it stores that map. So the operator's folder never has a map whose nodes' folders are incomplete.
+
+**Test.** `OrdersTest.anAdditionWhoseCommandEndedIsCompletedAndReplacesNoOtherNode`.
