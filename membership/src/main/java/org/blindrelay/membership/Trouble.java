@@ -7,7 +7,7 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.SortedSet;
+import java.util.NavigableSet;
 import java.util.TreeSet;
 import org.blindrelay.format.Build;
 import org.blindrelay.format.ClusterMap;
@@ -69,7 +69,7 @@ public record Trouble(
     private final List<Integer> full = new ArrayList<>();
     private final List<Integer> cutOff = new ArrayList<>();
     private final List<Integer> stuck = new ArrayList<>();
-    private final SortedSet<Integer> silentOutsiders = new TreeSet<>();
+    private final NavigableSet<Integer> silentOutsiders = new TreeSet<>();
     private int voting;
 
     Standing(Charter charter, Census census, int partition) {
@@ -157,7 +157,7 @@ public record Trouble(
         int node = silent.stream().sorted().toList().get(0);
         String reason = "no answer from " + name(silent);
         if (voting < 2) {
-          SortedSet<Integer> dead = new TreeSet<>(silent);
+          NavigableSet<Integer> dead = new TreeSet<>(silent);
           List<Integer> voters =
               charter.voters().stream().filter(n -> !charter.map().isGone(n)).toList();
           if (2 * voters.stream().filter(census::answers).count() <= voters.size()) {
@@ -182,7 +182,7 @@ public record Trouble(
           : of(name(behind) + " catching up", "nothing needs doing", "");
     }
 
-    private static String lose(SortedSet<Integer> nodes) {
+    private static String lose(NavigableSet<Integer> nodes) {
       return "lost --node " + nodes.stream().map(String::valueOf).collect(joining(","));
     }
 

@@ -178,6 +178,6 @@ public record ClusterStatus(
 
   /** Whether a majority of the voters that are not lost is ready. */
   public boolean canChangeMap() {
-    return 2 * votersReady > voters.stream().filter(n -> !node(n).standing().isGone()).count();
+    return 2L * votersReady > voters.stream().filter(n -> !node(n).standing().isGone()).count();
   }
 }
