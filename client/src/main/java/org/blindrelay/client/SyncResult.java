@@ -2,7 +2,9 @@ package org.blindrelay.client;
 
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,6 +41,30 @@ public record SyncResult(
    */
   public boolean upToDate() {
     return asOf != null;
+  }
+
+  /** This sync and a later one, as one. What this one has shown still holds if that one failed. */
+  public SyncResult followedBy(SyncResult later) {
+    SyncResult proof = later.upToDate() || (!upToDate() && later.currentAsOf != null) ? later : this;
+    Set<String> allWarnings = new LinkedHashSet<>(warnings);
+    allWarnings.addAll(later.warnings);
+    if (proof != later) {
+      allWarnings.addAll(later.problems);
+    }
+    List<Loss> allLosses = new ArrayList<>(losses);
+    allLosses.addAll(later.losses);
+    return new SyncResult(
+        proof.asOf,
+        proof.completedNanos,
+        proof.currentAsOf,
+        changesSent + later.changesSent,
+        changesReceived + later.changesReceived,
+        bytesSent + later.bytesSent,
+        bytesReceived + later.bytesReceived,
+        proof.problems,
+        new ArrayList<>(allWarnings),
+        allLosses,
+        proof.leftOut);
   }
 
   SyncResult with(List<String> moreWarnings, long moreBytesReceived, List<String> notCovered) {

@@ -138,9 +138,17 @@ public final class Attachments {
     editor.emit(Kind.ATTACH, Path.ROOT.key(key), chosen);
   }
 
-  /** Brings back a {@link CoveredFile}, or confirms its removal. What has its name now stays. */
+  /** Keeps or brings back a file, or removes it for good. Another that has its name now stays. */
   static void settleCovered(Editor editor, File covered, boolean keep) {
     File present = list(editor.state()).get(covered.name);
+    if (present != null && present.value.equals(covered.value)) {
+      if (keep) {
+        attach(editor, covered.name, covered.reference());
+      } else {
+        detach(editor, covered.name);
+      }
+      return;
+    }
     if (present != null) {
       attach(editor, covered.name, present.reference());
     }

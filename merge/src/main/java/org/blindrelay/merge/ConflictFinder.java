@@ -8,6 +8,8 @@ import com.google.gson.JsonNull;
 import com.google.gson.JsonPrimitive;
 import java.util.AbstractMap.SimpleEntry;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -71,6 +73,10 @@ final class ConflictFinder {
       finder.examineContent(state, steps);
     }
     finder.examineReopened(state, past);
+    Discrepancies discrepancies = state.discrepancies(history, past);
+    if (discrepancies != null) {
+      finder.examine(discrepancies, state);
+    }
     return ConflictIds.nest(finder.found);
   }
 
@@ -131,12 +137,43 @@ final class ConflictFinder {
     }
     sites.sort(
         Comparator.comparing(at -> at.getKey().pointer() + at.getKey().path().digest(history)));
-    sites.forEach(at -> examine(at.getKey(), at.getValue()));
+    Set<Path> examined = new HashSet<>();
+    sites.forEach(at -> examine(at.getKey(), at.getValue(), examined.add(at.getKey().path())));
     addUnlisted(files, state);
   }
 
+  private void examine(Discrepancies discrepancies, State state) {
+    int undo = state.crossings.last(history);
+    if (discrepancies.isDeletionWrong() && !(state.isDeleted() && !found.isEmpty())) {
+      List<Conflict.Value> values = Arrays.asList(candidate(state.value.toJson(), undo), removal(undo));
+      Collections.rotate(values, state.isDeleted() ? 1 : 0);
+      report(Kind.REMOVED, Path.ROOT, "", -1, values);
+    }
+    if (state.isDeleted()) {
+      return;
+    }
+    discrepancies
+        .outcomes()
+        .forEach(
+            (place, value) ->
+                offer(
+                    Site.of(place, state.value),
+                    undo,
+                    List.of(value.map(each -> candidate(each, undo)).orElse(removal(undo)))));
+    List<Finding> files = new ArrayList<>();
+    for (Attachments.File file : discrepancies.missingFiles()) {
+      files.add(finding(file, removal(undo), candidate(new JsonPrimitive(file.name()), undo)));
+    }
+    addUnlisted(files, state);
+    for (Attachments.File file : discrepancies.extraFiles()) {
+      if (!file.isRival()) {
+        found.add(finding(file, candidate(new JsonPrimitive(file.name()), undo), removal(undo)));
+      }
+    }
+  }
+
   /** What shows there comes first, which until an undo is completed may not be what is intended. */
-  private void examine(Site site, Conflict intended) {
+  private void examine(Site site, Conflict intended, boolean isFirstThere) {
     Slot slot = site.slot();
     Conflict.Value first = intended.values().get(0);
     List<Conflict.Value> values = new ArrayList<>();
@@ -149,7 +186,8 @@ final class ConflictFinder {
     Kind kind = slot == null ? Kind.REMOVED : intended.kind();
     Conflict other = take(site.path(), conflict -> true);
     if (other != null) {
-      values = new ArrayList<>(other.values());
+      // The plain merge's other outcomes come from a history in which nothing is undone.
+      values = new ArrayList<>(isFirstThere ? other.values().subList(0, 1) : other.values());
       kind = other.kind() == Kind.TEXT ? kind : other.kind();
     }
     values.addAll(intended.values());
@@ -222,16 +260,21 @@ final class ConflictFinder {
       values.add(slot == null ? removal(shown) : candidate(slot.toJson(), shown));
     }
     values.addAll(more);
+    kind = more.stream().anyMatch(Conflict.Value::removed) ? Kind.REMOVED : kind;
     int index = indexes.getOrDefault(site.path(), site.index());
     report(kind, site.path(), site.pointer(), index, values);
   }
 
   private Finding finding(CoveredFile covered) {
     Attachments.File file = covered.file();
+    return finding(
+        file, removal(covered.remover()), candidate(new JsonPrimitive(file.name()), file.node()));
+  }
+
+  private Finding finding(Attachments.File file, Conflict.Value shown, Conflict.Value other) {
     Path path = Path.ROOT.key(file.key());
-    List<Conflict.Value> values =
-        List.of(removal(covered.remover()), candidate(new JsonPrimitive(file.name()), file.node()));
-    String id = ConflictIds.print(ConflictIds.of(Kind.REMOVED, path, values, history));
+    List<Conflict.Value> values = List.of(shown, other);
+    String id = ConflictIds.print(ConflictIds.of(Kind.REMOVED, path, values, history).bytes(file.reference()));
     return new Finding(new Conflict(id, Kind.REMOVED, pointerTo(file), -1, values), path, file);
   }
 

@@ -43,17 +43,26 @@ final class Copies {
   private final NavigableMap<Long, Member> members = new TreeMap<>();
   private final Map<Long, Long> positions = new HashMap<>();
 
-  Copies(Path path) {
+  private final @Nullable Copies parent;
+
+  /** Whether there is a family here or below. */
+  private boolean hasFamilies;
+
+  /** The changes that have overwritten this place since. */
+  private final List<Integer> overwriters = new ArrayList<>(0);
+
+  Copies(Path path, @Nullable Copies parent) {
     this.path = path;
+    this.parent = parent;
   }
 
   Copies key(String key) {
-    return children.computeIfAbsent(key, unused -> new Copies(path.key(key)));
+    return children.computeIfAbsent(key, unused -> new Copies(path.key(key), this));
   }
 
   Copies item(long id) {
     long original = original(id);
-    return children.computeIfAbsent(original, unused -> new Copies(path.item(original)));
+    return children.computeIfAbsent(original, unused -> new Copies(path.item(original), this));
   }
 
   /** The place that a path leads to from here. */
@@ -98,6 +107,23 @@ final class Copies {
         .filter(member -> member.showedTo(reversal))
         .forEach(member -> member.removers.add(reversal.node));
     members.putIfAbsent(copy, new Member(copy, family));
+    for (Copies place = this; place != null && !place.hasFamilies; place = place.parent) {
+      place.hasFamilies = true;
+    }
+  }
+
+  void overwritten(int node) {
+    if (hasFamilies) {
+      overwriters.add(node);
+    }
+  }
+
+  /** Whether a change saw an overwrite that took this element away. */
+  private boolean isOverwritten(long id, Context change) {
+    int maker = Ids.node(id);
+    return overwriters.stream()
+            .anyMatch(node -> node != maker && change.saw(node) && change.history.saw(node, maker))
+        || (parent != null && parent.isOverwritten(id, change));
   }
 
   void addPosition(long copy, long of) {
@@ -117,6 +143,6 @@ final class Copies {
     }
     member.removers.add(change.node);
     return member.family.stream()
-        .noneMatch(each -> each.showedTo(change) && in != null && in.contains(each.id));
+        .noneMatch(each -> each.showedTo(change) && in != null && in.contains(each.id) && !isOverwritten(each.id, change));
   }
 }

@@ -33,14 +33,13 @@ final class Correction {
    *
    * @param trial edits the intended document's counterpart
    * @param isOwn whether no other device can be making the same edit
-   * @param mayFork whether conflicts may be kept by changes of their own
    */
-  Correction(Transaction trial, Intended intended, boolean isOwn, boolean mayFork) {
+  Correction(Transaction trial, Intended intended, boolean isOwn) {
     this.editor = trial.editor;
     this.intended = intended;
     this.isOwn = isOwn;
-    this.rivals = new Rivals(intended, mayFork);
-    if (intended.wanted.isDeleted()) {
+    this.rivals = new Rivals(intended);
+    if (intended.isGone()) {
       trial.delete();
     } else {
       trial.undelete();
@@ -81,7 +80,7 @@ final class Correction {
     }
   }
 
-  private static Set<String> keys(SharedMap one, SharedMap other) {
+  static Set<String> keys(SharedMap one, SharedMap other) {
     Set<String> keys = new TreeSet<>();
     one.entries().forEach(entry -> keys.add(entry.getKey()));
     other.entries().forEach(entry -> keys.add(entry.getKey()));

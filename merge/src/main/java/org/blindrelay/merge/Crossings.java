@@ -1,12 +1,17 @@
 package org.blindrelay.merge;
 
+import static java.util.Objects.requireNonNull;
+import static org.blindrelay.format.FormatException.check;
+
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Deque;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.IntStream;
 import org.blindrelay.format.Domain;
@@ -19,11 +24,19 @@ import org.blindrelay.format.Hash;
  * for the present too if it saw every reversal that did something, all that it did not see follows
  * those, and the same changes are held as were for its author. Like the rest of the state, this
  * depends only on the set of changes.
+ *
+ * <p>Concurrent choices at one place may have made {@link Twins}, and count as such reversals.
  */
 final class Crossings {
+  private static final int CHOICE_BYTES = 192;
+
   /** The reversals that did something or had other changes held, and that no other such saw. */
   private final List<Integer> latest = new ArrayList<>();
 
+  /** By the tag of a place, the marked choices there that no other saw. */
+  private final Map<String, List<Integer>> choices = new TreeMap<>();
+
+  private long choiceCount;
   private final IntList held = new IntList();
   private boolean isCrossed;
 
@@ -37,7 +50,7 @@ final class Crossings {
   }
 
   boolean isEmpty() {
-    return latest.isEmpty() && held.size() == 0;
+    return latest.isEmpty() && choices.isEmpty() && held.size() == 0;
   }
 
   /** Takes the history's newest change. */
@@ -45,6 +58,10 @@ final class Crossings {
     if (change.held) {
       held.add(change.node);
       return;
+    }
+    Path chosen = ChoiceMark.placeOf(operations);
+    if (chosen != null) {
+      addChoice(UndoMark.tag(chosen.digest(change.history)), change);
     }
     UndoMark mark = UndoMark.read(operations);
     // An older mark names no held changes, but follows a SeenMark if there were any.
@@ -54,15 +71,37 @@ final class Crossings {
             && (!mark.held.isEmpty() || change.seenTags == null);
     if (mark != null
         && !(isSound && mark.tags.isEmpty() && operations.stream().allMatch(Operation::isMark))) {
-      latest.removeIf(change::saw);
-      latest.add(change.node);
-      isCrossed = true;
+      addLatest(change.node, change.history);
     } else if (!isCrossed && !latest.isEmpty()) {
       isCrossed = !followsAll(change.node, change.history);
     }
-    if (isCrossed && isSound) {
+    if (isCrossed && isSound && !requireNonNull(mark).isPart) {
       isCrossed = !vouches(change);
     }
+  }
+
+  private void addChoice(String place, Context change) {
+    List<Integer> rivals = choices.computeIfAbsent(place, unused -> new ArrayList<>(1));
+    choiceCount -= rivals.size();
+    rivals.removeIf(change::saw);
+    rivals.add(change.node);
+    choiceCount += rivals.size();
+    if (rivals.size() > 1) {
+      rivals.forEach(rival -> addLatest(rival, change.history));
+    }
+  }
+
+  private void addLatest(int node, History history) {
+    if (latest.stream().noneMatch(other -> history.saw(other, node))) {
+      latest.removeIf(other -> history.saw(node, other));
+      latest.add(node);
+    }
+    isCrossed = true;
+  }
+
+  /** The last of the changes that are crossed. */
+  int last(History history) {
+    return history.latest(latest);
   }
 
   private boolean vouches(Context change) {
@@ -104,18 +143,32 @@ final class Crossings {
   }
 
   long footprint() {
-    return 24L * latest.size() + 6L * held.size();
+    return 24L * latest.size() + CHOICE_BYTES * choiceCount + 6L * held.size();
   }
 
   void write(StateWriter out) {
     out.root.varint(isCrossed ? 1 : 0);
     out.nodes(latest.stream().mapToInt(Integer::intValue));
     out.nodes(IntStream.range(0, held.size()).map(held::get));
+    out.root.varint(choices.size());
+    choices.forEach(
+        (place, nodes) -> {
+          out.root.string(place);
+          out.nodes(nodes.stream().mapToInt(Integer::intValue));
+        });
   }
 
   void readFrom(StateReader in) {
     isCrossed = in.root.varint(1) == 1;
     in.nodes(latest::add);
     in.nodes(held::add);
+    check(!isCrossed || !latest.isEmpty(), "nothing is crossed");
+    for (int left = in.root.count(); left > 0; left--) {
+      in.count(CHOICE_BYTES);
+      List<Integer> nodes = new ArrayList<>(1);
+      choices.put(in.root.string(), nodes);
+      in.nodes(nodes::add);
+      choiceCount += nodes.size();
+    }
   }
 }

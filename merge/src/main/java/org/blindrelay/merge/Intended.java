@@ -20,12 +20,12 @@ import org.jspecify.annotations.Nullable;
  * The document as it is, beside the document as it would be had the undone edits never been made.
  *
  * <p>The second is the merge with those edits held and the reversals left out. An edit of something
- * that a reversal copied acts there on the original. Both number their changes and elements alike.
+ * that a reversal copied, or of one of two {@link Twins}, acts there on the original. Both number their changes and elements alike.
  */
 final class Intended {
   final Document now;
   final Document wanted;
-  final Copies copies = new Copies(Path.ROOT);
+  final Copies copies = new Copies(Path.ROOT, null);
 
   /** How many changes came with the start. */
   final int covered;
@@ -38,6 +38,7 @@ final class Intended {
   private final Translation translation;
   private final BuiltOn builtOn = new BuiltOn();
   private final List<BuiltOn.Write> spared;
+  final Twins twins = new Twins();
   private final Withdrawals withdrawals = new Withdrawals();
   private final Set<Withdrawal> contested;
   private final BitSet cancelled = new BitSet();
@@ -52,6 +53,9 @@ final class Intended {
 
   /** For each of those edits, its reversals. */
   private final Map<Integer, List<Integer>> switches = new HashMap<>();
+
+  /** What the parts of a long mark have named so far, by the last of them. */
+  private final Map<Hash, List<Operation>> parts = new HashMap<>();
 
   /** Merges the history, with these changes undone as well. */
   static Intended of(UndoHistory history, Set<Hash> undone) {
@@ -94,7 +98,7 @@ final class Intended {
     now = history.start.get();
     wanted = history.start.get();
     covered = now.changeCount();
-    translation = new Translation(now, wanted, this::applyToWanted);
+    translation = new Translation(now, wanted, twins, this::applyToWanted);
     Set<Hash> held = history.cancelledWith(undone);
     for (Change change : history.changes) {
       Change bare = Change.of(change.id(), change.author(), change.dependencies(), new byte[0]);
@@ -104,6 +108,11 @@ final class Intended {
       cancelled.set(node, held.contains(change.id()));
       apply(change, history.marked(change.id()));
     }
+  }
+
+  /** Whether the wanted document is deleted, or even its creation is undone. */
+  boolean isGone() {
+    return wanted.isDeleted() || !wanted.exists();
   }
 
   /** Whether a change is a reversal, or is undone. */
@@ -146,7 +155,7 @@ final class Intended {
   private void apply(Change change, UndoHistory.@Nullable Marked marked) {
     History graph = now.history;
     Context real = Context.ofNewest(graph, change.held());
-    PrimitiveIterator.OfLong originals = marked == null ? null : marked.mark().originals(graph);
+    PrimitiveIterator.OfLong originals = marked == null ? null : originals(change, marked.mark());
     if (marked != null) {
       noteSwitch(real.node, marked.targets());
     }
@@ -158,17 +167,38 @@ final class Intended {
     if (concerns != null && marked == null) {
       operations.removeIf(concerns.negate());
     }
+    Map<Long, Long> paired = marked == null ? twins.pair(operations, copies, real) : Map.of();
     for (Operation operation : operations) {
-      if (isCancelled(real.node) && operation.kind().isInValue()) {
+      if ((isCancelled(real.node) || !paired.isEmpty()) && operation.kind().isInValue()) {
         noteReach(operation);
       }
       if (originals != null) {
         noteCopies(operation, originals);
+      } else if (operation.kind() == Kind.INSERT && paired.containsKey(operation.id())) {
+        Path item = operation.path().item(operation.id());
+        edit(
+            new Operation(Kind.SET, item, Place.START, Ids.START, operation.value(), Ids.START),
+            change.held());
       } else {
         edit(operation, change.held());
       }
+      if (Recall.isClearing(operation) && !removesItem(operation) && !change.held()) {
+        copies.at(operation.path()).overwritten(real.node);
+      }
       now.apply(operation, real);
     }
+  }
+
+  /** With those of the parts before it. A part keeps its own for the change that follows. */
+  private PrimitiveIterator.OfLong originals(Change change, UndoMark mark) {
+    List<Operation> ranges = new ArrayList<>();
+    change.dependencies().forEach(part -> ranges.addAll(parts.getOrDefault(part, List.of())));
+    ranges.addAll(mark.ranges(now.history));
+    if (mark.isPart) {
+      change.dependencies().forEach(parts::remove);
+      parts.put(change.id(), ranges);
+    }
+    return UndoMark.originals(ranges);
   }
 
   private void edit(Operation operation, boolean isHeld) {

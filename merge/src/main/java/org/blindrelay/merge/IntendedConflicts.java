@@ -39,9 +39,7 @@ final class IntendedConflicts {
 
   /** Those at some places of the real document, with its paths. */
   static List<Finding> at(Set<Path> places, History history, Past past) {
-    Predicate<Operation> concerns = about(places);
-    UndoHistory undos = new UndoHistory(Document::new, changes(concerns, history, past), Map.of());
-    Intended intended = Intended.withSteps(undos, Set.of(), concerns);
+    Intended intended = merge(about(places), history, past);
     Map<Path, List<Path>> byOriginal = new HashMap<>();
     for (Path place : places) {
       Path there = place.withItems(id -> history.renumber(id, intended.now.history));
@@ -56,6 +54,12 @@ final class IntendedConflicts {
       }
     }
     return found;
+  }
+
+  /** The intended document, {@link Intended#withSteps with the steps} that have a bearing. */
+  static Intended merge(Predicate<Operation> concerns, History history, Past past) {
+    UndoHistory undos = new UndoHistory(Document::new, changes(concerns, history, past), Map.of());
+    return Intended.withSteps(undos, Set.of(), concerns);
   }
 
   /** All changes in the total order. Those without a bearing are empty, and made when asked for. */

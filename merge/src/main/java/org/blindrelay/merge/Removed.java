@@ -78,8 +78,7 @@ record Removed(Slot slot, boolean isChanged, int editor, int remover, long posit
       Predicate<Step> removes,
       Predicate<Step> isLeftOut,
       History history) {
-    List<Step> kept = new ArrayList<>(steps);
-    kept.removeIf(isLeftOut);
+    List<Step> kept = Step.holding(steps, isLeftOut);
     Slot slot = replay(place, kept, history);
     int remover = steps.stream().filter(removes).map(Step::node).min(history::compare).orElse(-1);
     if (remover < 0 || !slot.isVisible()) {
@@ -96,12 +95,12 @@ record Removed(Slot slot, boolean isChanged, int editor, int remover, long posit
     }
     int editor =
         kept.stream()
+            .filter(step -> !step.held() && editors.contains(step.node()))
             .map(Step::node)
-            .filter(editors::contains)
             .max(history::compare)
             .orElseGet(() -> history.latest(editors));
-    kept.removeIf(step -> !history.saw(remover, step.node()));
-    JsonElement seen = valueAfter(place, kept, history);
+    List<Step> known = Step.holding(kept, step -> !history.saw(remover, step.node()));
+    JsonElement seen = valueAfter(place, known, history);
     boolean isChanged = seen == null || !Json.equal(seen, slot.toJson());
     return new Removed(slot, isChanged, editor, remover, position);
   }

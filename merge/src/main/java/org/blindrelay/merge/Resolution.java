@@ -12,7 +12,6 @@ public final class Resolution implements Consumer<Transaction> {
   private final String id;
   private final int choice;
   private final Past past;
-  private boolean bringsBackItem;
 
   /** The choice is an index into the conflict's values. */
   public Resolution(String id, int choice, Past past) {
@@ -45,13 +44,13 @@ public final class Resolution implements Consumer<Transaction> {
           () -> Attachments.settleCovered(editor, covered, !values.get(choice).removed()));
       return;
     }
-    editor.atomically(() -> settle(editor, finding.conflict(), finding.path(), values.get(choice)));
-    bringsBackItem = finding.conflict().index() >= 0 && !values.get(choice).removed();
-  }
-
-  /** Whether it has made a copy of a removed list item, which may prove a {@link SecondCopy}. */
-  public boolean bringsBackItem() {
-    return bringsBackItem;
+    editor.atomically(
+        () -> {
+          settle(editor, finding.conflict(), finding.path(), values.get(choice));
+          if (editor.operations().stream().anyMatch(each -> each.kind() == Kind.INSERT)) {
+            ChoiceMark.add(editor);
+          }
+        });
   }
 
   private static void settle(Editor editor, Conflict conflict, Path path, Conflict.Value chosen) {

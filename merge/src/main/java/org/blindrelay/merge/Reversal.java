@@ -1,7 +1,5 @@
 package org.blindrelay.merge;
 
-import static java.util.Objects.requireNonNull;
-
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -35,36 +33,37 @@ public final class Reversal {
   /** The references in a change take more room on a deeper version. */
   private static final int SPARE_BYTES = 1024;
 
+  /** The most that one original or one undone change takes in a mark. */
+  private static final int BYTES_PER_NAME = 24;
+
   private final Intended intended;
   private final Set<Hash> undone;
-  private final boolean isMarked;
+  private final int maxBytes;
   private final List<Operation> operations = new ArrayList<>();
   private final List<Path> reopened = new ArrayList<>();
-  private @Nullable Correction correction;
+  private final List<Long> originals = new ArrayList<>();
+  private final List<Rivals.Fork> forks = new ArrayList<>();
+  private boolean hasLosers;
+
+  /** With its whole mark, and with only the part that must follow its operations. */
   private final int bytes;
 
-  private Reversal(Intended intended, Set<Hash> undone, boolean isMarked) {
-    this.intended = intended;
+  private int leastBytes;
+
+  private Reversal(UndoHistory history, Set<Hash> undone, int maxBytes) {
+    this.intended = Intended.of(history, undone);
     this.undone = undone;
-    this.isMarked = isMarked;
+    this.maxBytes = maxBytes;
     bytes = intended.now.edit(this::plan).size() + SPARE_BYTES;
   }
 
   /**
    * Takes back some changes of one author.
    *
-   * @param maxBytes the most that a change can hold. A reversal goes without a mark if it must, and
-   *     loses no conflict by that.
+   * @param maxBytes the most that a change can hold. A longer mark starts in changes of its own.
    */
   public static Reversal of(UndoHistory history, Set<Hash> reversed, int maxBytes) {
-    Set<Hash> undone = history.withUnmarked(reversed);
-    Intended intended = Intended.of(history, undone);
-    // A document that goes keeps its value, on which a later put builds. So that is an edit.
-    Reversal reversal = new Reversal(intended, undone, intended.wanted.exists());
-    boolean needsMark = !reversal.reopened.isEmpty() || !reversal.forks().isEmpty();
-    return reversal.bytes <= maxBytes || needsMark
-        ? reversal
-        : new Reversal(intended, undone, false);
+    return new Reversal(history, history.withUnmarked(reversed), maxBytes);
   }
 
   /**
@@ -72,30 +71,24 @@ public final class Reversal {
    * that they are complete. Devices that do so at once write the same, or copies that the next
    * correction removes.
    */
-  public static Reversal correcting(UndoHistory history) {
-    return new Reversal(Intended.of(history, Set.of()), Set.of(), true);
+  public static Reversal correcting(UndoHistory history, int maxBytes) {
+    return new Reversal(history, Set.of(), maxBytes);
   }
 
-  /** At least the size of its largest change. */
-  public int bytes() {
-    return bytes;
+  /** Whether its operations fit in a change. */
+  public boolean fits() {
+    return leastBytes <= maxBytes;
   }
 
   private void plan(Transaction trial) {
-    if (undone.isEmpty() || intended.wanted.exists()) {
-      correction = new Correction(trial, intended, !undone.isEmpty(), isMarked);
-    } else {
-      trial.delete();
-    }
+    Correction correction = new Correction(trial, intended, !undone.isEmpty());
     operations.addAll(trial.editor.operations());
-    if (isMarked) {
-      reopened.addAll(MissingConflicts.places(requireNonNull(correction)));
-      UndoMark.write(trial.editor, intended.covered, correction.originals, reopened, undone);
-    }
-  }
-
-  private List<Rivals.Fork> forks() {
-    return correction == null ? List.of() : correction.rivals.forks;
+    leastBytes = new Draft(operations, trial.editor.history()).size() + SPARE_BYTES;
+    originals.addAll(correction.originals);
+    forks.addAll(correction.rivals.forks);
+    hasLosers = correction.rivals.hasLosers;
+    reopened.addAll(MissingConflicts.places(correction));
+    UndoMark.write(trial.editor, intended.covered, originals, reopened, undone);
   }
 
   /**
@@ -103,24 +96,56 @@ public final class Reversal {
    * may be kept.
    */
   public Hash commit(Sink sink) {
-    Consumer<Transaction> first = this::checkVersion;
-    if (correction != null && correction.rivals.hasLosers) {
-      // Makes the next one the deepest.
-      sink.commit(null, first.andThen(edit(List.of(), List.of(), List.of(), Set.of())));
-      first = unchecked -> {};
+    List<Consumer<Transaction>> edits = new ArrayList<>();
+    if (bytes > maxBytes) {
+      edits.addAll(parts());
+      edits.add(edit(operations, List.of(), reopened, Set.of()));
+    } else {
+      if (hasLosers) {
+        // Makes the next one the deepest.
+        edits.add(edit(List.of(), List.of(), List.of(), Set.of()));
+      }
+      edits.add(edit(operations, originals, reopened, undone));
     }
-    List<Long> originals = correction == null ? List.of() : correction.originals;
-    Hash reversal = sink.commit(null, first.andThen(edit(operations, originals, reopened, undone)));
-    for (Rivals.Fork fork : forks()) {
+    Consumer<Transaction> check = this::checkVersion;
+    Hash reversal = sink.commit(null, check.andThen(edits.get(0)));
+    for (Consumer<Transaction> edit : edits.subList(1, edits.size())) {
+      reversal = sink.commit(null, edit);
+    }
+    for (Rivals.Fork fork : forks) {
       Set<Hash> base = new TreeSet<>();
       fork.base().forEach(node -> base.add(intended.now.history.ids.id(node)));
       sink.commit(
           List.copyOf(base), edit(List.of(fork.write()), fork.originals(), List.of(), Set.of()));
     }
-    if (!forks().isEmpty()) {
+    if (!forks.isEmpty()) {
       sink.commit(null, this::joinForks);
     }
     return reversal;
+  }
+
+  /** At least one change, with all that the mark names but for the reopened places. */
+  private List<Consumer<Transaction>> parts() {
+    List<Hash> named = new ArrayList<>(new TreeSet<>(undone));
+    int size = maxBytes / (2 * BYTES_PER_NAME);
+    List<Consumer<Transaction>> parts = new ArrayList<>();
+    for (int from = 0; from <= Math.max(originals.size(), named.size()); from += size) {
+      List<Long> ids = slice(originals, from, size);
+      List<Hash> changes = slice(named, from, size);
+      parts.add(
+          part -> UndoMark.writePart(part.editor, intended.covered, renumber(ids, part.editor), changes));
+    }
+    return parts;
+  }
+
+  private static <T> List<T> slice(List<T> all, int from, int size) {
+    return all.subList(Math.min(from, all.size()), Math.min(from + size, all.size()));
+  }
+
+  private List<Long> renumber(List<Long> ids, Editor editor) {
+    List<Long> there = new ArrayList<>(ids);
+    there.replaceAll(id -> intended.now.history.renumber(id, editor.history()));
+    return there;
   }
 
   /** Its operations do what was planned only on the version for which they were planned. */
@@ -142,7 +167,7 @@ public final class Reversal {
   }
 
   private Consumer<Transaction> edit(
-      List<Operation> steps, List<Long> originals, List<Path> places, Set<Hash> named) {
+      List<Operation> steps, List<Long> copied, List<Path> places, Set<Hash> named) {
     return transaction -> {
       Editor editor = transaction.editor;
       LongUnaryOperator there = id -> intended.now.history.renumber(id, editor.history());
@@ -152,13 +177,9 @@ public final class Reversal {
         long subject = there.applyAsLong(step.subject());
         editor.repeat(new Operation(step.kind(), path, place, subject, step.value(), Ids.START));
       }
-      if (isMarked) {
-        List<Long> ids = new ArrayList<>(originals);
-        ids.replaceAll(there::applyAsLong);
-        List<Path> paths = new ArrayList<>(places);
-        paths.replaceAll(path -> path.withItems(there));
-        UndoMark.write(editor, intended.covered, ids, paths, named);
-      }
+      List<Path> paths = new ArrayList<>(places);
+      paths.replaceAll(path -> path.withItems(there));
+      UndoMark.write(editor, intended.covered, renumber(copied, editor), paths, named);
     };
   }
 }

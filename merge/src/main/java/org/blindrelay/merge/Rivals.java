@@ -30,12 +30,10 @@ final class Rivals {
 
   private final Intended intended;
   private final History history;
-  private final boolean mayFork;
 
-  Rivals(Intended intended, boolean mayFork) {
+  Rivals(Intended intended) {
     this.intended = intended;
     this.history = intended.now.history;
-    this.mayFork = mayFork;
   }
 
   /** Whether a slot has a conflict that it should not have, or lacks one that can come back. */
@@ -43,7 +41,7 @@ final class Rivals {
     Set<String> present = print(now, now.writes());
     return hasStale(now, wanted)
         || hasStaleContent(now, wanted)
-        || (mayFork && !present.containsAll(print(wanted, scalarRivals(wanted))));
+        || !present.containsAll(print(wanted, scalarRivals(wanted)));
   }
 
   /** Whether a write that does not show should be gone. */
@@ -70,9 +68,6 @@ final class Rivals {
    * Plans the forks for a write of the wanted value. Returns false if one of them is that write.
    */
   boolean prepare(Kind kind, Path path, @Nullable Slot now, Slot wanted) {
-    if (!mayFork) {
-      return true;
-    }
     if (now != null && writeAround(kind, path, now, wanted)) {
       return false;
     }

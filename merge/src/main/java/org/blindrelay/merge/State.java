@@ -26,6 +26,8 @@ final class State {
   private @Nullable String name;
   private boolean exists;
   private @Nullable Recall recall;
+  private @Nullable Discrepancies discrepancies;
+  private long discrepancyBytes;
 
   /** Whether operations on the value are passed over. */
   boolean isOutline;
@@ -110,8 +112,20 @@ final class State {
     return recall;
   }
 
+  /** Null unless it is crossed. They are kept until the next change. */
+  @Nullable Discrepancies discrepancies(History history, Past past) {
+    if (!crossings.isCrossed()) {
+      discrepancies = null;
+    } else if (discrepancies == null || discrepancies.changeCount() != history.size()) {
+      discrepancies = Discrepancies.of(this, history, past);
+      discrepancyBytes = discrepancies.footprint();
+    }
+    return discrepancies;
+  }
+
   long recallFootprint() {
     return blind.recallFootprint()
+        + (discrepancies == null ? 0 : discrepancyBytes)
         + reopened.recallFootprint()
         + (recall == null ? 0 : recall.footprint());
   }

@@ -22,6 +22,7 @@ final class Translation {
 
   private final Document now;
   private final Document intended;
+  private final Twins twins;
   private final BiConsumer<Operation, Context> sink;
 
   /**
@@ -29,7 +30,8 @@ final class Translation {
    *
    * @param sink applies an operation to the intended one
    */
-  Translation(Document now, Document intended, BiConsumer<Operation, Context> sink) {
+  Translation(Document now, Document intended, Twins twins, BiConsumer<Operation, Context> sink) {
+    this.twins = twins;
     this.sink = sink;
     this.now = now;
     this.intended = intended;
@@ -124,7 +126,7 @@ final class Translation {
       long seed = Ids.seed(loser.node());
       if (loser.value().type() == ValueType.STRING
           && context.saw(loser.node())
-          && slot.text().sequence().contains(seed)
+          && (slot.text().sequence().contains(seed) || twins.areEqual(loser, slot.winner()))
           && !isSpliced(loser, splice, here)) {
         long last = seed + Ids.SEED_LENGTH - 1;
         sink.accept(

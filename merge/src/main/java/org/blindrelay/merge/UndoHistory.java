@@ -23,6 +23,10 @@ public final class UndoHistory {
   final Supplier<Document> start;
   final List<Change> changes;
   private final Map<Hash, Marked> marked = new HashMap<>();
+
+  /** What the parts of a long mark name, up to each. */
+  private final Map<Hash, List<Hash>> parts = new HashMap<>();
+
   private final Map<Hash, List<Hash>> own;
   private boolean hasUnknownTargets;
 
@@ -58,6 +62,11 @@ public final class UndoHistory {
   /** A mark that names anything but its author's earlier changes leaves an ordinary edit. */
   private void resolve(Change reversal, UndoMark mark, Map<String, @Nullable Change> named) {
     List<Hash> targets = new ArrayList<>();
+    for (Hash before : reversal.dependencies()) {
+      if (marked.containsKey(before) && marked.get(before).author.equals(reversal.author())) {
+        targets.addAll(parts.getOrDefault(before, List.of()));
+      }
+    }
     for (String tag : mark.tags) {
       Change target = named.get(tag);
       if (target == null || !target.author().equals(reversal.author())) {
@@ -66,7 +75,10 @@ public final class UndoHistory {
       }
       targets.add(target.id());
     }
-    marked.put(reversal.id(), new Marked(mark, reversal.author(), targets));
+    if (mark.isPart) {
+      parts.put(reversal.id(), targets);
+    }
+    marked.put(reversal.id(), new Marked(mark, reversal.author(), mark.isPart ? List.of() : targets));
   }
 
   /**

@@ -34,6 +34,9 @@ public final class UndoMark {
   /** How many changes lay in the snapshot that its author worked from. */
   final String covered;
 
+  /** Whether it is only the start of a mark, which the next change goes on with. */
+  final boolean isPart;
+
   /** The {@link Crossings#heldTag} that its author had. */
   final String held;
 
@@ -43,7 +46,8 @@ public final class UndoMark {
   private final String references;
 
   private UndoMark(List<String> words) {
-    String[] start = words.get(0).split(":", 2);
+    isPart = words.get(0).startsWith("+");
+    String[] start = words.get(0).substring(isPart ? 1 : 0).split(":", 2);
     covered = start[0];
     held = start.length > 1 ? start[1] : "";
     references = words.get(1);
@@ -80,6 +84,16 @@ public final class UndoMark {
       List<Long> originals,
       List<Path> reopened,
       Collection<Hash> changes) {
+    write(editor, String.valueOf(covered), originals, reopened, changes);
+  }
+
+  /** Makes an empty edit a part of a mark that is too long for its reversal. */
+  static void writePart(Editor editor, int covered, List<Long> originals, List<Hash> changes) {
+    write(editor, "+" + covered, originals, List.of(), changes);
+  }
+
+  private static void write(
+      Editor editor, String covered, List<Long> originals, List<Path> reopened, Collection<Hash> changes) {
     // As ranges to erase, since an operation can name an element the same on every device.
     List<Operation> ranges = new ArrayList<>();
     for (int from = 0, to = 0; from < originals.size(); from = ++to) {
@@ -144,9 +158,13 @@ public final class UndoMark {
   }
 
   /** The ids that were given to {@link #write}. The change must be the history's newest. */
-  PrimitiveIterator.OfLong originals(History history) {
+  List<Operation> ranges(History history) {
     List<Operation> ranges = references(history);
     ranges.removeIf(range -> range.place().element() == Ids.START);
+    return ranges;
+  }
+
+  static PrimitiveIterator.OfLong originals(List<Operation> ranges) {
     return new PrimitiveIterator.OfLong() {
       private int index;
       private long offset;

@@ -43,7 +43,9 @@ final class Withdrawals {
       if (slot != null && slot.isVisible()) {
         List<Integer> writers = new ArrayList<>();
         slot.forEachWriter(writers::add);
-        if (writers.stream().noneMatch(writer -> intended.wanted.history.saw(each.undo, writer))) {
+        // Another's choice of the same item has written all of it.
+        if (writers.stream().noneMatch(writer -> intended.wanted.history.saw(each.undo, writer))
+            && slot.writes().stream().noneMatch(write -> intended.twins.isChoice(write.node()))) {
           crossed.add(each);
         }
       }

@@ -124,7 +124,7 @@ final class Device {
   /** Does what a sync ends with. */
   void correct() {
     if (document.isCrossed()) {
-      Reversal.correcting(history()).commit(this::commit);
+      Reversal.correcting(history(), Change.MAX_PLAINTEXT_BYTES).commit(this::commit);
     }
   }
 

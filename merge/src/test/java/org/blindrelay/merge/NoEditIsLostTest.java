@@ -243,7 +243,12 @@ class NoEditIsLostTest {
       device.document = new Document();
     }
     device.upTo(inEffect).forEach(device.document::apply);
-    device.correct();
+    if (device.document.isCrossed()) {
+      Set<Integer> meanwhile = View.of(device).offered();
+      tell(device, why);
+      device.correct();
+      assertThat(meanwhile).as(this::story).containsAll(View.of(device).shown());
+    }
     tell(device, why);
   }
 

@@ -105,9 +105,9 @@ class RemovalConflictTest extends TwoDevices {
     merged();
     b.patch("{'op':'add','path':'/l/1','value':{'rank':5,'text':'dent'}}");
     a.edit(later -> {});
-    Change resolution = a.resolve(only(), 1);
+    a.resolve(only(), 1);
     merged();
-    a.edit(new SecondCopy(resolution.id(), a.log.values()::forEach));
+    Reversal.correcting(a.history(), Change.MAX_PLAINTEXT_BYTES).commit(a::commit);
     assertThat(a.document.length("/l")).isEqualTo(4);
   }
 

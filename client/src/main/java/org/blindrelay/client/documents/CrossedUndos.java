@@ -26,22 +26,20 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>An undo writes the value that should show, given what the device has. If the author of that
  * value has meanwhile taken it back too, no merge of the two undos is right, and one more change is
- * needed. {@link RestoredItems} are watched in the same way. Needs the lock.
+ * needed. The same goes for two choices that bring back one list item. Needs the lock.
  */
 final class CrossedUndos {
   private final Documents documents;
   private final Engine engine;
   private final PublicKey self;
-  private final RestoredItems restored;
 
-  /** The documents in which this device has undone something. Null until it is needed. */
+  /** The documents in which this device has undone or chosen something. Null until it is needed. */
   private @Nullable Set<Address> watched;
 
   CrossedUndos(Documents documents, Engine engine, PublicKey self) {
     this.documents = documents;
     this.engine = engine;
     this.self = self;
-    this.restored = new RestoredItems(documents, engine);
   }
 
   void reload() {
@@ -85,25 +83,28 @@ final class CrossedUndos {
     engine.write(Batch.recomputable().put(PRIVATE, key(document), new byte[0]));
   }
 
-  /** Writes what a document needs. Call it in a transaction of its own, which may throw. */
-  void complete(Address document) {
+  /**
+   * Returns whether it wrote a correction. Call it in a transaction of its own, as it may throw.
+   */
+  boolean complete(Address document) {
     if (documents.preview(document) != null) {
-      return;
+      return false;
     }
+    long before = documents.committer.written();
     documents.committer.checkWritable(document.space());
-    restored.removeSecondCopies(document);
     if (documents.show(document, true, Document::isCrossed)) {
       // From the whole history, so that devices with different snapshots write the same.
       History whole = History.of(new DocumentSource(documents.shared, document));
       List<Change> changes = whole.upTo(documents.show(document, true, Document::heads));
-      Reversal correction = Reversal.correcting(new UndoHistory(Document::new, changes, Map.of()));
-      if (correction.bytes() <= ChangeCipher.MAX_PLAINTEXT_BYTES) {
+      Reversal correction = Reversal.correcting(new UndoHistory(Document::new, changes, Map.of()), ChangeCipher.MAX_PLAINTEXT_BYTES);
+      if (correction.fits()) {
         commit(document, correction);
       }
     }
     if (documents.cache.with(document, LoadedDocument::hasReadAll)) {
       unmark(document);
     }
+    return documents.committer.written() > before;
   }
 
   /** Leaves a document alone until more arrives for it. */
@@ -122,16 +123,23 @@ final class CrossedUndos {
         });
   }
 
-  /** Watches for a shipmate's copy of the item that this change brought back. */
-  void broughtBack(Address document, Hash resolution) {
-    restored.note(document, resolution);
+  /** Watches for a shipmate's choice in the same conflict. */
+  void chose(Address document) {
+    engine.write(new Batch().put(PRIVATE, Rows.CHOICE.key(document).toBytes(), new byte[0]));
     watched().add(document);
+  }
+
+  /** Whoever edits a crossed document completes it, since the author of the undo may be gone. */
+  void edited(Address document) {
+    if (documents.cache.with(document, loaded -> loaded.replay().merged().isCrossed())) {
+      mark(document);
+    }
   }
 
   private Set<Address> watched() {
     if (watched == null) {
       watched = new HashSet<>(Rows.documents(engine, Rows.REVERSAL.key()));
-      watched.addAll(Rows.documents(engine, Rows.RESTORED.key()));
+      watched.addAll(Rows.documents(engine, Rows.CHOICE.key()));
     }
     return watched;
   }

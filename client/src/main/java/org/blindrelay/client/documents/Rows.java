@@ -42,8 +42,8 @@ enum Rows {
   PREVIEW("sp"),
   /** A document and an undo or redo of this device's, to the changes that it took back. */
   REVERSAL("du"),
-  /** A document and a change of this device's that brought back a removed list item. */
-  RESTORED("dr"),
+  /** A document in which this device has settled a conflict. A change's id may follow. */
+  CHOICE("dr"),
   /** A document with either row, for which changes have arrived that may have crossed it. */
   CROSSED("dx"),
   /** A space, to the access version for which its documents with either row were last marked. */

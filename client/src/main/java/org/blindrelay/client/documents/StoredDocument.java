@@ -144,7 +144,7 @@ final class StoredDocument implements Document {
         };
     return locked(
         () ->
-            documents.committer.commit(
+            commit(
                 request(unlessItStaysDeleted, List.of(), true, base(seen, tag))));
   }
 
@@ -288,11 +288,8 @@ final class StoredDocument implements Document {
   public Hash resolve(String conflict, int choice) {
     return locked(
         () -> {
-          Resolution resolution = new Resolution(conflict, choice, past());
-          Hash change = commit(resolution, List.of(), true);
-          if (resolution.bringsBackItem()) {
-            documents.crossedUndos.broughtBack(address(), change);
-          }
+          Hash change = commit(new Resolution(conflict, choice, past()), List.of(), true);
+          documents.crossedUndos.chose(address());
           return change;
         });
   }
@@ -386,7 +383,7 @@ final class StoredDocument implements Document {
       return locked(
           () ->
               upload.commit(
-                  () -> documents.committer.commit(attaching(attachmentName, attachment))));
+                  () -> commit(attaching(attachmentName, attachment))));
     }
   }
 
@@ -471,7 +468,13 @@ final class StoredDocument implements Document {
   }
 
   private Hash commit(Consumer<Transaction> edit, List<Hash> parts, boolean evenIfEmpty) {
-    return documents.committer.commit(request(edit, parts, evenIfEmpty, null));
+    return commit(request(edit, parts, evenIfEmpty, null));
+  }
+
+  private Hash commit(Committer.Request request) {
+    Hash change = documents.committer.commit(request);
+    documents.crossedUndos.edited(address());
+    return change;
   }
 
   Committer.Request request(Consumer<Transaction> edit) {

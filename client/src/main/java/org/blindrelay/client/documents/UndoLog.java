@@ -34,7 +34,7 @@ import org.blindrelay.store.StoreException;
  *
  * <p>Both follow from the history, in which a reversal's mark says what it took back. So an
  * ordinary edit stores nothing for them. A redo is the reversal of an undo. A private row says the
- * same as the mark, and is all there is for the undo of a document's creation.
+ * same as the mark, and is all there is for some undos of earlier releases.
  */
 final class UndoLog {
   private static final int RECENT_BUNDLES = 64;

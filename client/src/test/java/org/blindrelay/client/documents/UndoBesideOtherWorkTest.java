@@ -1,11 +1,15 @@
 package org.blindrelay.client.documents;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.fail;
 
 import com.google.gson.JsonPrimitive;
+import java.time.Instant;
 import java.util.List;
 import java.util.function.Consumer;
 import org.blindrelay.client.Document;
+import org.blindrelay.client.SyncOptions;
+import org.blindrelay.client.SyncResult;
 import org.blindrelay.client.internal.Office;
 import org.blindrelay.merge.Json;
 import org.blindrelay.merge.Transaction;
@@ -97,6 +101,58 @@ class UndoBesideOtherWorkTest {
   private static String removeAndSet(int mm) {
     return ("[{'op':'remove','path':'/l/1'},{'op':'add','path':'/mm','value':" + mm + "}]")
         .replace('\'', '"');
+  }
+
+  private void crossUndos() {
+    start("{'mm':12}");
+    ada.report().edit(edit -> edit.set("/mm", 11));
+    bo.report().edit(edit -> edit.set("/mm", 10));
+    meet();
+    List.of(ada, bo).forEach(each -> each.report().undo());
+  }
+
+  @Test
+  void aSyncSendsTheCorrectionThatItCalledFor() {
+    crossUndos();
+    try (Housekeeper housekeeper = new Housekeeper(ada.core, () -> fail("it needs no link"))) {
+      SyncResult result =
+          housekeeper.sync(
+              SyncOptions.defaults(),
+              options -> {
+                office.carry(bo.core, ada.core);
+                office.carry(ada.core, cy.core);
+                Instant now = Instant.now();
+                return new SyncResult(now, 0, now, 1, 0, 0, 0, List.of(), List.of(), List.of(), List.of());
+              });
+      assertThat(result.changesSent()).isEqualTo(2);
+    }
+    assertThat(cy.report().get("/mm").orElseThrow().getAsInt()).isEqualTo(12);
+    assertThat(cy.report().conflicts()).isEmpty();
+  }
+
+  @Test
+  void whoeverEditsACrossedDocumentCompletesIt() {
+    crossUndos();
+    List.of(ada, bo).forEach(cy::pullFrom);
+    assertThat(cy.report().conflicts().get(0).values())
+        .anyMatch(outcome -> outcome.value().getAsInt() == 12);
+    cy.report().edit(edit -> edit.set("/port", "Oslo"));
+    cy.keepUp();
+    assertThat(cy.report().get("/mm").orElseThrow().getAsInt()).isEqualTo(12);
+  }
+
+  @Test
+  void anItemThatBothBroughtBackIsOneWithTheEditsOfBoth() {
+    start("{'l':[{'mm':1}]}");
+    ada.report().edit(edit -> edit.remove("/l/0"));
+    bo.report().edit(edit -> edit.set("/l/0/mm", 5));
+    meet();
+    for (Tablet each : List.of(ada, bo)) {
+      each.report().resolve(each.report().conflicts().get(0).id(), 1);
+      each.report().edit(edit -> edit.set(each.equals(ada) ? "/l/0/a" : "/l/0/b", true));
+      each.restart();
+    }
+    assertBothShow("{'l':[{'a':true,'b':true,'mm':5}]}");
   }
 
   @Test

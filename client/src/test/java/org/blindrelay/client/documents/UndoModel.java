@@ -28,7 +28,9 @@ final class UndoModel {
     REMOVE,
     INCREMENT,
     ADD,
-    DROP
+    DROP,
+    /** Removes one of two copies, which leaves the element. */
+    DROP_DOUBLE
   }
 
   /**

@@ -11,10 +11,12 @@ import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.blindrelay.client.Document;
 import org.blindrelay.client.Revision;
 import org.blindrelay.client.documents.UndoModel.Fact;
@@ -28,7 +30,8 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 /**
  * Three devices edit, undo, redo and sync at random, and must show what {@link UndoModel} does:
- * after each undo or redo, and when all have synced. {@code -Dundo.seeds=N} runs more seeds.
+ * after each undo or redo, and when all have synced. In between, a conflict may offer it instead.
+ * {@code -Dundo.seeds=N} runs more seeds.
  */
 class UndoModelTest {
   private static final List<String> FIELDS = List.of("/a", "/b");
@@ -99,6 +102,7 @@ class UndoModelTest {
         edit(one, places.get(random.nextInt(places.size())), random);
       }
       story.add("    " + one.report().json());
+      checkRightOrInConflict(one);
     }
     syncAll();
     crew.forEach(this::check);
@@ -163,13 +167,11 @@ class UndoModelTest {
     boolean isText = place.equals("/text");
     int at = random.nextInt(shown.size() + 1);
     String fresh = Character.toString('@' + made);
-    // Two undos that crossed show two copies for a while. Removing one is no removal of both.
-    if (at < shown.size()
-        && random.nextBoolean()
-        && Collections.frequency(shown, shown.get(at)) == 1) {
+    if (at < shown.size() && random.nextBoolean()) {
       Consumer<Transaction> drop =
           isText ? edit -> edit.splice(place, at, 1, "") : edit -> edit.remove(place + "/" + at);
-      commit(one, Kind.DROP, place, shown.get(at), drop);
+      boolean isDouble = Collections.frequency(shown, shown.get(at)) > 1;
+      commit(one, isDouble ? Kind.DROP_DOUBLE : Kind.DROP, place, shown.get(at), drop);
     } else {
       Consumer<Transaction> add =
           isText
@@ -218,12 +220,43 @@ class UndoModelTest {
     }
   }
 
+  /** A device that has undone nothing writes no correction, and may have to wait for one. */
+  private void checkRightOrInConflict(Inspector one) {
+    Set<Hash> known = depths(one).keySet();
+    String how = String.join("\n", story);
+    for (String field : FIELDS) {
+      assertThat(outcomes(one, field).map(value -> value.map(UndoModelTest::plain).orElse("none")))
+          .as("%s on %s after%n%s%n", field, one.name, how)
+          .contains(model.field(field, known));
+    }
+    for (String place : SEQUENCES) {
+      assertThat(outcomes(one, place).flatMap(Optional::stream).map(UndoModelTest::elements))
+          .as("%s on %s after%n%s%n", place, one.name, how)
+          .anySatisfy(
+              each ->
+                  assertThat(each).containsExactlyInAnyOrderElementsOf(model.elements(place, known)));
+    }
+  }
+
+  /** What shows at a place, and what a conflict there offers. */
+  private static Stream<Optional<JsonElement>> outcomes(Inspector one, String place) {
+    return Stream.concat(
+        Stream.of(one.report().get(place)),
+        one.report().conflicts().stream()
+            .filter(conflict -> conflict.pointer().equals(place))
+            .flatMap(conflict -> conflict.values().stream())
+            .map(each -> Optional.of(each.value()).filter(value -> !each.removed())));
+  }
+
   private static String plain(JsonElement value) {
     return UndoModel.plain(Json.print(value));
   }
 
   private static List<String> elements(Inspector one, String place) {
-    JsonElement value = one.report().get(place).orElseThrow();
+    return elements(one.report().get(place).orElseThrow());
+  }
+
+  private static List<String> elements(JsonElement value) {
     return value.isJsonArray()
         ? value.getAsJsonArray().asList().stream().map(JsonElement::getAsString).toList()
         : value.getAsString().chars().mapToObj(Character::toString).toList();

@@ -1,0 +1,109 @@
+package org.blindrelay.merge;
+
+import com.google.gson.JsonElement;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Where a {@link Document#isCrossed crossed} document differs from the {@link Intended} one. Until
+ * a correction arrives, each such place is a conflict that offers what is intended.
+ *
+ * @param changeCount the size of the history for which it holds
+ * @param outcomes the intended values by their places in the real document; empty for a removal
+ * @param missingFiles the intended files that are not listed
+ * @param extraFiles the listed files that are not intended
+ */
+record Discrepancies(
+    int changeCount,
+    boolean isDeletionWrong,
+    Map<Path, Optional<JsonElement>> outcomes,
+    List<Attachments.File> missingFiles,
+    List<Attachments.File> extraFiles) {
+  private static final int ENTRY_BYTES = 192;
+
+  /** Finds none if the history does not fit in memory. */
+  static Discrepancies of(State real, History history, Past past) {
+    try {
+      Intended intended = IntendedConflicts.merge(operation -> true, history, past);
+      Discrepancies found = empty(history, intended.isGone() != real.isDeleted());
+      new Comparison(intended, history, found).compare(real);
+      return found;
+    } catch (TooLargeException e) {
+      return empty(history, false);
+    }
+  }
+
+  private static Discrepancies empty(History history, boolean isDeletionWrong) {
+    return new Discrepancies(
+        history.size(), isDeletionWrong, new LinkedHashMap<>(), new ArrayList<>(), new ArrayList<>());
+  }
+
+  long footprint() {
+    long bytes = (long) ENTRY_BYTES * (missingFiles.size() + extraFiles.size());
+    for (Optional<JsonElement> value : outcomes.values()) {
+      bytes += ENTRY_BYTES + value.map(Footprint::of).orElse(0L);
+    }
+    return bytes;
+  }
+
+  private record Comparison(Intended intended, History history, Discrepancies found) {
+    void compare(State real) {
+      State wanted = intended.wanted.state();
+      maps(Path.ROOT, real.wholeValue(), wanted.value, intended.copies);
+      found.missingFiles.addAll(filesOnlyIn(wanted, real));
+      found.extraFiles.addAll(filesOnlyIn(real, wanted));
+    }
+
+    private static List<Attachments.File> filesOnlyIn(State one, State other) {
+      Set<Value> known = new HashSet<>();
+      Attachments.list(other).values().forEach(file -> known.add(file.value()));
+      List<Attachments.File> files = new ArrayList<>(Attachments.list(one).values());
+      files.removeIf(file -> known.contains(file.value()));
+      return files;
+    }
+
+    private void maps(Path path, SharedMap real, SharedMap wanted, Copies here) {
+      for (String key : Correction.keys(real, wanted)) {
+        slots(path.key(key), real.get(key), wanted.get(key), here.key(key));
+      }
+    }
+
+    private void slots(Path path, @Nullable Slot real, @Nullable Slot wanted, Copies here) {
+      if (real == null || wanted == null) {
+        add(path, wanted == null ? null : wanted.toJson());
+      } else if (real.type() == ValueType.MAP && wanted.type() == ValueType.MAP) {
+        maps(path, real.map(), wanted.map(), here);
+      } else if (real.type() == ValueType.LIST
+          && wanted.type() == ValueType.LIST
+          && haveSameItems(real.list(), wanted.list(), here)) {
+        for (int i = 0; i < real.list().size(); i++) {
+          SharedList.Item item = real.list().itemAt(i);
+          SharedList.Item original = wanted.list().itemAt(i);
+          slots(path.item(item.id), item.slot, original.slot, here.item(original.id));
+        }
+      } else if (!Json.equal(real.toJson(), wanted.toJson())) {
+        add(path, wanted.toJson());
+      }
+    }
+
+    private boolean haveSameItems(SharedList real, SharedList wanted, Copies here) {
+      return real.size() == wanted.size()
+          && IntStream.range(0, real.size())
+              .allMatch(
+                  i ->
+                      here.original(history.renumber(real.itemAt(i).id, intended.now.history))
+                          == wanted.itemAt(i).id);
+    }
+
+    private void add(Path path, @Nullable JsonElement outcome) {
+      found.outcomes.put(path, Optional.ofNullable(outcome));
+    }
+  }
+}
