@@ -45,10 +45,11 @@ public record SyncResult(
 
   /** This sync and a later one, as one. What this one has shown still holds if that one failed. */
   public SyncResult followedBy(SyncResult later) {
-    SyncResult proof = later.upToDate() || (!upToDate() && later.currentAsOf != null) ? later : this;
+    boolean supersedes = later.upToDate() || (!upToDate() && later.currentAsOf != null);
+    SyncResult proof = supersedes ? later : this;
     Set<String> allWarnings = new LinkedHashSet<>(warnings);
     allWarnings.addAll(later.warnings);
-    if (proof != later) {
+    if (!supersedes) {
       allWarnings.addAll(later.problems);
     }
     List<Loss> allLosses = new ArrayList<>(losses);

@@ -145,7 +145,8 @@ final class ConflictFinder {
   private void examine(Discrepancies discrepancies, State state) {
     int undo = state.crossings.last(history);
     if (discrepancies.isDeletionWrong() && !(state.isDeleted() && !found.isEmpty())) {
-      List<Conflict.Value> values = Arrays.asList(candidate(state.value.toJson(), undo), removal(undo));
+      List<Conflict.Value> values =
+          Arrays.asList(candidate(state.value.toJson(), undo), removal(undo));
       Collections.rotate(values, state.isDeleted() ? 1 : 0);
       report(Kind.REMOVED, Path.ROOT, "", -1, values);
     }
@@ -274,7 +275,9 @@ final class ConflictFinder {
   private Finding finding(Attachments.File file, Conflict.Value shown, Conflict.Value other) {
     Path path = Path.ROOT.key(file.key());
     List<Conflict.Value> values = List.of(shown, other);
-    String id = ConflictIds.print(ConflictIds.of(Kind.REMOVED, path, values, history).bytes(file.reference()));
+    String id =
+        ConflictIds.print(
+            ConflictIds.of(Kind.REMOVED, path, values, history).bytes(file.reference()));
     return new Finding(new Conflict(id, Kind.REMOVED, pointerTo(file), -1, values), path, file);
   }
 
@@ -357,9 +360,11 @@ final class ConflictFinder {
     for (int i = slot.writes().size() - 1; i >= 0; i--) {
       written.putIfAbsent(slot.writes().get(i).value(), slot.writes().get(i).node());
     }
-    if (written.size() > 1 || !at.editors().isEmpty()) {
+    List<TextReview.Version> joined = review == null ? List.of() : review.joined;
+    if (written.size() > 1 || !at.editors().isEmpty() || !joined.isEmpty()) {
       written.forEach((value, node) -> values.add(candidate(slot.toJson(value), node)));
     }
+    joined.forEach(own -> values.add(candidate(new JsonPrimitive(own.text()), own.node())));
     List<Container> survivors = slot.survivors();
     boolean isOffered =
         removed != null

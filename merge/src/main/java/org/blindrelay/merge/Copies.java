@@ -143,6 +143,11 @@ final class Copies {
     }
     member.removers.add(change.node);
     return member.family.stream()
-        .noneMatch(each -> each.showedTo(change) && in != null && in.contains(each.id) && !isOverwritten(each.id, change));
+        .noneMatch(
+            each ->
+                each.showedTo(change)
+                    && in != null
+                    && in.contains(each.id)
+                    && !isOverwritten(each.id, change));
   }
 }

@@ -42,7 +42,11 @@ record Discrepancies(
 
   private static Discrepancies empty(History history, boolean isDeletionWrong) {
     return new Discrepancies(
-        history.size(), isDeletionWrong, new LinkedHashMap<>(), new ArrayList<>(), new ArrayList<>());
+        history.size(),
+        isDeletionWrong,
+        new LinkedHashMap<>(),
+        new ArrayList<>(),
+        new ArrayList<>());
   }
 
   long footprint() {

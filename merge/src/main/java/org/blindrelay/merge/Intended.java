@@ -20,7 +20,8 @@ import org.jspecify.annotations.Nullable;
  * The document as it is, beside the document as it would be had the undone edits never been made.
  *
  * <p>The second is the merge with those edits held and the reversals left out. An edit of something
- * that a reversal copied, or of one of two {@link Twins}, acts there on the original. Both number their changes and elements alike.
+ * that a reversal copied, or of one of two {@link Twins}, acts there on the original. Both number
+ * their changes and elements alike.
  */
 final class Intended {
   final Document now;

@@ -93,8 +93,17 @@ final class MissingConflicts {
 
   private Map<Path, Set<Object>> offered() {
     Map<Path, Set<Object>> offered = new HashMap<>();
-    Suspects.in(real.value, correction.editor.history())
-        .forEach(suspect -> offered.put(suspect.path(), sides(suspect)));
+    // Whether its own splices settle a clash shows only once it has an author.
+    Set<Path> spliced = new HashSet<>();
+    correction.editor.operations().stream()
+        .filter(operation -> operation.kind().editsText())
+        .forEach(operation -> spliced.add(operation.path()));
+    for (Suspect suspect : Suspects.in(real.value, correction.editor.history())) {
+      Set<Object> sides = sides(suspect);
+      sides.removeIf(
+          side -> side instanceof TextReview.Version && spliced.contains(suspect.path()));
+      offered.put(suspect.path(), sides);
+    }
     for (Rivals.Fork fork : correction.rivals.forks) {
       if (fork.write().kind() == Kind.SET) {
         offered
@@ -113,6 +122,7 @@ final class MissingConflicts {
       TextReview review = at.review();
       if (review != null) {
         sides.addAll(review.versions());
+        sides.addAll(review.joined);
       }
     }
     return sides;

@@ -1,5 +1,7 @@
 package org.blindrelay.merge;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
@@ -88,6 +90,8 @@ public final class Resolution implements Consumer<Transaction> {
    */
   private static void settleText(Editor editor, Location text, String wanted) {
     SharedText shared = text.slot().text();
+    TextReview listed = requireNonNull(shared.review(text.slot().writes(), editor.history()));
+    listed.clashes.forEach(clash -> editor.touch(text, clash.anchor));
     int[] letters = wanted.codePoints().toArray();
     for (Alignment.Gap gap : Alignment.gapsFromEnd(letters(shared.content()), letters(wanted))) {
       String typed = new String(letters, gap.newStart(), gap.newLength());

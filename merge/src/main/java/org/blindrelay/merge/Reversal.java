@@ -133,7 +133,9 @@ public final class Reversal {
       List<Long> ids = slice(originals, from, size);
       List<Hash> changes = slice(named, from, size);
       parts.add(
-          part -> UndoMark.writePart(part.editor, intended.covered, renumber(ids, part.editor), changes));
+          part ->
+              UndoMark.writePart(
+                  part.editor, intended.covered, renumber(ids, part.editor), changes));
     }
     return parts;
   }

@@ -21,6 +21,9 @@ final class StaleConflicts {
       Suspect counterpart = real.get(intended.copies.at(suspect.path()).path);
       boolean isEdited = counterpart != null && !counterpart.editors().isEmpty();
       if (suspect instanceof AtSlot at) {
+        if (isJoined(at) && !(counterpart instanceof AtSlot other && isJoined(other))) {
+          editor.keep(at.path(), at.slot());
+        }
         settle(editor, at, isEdited, counterpart instanceof AtSlot other && hasClashes(other));
       } else if (!isEdited) {
         editor.emit(Kind.REMOVE, suspect.path(), Value.NULL);
@@ -42,6 +45,11 @@ final class StaleConflicts {
     if (!hasClashes && hasClashes(at)) {
       Resolution.settleClashes(editor, editor.root().require(at.pointer()));
     }
+  }
+
+  private static boolean isJoined(AtSlot at) {
+    TextReview review = at.review();
+    return review != null && !review.joined.isEmpty();
   }
 
   private static boolean hasClashes(AtSlot at) {

@@ -5,6 +5,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /** The part of a text around a place that several changes edited concurrently. */
 final class Stretch {
@@ -20,12 +21,24 @@ final class Stretch {
   final List<Integer> sides;
 
   private final List<Run> runs;
+
+  /** The changes that edited the word itself. */
+  private final Set<Integer> inWord;
+
   private final History history;
 
   /** By change, a bit for each side that saw it. */
   private final Map<Integer, Integer> seenBy = new HashMap<>();
 
-  Stretch(List<Run> text, int from, int to, long anchor, List<Integer> edits, History history) {
+  Stretch(
+      List<Run> text,
+      int from,
+      int to,
+      long anchor,
+      List<Integer> edits,
+      Set<Integer> inWord,
+      History history) {
+    this.inWord = inWord;
     this.from = from;
     this.to = to;
     this.anchor = anchor;
@@ -104,6 +117,15 @@ final class Stretch {
     int bits = 0;
     for (int i = 0; i < sides.size(); i++) {
       bits |= history.saw(sides.get(i), node) ? 1 << i : 0;
+    }
+    // Whoever types on in the word adds to their own version of it.
+    if (bits == 0 && inWord.contains(node) && node < history.size()) {
+      for (int i = 0; i < sides.size(); i++) {
+        int side = sides.get(i);
+        boolean isOwn =
+            side < history.size() && history.ids.author(side).equals(history.ids.author(node));
+        bits |= isOwn ? 1 << i : 0;
+      }
     }
     return bits;
   }

@@ -1,7 +1,9 @@
 package org.blindrelay.merge;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -9,6 +11,7 @@ import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.blindrelay.format.PublicKey;
 import org.blindrelay.merge.Erasures.Piece;
 
@@ -16,8 +19,9 @@ import org.blindrelay.merge.Erasures.Piece;
  * Finds what a merged text says that none of its authors wrote.
  *
  * <p>It goes through the text from one shown separator to the next, with all that was erased there.
- * If the last edits of such a place are concurrent, a {@link Stretch} tells whether they clash. So
- * any later edit of the place settles it.
+ * If edits of such a place are concurrent, a {@link Stretch} tells whether they clash. A later edit
+ * settles that only if it erases what someone else wrote there, or is a {@link Editor#touch}:
+ * whoever types on may not have noticed.
  */
 final class TextReview {
   /** More concurrent edits of one place than this are not told apart. */
@@ -26,10 +30,16 @@ final class TextReview {
   /** So many runs on each side of a place decide whether it has a clash. */
   private static final int REACH = 128;
 
+  /** So many edits after a clash, in the same word, leave it standing. */
+  private static final int MAX_ROUNDS = 64;
+
   /** The whole text, with the words that clash as one author left them. */
   record Version(String text, int node) {}
 
   final List<Stretch> clashes = new ArrayList<>();
+
+  /** The texts that it is made of, if it runs several together. */
+  final List<Version> joined = new ArrayList<>();
 
   /** The changes that typed into a text which a concurrent write was replacing. */
   final Set<Integer> stranded = new TreeSet<>();
@@ -56,6 +66,9 @@ final class TextReview {
         findStranded(writes.get(i).node());
       }
     }
+    if (writes.size() > 1) {
+      findJoined(writes);
+    }
     for (int from = 0, to = 0; from <= runs.size(); from = ++to) {
       while (to < runs.size() && !(runs.get(to).isShown() && runs.get(to).separates)) {
         to++;
@@ -65,7 +78,7 @@ final class TextReview {
   }
 
   boolean isQuiet() {
-    return clashes.isEmpty() && stranded.isEmpty();
+    return clashes.isEmpty() && stranded.isEmpty() && joined.isEmpty();
   }
 
   /** Joins what edits and snapshots happened to cut, so that every device has the same runs. */
@@ -114,27 +127,87 @@ final class TextReview {
   }
 
   private void examine(int from, int to) {
-    List<Integer> last = latest(Stretch.editsOf(runs.subList(from, to)));
-    // Someone may have typed the separator itself into what another erased.
+    int done = clashes.isEmpty() ? 0 : clashes.get(clashes.size() - 1).to;
+    List<Run> place = runs.subList(from, to);
+    List<Integer> edits = Stretch.editsOf(place);
+    Set<Integer> all = new HashSet<>(edits);
+    place.forEach(run -> all.add(run.inserter()));
+    List<Integer> first = null;
+    // Back from the last edits, to the first that clash and that nobody has settled.
+    for (int round = 0; round < MAX_ROUNDS && from >= done && !edits.isEmpty(); round++) {
+      List<Integer> last = latest(edits);
+      List<Integer> sides = withSeparators(last, from, to);
+      if (sides.size() > 1 && stretch(from, to, sides, Set.of(), REACH, done).clashes()) {
+        first = sides;
+      }
+      if ((round == 0 && isChain(edits)) || last.stream().anyMatch(node -> settles(node, place))) {
+        break;
+      }
+      edits.removeAll(last);
+    }
+    if (first != null) {
+      clashes.add(stretch(from, to, first, all, runs.size(), done));
+    }
+  }
+
+  /** Someone may have typed the separator itself into what another erased. */
+  private List<Integer> withSeparators(List<Integer> last, int from, int to) {
+    List<Integer> sides = new ArrayList<>(last);
     for (int edge : new int[] {from - 1, to}) {
       if (edge >= 0 && edge < runs.size()) {
         int typist = runs.get(edge).inserter();
-        if (!last.isEmpty() && last.stream().allMatch(node -> areConcurrent(node, typist))) {
-          last.add(typist);
+        if (sides.stream().allMatch(node -> areConcurrent(node, typist))) {
+          sides.add(typist);
         }
       }
     }
-    if (last.size() < 2) {
-      return;
+    return sides;
+  }
+
+  private boolean isChain(List<Integer> latestFirst) {
+    return IntStream.range(1, latestFirst.size())
+        .allMatch(i -> history.saw(latestFirst.get(i - 1), latestFirst.get(i)));
+  }
+
+  /** An edit in the making has no author yet, so only its touch counts. */
+  private boolean settles(int node, List<Run> place) {
+    return place.stream()
+        .filter(run -> Arrays.stream(run.erasers).anyMatch(eraser -> eraser == node))
+        .anyMatch(
+            run ->
+                run.inserter() == node
+                    || (node < history.size()
+                        && !history.ids.author(node).equals(history.ids.author(run.inserter()))));
+  }
+
+  /** Each write's own text, if several strings that were written at once have been spliced. */
+  private void findJoined(List<Slot.Write> writes) {
+    Set<Integer> seeds = new HashSet<>();
+    runs.forEach(run -> seeds.add(Ids.seedNode(run.id)));
+    List<Integer> spliced = new ArrayList<>();
+    for (int i = writes.size() - 1; i >= 0 && spliced.size() < MAX_SIDES; i--) {
+      if (seeds.contains(writes.get(i).node())) {
+        spliced.add(writes.get(i).node());
+      }
     }
-    int done = clashes.isEmpty() ? 0 : clashes.get(clashes.size() - 1).to;
-    if (from >= done && stretch(from, to, last, REACH, done).clashes()) {
-      clashes.add(stretch(from, to, last, runs.size(), done));
+    for (int write : spliced) {
+      List<Run> own = new ArrayList<>(runs);
+      own.removeIf(run -> !run.isShown() || !history.saw(run.inserter(), write));
+      if (own.stream()
+          .anyMatch(run -> !spliced.stream().allMatch(w -> history.saw(run.inserter(), w)))) {
+        StringBuilder text = new StringBuilder();
+        appendShown(own, text);
+        joined.add(new Version(text.toString(), write));
+      }
+    }
+    if (joined.size() < 2) {
+      joined.clear();
     }
   }
 
   /** Widens a place as far as the separators that all of its editors knew. */
-  private Stretch stretch(int from, int to, List<Integer> last, int reach, int floor) {
+  private Stretch stretch(
+      int from, int to, List<Integer> last, Set<Integer> edits, int reach, int floor) {
     Predicate<Run> bounds =
         run ->
             run.isShown()
@@ -148,7 +221,7 @@ final class TextReview {
     while (end < runs.size() && end - to < reach && !bounds.test(runs.get(end))) {
       end++;
     }
-    return new Stretch(runs, start, end, runs.get(from).id, last, history);
+    return new Stretch(runs, start, end, runs.get(from).id, last, edits, history);
   }
 
   /** Those of the changes that no other of them saw, latest first. */

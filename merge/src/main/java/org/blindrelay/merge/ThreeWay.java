@@ -1,13 +1,14 @@
 package org.blindrelay.merge;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Predicate;
 
 /**
  * Compares two versions of some text with the base that both came from, and tells whether merging
  * them makes something up. It does if one changed a word that the other changed too, or typed into
- * what the other erased.
+ * what the other erased, or if what they typed runs together into one word, or is the same.
  */
 final class ThreeWay {
   /** In runs. A longer word is taken for several. */
@@ -63,7 +64,48 @@ final class ThreeWay {
       i += a.last <= b.last ? 1 : 0;
       j += a.last <= b.last ? 0 : 1;
     }
+    return sharesWord() || typesTwice();
+  }
+
+  /** Whether a word of the merged text has letters that only one typed, and only the other. */
+  private boolean sharesWord() {
+    List<Cell> merged = new ArrayList<>(cells);
+    merged.removeIf(cell -> !cell.isMerged());
+    boolean[] typed = new boolean[2];
+    for (int i = 0; i < merged.size(); i++) {
+      Cell cell = merged.get(i);
+      if (!isInWord(merged, i)) {
+        Arrays.fill(typed, false);
+      } else if (cell.inSide[0] != cell.inSide[1]) {
+        typed[cell.inSide[0] ? 0 : 1] = true;
+      }
+      if (typed[0] && typed[1]) {
+        return true;
+      }
+    }
     return false;
+  }
+
+  /** Whether both typed the same words at one place. */
+  private boolean typesTwice() {
+    for (int from = 0, to = 0; from < cells.size(); from = ++to) {
+      while (to < cells.size() && !cells.get(to).inBase) {
+        to++;
+      }
+      List<Cell> gap = cells.subList(from, to);
+      String ours = text(gap, cell -> !cell.inSide[1]).trim();
+      if (ours.chars().anyMatch(Words::isLetterOrDigit)
+          && ours.equals(text(gap, cell -> !cell.inSide[0]).trim())) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private static boolean isInWord(List<Cell> text, int at) {
+    int before = at > 0 ? text.get(at - 1).run.last() : ' ';
+    int after = at + 1 < text.size() ? text.get(at + 1).run.first() : ' ';
+    return Words.isInWord(new int[] {before, text.get(at).run.first(), after}, 1);
   }
 
   private boolean clash(Hunk a, Hunk b) {
@@ -89,9 +131,7 @@ final class ThreeWay {
     List<Cell> base = new ArrayList<>(cells);
     base.removeIf(cell -> !cell.inBase);
     for (int i = 0; i < base.size(); i++) {
-      int before = i > 0 ? base.get(i - 1).run.last() : ' ';
-      int after = i + 1 < base.size() ? base.get(i + 1).run.first() : ' ';
-      base.get(i).isWord = Words.isInWord(new int[] {before, base.get(i).run.first(), after}, 1);
+      base.get(i).isWord = isInWord(base, i);
     }
   }
 

@@ -23,7 +23,8 @@ final class Twins {
    * What makes two items the same.
    *
    * @param list with originals on the way
-   * @param likeness its {@code id} member, or else all of it; empty for an item that is brought back
+   * @param likeness its {@code id} member, or else all of it; empty for an item that is brought
+   *     back
    */
   private record Key(Path place, Path list, String likeness) {}
 

@@ -78,7 +78,8 @@ public final class UndoHistory {
     if (mark.isPart) {
       parts.put(reversal.id(), targets);
     }
-    marked.put(reversal.id(), new Marked(mark, reversal.author(), mark.isPart ? List.of() : targets));
+    marked.put(
+        reversal.id(), new Marked(mark, reversal.author(), mark.isPart ? List.of() : targets));
   }
 
   /**

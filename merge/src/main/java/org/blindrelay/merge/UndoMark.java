@@ -93,7 +93,11 @@ public final class UndoMark {
   }
 
   private static void write(
-      Editor editor, String covered, List<Long> originals, List<Path> reopened, Collection<Hash> changes) {
+      Editor editor,
+      String covered,
+      List<Long> originals,
+      List<Path> reopened,
+      Collection<Hash> changes) {
     // As ranges to erase, since an operation can name an element the same on every device.
     List<Operation> ranges = new ArrayList<>();
     for (int from = 0, to = 0; from < originals.size(); from = ++to) {

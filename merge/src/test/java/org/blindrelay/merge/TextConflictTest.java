@@ -33,12 +33,19 @@ class TextConflictTest extends TwoDevices {
           Plate 12 mm.           | Plate about 9 or so mm.     | Plate very nearly 8 mm.
           Hull fine. Deck 12 mm. | Hull fine.                  | Hull fine. Deck 8 mm.
           Hull fine. No leak.    | Hull fine.                  | Hull fine. No big leak.
+          Some corosion here     | Some corrosion here         | Some corrosion here
+          Plate  mm.             | Plate 8 mm.                 | Plate 9 mm.
+          Hull is watertight     | Hull is not watertight      | Hull is not watertight
+          ''                     | safe                        | unsafe
           Kjøl på Ålesund        | Kjøl på Ålgård              | Kjøl på Ølesund
           """)
   void changesToTheSameWordsOfferEachAuthorsVersion(String base, String first, String second) {
     for (Style style : Style.values()) {
       for (int choice = 0; choice < 2; choice++) {
         diverge(base, first, second, style);
+        if (base.isEmpty() && style == Style.SAVE) {
+          continue; // That overwrites a blank field.
+        }
         Conflict conflict = only();
         assertThat(conflict.kind()).isEqualTo(Conflict.Kind.TEXT);
         assertThat(texts(conflict).get(0)).isEqualTo(a.string("/t"));
@@ -79,6 +86,53 @@ class TextConflictTest extends TwoDevices {
     assertThat(only().values().stream().skip(1).map(v -> v.author() + v.value().getAsString()))
         .containsExactlyInAnyOrder(
             a.key + "Plate 9 (worn) mm, weld bad", b.key + "Plate 8 (worn) mm, weld bad");
+  }
+
+  @Test
+  void typingOnInABlendAddsToTheTypistsOwnVersion() {
+    diverge("Thickness 25 mm.", "Thickness 1 mm.", "Thickness 9 mm.", Style.KEYSTROKES);
+    int after = a.string("/t").indexOf('1') + 1;
+    a.edit(edit -> edit.splice("/t", after, 0, "5"));
+    a.edit(edit -> edit.splice("/t", after, 1, ""));
+    a.edit(edit -> edit.splice("/t", after, 0, "4"));
+    merged();
+    assertThat(texts(only()).stream().skip(1)).containsOnly("Thickness 14 mm.", "Thickness 9 mm.");
+    b.resolve(only(), texts(only()).indexOf("Thickness 14 mm."));
+    assertThat(merged()).isEqualTo("{'t':'Thickness 14 mm.'}");
+    assertThat(a.conflicts()).isEmpty();
+  }
+
+  @Test
+  void typingOnInAWordThatMergedQuietlyIsNoConflict() {
+    shareText("is ");
+    a.edit(edit -> edit.splice("/t", 3, 0, "dent"));
+    b.edit(edit -> edit.splice("/t", 3, 0, "x"));
+    b.edit(edit -> edit.splice("/t", 3, 1, ""));
+    merged();
+    b.edit(edit -> edit.splice("/t", 7, 0, "ed"));
+    assertThat(b.conflicts()).isEmpty();
+  }
+
+  @Test
+  void figuresThatAreTypedKeyByKeyWhileSyncingAreOfferedAsTyped() {
+    diverge("is 25 mm", "is 1 mm", "is 1 mm", Style.SPLICE);
+    a.edit(edit -> edit.splice("/t", 5, 0, "1"));
+    b.edit(edit -> edit.splice("/t", 5, 0, "0"));
+    merged();
+    assertThat(texts(only()).stream().skip(1)).containsOnly("is 11 mm", "is 10 mm");
+  }
+
+  @Test
+  void stringsThatWereWrittenAtOnceAndSplicedAreEachOffered() {
+    start("{}");
+    a.edit(edit -> edit.set("/t", "Sound"));
+    a.edit(edit -> edit.splice("/t", 5, 0, "."));
+    b.edit(edit -> edit.set("/t", "Cracked"));
+    b.edit(edit -> edit.splice("/t", 7, 0, "."));
+    merged();
+    assertThat(texts(only()).stream().skip(1)).containsOnly("Sound.", "Cracked.");
+    a.resolveUndoAndResolve(1);
+    assertThat(a.conflicts()).isEmpty();
   }
 
   @Test

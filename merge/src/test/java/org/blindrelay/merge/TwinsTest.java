@@ -15,7 +15,9 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Two devices make the same repair while apart, and a third reads and edits before a correction. */
+/**
+ * Two devices make the same repair while apart, and a third reads and edits before a correction.
+ */
 class TwinsTest {
   private static final String ROW = "{'id':'f1','mm':5,'tags':['hull'],'text':'dent'}";
 
@@ -58,7 +60,8 @@ class TwinsTest {
     bothBringBack(removed);
     ada.edit(edit -> edit.set("/l/0/closed", true));
     bo.edit(edit -> edit.insert("/l/0/tags", 1, new JsonPrimitive("bow")));
-    assertAllEndWith("{'l':[{'closed':true,'id':'f1','mm':5,'tags':['hull','bow'],'text':'dent'}]}");
+    assertAllEndWith(
+        "{'l':[{'closed':true,'id':'f1','mm':5,'tags':['hull','bow'],'text':'dent'}]}");
   }
 
   @ParameterizedTest
@@ -97,7 +100,7 @@ class TwinsTest {
                 place.equals("photo")
                     ? edit -> edit.attach(place, new byte[] {value.byteValue()})
                     : edit -> edit.set(place, value));
-    write.apply(office, 12);
+    ada.receive(write.apply(office, 12));
     Device.syncAll(devices);
     Change eleven = write.apply(ada, 11);
     Change ten = write.apply(bo, 10);
@@ -107,7 +110,10 @@ class TwinsTest {
     Device.syncAll(devices);
     if (place.equals("photo")) {
       Conflict missing =
-          office.conflicts().stream().filter(each -> each.values().get(0).removed()).findAny().get();
+          office.conflicts().stream()
+              .filter(each -> each.values().get(0).removed())
+              .findAny()
+              .get();
       office.resolve(missing, 1);
       assertThat(office.document.attachments().values()).anyMatch(file -> file[0] == 12);
     } else {

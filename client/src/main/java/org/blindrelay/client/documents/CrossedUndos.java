@@ -96,7 +96,9 @@ final class CrossedUndos {
       // From the whole history, so that devices with different snapshots write the same.
       History whole = History.of(new DocumentSource(documents.shared, document));
       List<Change> changes = whole.upTo(documents.show(document, true, Document::heads));
-      Reversal correction = Reversal.correcting(new UndoHistory(Document::new, changes, Map.of()), ChangeCipher.MAX_PLAINTEXT_BYTES);
+      Reversal correction =
+          Reversal.correcting(
+              new UndoHistory(Document::new, changes, Map.of()), ChangeCipher.MAX_PLAINTEXT_BYTES);
       if (correction.fits()) {
         commit(document, correction);
       }

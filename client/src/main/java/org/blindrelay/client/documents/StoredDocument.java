@@ -142,10 +142,7 @@ final class StoredDocument implements Document {
             throw deleted();
           }
         };
-    return locked(
-        () ->
-            commit(
-                request(unlessItStaysDeleted, List.of(), true, base(seen, tag))));
+    return locked(() -> commit(request(unlessItStaysDeleted, List.of(), true, base(seen, tag))));
   }
 
   private SeenVersion.Base base(List<Hash> seen, @Nullable String tag) {
@@ -380,10 +377,7 @@ final class StoredDocument implements Document {
   public Hash attach(String attachmentName, InputStream content) {
     try (Upload upload = new Upload(documents, host, space)) {
       Attachment attachment = upload.encrypt(attachmentName, content);
-      return locked(
-          () ->
-              upload.commit(
-                  () -> commit(attaching(attachmentName, attachment))));
+      return locked(() -> upload.commit(() -> commit(attaching(attachmentName, attachment))));
     }
   }
 

@@ -122,7 +122,8 @@ class UndoBesideOtherWorkTest {
                 office.carry(bo.core, ada.core);
                 office.carry(ada.core, cy.core);
                 Instant now = Instant.now();
-                return new SyncResult(now, 0, now, 1, 0, 0, 0, List.of(), List.of(), List.of(), List.of());
+                return new SyncResult(
+                    now, 0, now, 1, 0, 0, 0, List.of(), List.of(), List.of(), List.of());
               });
       assertThat(result.changesSent()).isEqualTo(2);
     }

@@ -234,7 +234,8 @@ class UndoModelTest {
           .as("%s on %s after%n%s%n", place, one.name, how)
           .anySatisfy(
               each ->
-                  assertThat(each).containsExactlyInAnyOrderElementsOf(model.elements(place, known)));
+                  assertThat(each)
+                      .containsExactlyInAnyOrderElementsOf(model.elements(place, known)));
     }
   }
 
