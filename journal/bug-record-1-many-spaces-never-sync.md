@@ -27,7 +27,8 @@ Splitting the answer would have been enough for the frame. We share the ids too,
 before it asks ([record-3](bug-record-3-slow-downloads-kill-gateways.md)), and 2.4 MB for each node and read was too much.
 
 We went through the other frames by their limits. The largest are a `Stored` in its receipt, at about 0.9 MiB, and a `Put` at about 0.8.
-A `Share` between shipmates has no limit, and would pass 1 MiB at 16,000 to 32,000 spaces in common. We left that.
+A `Share` between shipmates had no limit, and would have passed 1 MiB at 16,000 to 32,000 spaces in common. Past 12,288 it now goes in several frames, which takes
+this version on both devices.
 
 ## What it cost
 
@@ -37,4 +38,4 @@ and such a round cannot be the last. We did not time it.
 ## Tests
 
 `SizeLimitsTest.anAnswerFromEightShardsFitsAFrameAndSaysWhatItLeftOut`. To be quick, it repeats the asks of a real read 32 times instead of
-making 38,000 bundles. `ChunksTest` checks the packing. No test makes a device with the 130,000 unlisted items that overflow a `Read`.
+making 38,000 bundles. `ChunksTest` checks the packing, and `SharePagesTest` and `aShipmatesListOfSpacesMayComeInSeveralFrames` the two ends of a long `Share`. No test makes a device with the 130,000 unlisted items that overflow a `Read`.

@@ -1,5 +1,6 @@
 package org.blindrelay.gateway;
 
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.List;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
@@ -20,7 +21,10 @@ import org.blindrelay.wire.Revocations;
 
 /** Takes and hands out entries of the revocation list, on the gateway's loop. */
 public final class RevocationService implements RevocationSync.Holder {
+  private static final int MAX_FSYNC_MILLIS = 5000;
+
   final RevocationGossip gossip;
+  private final Loop loop;
   private final KnownRevocations known;
   private final Verifier verifier;
   private final Runnable changed;
@@ -33,6 +37,7 @@ public final class RevocationService implements RevocationSync.Holder {
       Verifier verifier,
       BiPredicate<Integer, Frame.Builder> send,
       Runnable changed) {
+    this.loop = loop;
     this.known = known;
     this.verifier = verifier;
     this.changed = changed;
@@ -101,13 +106,31 @@ public final class RevocationService implements RevocationSync.Holder {
       reply.accept(RevocationWire.reply(request, list()));
       return;
     }
-    Consumer<Boolean> spread =
-        mostHaveIt ->
+    add(news, () -> {});
+    gossip.spread(news, most -> ackOnceDurable(most, request, reply));
+  }
+
+  /** If this node's disk hangs, the device is refused, and so takes another gateway. */
+  private void ackOnceDurable(
+      boolean mostHaveIt, Revocations request, Consumer<Frame.Builder> reply) {
+    AtomicBoolean replied = new AtomicBoolean();
+    Loop.Timer late =
+        loop.after(
+            MAX_FSYNC_MILLIS,
+            () -> {
+              replied.set(true);
+              reply.accept(Wire.refusal(Refusal.Reason.NOT_READY, "its disk does not answer"));
+            });
+    known.add(
+        List.of(),
+        () -> {
+          late.cancel();
+          if (!replied.get()) {
             reply.accept(
                 mostHaveIt
                     ? RevocationWire.reply(request, list())
                     : Wire.refusal(Refusal.Reason.NOT_READY, "it reached too few nodes"));
-    add(news, () -> {});
-    gossip.spread(news, most -> known.add(List.of(), () -> spread.accept(most)));
+          }
+        });
   }
 }

@@ -16,6 +16,9 @@ public final class Vouching {
   /** The longest read lease. A starting replica waits this long before it vouches for anything. */
   public static final int LEASE_CAP_MILLIS = 4000;
 
+  /** A lease that proves nothing and holds up nobody, so it is never refused. */
+  public static final int TOKEN_LEASE_MILLIS = 1;
+
   /**
    * A replica's signed view of who the partition's replicas are.
    *

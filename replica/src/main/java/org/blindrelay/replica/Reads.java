@@ -51,7 +51,7 @@ final class Reads {
     int lease = read.getLeaseMs();
     check(lease >= 0 && lease <= Vouching.LEASE_CAP_MILLIS, "the lease is longer than the cap");
     check(read.getNonce().size() <= MAX_NONCE_BYTES, "the nonce is too long");
-    long leaseWait = lease > 0 ? shard.leases.waitMillis(device) : 0;
+    long leaseWait = lease > Vouching.TOKEN_LEASE_MILLIS ? shard.leases.waitMillis(device) : 0;
     for (Ask ask : read.getAsksList()) {
       if (leaseWait > 0) {
         refuse(ask, Wire.busy("this device's reads have held up too many writes", leaseWait));

@@ -1,5 +1,6 @@
 package org.blindrelay.server;
 
+import java.util.List;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
@@ -28,8 +29,6 @@ import org.jspecify.annotations.Nullable;
  * worker may write to it, so that encryption can use every core.
  */
 final class ChannelLink extends FramedLink {
-  private static final int CONNECT_MILLIS = 5000;
-
   /** After this much, reading pauses until the listener's owner has worked through its queue. */
   private static final int PACE_BYTES = 512 << 10;
 
@@ -60,6 +59,7 @@ final class ChannelLink extends FramedLink {
   private final Supplier<Hash> tlsPin;
   private final Executor pace;
   private final Runnable writer = this::write;
+  private @Nullable Connecting connecting;
   private @Nullable SocketChannel channel;
   private @Nullable SelectionKey key;
 
@@ -104,7 +104,7 @@ final class ChannelLink extends FramedLink {
         () ->
             link.attempt(
                 () -> {
-                  InetSocketAddress found = Addresses.resolve(address);
+                  List<InetSocketAddress> found = Addresses.resolveAll(address);
                   reactor.execute(() -> link.attempt(() -> link.connect(found)));
                 }));
     return link;
@@ -152,36 +152,22 @@ final class ChannelLink extends FramedLink {
     key = reactor.register(socket, operations, () -> attempt(ready));
   }
 
-  private void connect(InetSocketAddress address) throws IOException {
-    if (released) {
-      return;
-    }
-    SocketChannel socket = SocketChannel.open();
-    channel = socket;
-    register(socket, SelectionKey.OP_CONNECT);
-    reactor.after(
-        CONNECT_MILLIS,
-        () -> {
-          if (socket.isConnectionPending()) {
-            drop("connecting timed out");
-          }
-        });
-    if (socket.connect(address)) {
-      connected();
+  private void connect(List<InetSocketAddress> addresses) {
+    if (!released) {
+      connecting = new Connecting(reactor, addresses, socket -> attempt(() -> connected(socket)), this::fail);
+      connecting.start();
     }
   }
 
-  private void connected() throws IOException {
-    requireNonNull(key).interestOps(SelectionKey.OP_READ);
+  private void connected(SocketChannel socket) throws IOException {
+    channel = socket;
+    register(socket, SelectionKey.OP_READ);
     tls.beginHandshake();
     shakeHands();
   }
 
   private void ready() throws IOException {
     int operations = requireNonNull(key).readyOps();
-    if ((operations & SelectionKey.OP_CONNECT) != 0 && requireNonNull(channel).finishConnect()) {
-      connected();
-    }
     if ((operations & SelectionKey.OP_READ) != 0 && stranger) {
       want(SelectionKey.OP_READ, false);
       reactor.greet(this::greet);
@@ -362,6 +348,9 @@ final class ChannelLink extends FramedLink {
       }
       released = true;
       unsent = NOTHING;
+    }
+    if (connecting != null) {
+      connecting.stop();
     }
     try (SocketChannel unusedSocket = channel) {
       // This frees the engine's native memory. Nothing more is sent.

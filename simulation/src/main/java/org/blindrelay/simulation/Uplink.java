@@ -77,7 +77,7 @@ final class Uplink {
   }
 
   private void finished(SyncResult result, Consumer<SyncResult> done) {
-    if (result.problems().equals(List.of(ClusterSync.SLOW_LINK))) {
+    if (result.problems().equals(List.of(ClusterSync.SLOW_LINK)) || result.problems().equals(List.of(ClusterSync.SLOW_ROUNDS))) {
       witness.endedLate();
     }
     witness.answered(result.upToDate());

@@ -1,5 +1,7 @@
 package org.blindrelay.simulation;
 
+import org.blindrelay.wire.Locate;
+import org.blindrelay.sync.Lookups;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.blindrelay.simulation.Quay.sends;
 import static org.blindrelay.simulation.Scenario.Host.HONEST;
@@ -52,6 +54,56 @@ class BusyGatewayStoriesTest {
     quay.loses = (from, frame) -> false;
     quay.scheduler.await(60 * SECOND, () -> results.size() == CROWD);
     assertThat(results).hasSize(CROWD).allMatch(SyncResult::upToDate);
+  }
+
+  @Test
+  void aSyncWithNoTimeoutKeepsItsPlaceForMinutesButNotForEver() {
+    Quay quay = new Quay(HONEST, 3, 10 * MILLI);
+    keepInLine(quay, 200 * SECOND);
+    assertThat(quay.syncPatiently(quay.anna).problems()).isEmpty();
+
+    keepInLine(quay, 3600 * SECOND);
+    List<SyncResult> results = new ArrayList<>();
+    Uplink.sync(quay.anna.run(), SyncOptions.defaults(), results::add);
+    assertThat(quay.scheduler.await(1200 * SECOND, () -> !results.isEmpty())).isTrue();
+    assertThat(results.get(0).upToDate()).isFalse();
+  }
+
+  @Test
+  void aLookupWaitsItsTurn() {
+    Quay quay = new Quay(HONEST, 3, 10 * MILLI);
+    Hash space = quay.found(quay.anna);
+    quay.world.tablets.forEach(quay::upToDate);
+    keepInLine(quay, 100 * SECOND);
+    Tablet.Run run = quay.anna.run();
+
+    try (Lookups cluster =
+        new Lookups(
+            run.core,
+            run.newSyncLoop(() -> {}),
+            done -> quay.scheduler.await(200 * SECOND, done),
+            quay.world.network.dialer(run.program),
+            space,
+            null)) {
+      assertThat(cluster.locate(Locate.newBuilder().setSnapshots(true))).isNotNull();
+    }
+  }
+
+  /** Holds back the replies to Anna, and has her gateway's pulses say that she is in line. */
+  private static void keepInLine(Quay quay, long micros) {
+    long until = quay.scheduler.now() + micros;
+    quay.loses =
+        (from, frame) -> {
+          if (!sends(quay.anna, from.other()) || quay.scheduler.now() >= until) {
+            return false;
+          } else if (frame.hasPulse()) {
+            from.transmit(
+                frame.toBuilder().setPulse(frame.getPulse().toBuilder().setHolding(true)).build());
+          } else {
+            quay.scheduler.at(until, () -> from.transmit(frame));
+          }
+          return true;
+        };
   }
 
   @Test

@@ -1,5 +1,7 @@
 package org.blindrelay.simulation;
 
+import org.blindrelay.access.RevocationEntry.Erase;
+import org.blindrelay.client.SyncOptions;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.blindrelay.simulation.Scenario.Host.HONEST;
 import static org.blindrelay.simulation.machine.Scheduler.MILLI;
@@ -38,5 +40,31 @@ class PartlyCutStoriesTest {
     }
 
     assertThat(dialled).contains(Server.host(0));
+  }
+
+  @Test
+  void oneWhoseDiskHangsWhileItTakesARevocation() {
+    quay.world.tablets.forEach(quay::upToDate);
+    long start = quay.scheduler.now();
+    quay.loses =
+        (from, frame) -> {
+          String to = from.other().program().host();
+          if (frame.getHello().hasDeviceCredential() && dialled.add(to) && dialled.size() == 1) {
+            quay.world.servers.stream()
+                .filter(server -> server.program().host().equals(to))
+                .forEach(server -> server.disk().stalledUntil(start + 50 * SECOND));
+          }
+          return false;
+        };
+    Quay.core(quay.admin).with(parts -> parts.revoker().revoke(quay.ben.name, Erase.NO));
+    List<Long> savedAfter = new ArrayList<>();
+
+    Uplink.sync(
+        quay.admin.run(),
+        SyncOptions.defaults(),
+        result -> savedAfter.add(result.upToDate() ? quay.scheduler.now() - start : Long.MAX_VALUE));
+    quay.scheduler.sleep(120 * SECOND);
+
+    assertThat(savedAfter).singleElement().matches(micros -> micros < 30 * SECOND);
   }
 }

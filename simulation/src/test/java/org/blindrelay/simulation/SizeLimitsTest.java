@@ -1,5 +1,6 @@
 package org.blindrelay.simulation;
 
+import org.blindrelay.wire.Share;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.blindrelay.simulation.Scenario.Host.HONEST;
 import static org.blindrelay.simulation.machine.Scheduler.MILLI;
@@ -179,6 +180,29 @@ class SizeLimitsTest {
     assertThat(quay.scheduler.await(30 * SECOND, server::isCaughtUp)).isTrue();
     assertThat(scales.mostForOneNode).isBetween(2L * MIB, 16L * MIB);
     assertThat(scales.objectBytes).as("nothing is sent twice").isLessThan(42L * MIB);
+  }
+
+  @Test
+  void aShipmatesListOfSpacesMayComeInSeveralFrames() {
+    Quay quay = quay(6, 1, 3);
+    List<Hash> spaces = List.of(quay.found(quay.anna, quay.ben), quay.found(quay.anna, quay.ben));
+    quay.world.tablets.forEach(quay::upToDate);
+    spaces.forEach(space -> quay.edit(quay.anna, space, 1));
+    quay.world.network.tap(
+        (from, frame) -> {
+          List<Frame> pages = new ArrayList<>();
+          for (Hash space : Wire.hashes(frame.getShare().getSpaces())) {
+            Share.Builder page = Share.newBuilder().setSpaces(Wire.bytes(space)).setMore(true);
+            pages.add(Frame.newBuilder().setShare(page).build());
+          }
+          pages.add(pages.isEmpty() ? frame : frame.toBuilder().setShare(frame.getShare().toBuilder().clearSpaces()).build());
+          return pages;
+        });
+
+    quay.meet(quay.anna, quay.ben);
+
+    assertThat(quay.world.counts).containsEntry("peer sync done", 2L);
+    assertThat(Quay.core(quay.ben).status().unackedChanges()).isEqualTo(2);
   }
 
   private static Quay quay(long seed, int shards, int tablets) {

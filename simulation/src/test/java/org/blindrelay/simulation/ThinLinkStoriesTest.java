@@ -1,5 +1,12 @@
 package org.blindrelay.simulation;
 
+import org.blindrelay.reconcile.Wire;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.blindrelay.wire.Frame;
+import org.blindrelay.sync.ClusterSync;
+import org.blindrelay.client.SyncOptions;
+import java.time.Duration;
+import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.blindrelay.simulation.Quay.core;
 import static org.blindrelay.simulation.Quay.sends;
@@ -114,6 +121,98 @@ class ThinLinkStoriesTest {
 
     assertThat(quay.syncPatiently(quay.anna).upToDate()).isTrue();
     assertThat(leasedReads[0]).isEqualTo(5);
+  }
+
+  @Test
+  void aDeviceThatIsAlwaysTooSlowForItsLeasesEndsAndSaysWhy() {
+    quay.loses =
+        (from, frame) -> {
+          if (sends(quay.anna, from) && frame.getRead().getLeaseMs() > 0) {
+            quay.scheduler.after(
+                MILLI, () -> from.program().pauseUntil(quay.scheduler.now() + 5 * SECOND));
+          }
+          return false;
+        };
+    List<SyncResult> results = new ArrayList<>();
+
+    Uplink.sync(
+        quay.anna.run(), SyncOptions.defaults().withTimeout(Duration.ofHours(1)), results::add);
+
+    assertThat(quay.scheduler.await(600 * SECOND, () -> !results.isEmpty())).isTrue();
+    assertThat(results.get(0).problems()).containsExactly(ClusterSync.SLOW_ROUNDS);
+    assertThat(results.get(0).currentAsOf()).isNotNull();
+  }
+
+  @Test
+  void pastTheLeaseCapSyncsHoldUpNoWriterAndUseUpNoAllowance() {
+    setRoundTrip(4500 * MILLI);
+    List<Frame> frames = new ArrayList<>();
+    quay.loses = (from, frame) -> !frames.add(frame);
+
+    for (int i = 0; i < 6; i++) {
+      assertThat(quay.syncPatiently(quay.anna).problems()).containsExactly(ClusterSync.SLOW_LINK);
+    }
+
+    assertThat(frames).noneMatch(frame -> frame.hasRefusal() || frame.getRead().getLeaseMs() > 1);
+  }
+
+  @Test
+  void aLinkThatIsSlowerThanItsHandshakeDoesNotWaitForALeaseThatIsRefused() {
+    quay.loses =
+        (from, frame) -> {
+          if (frame.getHello().hasDeviceCredential()) {
+            setRoundTrip(4500 * MILLI);
+          } else if (frame.getRead().getLeaseMs() > 1 && sends(quay.anna, from)) {
+            Frame.Builder refusal = Wire.busy("no allowance", 30_000).setRequest(frame.getRequest());
+            for (int node = 0; node < 3; node++) {
+              Frame reply = refusal.setNode(node).build();
+              quay.scheduler.after(2250 * MILLI, () -> from.other().transmit(reply));
+            }
+            return true;
+          }
+          return false;
+        };
+
+    assertThat(quay.sync(quay.anna).problems()).containsExactly(ClusterSync.SLOW_LINK);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {20_000, 900_000})
+  void aMeteredSyncEndsWhileAShipmateKeepsUploadingPhotos(int bytes) {
+    core(quay.anna).following().coverage().setMetered(true);
+    quay.world.network.place(quay.ben.run().program.host(), MILLI);
+    quay.world.staleSync = breach -> {}; // The witness would miss the attachments.
+    int[] photos = {0};
+    quay.loses =
+        (from, frame) -> {
+          if (sends(quay.anna, from) && frame.hasRead()) {
+            photos[0]++;
+            quay.ben.run().act(run -> uploadPhoto(bytes));
+            quay.scheduler.after(600 * MILLI, () -> from.transmit(frame));
+            return true;
+          }
+          return false;
+        };
+
+    assertThat(quay.upToDate(quay.anna).changesReceived()).isPositive().isEqualTo(photos[0]);
+    assertThat(core(quay.anna).outbox().saved().awaitsCluster(space)).isFalse();
+  }
+
+  private void uploadPhoto(int bytes) {
+    quay.attach(quay.ben, space, bytes);
+    Uplink.sync(quay.ben.run(), SyncOptions.defaults(), result -> {});
+  }
+
+  @Test
+  void aDeviceThatGivesAShipmateAPhotoOverAThinLinkHearsThatItStillMoves() {
+    quay.throttle(
+        quay.anna, new Line(quay.scheduler, 32, SECOND), new Line(quay.scheduler, 32, SECOND));
+    quay.attach(quay.anna, space, 600_000);
+
+    new Meeting(quay.anna.run()).dial(quay.ben);
+    quay.scheduler.sleep(300 * SECOND);
+
+    assertThat(quay.world.counts).containsEntry("peer sync done", 2L);
   }
 
   @Test

@@ -1,5 +1,6 @@
 package org.blindrelay.sync;
 
+import org.blindrelay.format.Part;
 import com.google.protobuf.ByteString;
 import java.util.Collection;
 import java.util.HashSet;
@@ -84,16 +85,17 @@ final class ClusterIntake extends DeviceIntake {
   public void store(Verified verified) {
     Item item = verified.item();
     host.following().coverage().arriving(item, holdings());
+    boolean vouched = listedByQuorum.remove(item.id());
     Batch batch = new Batch();
     if (leavesParts(item) && !holdings().missingParts(item).isEmpty()) {
       // This device could not upload it again, so the sync first sees two replicas vouch for it.
       host.following().coverage().putBare(batch, new Coverage.Bare(item.space(), item.id()));
-      if (!host.outbox().contains(item.space(), item.id())) {
+      if (!vouched && !host.outbox().contains(item.space(), item.id())) {
         host.outbox().put(batch, Outbox.Entry.of(item, Outbox.State.UNCONFIRMED));
       }
     }
     holdings().admit(verified, batch);
-    if (listedByQuorum.remove(item.id())) {
+    if (vouched) {
       host.outbox().saved().vouch(List.of(Outbox.Entry.of(item, Outbox.State.UNCONFIRMED)));
     }
     shelf.remove(item);
@@ -137,6 +139,11 @@ final class ClusterIntake extends DeviceIntake {
   @Override
   public List<Hash> wantedParts(Item item) {
     return leavesParts(item) ? List.of() : super.wantedParts(item);
+  }
+
+  /** About how much fetching an item moves. A listed weight counts its parts as full ones. */
+  long weigh(long listedWeight) {
+    return metered ? listedWeight % Part.MAX_BYTES : listedWeight;
   }
 
   private boolean leavesParts(Item item) {

@@ -27,6 +27,9 @@ public final class ClusterSync {
   static final String LATE = "the sync ran out of time";
   public static final String SLOW_LINK =
       "the link's round trip is too long to prove that nothing newer has been saved";
+  public static final String SLOW_ROUNDS =
+      "reading every space takes too long to prove that nothing newer has been saved; if this device"
+          + " is in thousands of spaces, have it follow fewer";
   private static final int MIN_BULK_BYTES = 32 * 1024;
 
   /** On one link. A single refusal often passes, and is not worth a handshake. */
@@ -250,11 +253,13 @@ public final class ClusterSync {
     @Override
     public void late(Round round) {
       currentAsOf = began;
-      if (rounds.pacing.leaseRanOut(round)) {
+      if (!rounds.pacing.leaseRanOut(round)) {
+        giveUp(List.of(SLOW_LINK));
+      } else if (rounds.pacing.isAlwaysLate(round)) {
+        giveUp(List.of(SLOW_ROUNDS));
+      } else {
         troubles.add("the link is too slow: answers come after their leases have run out");
         startPass();
-      } else {
-        giveUp(List.of(SLOW_LINK));
       }
     }
 

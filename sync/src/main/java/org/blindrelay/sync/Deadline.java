@@ -18,18 +18,18 @@ final class Deadline {
     this.loop = loop;
     this.progress = progress;
     this.expired = expired;
-    this.timer = timeout == null ? watch() : loop.after(Waits.millis(timeout), expired);
+    this.timer = timeout == null ? watch(progress.getAsLong()) : loop.after(Waits.millis(timeout), expired);
   }
 
-  private Loop.Timer watch() {
-    long before = progress.getAsLong();
+  private Loop.Timer watch(long before) {
     return loop.after(
         IDLE_MILLIS,
         () -> {
-          if (progress.getAsLong() == before) {
+          long now = progress.getAsLong();
+          if (now == before) {
             expired.run();
           } else {
-            timer = watch();
+            timer = watch(now);
           }
         });
   }

@@ -44,6 +44,7 @@ final class LinkMonitor {
   private long sentOnceDrained;
   private long deliveredBytes;
   private long movedAt;
+  private boolean held;
   private boolean gatewayRests;
 
   LinkMonitor(Loop loop, Runnable onSilence) {
@@ -60,6 +61,7 @@ final class LinkMonitor {
     sentOnceDrained = 0;
     deliveredBytes = 0;
     gatewayRests = true;
+    held = false;
     checkAfresh();
   }
 
@@ -118,6 +120,11 @@ final class LinkMonitor {
       deliveredBytes = delivered;
       movedAt = loop.nowMillis();
     }
+    if (frame.hasPulse() && frame.getPulse().getReceivedBytes() > 0) {
+      held = frame.getPulse().getHolding();
+    } else if (frame.getRequest() != 0) {
+      held = false;
+    }
     // A gateway speaks less often to a device that has long been in its line.
     int promised = Math.min(frame.getPulse().getNextMs(), MAX_SYNCING_PULSE_MILLIS);
     if (promised != promisedPulseMillis) {
@@ -129,6 +136,11 @@ final class LinkMonitor {
   /** Whether the last pulse said that the gateway has had all that was sent. */
   boolean isAllDelivered() {
     return link != null && deliveredBytes >= Math.max(sentOnceDrained, link.bytesSent());
+  }
+
+  /** Whether the gateway's last word was that some requests are waiting their turn. */
+  boolean isHeld() {
+    return link != null && held;
   }
 
   /** When bytes were last seen to reach the gateway, or part of a long frame to come from it. */

@@ -58,6 +58,7 @@ public final class Lookups implements AutoCloseable {
   private Runnable resend = () -> {};
   private String trouble = "no replica answered";
   private final Deadline deadline;
+  private final LineWaits turns;
   private long replies;
   private boolean timedOut;
   private boolean missedAny;
@@ -76,7 +77,8 @@ public final class Lookups implements AutoCloseable {
     replicas.addAll(host.map().partitionOf(space).replicas());
     this.connector = new Connector(host, loop, dialer);
     this.open = connector.calls.group(connector::send);
-    this.deadline = new Deadline(loop, timeout, () -> replies, () -> timedOut = true);
+    this.turns = new LineWaits(connector.monitor);
+    this.deadline = new Deadline(loop, timeout, () -> turns.progress(replies), () -> timedOut = true);
     connector.onMapChange(() -> follow(host.map().partitionOf(space).replicas()));
     connector.start(new Events());
   }
@@ -251,7 +253,7 @@ public final class Lookups implements AutoCloseable {
     }
   }
 
-  /** Gives up on frozen replicas. The gateway's pulses stay under a byte a millisecond. */
+  /** Gives up on frozen replicas, but not on a line. The gateway's pulses stay under a byte a millisecond. */
   private final class Stall {
     private long bytes = connector.bytesReceived();
     private boolean delivered;
@@ -259,11 +261,11 @@ public final class Lookups implements AutoCloseable {
 
     private void check() {
       long now = connector.bytesReceived();
-      if (delivered && now > bytes && now - bytes < STALL_MILLIS) {
+      if (delivered && !connector.monitor.isHeld() && now > bytes && now - bytes < STALL_MILLIS) {
         List.copyOf(awaited).forEach(Lookups.this::missed);
       }
       bytes = now;
-      delivered = connector.monitor.isAllDelivered();
+      delivered = connector.monitor.isAllDelivered() && !connector.monitor.isHeld();
       timer = loop.after(STALL_MILLIS, this::check);
     }
   }

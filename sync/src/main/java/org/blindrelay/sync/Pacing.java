@@ -19,12 +19,26 @@ final class Pacing {
   private static final int SLOWEST_LINK_BYTES_PER_MILLI = 8;
   private static final int MAX_DOUBLINGS = 4;
 
+  private static final int MAX_LATE_ROUNDS_AT_CAP = 8;
+
+  /** With this many, a late round is more likely the device's own work than a passing pause. */
+  private static final int MANY_SPACES = 1000;
+
+  private static final int MAX_LATE_ROUNDS_WITH_MANY_SPACES = 2;
+
   private int failedRounds;
+  private int lateRoundsAtCap;
+  private int spacesRead;
   private int lateRounds;
   private boolean lastRoundWasPastCap;
   private int stalls;
 
+  /** One that cannot stand would only hold up writers, and use up the device's allowance. */
   int leaseMillis(Round round, int spaces) {
+    spacesRead = spaces;
+    if (wasPastCap(round)) {
+      return Vouching.TOKEN_LEASE_MILLIS;
+    }
     long lease = MIN_LEASE_MILLIS + LEASE_ROUND_TRIPS * round.roundTripMillis;
     lease += (long) LEASE_MILLIS_PER_SPACE * spaces;
     return (int) Math.min(Vouching.LEASE_CAP_MILLIS, doubled(lease, lateRounds));
@@ -40,13 +54,31 @@ final class Pacing {
    * if a slow link has now twice in a row taken more than the longest, its handshake included.
    */
   boolean leaseRanOut(Round round) {
-    boolean before =
-        lateRounds++ == 0
-            ? !stands(Vouching.LEASE_CAP_MILLIS, round.roundTripMillis)
-            : lastRoundWasPastCap;
-    lastRoundWasPastCap =
-        round.linkIsSlow && !stands(Vouching.LEASE_CAP_MILLIS, round.nowMillis() - round.startedAt);
+    boolean before = wasPastCap(round);
+    lateRounds++;
+    lastRoundWasPastCap = isPastCap(round);
     return !(before && lastRoundWasPastCap);
+  }
+
+  /** Whether the link was too slow for the longest lease when it was last timed. */
+  private boolean wasPastCap(Round next) {
+    return lastRoundWasPastCap
+        || (lateRounds == 0 && !stands(Vouching.LEASE_CAP_MILLIS, next.roundTripMillis));
+  }
+
+  private static boolean isPastCap(Round round) {
+    return round.linkIsSlow
+        && !stands(Vouching.LEASE_CAP_MILLIS, round.nowMillis() - round.startedAt);
+  }
+
+  /**
+   * Counts the same round, and returns whether several have now outlasted the longest lease, though
+   * no gateway kept them waiting. The device itself may be too slow for that many spaces.
+   */
+  boolean isAlwaysLate(Round round) {
+    boolean pastCap = !stands(Vouching.LEASE_CAP_MILLIS, round.nowMillis() - round.startedAt);
+    lateRoundsAtCap = pastCap && !round.wasHeld ? lateRoundsAtCap + 1 : 0;
+    return lateRoundsAtCap >= (spacesRead < MANY_SPACES ? MAX_LATE_ROUNDS_AT_CAP : MAX_LATE_ROUNDS_WITH_MANY_SPACES);
   }
 
   /** From the last body stored to its receipts, which may wait for another reader's lease. */
@@ -70,6 +102,10 @@ final class Pacing {
 
   /** Counts a round that failed, and returns the pause before the next. */
   long backOffMillis(Round failed) {
+    if (failed.retryAfterMillis > 0 && isPastCap(failed) && !lastRoundWasPastCap) {
+      lastRoundWasPastCap = true;
+      return 0; // A token lease needs no wait for the allowance.
+    }
     long backoff = (long) MIN_BACKOFF_MILLIS << Math.min(failedRounds++, MAX_DOUBLINGS + 1);
     long delay = Math.max(Math.min(backoff, MAX_BACKOFF_MILLIS), failed.retryAfterMillis);
     return Round.retryDelay(delay, failed.host.random());

@@ -1,5 +1,9 @@
 package org.blindrelay.sync;
 
+import static java.util.stream.Collectors.toList;
+import org.blindrelay.access.Chunks;
+import java.util.function.Predicate;
+import org.blindrelay.wire.Pulse;
 import static java.util.Objects.requireNonNull;
 import static org.blindrelay.format.FormatException.check;
 
@@ -48,6 +52,15 @@ public final class PeerSync implements Link.Listener {
   private static final int MAX_TOLD_PROBLEMS = 64;
   private static final int MAX_SILENT_MILLIS = 10_000;
 
+  /** Each may be named twice. */
+  private static final int MAX_SPACES_PER_FRAME = Wire.MAX_BATCH_BYTES / (2 * Hash.BYTES);
+
+  private static final int MAX_SHARED_SPACES = 1 << 20;
+  private static final int PULSE_MILLIS = 2000;
+
+  /** Far more than a pulse, so that two devices do not keep each other waiting with those. */
+  private static final int MIN_PULSED_BYTES = 1024;
+
   /** Hears how it ended, once. */
   public interface Events {
     void done(Moved result);
@@ -67,12 +80,17 @@ public final class PeerSync implements Link.Listener {
   private final Set<Hash> partial = new HashSet<>();
   private final Set<Hash> retried = new HashSet<>();
   private final Deque<Deque<Hash>> offered = new ArrayDeque<>();
+  private final List<Hash> turn = new ArrayList<>();
   private final List<String> problems = new ArrayList<>();
   private final List<String> problemsThere = new ArrayList<>();
   private @Nullable Link link;
   private Hash tlsPin = Hash.ZERO;
   private @Nullable PublicKey peer;
   private @Nullable Credential credential;
+
+  /** How often either side has seen bytes arrive. */
+  private long transfers;
+
   private int turnsSent;
   private int turnsHeard;
   private boolean pulling;
@@ -86,8 +104,22 @@ public final class PeerSync implements Link.Listener {
     this.tally = new Tally(new Arrivals(host), options.listener());
     this.deadline =
         new Deadline(
-            loop, options.timeout(), () -> tally.progress, () -> fail("it ran out of time"));
+            loop, options.timeout(), () -> tally.progress + transfers, () -> fail("it ran out of time"));
     watchForSilence(0);
+    loop.after(PULSE_MILLIS, () -> pulse(0));
+  }
+
+  /** The sender's socket takes megabytes at once, so only this tells it that they still move. */
+  private void pulse(long bytesBefore) {
+    long bytes = link == null ? 0 : link.bytesReceived();
+    boolean moved = bytes - bytesBefore >= MIN_PULSED_BYTES && peer != null;
+    if (moved && !finished) {
+      transfers++;
+      send(Frame.newBuilder().setPulse(Pulse.newBuilder().setReceivedBytes(bytes)));
+    }
+    if (!finished) {
+      loop.after(PULSE_MILLIS, () -> pulse(moved ? bytes : bytesBefore));
+    }
   }
 
   private void watchForSilence(long bytesBefore) {
@@ -126,6 +158,8 @@ public final class PeerSync implements Link.Listener {
         return;
       } else if (frame.hasRevocations()) {
         host.revocations().takeFromShipmate(frame.getRevocations());
+      } else if (frame.hasPulse()) {
+        transfers++;
       } else if (frame.hasShare()) {
         heard(peer, frame.getShare());
       } else if (Responder.serves(frame)) {
@@ -182,23 +216,41 @@ public final class PeerSync implements Link.Listener {
         spaces.add(space);
       }
     }
-    Share.Builder share = Share.newBuilder().setSpaces(Wire.bytes(spaces));
-    spaces.removeIf(space -> !host.following().coverage().isBehind(space));
-    share.setPartial(Wire.bytes(spaces));
+    Share.Builder share = Share.newBuilder().setChangesReceived(tally.changesReceived);
     if (turnsSent == TURNS) {
       share.addAllProblems(problems.subList(0, Math.min(problems.size(), MAX_TOLD_PROBLEMS)));
     }
-    send(Frame.newBuilder().setShare(share.setChangesReceived(tally.changesReceived)));
+    pages(share, spaces, host.following().coverage()::isBehind)
+        .forEach(page -> send(Frame.newBuilder().setShare(page)));
+  }
+
+  /** One turn, in as many frames as its spaces need. The last has all that {@code last} says. */
+  static List<Share> pages(Share.Builder last, List<Hash> spaces, Predicate<Hash> isPartial) {
+    List<List<Hash>> chunks = Chunks.of(spaces, MAX_SPACES_PER_FRAME);
+    List<Share> pages = new ArrayList<>();
+    for (List<Hash> chunk : chunks.isEmpty() ? List.of(spaces) : chunks) {
+      Share.Builder page = pages.size() + 1 < chunks.size() ? Share.newBuilder().setMore(true) : last;
+      page.setSpaces(Wire.bytes(chunk));
+      pages.add(page.setPartial(Wire.bytes(chunk.stream().filter(isPartial).collect(toList()))).build());
+    }
+    return pages;
   }
 
   private void heard(PublicKey from, Share share) {
-    check(++turnsHeard <= TURNS, "the other device went on after the end");
-    tally.changesSent = share.getChangesReceived();
+    check(turnsHeard < TURNS, "the other device went on after the end");
     partial.addAll(Wire.hashes(share.getPartial()));
+    turn.addAll(Wire.hashes(share.getSpaces()));
+    if (share.getMore()) {
+      check(turn.size() + partial.size() < MAX_SHARED_SPACES, "the other device's list does not end");
+      return;
+    }
+    turnsHeard++;
+    tally.changesSent = share.getChangesReceived();
     share.getProblemsList().stream()
         .limit(MAX_TOLD_PROBLEMS)
         .forEach(problem -> problemsThere.add("on the other device, " + Wire.printable(problem)));
-    offered.add(new ArrayDeque<>(Wire.hashes(share.getSpaces())));
+    offered.add(new ArrayDeque<>(turn));
+    turn.clear();
     if (!pulling) {
       pullNext(from);
     }

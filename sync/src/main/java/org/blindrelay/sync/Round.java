@@ -54,7 +54,10 @@ final class Round {
   /** Whether the gateway has shown that it has the round's requests. */
   boolean reachedGateway;
 
-  /** Whether that took 2 s or more. Only {@link #timeLink} sets it. */
+  /** Whether the gateway has said that some of them were waiting their turn. */
+  boolean wasHeld;
+
+  /** Whether it took 2 s or more to reach the gateway. Only {@link #timeLink} sets it. */
   boolean linkIsSlow;
 
   long retryAfterMillis;

@@ -30,6 +30,7 @@ final class Rounds implements Connector.Events {
   private final Tally tally;
   private final Connector connector;
   private final Events events;
+  private final LineWaits turns;
   private @Nullable Round current;
   private boolean fetchedAny;
   private boolean droppedSinceFetch;
@@ -44,6 +45,7 @@ final class Rounds implements Connector.Events {
     this.tally = tally;
     this.connector = connector;
     this.events = events;
+    this.turns = new LineWaits(connector.monitor);
     this.answeredAt = loop.nowMillis();
     connector.onMapChange(this::mapChanged);
   }
@@ -102,6 +104,7 @@ final class Rounds implements Connector.Events {
     try {
       if (frame.hasPulse()) {
         answeredAt = frame.getPulse().getHolding() ? loop.nowMillis() : answeredAt;
+        round.wasHeld |= frame.getPulse().getHolding();
         round.reachedGateway |= frame.getPulse().getHolding() || connector.monitor.isAllDelivered();
         frame.getPulse().getUnreachableList().forEach(round::unreachable);
       } else if (connector.calls.deliver(frame)) {
@@ -130,13 +133,13 @@ final class Rounds implements Connector.Events {
     events.lost(reason, notEnrolled);
   }
 
-  /** Rises whenever the sync gets anywhere, if only part of the way through a frame. */
+  /** Rises whenever the sync gets anywhere, if only part of the way through a frame or a line. */
   long progress() {
     Round round = current;
     if (round != null && connector.monitor.movedAt() - round.startedAt > LONG_ROUND_MILLIS) {
       lastLongTransferAt = connector.monitor.movedAt();
     }
-    return tally.progress + lastLongTransferAt;
+    return turns.progress(tally.progress + lastLongTransferAt);
   }
 
   /** Doubts a gateway that keeps pulsing while nothing moves and a request goes unanswered. */

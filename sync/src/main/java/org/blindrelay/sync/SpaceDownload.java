@@ -1,5 +1,6 @@
 package org.blindrelay.sync;
 
+import java.util.function.LongUnaryOperator;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.toList;
 
@@ -373,12 +374,12 @@ final class SpaceDownload {
   }
 
   /** Adds up the weights of some of a listing's items. A malformed one fails when it is pulled. */
-  private static long weigh(Listing listing, Predicate<Hash> counts) {
+  private static long weigh(Listing listing, Predicate<Hash> counts, LongUnaryOperator weight) {
     long bytes = 0;
     if (listing.getIds().size() == listing.getWeightsCount() * Hash.BYTES) {
       List<Hash> listed = Wire.hashes(listing.getIds());
       for (int i = 0; i < listed.size(); i++) {
-        bytes += counts.test(listed.get(i)) ? Integer.toUnsignedLong(listing.getWeights(i)) : 0;
+        bytes += counts.test(listed.get(i)) ? weight.applyAsLong(Integer.toUnsignedLong(listing.getWeights(i))) : 0;
       }
     }
     return bytes;
@@ -442,10 +443,10 @@ final class SpaceDownload {
   }
 
   /** The most that a request brings, or no limit unless it is for what the answer named. */
-  private static long replyBytes(Frame.Builder request, Listing signed) {
+  private long replyBytes(Frame.Builder request, Listing signed) {
     Set<Hash> items = new HashSet<>(Wire.hashes(request.getGet().getItems()));
     long bytes = (long) Wire.hashes(request.getGet().getParts()).size() * Part.MAX_BYTES;
-    bytes += items.isEmpty() ? 0 : weigh(signed, items::remove);
+    bytes += items.isEmpty() ? 0 : weigh(signed, items::remove, intake::weigh);
     return request.hasGet() && items.isEmpty() ? bytes : Integer.MAX_VALUE;
   }
 
@@ -457,7 +458,7 @@ final class SpaceDownload {
     SpaceStore stored = intake.holdings().store().space(space);
     if (answer.serves()
         && stored.end().position() > 0
-        && weigh(answer.listing, id -> !stored.holds(id)) == 0) {
+        && weigh(answer.listing, id -> !stored.holds(id), whole -> whole) == 0) {
       new Pull(intake, marks.target(answer.slot), (request, replies) -> {}, unused -> {})
           .start(marks.mark(answer.slot), answer.listing);
     }

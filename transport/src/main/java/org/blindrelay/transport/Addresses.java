@@ -1,5 +1,11 @@
 package org.blindrelay.transport;
 
+import java.net.UnknownHostException;
+import java.net.Inet6Address;
+import java.net.InetAddress;
+import java.util.Arrays;
+import java.util.ArrayList;
+import java.util.List;
 import java.net.InetSocketAddress;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -34,7 +40,39 @@ public final class Addresses {
     return found;
   }
 
-  static BlindrelayException notFound(String host) {
+  /** Every address of a name, in the order in which to try them. It may block. */
+  public static List<InetSocketAddress> resolveAll(String address) {
+    InetSocketAddress named = parse(address);
+    List<InetSocketAddress> all = new ArrayList<>();
+    for (InetAddress one : alternatingFamilies(InetAddress::getAllByName, named.getHostString())) {
+      all.add(new InetSocketAddress(one, named.getPort()));
+    }
+    return all;
+  }
+
+  /** So a ship that has only one of IPv4 and IPv6 finds an address of that kind second at worst. */
+  static List<InetAddress> alternatingFamilies(Routes.Resolver resolver, String host) {
+    List<InetAddress> left;
+    try {
+      left = new ArrayList<>(Arrays.asList(resolver.addressesOf(host)));
+    } catch (UnknownHostException e) {
+      throw notFound(host);
+    }
+    List<InetAddress> order = new ArrayList<>();
+    for (boolean six = left.get(0) instanceof Inet6Address; !left.isEmpty(); six = !six) {
+      boolean wanted = six;
+      InetAddress next =
+          left.stream()
+              .filter(address -> (address instanceof Inet6Address) == wanted)
+              .findFirst()
+              .orElse(left.get(0));
+      left.remove(next);
+      order.add(next);
+    }
+    return order;
+  }
+
+  private static BlindrelayException notFound(String host) {
     return new BlindrelayException(
         "cannot find the host " + host + "; check its name and the network");
   }

@@ -54,32 +54,10 @@ record Routes(@Nullable SocketFactory sockets, @Nullable ProxySettings proxies, 
   private <T> T reach(InetSocketAddress named, OwnedSockets owned, Handshake<T> handshake)
       throws IOException {
     List<Race.Way<T>> ways = new ArrayList<>();
-    for (InetAddress address : alternatingFamilies(named.getHostString())) {
+    for (InetAddress address : Addresses.alternatingFamilies(resolver, named.getHostString())) {
       ways.add(() -> handshake.over(connect(address, named.getPort(), owned)));
     }
     return Race.run(ways, ADDRESS_HEAD_START_MILLIS);
-  }
-
-  /** So a ship that has only one of IPv4 and IPv6 finds an address of that kind second at worst. */
-  private List<InetAddress> alternatingFamilies(String host) {
-    List<InetAddress> left;
-    try {
-      left = new ArrayList<>(Arrays.asList(resolver.addressesOf(host)));
-    } catch (UnknownHostException e) {
-      throw Addresses.notFound(host);
-    }
-    List<InetAddress> order = new ArrayList<>();
-    for (boolean six = left.get(0) instanceof Inet6Address; !left.isEmpty(); six = !six) {
-      boolean wanted = six;
-      InetAddress next =
-          left.stream()
-              .filter(address -> (address instanceof Inet6Address) == wanted)
-              .findFirst()
-              .orElse(left.get(0));
-      left.remove(next);
-      order.add(next);
-    }
-    return order;
   }
 
   private Socket connect(InetAddress address, int port, OwnedSockets owned) throws IOException {

@@ -1,5 +1,13 @@
 package org.blindrelay.cli.port;
 
+import org.blindrelay.client.files.Delivery;
+import java.util.concurrent.locks.LockSupport;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.HashMap;
+import java.util.Map;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -96,6 +104,54 @@ class SyncFilesTest extends WithPort {
     ByteArrayOutputStream out = new ByteArrayOutputStream();
     document.attachment("film", out);
     return out.toByteArray();
+  }
+
+  private FileResult deliverAFilm(String space, Wiretap tap) {
+    Device author = port.writer(space);
+    author.space(space).document("log").attach("film", FILM);
+    try (FrameWriter out = new FrameWriter(next())) {
+      ClusterMap map = ClusterMapJson.parse(port.cluster.clusterJson());
+      return new Delivery(tap, map, out, Duration.ofMinutes(2)).run(written(author));
+    }
+  }
+
+  @Test
+  void aCourierWhoseLinkKeepsDroppingGoesOnAfterThePartsThatAreStored() {
+    Wiretap tap = new Wiretap();
+    Map<Link, Integer> puts = new HashMap<>();
+    tap.carrier =
+        (link, frame) -> {
+          if (frame.hasPut() && puts.merge(link, 1, Integer::sum) > 12) {
+            link.abort();
+          }
+          link.send(frame);
+        };
+
+    assertThat(deliverAFilm("dropping", tap).problems()).isEmpty();
+    assertThat(puts).hasSizeGreaterThan(1);
+  }
+
+  @Test
+  void aCourierKeepsALinkOnWhichItsWindowTakesLongerThanItsPatience() {
+    Wiretap tap = new Wiretap();
+    ExecutorService line = Executors.newSingleThreadExecutor();
+    Set<Link> links = new HashSet<>();
+    tap.carrier =
+        (link, frame) -> {
+          links.add(link);
+          long micros = frame.hasPut() ? 750_000 : 0;
+          line.execute(
+              () -> {
+                link.send(frame);
+                LockSupport.parkNanos(micros * 1000);
+              });
+        };
+    try {
+      assertThat(deliverAFilm("thin", tap).problems()).isEmpty();
+      assertThat(links).hasSize(1);
+    } finally {
+      line.shutdownNow();
+    }
   }
 
   @Test

@@ -1,5 +1,6 @@
 package org.blindrelay.cli.port;
 
+import java.util.function.BiConsumer;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.blindrelay.format.Hash;
@@ -13,6 +14,9 @@ import org.jspecify.annotations.Nullable;
 final class Wiretap implements Dialer {
   final List<Frame> sent = new CopyOnWriteArrayList<>();
   final List<Frame> received = new CopyOnWriteArrayList<>();
+
+  /** Sends a frame on its link, when it sees fit. */
+  BiConsumer<Link, Frame> carrier = Link::send;
 
   @Override
   public Link dial(String address, @Nullable Hash tlsPin, Link.Listener listener) {
@@ -49,7 +53,7 @@ final class Wiretap implements Dialer {
     @Override
     public void send(Frame frame) {
       sent.add(frame);
-      link.send(frame);
+      carrier.accept(link, frame);
     }
 
     @Override

@@ -42,7 +42,15 @@ public final class Delivery {
   private final @Nullable Duration timeout;
   private final Set<Hash> acked = new HashSet<>();
   private final Set<String> troubles = new LinkedHashSet<>();
+
+  /** The Puts of parts alone that a quorum has ever stored, and those that need not go again. */
   private final BitSet partsStored = new BitSet();
+
+  private final BitSet partsInPlace = new BitSet();
+
+  /** The most that one trip has carried since anything was stored. */
+  private long mostCarried;
+
   private ClusterMap map;
   private long countedFrom = System.nanoTime();
   private long writtenVersion;
@@ -109,7 +117,25 @@ public final class Delivery {
     }
   }
 
+  boolean hasParts(int number) {
+    return partsInPlace.get(number);
+  }
+
+  /** A replica may lack the parts in these Puts, so the next trip sends them again. */
+  void lacksParts(int from, int to) {
+    partsInPlace.clear(from, to);
+  }
+
+  /** Only a trip that gets further than those before it counts, or failing ones would never end. */
+  void carried(long bytes) {
+    if (bytes > mostCarried) {
+      progressed();
+      mostCarried = bytes;
+    }
+  }
+
   void storedParts(int number) {
+    partsInPlace.set(number);
     if (!partsStored.get(number)) {
       partsStored.set(number);
       progressed();
@@ -135,6 +161,7 @@ public final class Delivery {
   }
 
   private void progressed() {
+    mostCarried = 0;
     if (timeout == null) {
       countedFrom = System.nanoTime();
     }

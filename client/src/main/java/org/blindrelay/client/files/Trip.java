@@ -32,6 +32,9 @@ import org.blindrelay.wire.Stored;
 final class Trip {
   private static final int WINDOW_PUTS = 10;
 
+  /** More than a link's own signs of life. */
+  private static final int MIN_PROGRESS_BYTES = 1024;
+
   private final Delivery delivery;
   private final ClusterMap map;
   private final Line line;
@@ -41,6 +44,10 @@ final class Trip {
   /** The Puts since the last that had items: its parts, which count only once it is acked. */
   private int firstOfRun = 1;
 
+  /** When a wait began, or last showed that it is getting somewhere. */
+  private long sinceNanos;
+
+  private long bytesDelivered;
   private boolean failed;
   private boolean revocationsFailed;
   private boolean lasting = true;
@@ -87,7 +94,7 @@ final class Trip {
           return false;
         }
       }
-      if (!delivered.get(number)) {
+      if (!delivered.get(number) && !delivery.hasParts(number)) {
         awaitFewerThan(WINDOW_PUTS);
         open.put((long) number, parcel);
         Put.Builder put = frame.getPut().toBuilder().setEpoch(parcel.quorums.epoch());
@@ -100,10 +107,10 @@ final class Trip {
 
   /** Returns whether they are saved. If not, the work is tried all the same. */
   private boolean awaitRevocationsAck(int request) {
-    long since = System.nanoTime();
-    Frame reply = next(since);
+    sinceNanos = System.nanoTime();
+    Frame reply = next();
     while (!reply.hasRevocations() && !reply.hasRefusal()) {
-      reply = next(since);
+      reply = next();
     }
     if (reply.hasRefusal()) {
       check(reply.getRequest() == request && request != 0, Wire.detail(reply.getRefusal()));
@@ -115,9 +122,9 @@ final class Trip {
   }
 
   private void awaitFewerThan(int limit) {
-    long since = System.nanoTime();
+    sinceNanos = System.nanoTime();
     while (open.size() >= limit) {
-      Frame frame = next(since);
+      Frame frame = next();
       Parcel parcel = open.get(frame.getRequest());
       if (parcel != null) {
         parcel.heard(frame);
@@ -127,8 +134,8 @@ final class Trip {
     }
   }
 
-  /** The next frame of a wait that began then. Throws if it ends the trip. */
-  private Frame next(long sinceNanos) {
+  /** The next frame of a wait. Throws if it ends the trip. */
+  private Frame next() {
     long left = patienceMillis - TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - sinceNanos);
     left = Math.min(left, delivery.millisLeft());
     Frame frame = left > 0 ? line.next(left) : null;
@@ -142,7 +149,21 @@ final class Trip {
           ("the cluster does not accept that file (" + Wire.detail(frame.getRefusal()) + ").")
               + " Its writer is revoked or of another organization, or it was altered.");
     }
+    noteProgress(frame);
     return frame;
+  }
+
+  /** A link that moves bytes is only slow, and a gateway that holds requests is only busy. */
+  private void noteProgress(Frame frame) {
+    long bytes = frame.getPulse().getReceivedBytes();
+    boolean moved = bytes - bytesDelivered >= MIN_PROGRESS_BYTES;
+    if (moved) {
+      bytesDelivered = bytes;
+      delivery.carried(bytes);
+    }
+    if (moved || frame.getPulse().getHolding() || open.containsKey(frame.getRequest())) {
+      sinceNanos = System.nanoTime();
+    }
   }
 
   /** One Put, until its items are acked or, if it has none, a quorum has stored its parts. */
@@ -185,6 +206,7 @@ final class Trip {
         check(reason != Refusal.Reason.WRONG_EPOCH, Wire.detail(reply.getRefusal()));
         fail(slot, Wire.detail(reply.getRefusal()), Wire.isFinal(reason));
       } else if (!stored.getMissingItems().isEmpty() || !stored.getMissingParts().isEmpty()) {
+        delivery.lacksParts(first, number);
         fail(slot, "it builds on work that neither the cluster nor the file has", true);
       } else if (unacked.isEmpty() && storedBy.add(slot) && quorums.canForm(storedBy::contains)) {
         open.remove((long) number);
