@@ -1,7 +1,7 @@
 package org.blindrelay.gateway;
 
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import org.blindrelay.access.RevocationEntry;

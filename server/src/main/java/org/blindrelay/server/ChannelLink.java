@@ -1,6 +1,5 @@
 package org.blindrelay.server;
 
-import java.util.List;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
@@ -9,6 +8,7 @@ import java.net.StandardSocketOptions;
 import java.nio.ByteBuffer;
 import java.nio.channels.SelectionKey;
 import java.nio.channels.SocketChannel;
+import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
 import javax.net.ssl.SSLEngine;
@@ -154,7 +154,9 @@ final class ChannelLink extends FramedLink {
 
   private void connect(List<InetSocketAddress> addresses) {
     if (!released) {
-      connecting = new Connecting(reactor, addresses, socket -> attempt(() -> connected(socket)), this::fail);
+      connecting =
+          new Connecting(
+              reactor, addresses, socket -> attempt(() -> connected(socket)), this::fail);
       connecting.start();
     }
   }

@@ -41,7 +41,8 @@ class ConnectingTest {
     List<InetSocketAddress> addresses =
         Arrays.stream(ports).mapToObj(port -> new InetSocketAddress(HERE, port)).toList();
     reactor.execute(
-        new Connecting(reactor, addresses, outcome::complete, outcome::completeExceptionally)::start);
+        new Connecting(reactor, addresses, outcome::complete, outcome::completeExceptionally)
+            ::start);
     return Heard.await(outcome);
   }
 

@@ -5,6 +5,7 @@ import static org.blindrelay.simulation.machine.Scheduler.SECOND;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.blindrelay.format.ClusterMap;
@@ -79,6 +80,16 @@ final class Moves {
         .anyMatch(node -> world.servers.get(node).isDead());
   }
 
+  /** After a restore, replicas wait for nodes that are no members too. Status names those. */
+  private boolean isAwaitedInVain(Server dead) {
+    return dead.isDead()
+        && world.servers.stream()
+            .map(Server::report)
+            .filter(Objects::nonNull)
+            .flatMap(List::stream)
+            .anyMatch(report -> report.waitsFor().contains(dead.node()));
+  }
+
   /** All moves must end, and each node that left a partition must drop it. */
   void settle(Patience patience) {
     authority.downUntil(0);
@@ -89,7 +100,9 @@ final class Moves {
     patience.await(
         () -> {
           if (dice.now() > giveUpAt) {
-            world.servers.stream().filter(Server::isMissed).forEach(operator::declareLost);
+            world.servers.stream()
+                .filter(server -> server.isMissed() || isAwaitedInVain(server))
+                .forEach(operator::declareLost);
           }
           return authority.isSettled()
               && world.servers.stream().noneMatch(Server::isMissed)

@@ -77,7 +77,8 @@ final class Uplink {
   }
 
   private void finished(SyncResult result, Consumer<SyncResult> done) {
-    if (result.problems().equals(List.of(ClusterSync.SLOW_LINK)) || result.problems().equals(List.of(ClusterSync.SLOW_ROUNDS))) {
+    if (result.problems().equals(List.of(ClusterSync.SLOW_LINK))
+        || result.problems().equals(List.of(ClusterSync.SLOW_ROUNDS))) {
       witness.endedLate();
     }
     witness.answered(result.upToDate());

@@ -1,7 +1,5 @@
 package org.blindrelay.simulation;
 
-import org.blindrelay.wire.Locate;
-import org.blindrelay.sync.Lookups;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.blindrelay.simulation.Quay.sends;
 import static org.blindrelay.simulation.Scenario.Host.HONEST;
@@ -17,7 +15,9 @@ import org.blindrelay.client.SyncResult;
 import org.blindrelay.format.Hash;
 import org.blindrelay.simulation.check.Edits;
 import org.blindrelay.simulation.machine.Socket;
+import org.blindrelay.sync.Lookups;
 import org.blindrelay.wire.Frame;
+import org.blindrelay.wire.Locate;
 import org.junit.jupiter.api.Test;
 
 /** What a gateway and its devices spare each other when it has more to do than it can. */

@@ -1,7 +1,5 @@
 package org.blindrelay.simulation;
 
-import org.blindrelay.access.RevocationEntry.Erase;
-import org.blindrelay.client.SyncOptions;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.blindrelay.simulation.Scenario.Host.HONEST;
 import static org.blindrelay.simulation.machine.Scheduler.MILLI;
@@ -10,6 +8,8 @@ import static org.blindrelay.simulation.machine.Scheduler.SECOND;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import org.blindrelay.access.RevocationEntry.Erase;
+import org.blindrelay.client.SyncOptions;
 import org.blindrelay.format.Hash;
 import org.junit.jupiter.api.Test;
 
@@ -62,7 +62,8 @@ class PartlyCutStoriesTest {
     Uplink.sync(
         quay.admin.run(),
         SyncOptions.defaults(),
-        result -> savedAfter.add(result.upToDate() ? quay.scheduler.now() - start : Long.MAX_VALUE));
+        result ->
+            savedAfter.add(result.upToDate() ? quay.scheduler.now() - start : Long.MAX_VALUE));
     quay.scheduler.sleep(120 * SECOND);
 
     assertThat(savedAfter).singleElement().matches(micros -> micros < 30 * SECOND);

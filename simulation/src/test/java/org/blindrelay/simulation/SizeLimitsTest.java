@@ -1,6 +1,5 @@
 package org.blindrelay.simulation;
 
-import org.blindrelay.wire.Share;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.blindrelay.simulation.Scenario.Host.HONEST;
 import static org.blindrelay.simulation.machine.Scheduler.MILLI;
@@ -24,6 +23,7 @@ import org.blindrelay.wire.Ask;
 import org.blindrelay.wire.Frame;
 import org.blindrelay.wire.Listing;
 import org.blindrelay.wire.Read;
+import org.blindrelay.wire.Share;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -195,7 +195,10 @@ class SizeLimitsTest {
             Share.Builder page = Share.newBuilder().setSpaces(Wire.bytes(space)).setMore(true);
             pages.add(Frame.newBuilder().setShare(page).build());
           }
-          pages.add(pages.isEmpty() ? frame : frame.toBuilder().setShare(frame.getShare().toBuilder().clearSpaces()).build());
+          pages.add(
+              pages.isEmpty()
+                  ? frame
+                  : frame.toBuilder().setShare(frame.getShare().toBuilder().clearSpaces()).build());
           return pages;
         });
 

@@ -1,12 +1,5 @@
 package org.blindrelay.simulation;
 
-import org.blindrelay.reconcile.Wire;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.blindrelay.wire.Frame;
-import org.blindrelay.sync.ClusterSync;
-import org.blindrelay.client.SyncOptions;
-import java.time.Duration;
-import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.blindrelay.simulation.Quay.core;
 import static org.blindrelay.simulation.Quay.sends;
@@ -14,15 +7,22 @@ import static org.blindrelay.simulation.Scenario.Host.HONEST;
 import static org.blindrelay.simulation.machine.Scheduler.MILLI;
 import static org.blindrelay.simulation.machine.Scheduler.SECOND;
 
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import org.blindrelay.client.SyncOptions;
 import org.blindrelay.client.SyncResult;
 import org.blindrelay.format.Hash;
+import org.blindrelay.reconcile.Wire;
 import org.blindrelay.simulation.machine.Line;
 import org.blindrelay.simulation.machine.Weather;
+import org.blindrelay.sync.ClusterSync;
+import org.blindrelay.wire.Frame;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Links that are thin, or whose queue is seconds long. All times are simulated. */
 class ThinLinkStoriesTest {
@@ -163,7 +163,8 @@ class ThinLinkStoriesTest {
           if (frame.getHello().hasDeviceCredential()) {
             setRoundTrip(4500 * MILLI);
           } else if (frame.getRead().getLeaseMs() > 1 && sends(quay.anna, from)) {
-            Frame.Builder refusal = Wire.busy("no allowance", 30_000).setRequest(frame.getRequest());
+            Frame.Builder refusal =
+                Wire.busy("no allowance", 30_000).setRequest(frame.getRequest());
             for (int node = 0; node < 3; node++) {
               Frame reply = refusal.setNode(node).build();
               quay.scheduler.after(2250 * MILLI, () -> from.other().transmit(reply));

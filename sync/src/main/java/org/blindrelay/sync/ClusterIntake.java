@@ -1,6 +1,5 @@
 package org.blindrelay.sync;
 
-import org.blindrelay.format.Part;
 import com.google.protobuf.ByteString;
 import java.util.Collection;
 import java.util.HashSet;
@@ -11,6 +10,7 @@ import java.util.Set;
 import org.blindrelay.format.Bundle;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.Item;
+import org.blindrelay.format.Part;
 import org.blindrelay.format.Verified;
 import org.blindrelay.store.Batch;
 import org.blindrelay.store.PositionSet;

@@ -18,7 +18,8 @@ final class Deadline {
     this.loop = loop;
     this.progress = progress;
     this.expired = expired;
-    this.timer = timeout == null ? watch(progress.getAsLong()) : loop.after(Waits.millis(timeout), expired);
+    this.timer =
+        timeout == null ? watch(progress.getAsLong()) : loop.after(Waits.millis(timeout), expired);
   }
 
   private Loop.Timer watch(long before) {

@@ -78,7 +78,8 @@ public final class Lookups implements AutoCloseable {
     this.connector = new Connector(host, loop, dialer);
     this.open = connector.calls.group(connector::send);
     this.turns = new LineWaits(connector.monitor);
-    this.deadline = new Deadline(loop, timeout, () -> turns.progress(replies), () -> timedOut = true);
+    this.deadline =
+        new Deadline(loop, timeout, () -> turns.progress(replies), () -> timedOut = true);
     connector.onMapChange(() -> follow(host.map().partitionOf(space).replicas()));
     connector.start(new Events());
   }
@@ -253,7 +254,10 @@ public final class Lookups implements AutoCloseable {
     }
   }
 
-  /** Gives up on frozen replicas, but not on a line. The gateway's pulses stay under a byte a millisecond. */
+  /**
+   * Gives up on frozen replicas, but not on a line. The gateway's pulses stay under a byte a
+   * millisecond.
+   */
   private final class Stall {
     private long bytes = connector.bytesReceived();
     private boolean delivered;

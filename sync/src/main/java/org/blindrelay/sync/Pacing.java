@@ -78,7 +78,8 @@ final class Pacing {
   boolean isAlwaysLate(Round round) {
     boolean pastCap = !stands(Vouching.LEASE_CAP_MILLIS, round.nowMillis() - round.startedAt);
     lateRoundsAtCap = pastCap && !round.wasHeld ? lateRoundsAtCap + 1 : 0;
-    return lateRoundsAtCap >= (spacesRead < MANY_SPACES ? MAX_LATE_ROUNDS_AT_CAP : MAX_LATE_ROUNDS_WITH_MANY_SPACES);
+    return lateRoundsAtCap
+        >= (spacesRead < MANY_SPACES ? MAX_LATE_ROUNDS_AT_CAP : MAX_LATE_ROUNDS_WITH_MANY_SPACES);
   }
 
   /** From the last body stored to its receipts, which may wait for another reader's lease. */

@@ -1,10 +1,7 @@
 package org.blindrelay.sync;
 
-import static java.util.stream.Collectors.toList;
-import org.blindrelay.access.Chunks;
-import java.util.function.Predicate;
-import org.blindrelay.wire.Pulse;
 import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.toList;
 import static org.blindrelay.format.FormatException.check;
 
 import java.util.ArrayDeque;
@@ -14,6 +11,8 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.blindrelay.access.Chunks;
 import org.blindrelay.access.Credential;
 import org.blindrelay.access.RevocationEntry;
 import org.blindrelay.access.RevocationList;
@@ -35,6 +34,7 @@ import org.blindrelay.reconcile.Responder;
 import org.blindrelay.reconcile.RevocationWire;
 import org.blindrelay.reconcile.Wire;
 import org.blindrelay.wire.Frame;
+import org.blindrelay.wire.Pulse;
 import org.blindrelay.wire.Refusal;
 import org.blindrelay.wire.Share;
 import org.jspecify.annotations.Nullable;
@@ -104,7 +104,10 @@ public final class PeerSync implements Link.Listener {
     this.tally = new Tally(new Arrivals(host), options.listener());
     this.deadline =
         new Deadline(
-            loop, options.timeout(), () -> tally.progress + transfers, () -> fail("it ran out of time"));
+            loop,
+            options.timeout(),
+            () -> tally.progress + transfers,
+            () -> fail("it ran out of time"));
     watchForSilence(0);
     loop.after(PULSE_MILLIS, () -> pulse(0));
   }
@@ -229,9 +232,11 @@ public final class PeerSync implements Link.Listener {
     List<List<Hash>> chunks = Chunks.of(spaces, MAX_SPACES_PER_FRAME);
     List<Share> pages = new ArrayList<>();
     for (List<Hash> chunk : chunks.isEmpty() ? List.of(spaces) : chunks) {
-      Share.Builder page = pages.size() + 1 < chunks.size() ? Share.newBuilder().setMore(true) : last;
+      Share.Builder page =
+          pages.size() + 1 < chunks.size() ? Share.newBuilder().setMore(true) : last;
       page.setSpaces(Wire.bytes(chunk));
-      pages.add(page.setPartial(Wire.bytes(chunk.stream().filter(isPartial).collect(toList()))).build());
+      pages.add(
+          page.setPartial(Wire.bytes(chunk.stream().filter(isPartial).collect(toList()))).build());
     }
     return pages;
   }
@@ -241,7 +246,8 @@ public final class PeerSync implements Link.Listener {
     partial.addAll(Wire.hashes(share.getPartial()));
     turn.addAll(Wire.hashes(share.getSpaces()));
     if (share.getMore()) {
-      check(turn.size() + partial.size() < MAX_SHARED_SPACES, "the other device's list does not end");
+      check(
+          turn.size() + partial.size() < MAX_SHARED_SPACES, "the other device's list does not end");
       return;
     }
     turnsHeard++;

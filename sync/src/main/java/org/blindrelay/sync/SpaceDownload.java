@@ -1,6 +1,5 @@
 package org.blindrelay.sync;
 
-import java.util.function.LongUnaryOperator;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.toList;
 
@@ -16,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.LongUnaryOperator;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.blindrelay.format.ClusterMap;
@@ -379,7 +379,10 @@ final class SpaceDownload {
     if (listing.getIds().size() == listing.getWeightsCount() * Hash.BYTES) {
       List<Hash> listed = Wire.hashes(listing.getIds());
       for (int i = 0; i < listed.size(); i++) {
-        bytes += counts.test(listed.get(i)) ? weight.applyAsLong(Integer.toUnsignedLong(listing.getWeights(i))) : 0;
+        bytes +=
+            counts.test(listed.get(i))
+                ? weight.applyAsLong(Integer.toUnsignedLong(listing.getWeights(i)))
+                : 0;
       }
     }
     return bytes;

@@ -21,12 +21,15 @@ class SharePagesTest {
             .mapToObj(i -> Hash.fromBytes(ByteBuffer.allocate(Hash.BYTES).putInt(i).array()))
             .toList();
 
-    List<Share> pages = PeerSync.pages(Share.newBuilder().setChangesReceived(7), spaces, all -> true);
+    List<Share> pages =
+        PeerSync.pages(Share.newBuilder().setChangesReceived(7), spaces, all -> true);
 
     assertThat(pages).allMatch(page -> page.getSerializedSize() < Link.MAX_FRAME_BYTES);
-    assertThat(pages.stream().flatMap(page -> Wire.hashes(page.getSpaces()).stream()).toList()).isEqualTo(spaces);
+    assertThat(pages.stream().flatMap(page -> Wire.hashes(page.getSpaces()).stream()).toList())
+        .isEqualTo(spaces);
     assertThat(pages).allMatch(page -> page.getPartial().equals(page.getSpaces()));
     assertThat(pages.subList(0, pages.size() - 1)).allMatch(Share::getMore);
-    assertThat(pages.get(pages.size() - 1)).matches(page -> !page.getMore() && page.getChangesReceived() == 7);
+    assertThat(pages.get(pages.size() - 1))
+        .matches(page -> !page.getMore() && page.getChangesReceived() == 7);
   }
 }

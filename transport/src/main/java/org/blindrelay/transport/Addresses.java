@@ -1,12 +1,12 @@
 package org.blindrelay.transport;
 
-import java.net.UnknownHostException;
 import java.net.Inet6Address;
 import java.net.InetAddress;
-import java.util.Arrays;
-import java.util.ArrayList;
-import java.util.List;
 import java.net.InetSocketAddress;
+import java.net.UnknownHostException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.blindrelay.format.BlindrelayException;

@@ -1,14 +1,12 @@
 package org.blindrelay.transport;
 
 import java.io.IOException;
-import java.net.Inet6Address;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Proxy;
 import java.net.Socket;
 import java.net.UnknownHostException;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import javax.net.SocketFactory;
 import org.jspecify.annotations.Nullable;
