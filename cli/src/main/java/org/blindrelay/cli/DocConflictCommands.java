@@ -1,5 +1,6 @@
 package org.blindrelay.cli;
 
+import java.util.regex.Pattern;
 import java.util.ArrayList;
 import java.util.List;
 import org.blindrelay.client.Conflict;
@@ -11,6 +12,8 @@ import picocli.CommandLine.ParentCommand;
 
 /** The verbs of {@code doc} that show and settle conflicts. */
 final class DocConflictCommands {
+  private static final Pattern CONTROLS = Pattern.compile("\\p{Cc}");
+
   private DocConflictCommands() {}
 
   @Command(
@@ -63,7 +66,15 @@ final class DocConflictCommands {
                 + (isBlend ? "  as merged" : "  by " + value.author()));
       }
     }
+    lines.replaceAll(DocConflictCommands::escaped);
     return lines;
+  }
+
+  /** Keys and values come from other devices, and must not steer a terminal or start a line. */
+  private static String escaped(String line) {
+    return CONTROLS
+        .matcher(line)
+        .replaceAll(control -> "\\\\u%04x".formatted((int) control.group().charAt(0)));
   }
 
   private static String explain(Conflict conflict) {

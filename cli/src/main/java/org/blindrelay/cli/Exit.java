@@ -40,7 +40,7 @@ final class Exit {
     root.setExecutionStrategy(Exit::run);
     try {
       for (String arg : args) {
-        Input.requireDecoded(arg, "an argument");
+        Input.requireDecodedArgument(arg);
       }
       return root.execute(args);
     } catch (BlindrelayException | OutOfMemoryError e) {

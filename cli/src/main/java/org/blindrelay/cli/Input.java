@@ -1,5 +1,6 @@
 package org.blindrelay.cli;
 
+import java.util.List;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.BufferedInputStream;
@@ -67,6 +68,22 @@ final class Input implements AutoCloseable {
       throw new Exit.UsageException(what + " is not UTF-8. Use a UTF-8 terminal and locale.");
     }
     return text;
+  }
+
+  /** The same, but an argument may hold U+FFFD itself if the system shows that it was given so. */
+  static void requireDecodedArgument(String argument) {
+    if (argument.indexOf(0xFFFD) >= 0 && !givenArguments().contains(argument)) {
+      requireDecoded(argument, "an argument");
+    }
+  }
+
+  /** None if one of them is not UTF-8, or if the system does not show their bytes. */
+  private static List<String> givenArguments() {
+    try {
+      return List.of(Files.readString(Path.of("/proc/self/cmdline")).split("\0"));
+    } catch (IOException e) {
+      return List.of();
+    }
   }
 
   String name() {

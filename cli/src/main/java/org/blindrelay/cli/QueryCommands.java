@@ -1,5 +1,6 @@
 package org.blindrelay.cli;
 
+import java.util.regex.Pattern;
 import java.util.List;
 import org.blindrelay.client.Changes;
 import org.blindrelay.client.DocumentChange;
@@ -35,6 +36,8 @@ final class QueryCommands {
 
   @Command(name = "search", description = "Find the documents that have words starting so.")
   static final class Search implements Runnable {
+    private static final Pattern BLANKS = Pattern.compile("(?U)\\s+");
+
     @Mixin QueryOptions options;
 
     @Parameters(
@@ -71,6 +74,18 @@ final class QueryCommands {
             "This space has no text index here. Make one with 'index add SPACE words --text'.");
       }
       String text = String.join(" ", words);
+      List<Filter> eachWord =
+          BLANKS
+              .splitAsStream(text)
+              .filter(word -> word.codePoints().anyMatch(Character::isLetterOrDigit))
+              .map(word -> inAny(indexes, word))
+              .toList();
+      return eachWord.isEmpty() || indexes.size() == 1
+          ? inAny(indexes, text)
+          : new Filter.And(eachWord);
+    }
+
+    private static Filter inAny(List<String> indexes, String text) {
       return new Filter.Or(indexes.stream().map(each -> Filter.matches(each, text)).toList());
     }
   }

@@ -1,5 +1,7 @@
 package org.blindrelay.cli;
 
+import org.junit.jupiter.api.condition.OS;
+import org.junit.jupiter.api.condition.EnabledOnOs;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -36,6 +38,46 @@ class DocCommandTest {
                 blindrelay query s --where tide eq -high --where tide ne --
                 """);
     assertThat(out).contains("-hull-12");
+  }
+
+  @Test
+  void aSearchFindsWordsThatLieInTwoIndexes() {
+    String out =
+        shell.ok(
+            HOME
+                + """
+                blindrelay space create two
+                echo '{"title": "Rust", "notes": "at the bow"}' | blindrelay doc put two found
+                blindrelay index add two title /title --text
+                blindrelay index add two notes /notes --text
+                blindrelay search two rust , bow
+                """);
+    assertThat(out).contains("found\t");
+  }
+
+  @Test
+  @EnabledOnOs(OS.LINUX)
+  void aNameThatHoldsTheReplacementCharacterCanBeGiven() {
+    String name = "$'Troms\\xef\\xbf\\xbd'";
+    shell.ok(HOME + "echo '{\"a\": 1}' | blindrelay doc put s " + name);
+    assertThat(shell.ok(HOME + "blindrelay doc get s " + name)).contains("\"a\"");
+  }
+
+  @Test
+  void aConflictsKeyCannotSteerTheTerminal() {
+    String out =
+        shell.ok(
+            """
+            blindrelay --home one org create Tidewater > one.json
+            blindrelay --home one space create s
+            cp -r one twin
+            echo '{"x\\n\\u001b[2J": 1}' | blindrelay --home one doc put s d
+            echo '{"x\\n\\u001b[2J": 2}' | blindrelay --home twin doc put s d
+            blindrelay --home twin file write twin.work
+            blindrelay --home one file read twin.work
+            blindrelay --home one doc conflicts s d
+            """);
+    assertThat(out).contains("/x\\u000a\\u001b[2J").doesNotContain("\033");
   }
 
   @Test

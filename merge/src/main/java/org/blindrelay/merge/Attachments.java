@@ -103,6 +103,11 @@ public final class Attachments {
     return groups.values();
   }
 
+  /** Maps a name to a stored file's reference. It is not for applications, which have none. */
+  public static void attach(Transaction edit, String name, byte[] reference) {
+    edit.attach(name, reference);
+  }
+
   static void attach(Editor editor, String name, byte[] reference) {
     File old = list(editor.state()).get(listed(name));
     if (old != null) {

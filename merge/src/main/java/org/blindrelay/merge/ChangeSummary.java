@@ -1,5 +1,7 @@
 package org.blindrelay.merge;
 
+import org.jspecify.annotations.Nullable;
+import java.util.Arrays;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -56,12 +58,15 @@ public final class ChangeSummary {
     return operations(plaintext).stream().anyMatch(operation -> operation.kind() == Kind.ATTACH);
   }
 
-  /** Whether a change attaches a file under this name. */
-  public static boolean attaches(byte[] plaintext, String name) {
+  /** Whether a change attaches any file under this name, or this file under any. */
+  public static boolean attaches(byte[] plaintext, String name, byte @Nullable [] reference) {
     return operations(plaintext).stream()
         .filter(operation -> operation.kind() == Kind.ATTACH)
-        .map(operation -> Attachments.listed(String.valueOf(operation.path().key)))
-        .anyMatch(Attachments.listed(name)::equals);
+        .anyMatch(
+            operation ->
+                Attachments.listed(String.valueOf(operation.path().key))
+                        .equals(Attachments.listed(name))
+                    || Arrays.equals(operation.value().toBytes(), reference));
   }
 
   /** The name that the change gives its document. Check it before you trust it. */

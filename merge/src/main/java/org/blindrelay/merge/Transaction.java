@@ -134,7 +134,7 @@ public final class Transaction {
   }
 
   /** Maps a name to opaque bytes, apart from the JSON value. */
-  public void attach(String name, byte[] reference) {
+  void attach(String name, byte[] reference) {
     editor.atomically(() -> Attachments.attach(editor, Json.checkText(name), reference));
   }
 

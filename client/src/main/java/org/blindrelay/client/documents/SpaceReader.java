@@ -55,6 +55,12 @@ public final class SpaceReader {
       return value != null || isTooLarge;
     }
 
+    /** The same document with so many held bundles, which show in nothing else but are news. */
+    Shown holding(long bundles) {
+      Hash withHeld = new Encoder().id(digest).varint(bundles).hash();
+      return new Shown(name, value, json, status, hasConflicts, isTooLarge, withHeld);
+    }
+
     /** The same document without its value, as when that is too large to index. */
     public Shown tooLarge() {
       return new Shown(name, null, "", status, false, true, digest);
@@ -178,6 +184,18 @@ public final class SpaceReader {
    * so that many can be merged at once.
    */
   public Reading read(Topic document, LogView view) {
+    Reading reading = readValue(document, view);
+    long held =
+        view.held().isEmpty()
+            ? 0
+            : shared.holdings().store().space(space).positions(document, 0, Integer.MAX_VALUE)
+                .stream()
+                .filter(position -> view.held().get(Math.toIntExact(position)))
+                .count();
+    return held == 0 ? reading : new Reading(reading.size, () -> reading.shown.get().holding(held));
+  }
+
+  private Reading readValue(Topic document, LogView view) {
     Address address = new Address(space, document);
     DocumentStatus status = status(document, view);
     boolean isPreview = view.previews().containsKey(document);

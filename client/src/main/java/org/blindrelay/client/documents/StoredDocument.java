@@ -383,7 +383,7 @@ final class StoredDocument implements Document {
 
   /** The edit that adds an attachment whose parts are stored. Needs the lock. */
   Committer.Request attaching(String attachmentName, Attachment attachment) {
-    Consumer<Transaction> edit = tx -> tx.attach(attachmentName, attachment.encode());
+    Consumer<Transaction> edit = tx -> Attachments.attach(tx, attachmentName, attachment.encode());
     return request(unlessDeleted(edit), attachment.content().roots(), true, null);
   }
 
@@ -414,11 +414,13 @@ final class StoredDocument implements Document {
   public List<Hash> attachmentHistory(String attachmentName) {
     return locked(
         () -> {
+          // The second of two files with one name is listed under a name that no change gave it.
+          byte[] file = view(merged -> merged.attachments()).get(Attachments.listed(attachmentName));
           Set<Hash> changes = new LinkedHashSet<>();
           past()
               .forEach(
                   change -> {
-                    if (ChangeSummary.attaches(change.plaintext(), attachmentName)) {
+                    if (ChangeSummary.attaches(change.plaintext(), attachmentName, file)) {
                       changes.add(change.id());
                     }
                   });

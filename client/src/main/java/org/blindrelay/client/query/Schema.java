@@ -28,6 +28,9 @@ import org.blindrelay.store.Keys;
 
 /** A space's indexes, numbered: first the built-in ones, then the declared ones in order. */
 record Schema(List<Index> declared) {
+  /** Rises when a value gives other terms than it did, so that indexes are made again. */
+  private static final int TERMS_VERSION = 1;
+
   static final int NAME = 0;
   static final int STATUS = 1;
   private static final int CONFLICTS = 2;
@@ -79,7 +82,7 @@ record Schema(List<Index> declared) {
   }
 
   Hash digest() {
-    return encode().hash();
+    return encode().u8(TERMS_VERSION).hash();
   }
 
   /** Adds an index, or replaces the one of that name. */
@@ -168,7 +171,7 @@ record Schema(List<Index> declared) {
 
   private static void addValues(Index index, int number, JsonObject document, Set<Term> terms) {
     NavigableSet<Bytes> values = new TreeSet<>();
-    Fields.visit(index, document, found -> values.add(new Bytes(Values.encode(found))));
+    Fields.visit(index, document, found -> values.add(new Bytes(Values.encodeField(found))));
     terms.add(
         new Term(number, values.isEmpty() ? new Bytes(Values.NONE) : values.pollFirst(), true));
     values.forEach(other -> add(new Term(number, other, false), terms));

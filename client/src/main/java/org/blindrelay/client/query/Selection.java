@@ -70,8 +70,11 @@ final class Selection {
     return copy;
   }
 
-  /** Text that is equal but for how its characters are composed is the same text. */
+  /** Fields are indexed composed. Names are indexed as they are stored, since rows show them. */
   private BitSet compareAnySpelling(Filter.Compare filter) {
+    if (!filter.index().equals(Index.NAME)) {
+      return compare(filter, Values.encodeField(filter.value()));
+    }
     BitSet passed = compare(filter, Values.encode(filter.value()));
     if ((filter.relation() == Filter.Relation.EQUAL
             || filter.relation() == Filter.Relation.STARTS_WITH)

@@ -1,5 +1,6 @@
 package org.blindrelay.client.query;
 
+import org.blindrelay.client.documents.Spellings;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.gson.JsonElement;
@@ -45,6 +46,13 @@ final class Values {
       return new byte[] {BOOLEAN, (byte) (scalar.getAsBoolean() ? 1 : 0)};
     }
     return scalar.isNumber() ? number(scalar.getAsString()) : encode(scalar.getAsString());
+  }
+
+  /** A field's value. Text that is equal but for how its characters are composed is one value. */
+  static byte[] encodeField(JsonElement value) {
+    return value instanceof JsonPrimitive text && text.isString()
+        ? encode(Spellings.composed(text.getAsString()))
+        : encode(value);
   }
 
   static byte[] encode(String text) {

@@ -1,5 +1,6 @@
 package org.blindrelay.client.documents;
 
+import org.blindrelay.merge.Attachments;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -160,9 +161,9 @@ enum Misdeed {
                   .encode();
           v.bundle(
               v.change(
-                  v.heads().subList(0, 1), v.plaintext(edit -> edit.attach("file" + bytes, file))));
+                  v.heads().subList(0, 1), v.plaintext(edit -> Attachments.attach(edit, "file" + bytes, file))));
         }
-        v.bundle(v.change(heads, v.plaintext(edit -> edit.attach("junk", v.noise(9)))));
+        v.bundle(v.change(heads, v.plaintext(edit -> Attachments.attach(edit, "junk", v.noise(9)))));
       }
       case PUBLISHES_A_FALSE_SNAPSHOT -> {
         SnapshotHeader truth = v.snapshot(part -> {});
