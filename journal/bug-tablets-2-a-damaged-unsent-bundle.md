@@ -13,8 +13,10 @@ unreadable object was a dead end for the whole chain. Salvage read only private 
 
 ## Fix
 
-Salvage now reads every log, and the chunks of unsent bundles. It reads a thing three times before it gives
-it up, since [a failed read is not damage](bug-tablets-1-a-failed-read-deleted-work.md). Giving up is left
+Salvage now reads every log, and the chunks of unsent bundles. It gives up only what it has read and cannot
+decrypt. A first version gave up after three failed reads, and the next tester's script
+[failed three in a row](bug-clients-11-salvage-replaced-sound-keys.md). An I/O error now fails the salvage, so a
+bad sector takes a copy of the folder first. Giving up is left
 to salvage, which the sync's problem now names, because it destroys what a shipmate might still supply.
 
 - **A chunk** is dropped, and the attachment is named. Replicas now take a bundle without chunks that nobody

@@ -1,8 +1,8 @@
 package org.blindrelay.cli;
 
-import java.util.regex.Pattern;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.regex.Pattern;
 import org.blindrelay.client.Conflict;
 import org.blindrelay.merge.Json;
 import picocli.CommandLine.Command;

@@ -1,7 +1,7 @@
 package org.blindrelay.cli;
 
-import java.util.regex.Pattern;
 import java.util.List;
+import java.util.regex.Pattern;
 import org.blindrelay.client.Changes;
 import org.blindrelay.client.DocumentChange;
 import org.blindrelay.client.Filter;

@@ -19,7 +19,9 @@ import org.blindrelay.client.internal.Core;
 import org.blindrelay.client.internal.Office;
 import org.blindrelay.format.Hash;
 import org.blindrelay.store.Batch;
+import org.blindrelay.store.DamagedException;
 import org.blindrelay.store.Engine;
+import org.blindrelay.store.ForwardingEngine;
 import org.blindrelay.store.sqlite.SqliteEngine;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -132,6 +134,41 @@ class SalvageTest {
       assertThat(tablet.space("aurora").document("log").read().keySet())
           .contains("f0", "f99")
           .hasSizeBetween(80, 100);
+    }
+  }
+
+  @Test
+  void unsentWorkIsNotGivenUpForReadsThatFail() {
+    try (Device tablet = Device.open(home, KEY, OPTIONS)) {
+      tablet.space("aurora").document("hull").attach("crack", new byte[1000]);
+      tablet.core().seal();
+    }
+    Platform failing =
+        new Platform() {
+          @Override
+          public Engine openStore(Path file, boolean fsync) {
+            return new ForwardingEngine(SqliteEngine.open(file, fsync)) {
+              @Override
+              public byte[] get(Table table, byte[] key) {
+                if (table == BODIES) {
+                  throw new DamagedException("input/output error", new IOException());
+                }
+                return super.get(table, key);
+              }
+            };
+          }
+
+          @Override
+          public long elapsedMillis() {
+            return 0;
+          }
+        };
+
+    assertThatThrownBy(() -> Device.salvage(home, KEY, OPTIONS.withPlatform(failing)))
+        .hasMessageContaining("Nothing was changed");
+
+    try (Device tablet = Device.open(home, KEY, OPTIONS)) {
+      assertThat(fileBytes(tablet, "hull")).isEqualTo(1000);
     }
   }
 

@@ -1,13 +1,13 @@
 package org.blindrelay.merge;
 
-import org.jspecify.annotations.Nullable;
-import java.util.Arrays;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import org.blindrelay.merge.Operation.Kind;
+import org.jspecify.annotations.Nullable;
 
 /** Reads a change's plaintext on its own, without its document. */
 public final class ChangeSummary {

@@ -23,9 +23,6 @@ import org.jspecify.annotations.Nullable;
  * and cuts it back. It trusts no row of the index, and marks nothing by reading.
  */
 public final class LogRepair {
-  /** What is given up for failing so often is not a fault that passes. */
-  public static final int READ_TRIES = 3;
-
   private final Store store;
   private final Engine engine;
   private final Hash id;
@@ -45,13 +42,8 @@ public final class LogRepair {
 
   /** The item whose body lies at a position, or null if there is none that can be read. */
   public @Nullable Item item(long position) {
-    for (int tries = 0; tries < READ_TRIES; tries++) {
-      byte[] body = engine.getUnlessDamaged(BODIES, space().bodyKey(position));
-      if (body != null) {
-        return Item.parseStored(id, body);
-      }
-    }
-    return null;
+    byte[] body = engine.getUnlessDamaged(BODIES, space().bodyKey(position));
+    return body == null ? null : Item.parseStored(id, body);
   }
 
   /** The entry at a position, or null unless the row of its id leads back there. */

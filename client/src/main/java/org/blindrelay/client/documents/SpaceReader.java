@@ -188,7 +188,11 @@ public final class SpaceReader {
     long held =
         view.held().isEmpty()
             ? 0
-            : shared.holdings().store().space(space).positions(document, 0, Integer.MAX_VALUE)
+            : shared
+                .holdings()
+                .store()
+                .space(space)
+                .positions(document, 0, Integer.MAX_VALUE)
                 .stream()
                 .filter(position -> view.held().get(Math.toIntExact(position)))
                 .count();

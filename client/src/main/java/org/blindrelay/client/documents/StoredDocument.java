@@ -415,7 +415,8 @@ final class StoredDocument implements Document {
     return locked(
         () -> {
           // The second of two files with one name is listed under a name that no change gave it.
-          byte[] file = view(merged -> merged.attachments()).get(Attachments.listed(attachmentName));
+          byte[] file =
+              view(merged -> merged.attachments()).get(Attachments.listed(attachmentName));
           Set<Hash> changes = new LinkedHashSet<>();
           past()
               .forEach(

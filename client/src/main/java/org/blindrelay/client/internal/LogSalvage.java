@@ -283,9 +283,7 @@ final class LogSalvage {
   /** Deletes those of the parts that cannot be read, and returns them. */
   private List<Hash> giveUp(Collection<Hash> parts) {
     List<Hash> lost = new ArrayList<>(parts);
-    for (int tries = 0; tries < LogRepair.READ_TRIES; tries++) {
-      lost.removeIf(part -> stored().part(part) != null || !stored().isDamaged(part));
-    }
+    lost.removeIf(part -> stored().part(part) != null || !stored().isDamaged(part));
     lost.forEach(new PartUses(workspace.holdings.store(), space)::drop);
     return lost;
   }

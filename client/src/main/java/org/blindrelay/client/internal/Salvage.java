@@ -14,14 +14,18 @@ import org.blindrelay.client.SalvageReport;
 import org.blindrelay.client.documents.BacklogSalvage;
 import org.blindrelay.client.documents.SpaceReader;
 import org.blindrelay.format.BlindrelayException;
+import org.blindrelay.format.FormatException;
 import org.blindrelay.format.Hash;
 import org.blindrelay.secrets.ContentKey;
 import org.blindrelay.secrets.DeviceSecrets;
 import org.blindrelay.store.Batch;
+import org.blindrelay.store.DamagedException;
 import org.blindrelay.store.Engine;
 import org.blindrelay.store.ForwardingEngine;
 import org.blindrelay.store.Keys;
+import org.blindrelay.store.StoreException;
 import org.blindrelay.sync.Coverage;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Gets a device with rotten rows going again. Most rows follow from the items in the store, and are
@@ -51,6 +55,22 @@ public final class Salvage {
         new ForwardingEngine(store) {
           @Override
           public void sync() {}
+
+          /** Only what was read and does not decrypt may be given up. A read's error may pass. */
+          @Override
+          public byte @Nullable [] get(Table table, byte[] key) {
+            try {
+              return super.get(table, key);
+            } catch (DamagedException e) {
+              if (e.getCause() instanceof FormatException) {
+                throw e;
+              }
+              throw new StoreException(
+                  (e.getMessage() + ". Nothing was changed. If it lasts, copy what can be read of")
+                      + " the device's folder to another disk, and salvage the copy.",
+                  e);
+            }
+          }
         };
     List<String> notes = new ArrayList<>();
     if (logWasCut) {

@@ -1,6 +1,5 @@
 package org.blindrelay.client.documents;
 
-import org.blindrelay.merge.Attachments;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -18,6 +17,7 @@ import org.blindrelay.format.Mutations;
 import org.blindrelay.format.PublicKey;
 import org.blindrelay.format.Statement;
 import org.blindrelay.format.Topic;
+import org.blindrelay.merge.Attachments;
 import org.blindrelay.merge.Json;
 import org.blindrelay.merge.Transaction;
 import org.blindrelay.reconcile.SnapshotIndex;
@@ -161,9 +161,11 @@ enum Misdeed {
                   .encode();
           v.bundle(
               v.change(
-                  v.heads().subList(0, 1), v.plaintext(edit -> Attachments.attach(edit, "file" + bytes, file))));
+                  v.heads().subList(0, 1),
+                  v.plaintext(edit -> Attachments.attach(edit, "file" + bytes, file))));
         }
-        v.bundle(v.change(heads, v.plaintext(edit -> Attachments.attach(edit, "junk", v.noise(9)))));
+        v.bundle(
+            v.change(heads, v.plaintext(edit -> Attachments.attach(edit, "junk", v.noise(9)))));
       }
       case PUBLISHES_A_FALSE_SNAPSHOT -> {
         SnapshotHeader truth = v.snapshot(part -> {});

@@ -15,7 +15,8 @@ class HeldFeedTest {
   void eachHeldEditOfADocumentIsNews() {
     Office office = new Office(1);
     office.report(office.admin).put("{}");
-    List<Core> leavers = List.of(office.member("cy", Role.WRITER), office.member("di", Role.WRITER));
+    List<Core> leavers =
+        List.of(office.member("cy", Role.WRITER), office.member("di", Role.WRITER));
     for (Core leaver : leavers) {
       office.report(leaver).edit(edit -> edit.set("/by", leaver.identity().name()));
       office.admin.remove(office.space, leaver.identity().name());

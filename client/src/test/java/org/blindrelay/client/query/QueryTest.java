@@ -110,7 +110,8 @@ class QueryTest {
     note("composed", "\u00c5lesund caf\u00e9");
     note("decomposed", "A\u030alesund cafe\u0301");
     note("mixed", "\u00c5lesund cafe\u0301");
-    assertThat(names(space.query(Query.all().where(Filter.equal("text", "A\u030alesund caf\u00e9")))))
+    assertThat(
+            names(space.query(Query.all().where(Filter.equal("text", "A\u030alesund caf\u00e9")))))
         .hasSize(3);
     assertThat(names(space.query(Query.all().where(Filter.startsWith("text", "A"))))).isEmpty();
     assertThat(space.countBy("text", Filter.all())).hasSize(1);
