@@ -10,4 +10,4 @@ An edit names the document's whole frontier of bundles, since a header may lie a
 `Committer` now first seals bundles of one empty change, each naming 1,024 of the frontier, until the rest fit. A device's bundle needs its previous one, so the edit's ack covers all. The cost is one more change in the history for each
 thousand unrelated bundles.
 
-Test: `HostileMemberTest.anEditNeedsEveryBundleOfItsPastHoweverManyAreUnrelated`.
+Test: `HostileMemberTest.anEditNeedsEveryBundleOfItsPastHoweverManyAreUnrelated`. Its first draft passed without the fix: it never checked that the honest device took the bundles.

@@ -59,10 +59,11 @@ class HostileMemberTest {
   @Test
   void anEditNeedsEveryBundleOfItsPastHoweverManyAreUnrelated() {
     Vandal vandal = new Vandal(1);
+    vandal.office.carry(vandal.own.core, vandal.honest.core);
     List<Hash> heads = vandal.heads();
     for (int i = 0; i < 2200; i++) {
       Change change = vandal.change(heads, new byte[0]);
-      vandal.offer(vandal.bundle(change), vandal.honest.core);
+      assertThat(vandal.offer(vandal.bundle(change), vandal.honest.core)).isTrue();
       heads = List.of(change.id());
     }
 
