@@ -88,6 +88,25 @@ class SlipsTest extends OpenSurvey {
   }
 
   @Test
+  void settlingATextAgainAfterAnUndoLeavesAShipmatesTypingElsewhere() {
+    ship.ours(SURVEY).edit(edit -> edit.splice("/notes", 4, 5, "bent"));
+    ship.theirs(SURVEY).edit(edit -> edit.splice("/notes", 4, 5, "rusty"));
+    ship.meet();
+    browser.press("by admin");
+    eventually(() -> assertThat(stored("/notes")).isEqualTo("Bow rusty. Stern dry."));
+    browser.press("Undo");
+    browser.awaitText(".conflict", "bent");
+    ship.meet();
+    ship.theirs(SURVEY).edit(edit -> edit.splice("/notes", edit.length("/notes") - 4, 3, "wet"));
+    browser.find(".conflict .option").click();
+    eventually(() -> assertThat(ship.ours(SURVEY).conflicts()).isEmpty());
+    String settled = stored("/notes");
+    ship.meet();
+    assertThat(stored("/notes")).isEqualTo(settled.replace("dry", "wet"));
+    assertThat(ship.ours(SURVEY).conflicts()).isEmpty();
+  }
+
+  @Test
   void aDoubleTapOnADisputedRatingRatesNothingElse() {
     browser.resize(1180, 2400); // With nothing to scroll, the rows move when the card goes.
     ship.theirs(SURVEY).edit(edit -> edit.set("/hull/plating", "defect"));

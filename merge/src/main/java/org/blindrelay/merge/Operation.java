@@ -79,6 +79,7 @@ record Operation(Kind kind, Path path, Place place, long subject, Value value, l
     return UndoMark.is(this)
         || SeenMark.is(this)
         || SettledMark.is(this)
+        || SettledMark.isForText(this)
         || ChoiceMark.is(this)
         || WriteMark.is(this)
         || PieceMark.is(this);

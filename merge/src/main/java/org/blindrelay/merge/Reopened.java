@@ -79,7 +79,11 @@ final class Reopened {
     if (read != null && !context.isTrial() && read.concerns.test(operation)) {
       read = null;
     }
-    boolean overwrites = Recall.isClearing(operation) || !operation.kind().isInValue();
+    context.settlesTexts |= SettledMark.isForText(operation);
+    boolean overwrites =
+        Recall.isClearing(operation)
+            || !operation.kind().isInValue()
+            || (context.settlesTexts && operation.kind().editsText());
     if (!entries.isEmpty() && !context.held && overwrites) {
       settle(placeOf(operation), context);
     }

@@ -1,8 +1,8 @@
 package org.blindrelay.merge;
 
-import static java.util.Objects.requireNonNull;
-
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.blindrelay.format.BlindrelayException;
@@ -65,10 +65,17 @@ public final class Resolution implements Consumer<Transaction> {
       editor.emit(chosen.removed() ? Kind.DELETE : Kind.UNDELETE, path, Value.NULL);
       return;
     }
-    // A reopened conflict has no clashes in the real text, so only overwriting it can settle it.
-    if (conflict.kind() == Conflict.Kind.TEXT && !editor.state().reopened.places().contains(path)) {
-      settleText(editor, editor.root().require(conflict.pointer()), chosen.value().getAsString());
-      return;
+    if (conflict.kind() == Conflict.Kind.TEXT) {
+      Location text = editor.root().require(conflict.pointer());
+      boolean isReopened = editor.state().reopened.places().contains(path);
+      // Where rival writes stand behind a reopened text, only overwriting it ends them too.
+      if (!isReopened || (text.is(ValueType.TEXT) && text.slot().writes().size() == 1)) {
+        if (isReopened) {
+          touchDisputed(editor, text, conflict);
+        }
+        settleText(editor, text, chosen.value().getAsString());
+        return;
+      }
     }
     Location parent = editor.root().require(Pointer.parent(conflict.pointer()));
     if (conflict.index() >= 0) {
@@ -90,14 +97,29 @@ public final class Resolution implements Consumer<Transaction> {
    */
   private static void settleText(Editor editor, Location text, String wanted) {
     SharedText shared = text.slot().text();
-    TextReview listed = requireNonNull(shared.review(text.slot().writes(), editor.history()));
-    listed.clashes.forEach(clash -> editor.touch(text, clash.anchor));
+    TextReview listed = shared.review(text.slot().writes(), editor.history());
+    if (listed != null) {
+      listed.clashes.forEach(clash -> editor.touch(text, clash.anchor));
+    }
     int[] letters = wanted.codePoints().toArray();
     for (Alignment.Gap gap : Alignment.gapsFromEnd(letters(shared.content()), letters(wanted))) {
       String typed = new String(letters, gap.newStart(), gap.newLength());
       editor.splice(text, gap.oldStart(), gap.oldLength(), typed);
     }
     settleClashes(editor, text);
+  }
+
+  /** A reopened conflict has no clashes in the real text. They lie where its versions differ. */
+  private static void touchDisputed(Editor editor, Location text, Conflict conflict) {
+    SettledMark.addForText(editor);
+    SharedText shared = text.slot().text();
+    List<Integer> shown = letters(shared.content());
+    Set<Integer> ends = new TreeSet<>();
+    for (Conflict.Value version : conflict.values()) {
+      Alignment.gapsFromEnd(shown, letters(version.value().getAsString()))
+          .forEach(gap -> ends.add(gap.oldStart() + Math.min(gap.oldLength(), 1)));
+    }
+    ends.forEach(end -> editor.touch(text, end == 0 ? Ids.START : shared.sequence().idAt(end - 1)));
   }
 
   /** Settles a text's conflicts in favour of what shows. */

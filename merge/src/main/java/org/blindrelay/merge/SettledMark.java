@@ -12,6 +12,8 @@ import org.blindrelay.merge.Operation.Kind;
 public final class SettledMark {
   private static final Path NAME = Path.ROOT.key("\0settled");
 
+  private static final Path TEXT = Path.ROOT.key("\0settled text");
+
   private SettledMark() {}
 
   /** Marks an edit that is complete, if it splices such a place and all were settled before it. */
@@ -33,5 +35,14 @@ public final class SettledMark {
 
   static boolean is(Operation operation) {
     return operation.kind() == Kind.DETACH && operation.path().equals(NAME);
+  }
+
+  /** Says it only of the texts that the edit goes on to splice. */
+  static void addForText(Editor editor) {
+    editor.emit(Kind.DETACH, TEXT, Value.NULL);
+  }
+
+  static boolean isForText(Operation operation) {
+    return operation.kind() == Kind.DETACH && operation.path().equals(TEXT);
   }
 }

@@ -59,6 +59,32 @@ class ReopenedTest {
     assertThat(device.string("/t")).isEqualTo("ASheet 7 mm.");
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void choosingAgainInATextLeavesTypingElsewhereAndCanBeUndone(int choice) {
+    List<Device> devices = Device.sharing(2, START);
+    Device device = devices.get(0);
+    device.edit(edit -> edit.splice("/t", 6, 2, "9"));
+    devices.get(1).edit(edit -> edit.splice("/t", 6, 2, "8"));
+    Device.syncAll(devices);
+    device.undo(splice(device, 6, 1, ""));
+    Device.syncAll(devices);
+    Conflict conflict = device.conflicts().get(0);
+    String chosen = conflict.values().get(choice).value().getAsString();
+
+    devices.get(1).edit(edit -> edit.splice("/t", 0, 5, "Sheet"));
+    Change again = device.edit(new Resolution(conflict.id(), choice, device.log.values()::forEach));
+    Device.syncAll(devices);
+    assertThat(device.string("/t")).isEqualTo(chosen.replace("Plate", "Sheet"));
+    assertThat(device.conflicts()).isEmpty();
+
+    device.undo(device.edit(edit -> edit.splice("/t", 0, 0, "A ")));
+    assertThat(device.conflicts()).isEmpty();
+    device.undo(again);
+    assertThat(Device.offers(device.conflicts()))
+        .contains("/t \"Sheet 8 mm.\"", "/t \"Sheet 9 mm.\"");
+  }
+
   private static Change splice(Device device, int at, int delete, String insert) {
     return device.edit(
         edit -> {
