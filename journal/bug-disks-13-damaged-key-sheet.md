@@ -14,3 +14,6 @@ absent (`KeySheets`), asks every replica for each once, and tries its keys again
 A replica dropped a snapshot's damaged chunk in the same way. It now forgives only parts that its source never had.
 
 Test: `DamageSweepTest.eachKindOfObjectRotsOnEachReplicaInTurn`, for the kinds "sheet" and "snapshot's chunk".
+
+The tester's script could not confirm the fix. With no harm to stop at, it goes on restarting nodes until their segments are packed, and then cannot find the sheets. I wrote another with the same
+set-up and verdict, which spoils two copies at once so that the reader meets one. It shows the bug in 0.2.0, and passes now.
