@@ -19,6 +19,9 @@ The first version of the test failed, and showed what is left. A space that hold
 is read in full even when unfollowed, since only such a read can cover that work. If that very space is too
 large, it cannot be freed until room is made elsewhere. The device opens and reads meanwhile.
 
+The tester's script waits for a write to fail for want of room, which no longer happens, so it gives no verdict.
+Its replacement has the same disk and spaces, reads with no byte left, and checks that the room comes back.
+
 Cost: a disk under 320 MB refuses edits sooner than it did.
 
 Test: `FullDiskTest.aSpaceThatIsLargerThanTheDiskCanBeReadAndFreed`, on a real file system of 48 MB.
