@@ -76,7 +76,8 @@ final class LiveHostView {
       Path store = sandbox.cluster().dataDir(NODE);
       List<Path> files = Disk.tree(store).stream().filter(Files::isRegularFile).toList();
       List<Long> now = files.stream().map(file -> file.toFile().length()).toList();
-      if (!now.equals(sizes)) {
+      // Once the store is deleted, opening an empty copy would make its folders again.
+      if (!files.isEmpty() && !now.equals(sizes)) {
         changes = readCopy(store, files);
         sizes = now;
       }
