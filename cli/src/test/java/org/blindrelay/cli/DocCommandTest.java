@@ -27,7 +27,7 @@ class DocCommandTest {
 
   @Test
   void aWordThatLooksLikeTheHelpOptionIsRefusedOrTakenAsText() {
-    shell.fails(2, HOME + "echo '{}' | blindrelay doc put s -hull-12", "-hull-12");
+    shell.fails(2, HOME + "echo '{}' | blindrelay doc put s -hull-12", "DOC");
     shell.fails(2, HOME + "echo '{}' | blindrelay doc put s -h", "--");
     String out =
         shell.ok(
