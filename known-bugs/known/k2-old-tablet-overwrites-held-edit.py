@@ -1,0 +1,24 @@
+#!/usr/bin/env python3
+"""K2. On 0.1.0, Ada's finding is held. Bo cannot see it, and writes the same field. The administrator upgrades, and admits the finding.
+It must show, or be offered in a conflict. Control: all have the present version."""
+from known import *
+
+with Rig(cli=CLI if CONTROL else released()) as rig:
+    ada, bo = rig.device("ada"), rig.device("bo")
+    ada.put("survey", {"hull": "unchecked"})
+    settle(ada, bo, rig.admin)
+    ada.edit("survey", set_to("/hull", "CRACKED"))
+    rig.admin("space", "remove", rig.space, "ada")
+    rig.admin.sync()
+    ada.try_sync(30)  # It hands in its work, and is told that it was removed.
+    bo.sync()
+    need(bo.get("survey") == {"hull": "unchecked"}, "the edit is not held")
+    bo.edit("survey", set_to("/hull", "sound"))
+    settle(bo, rig.admin)
+    rig.stop_cluster()
+    rig.cli = rig.admin.cli = CLI
+    rig.start_cluster()
+    rig.admin("space", "admit", rig.space, "--all")
+    rig.admin.sync()
+    value, open_ones = rig.admin.get("survey"), conflicts(rig.admin, "survey")
+    verdict("CRACKED" in json.dumps([value, open_ones]), f"after the admission: {json.dumps(value)}, with {len(open_ones)} conflicts")
