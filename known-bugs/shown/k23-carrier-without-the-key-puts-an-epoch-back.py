@@ -2,8 +2,6 @@
 """K23, what remains. A member hears of a new key from a writer's sync file, which has only the writer's sheet. After a restore
 that member, who lacks the key, is the first to put the record back. The writer's edit under it is "saved". If the writer and the
 administrator are then lost, another member must still be able to read it. Control: the writer puts the record back itself."""
-import sys
-sys.path.insert(0, "/work/shared/repro/known")
 from known import *
 
 with Rig() as rig:

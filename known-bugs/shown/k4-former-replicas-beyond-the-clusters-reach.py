@@ -1,8 +1,6 @@
 #!/usr/bin/env python3
 """K4, what remains, and has no fix. Three nodes are replaced, and come back with old disks while the real cluster is down.
 A tablet with the old map must not be "up to date" without an acked edit. Control: the real cluster runs, and tells them."""
-import sys
-sys.path.insert(0, "/work/shared/repro/known")
 from known import *
 
 with Rig() as rig:
