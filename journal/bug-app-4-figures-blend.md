@@ -1,7 +1,6 @@
 # Two corrections of one figure blended into a figure that nobody wrote
 
-Status: partly fixed. The merge's part is done. I did not change the web app, or try it: that tester also saw its card dismissed by
-typing elsewhere in the notes.
+Status: fixed.
 
 **Found by** the tester of the app. From `Thickness 25 mm.`, B made it 9 and A made it 1. They reconnected, and A typed `4`. The
 text was `914 mm`, with no conflict. With 11 against 10, the conflict offered `111`, `101` and `1011`. Edits that only insert, such
@@ -22,3 +21,6 @@ conflict. `ReversalTest` showed that; they now count only in the versions.
 forgotten. A clash that was ended by typing on under an earlier release is listed again.
 
 **Tests.** `TextConflictTest.typingOnInABlendAddsToTheTypistsOwnVersion` and `figuresThatAreTypedKeyByKeyWhileSyncingAreOfferedAsTyped`.
+
+The web app needed no change. Three of the tester's cases were run again in Chromium, once each: the keystroke after meeting, typing elsewhere in the notes, and two people
+typing one location. Each ended with its conflict.

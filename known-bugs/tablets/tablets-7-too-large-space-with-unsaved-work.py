@@ -1,9 +1,6 @@
 #!/usr/bin/env python3
 """TABLETS-7, what remains. A space is larger than the tablet's disk, and the tablet has an edit of its own in it that no complete sync
 has covered. The documented cure (unfollow, sync, free) must work. Control: the edit was synced before the space grew. Needs cc."""
-import sys
-from pathlib import Path
-sys.path.insert(0, str(next(p for p in (Path(__file__).resolve().parents[1] / "tablets", Path("/work/shared/repro/tablets")) if (p / "faults.py").exists())))
 from faults import *
 
 with Rig() as rig:
