@@ -11,3 +11,6 @@ even fresh ones from a courier are refused for such an item; that is the cost.
 
 `SavedStoriesTest.whatAQuorumNoLongerListsIsNotSavedThoughTheSyncEndsThereAndOldReceiptsCome` shows it, and `SavedPropertyTest`
 replays all earlier receipts at random.
+
+The tester's script passed with this fix. Since K5's it can no longer tell: it needs the tablet to be unable to put the report back, and a metered tablet now uploads it without
+the photo, so it really is saved. The script has no replacement yet; the two tests above still cover the rule.

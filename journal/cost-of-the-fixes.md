@@ -1,0 +1,16 @@
+# What the fixes of 0.3.0 cost the port sync
+
+`./blindrelay fleet run workloads/port-dense.json --seed 28517`, three times at f9c3d0b0 and three times at 51a35b21, alternately, on a 32-core AMD EPYC machine that ran
+nothing else. Its host was shared. No run had a violation.
+
+| Each run, in order | f9c3d0b0 | 51a35b21 |
+| --- | --- | --- |
+| Returning device, to up to date: p50, ms | 124, 101, 115 | 96, 110, 147 |
+| p99, ms | 767, 553, 745 | 532, 738, 942 |
+| Its second sync: p99, ms | 310, 235, 329 | 278, 357, 453 |
+| Server CPU a device, ms | 37.6, 34.1, 37.7 | 33.5, 34.7, 39.2 |
+| CPU of a device's calling thread: p50, ms | 69, 58, 65 | 57, 58, 66 |
+| Time that the machine's CPUs waited for the host, s | 36, 4, 41 | 6, 3, 77 |
+
+The runs differ more with the host's load than with the commit. Only the second sync's median p99, 357 ms against 310, lies outside the old range. So no cost is shown here, and one
+of a tenth could hide. This workload has no revocation, no restore and no upgraded store, where the larger costs lie; each bug's file names its own.
