@@ -2,15 +2,23 @@ package org.blindrelay.chaos.load;
 
 import java.util.List;
 import java.util.Random;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.blindrelay.chaos.load.Reports.Copy;
 import org.blindrelay.chaos.record.Event.Viewed;
 import org.blindrelay.client.SyncOptions;
 import org.blindrelay.client.SyncResult;
+import org.blindrelay.client.internal.Core;
 import org.blindrelay.format.BlindrelayException;
 
 /** Mostly syncs on a metered link, and fetches some of the attachments that this leaves out. */
 final class Metered extends Extra {
   static final String NAME = "metered";
+
+  private static final Pattern LEFT_OUT =
+      Pattern.compile(
+          "everything else was copied, but on the other device, item (\\w+) of space \\S+ was left"
+              + " out: the source lacks one of its attachments");
 
   Metered(Setting setting) {
     super(setting, setting.open(NAME));
@@ -28,10 +36,30 @@ final class Metered extends Extra {
           .limit(1)
           .forEach(this::fetch);
     } else if (percent < 90) {
-      visitShipmate(random);
+      visit(random);
     } else {
       compareViews();
     }
+  }
+
+  /** A shipmate cannot take a bundle without its attachments, and the sync must then say so. */
+  private void visit(Random random) {
+    try {
+      visitShipmate(random);
+    } catch (BlindrelayException failure) {
+      Matcher leftOut = LEFT_OUT.matcher(String.valueOf(failure.getMessage()));
+      if (!leftOut.find() || !lacksAttachmentsOf(leftOut.group(1))) {
+        throw failure;
+      }
+    }
+  }
+
+  private boolean lacksAttachmentsOf(String item) {
+    Core core = tablet.device().core();
+    return core
+        .transact(() -> core.following().coverage().bareAfter(null, Integer.MAX_VALUE))
+        .stream()
+        .anyMatch(bare -> bare.bundle().toString().equals(item));
   }
 
   /** Whether a warning says only that no server answered for what was left for later. */
