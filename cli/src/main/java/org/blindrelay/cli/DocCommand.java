@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.blindrelay.client.Device;
 import org.blindrelay.client.Document;
@@ -132,15 +133,20 @@ final class DocCommand {
       @Option(names = "--deleted", description = "List the deleted ones instead, latest first.")
           boolean deleted,
       @Mixin Report report) {
+    Listing listing = new Listing(report, null);
+    Consumer<String> print = name -> listing.add(name, () -> name);
     try (Device device = home.open()) {
       if (!device.space(space).isFollowed()) {
         Output.warn(space + " is not followed, so this list may lack documents.");
       }
       device.space(space).warnings().forEach(Output::warn);
-      List<String> names =
-          deleted ? device.space(space).deletedDocuments() : device.space(space).documents();
-      report.print(names, names);
+      if (deleted) {
+        device.space(space).deletedDocuments().forEach(print);
+      } else {
+        device.space(space).documents(print);
+      }
     }
+    listing.end(new JsonObject());
   }
 
   @Command(description = "Delete a document. 'doc restore' undoes this.")

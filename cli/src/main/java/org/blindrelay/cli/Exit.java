@@ -36,12 +36,10 @@ final class Exit {
 
   static int execute(CommandLine root, String[] args) {
     root.setParameterExceptionHandler((e, unused) -> wrongUsage(e));
-    root.setExecutionExceptionHandler((e, command, parsed) -> failed(e));
+    root.setExecutionExceptionHandler((e, command, parsed) -> failed(unwrapped(e)));
     root.setExecutionStrategy(Exit::run);
     try {
-      for (String arg : args) {
-        Input.requireDecodedArgument(arg);
-      }
+      Input.requireDecodedArguments(args);
       return root.execute(args);
     } catch (BlindrelayException | OutOfMemoryError e) {
       return failed(e);
@@ -85,6 +83,13 @@ final class Exit {
     }
     Output.note("Try '" + command.getCommandSpec().qualifiedName() + " --help'.");
     return USAGE;
+  }
+
+  /** The parser wraps an {@link Error} that a command's method throws. */
+  private static Throwable unwrapped(Exception e) {
+    return e instanceof CommandLine.ExecutionException && e.getCause() instanceof Error cause
+        ? cause
+        : e;
   }
 
   private static int failed(Throwable e) {

@@ -4,13 +4,13 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.BufferedInputStream;
 import java.io.ByteArrayOutputStream;
+import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.List;
 import java.util.function.Function;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.FormatException;
@@ -21,6 +21,8 @@ import org.jspecify.annotations.Nullable;
 final class Input implements AutoCloseable {
   /** For a whole text, or for one line of a text that is read by line. */
   static final int MAX_TEXT_BYTES = Json.MAX_TEXT_BYTES;
+
+  private static final String GIVEN_REPLACEMENTS = "blindrelay.givenReplacements";
 
   private final String name;
   private final InputStream stream;
@@ -37,7 +39,15 @@ final class Input implements AutoCloseable {
     if (Files.isDirectory(file)) {
       throw new BlindrelayException(file + " is a folder. Name a file.");
     }
-    return new Input(nameOf(file), Files.newInputStream(file));
+    return new Input(
+        nameOf(file),
+        new FilterInputStream(Files.newInputStream(file)) {
+          /** The JDK's own answer seeks, which a pipe cannot. */
+          @Override
+          public int available() {
+            return 0;
+          }
+        });
   }
 
   /** Whether the argument names a file whose size is known beforehand. */
@@ -70,19 +80,14 @@ final class Input implements AutoCloseable {
     return text;
   }
 
-  /** The same, but an argument may hold U+FFFD itself if the system shows that it was given so. */
-  static void requireDecodedArgument(String argument) {
-    if (argument.indexOf(0xFFFD) >= 0 && !givenArguments().contains(argument)) {
-      requireDecoded(argument, "an argument");
-    }
-  }
-
-  /** None if one of them is not UTF-8, or if the system does not show their bytes. */
-  private static List<String> givenArguments() {
-    try {
-      return List.of(Files.readString(Path.of("/proc/self/cmdline")).split("\0"));
-    } catch (IOException e) {
-      return List.of();
+  /**
+   * The same, but arguments may hold U+FFFD itself. The launcher sees their bytes and says how
+   * often they do, so any further one stands for bad bytes.
+   */
+  static void requireDecodedArguments(String[] arguments) {
+    String all = String.join(" ", arguments);
+    if (all.chars().filter(c -> c == 0xFFFD).count() != Long.getLong(GIVEN_REPLACEMENTS, 0)) {
+      requireDecoded(all, "an argument");
     }
   }
 

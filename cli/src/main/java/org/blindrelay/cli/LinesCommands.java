@@ -3,6 +3,7 @@ package org.blindrelay.cli;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.Callable;
 import org.blindrelay.client.Device;
 import org.blindrelay.client.ExportResult;
@@ -112,6 +113,9 @@ final class LinesCommands {
       if (wrote || check) {
         report.print(result, summary(result));
       } else {
+        report.print(
+            new ImportResult(0, result.unchanged(), result.refused(), result.problems()),
+            List.of());
         Output.note(
             (Output.count(result.refused(), "bad line") + ", so nothing was imported.")
                 + " Correct them, or add --skip-bad.");

@@ -32,7 +32,7 @@ final class Listing {
     }
   }
 
-  void add(Record item, Supplier<String> line) {
+  void add(Object item, Supplier<String> line) {
     Output.write(
         () -> {
           if (isJson) {

@@ -64,6 +64,49 @@ class DocCommandTest {
   }
 
   @Test
+  void thatNeedsNoProcAndLetsNoBadByteThrough() {
+    // From a file, the JVM's arguments are not in /proc.
+    String script =
+        """
+        mkdir -p jdk/bin
+        cat > jdk/bin/java <<END
+        #!/usr/bin/env bash
+        printf '"%s"\\n' "\\$@" > arguments
+        exec "$JAVA_HOME/bin/java" @arguments
+        END
+        chmod +x jdk/bin/java
+        echo '{}' | JAVA_HOME=$PWD/jdk blindrelay doc put s $'Bod\\xef\\xbf\\xbd'
+        """;
+    shell.ok(HOME + script);
+    shell.fails(
+        Exit.USAGE, HOME + "blindrelay doc get s $'Bod\\xef\\xbf\\xbd\\xf8'", "is not UTF-8");
+  }
+
+  @Test
+  void aPipeThatHasANameIsReadLikeStandardInput() {
+    String script =
+        """
+        blindrelay doc put s piped <(echo '{}')
+        blindrelay doc attach s piped scan <(seq 60000)
+        blindrelay doc attachment s piped scan | cmp - <(seq 60000)
+        blindrelay import s <(echo '{"id": "piped-too"}') --name-at /id
+        """;
+    assertThat(shell.ok(HOME + script)).contains("Imported 1 document");
+    shell.fails(Exit.FAILED, HOME + "blindrelay file read <(echo)", "Copy it to a file");
+  }
+
+  @Test
+  void anImportReportsItsBadLinesAsJsonThoughItWritesNothing() {
+    String script =
+        """
+        printf '{"name": "fine", "value": {}}\\nnot json\\n' > half
+        blindrelay import s half --json || test $? = 1
+        """;
+    assertThat(shell.json(HOME + script).toString())
+        .contains("\"imported\":0", "\"refused\":1", "\"line\":2");
+  }
+
+  @Test
   void aConflictsKeyCannotSteerTheTerminal() {
     String out =
         shell.ok(

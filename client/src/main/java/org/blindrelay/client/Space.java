@@ -4,10 +4,10 @@ import static java.util.stream.Collectors.toList;
 
 import java.io.InputStream;
 import java.io.OutputStream;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.Deque;
+import java.util.Collections;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -19,6 +19,7 @@ import org.blindrelay.client.internal.Membership;
 import org.blindrelay.client.internal.SpaceState;
 import org.blindrelay.client.lines.Exporter;
 import org.blindrelay.client.lines.Importer;
+import org.blindrelay.client.query.NameList;
 import org.blindrelay.client.query.Queries;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.Item;
@@ -66,23 +67,32 @@ public final class Space {
     return core.documents().document(core, id, documentName);
   }
 
-  /** The names of the documents, in order of code point. For a page of them, use a query. */
+  /** The names of the documents, in order of code point. Throws if they do not fit the heap. */
   public List<String> documents() {
     return queries.names(id);
   }
 
+  /** The same for any number of them. The reader may call the device. */
+  public void documents(Consumer<String> reader) {
+    queries.eachName(id).forEachRemaining(reader);
+  }
+
   /** The names of the deleted documents, the one that changed last first. It reads the feed. */
   public List<String> deletedDocuments() {
-    Deque<String> gone = new ArrayDeque<>();
+    NameList gone = new NameList();
     Changes page = null;
     do {
       page = changes(page == null ? null : page.token(), Changes.MAX_LIMIT);
       page.documents().stream()
           .filter(each -> !each.exists())
-          .forEach(each -> gone.push(each.name()));
+          .forEach(each -> gone.add(each.name()));
     } while (page.more());
+    Collections.reverse(gone.names());
     // A document whose edits are all held does not exist either.
-    return gone.stream().distinct().filter(each -> document(each).isDeleted()).collect(toList());
+    return gone.names().stream()
+        .distinct()
+        .filter(each -> document(each).isDeleted())
+        .collect(toList());
   }
 
   /** The names of the documents with held edits, even of those that have no other edit. */
@@ -161,7 +171,7 @@ public final class Space {
    * close the stream.
    */
   public ExportResult exportJsonLines(OutputStream out) {
-    List<String> names = documents();
+    Iterator<String> names = queries.eachName(id);
     return new Exporter(core, id, out).run(names, queries.warnings(id), queries.hiddenEdits(id));
   }
 

@@ -3,6 +3,7 @@ package org.blindrelay.client.documents;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
 import org.blindrelay.access.Chunks;
@@ -33,11 +34,7 @@ final class AttachmentStore {
   }
 
   long read(String attachmentName, Attachment attachment, OutputStream out) {
-    if (!isDownloaded(attachment) && !isSoundAfterAll(attachment)) {
-      throw new BlindrelayException(
-          ("attachment '" + attachmentName + "' is not on this device, or is damaged here;")
-              + " fetch it, or sync on a link that is not metered");
-    }
+    requireDownloaded(attachmentName, attachment);
     try {
       attachment.content().read(attachment.cipher(), ids -> parts(attachment, ids), out);
       return attachment.content().bytes();
@@ -45,6 +42,19 @@ final class AttachmentStore {
       throw malformed(attachmentName, e);
     } catch (IOException e) {
       throw new BlindrelayException("could not write out '" + attachmentName + "': " + e, e);
+    }
+  }
+
+  Iterator<byte[]> chunks(String attachmentName, Attachment attachment) {
+    requireDownloaded(attachmentName, attachment);
+    return attachment.content().decrypted(attachment.cipher(), ids -> parts(attachment, ids));
+  }
+
+  private void requireDownloaded(String attachmentName, Attachment attachment) {
+    if (!isDownloaded(attachment) && !isSoundAfterAll(attachment)) {
+      throw new BlindrelayException(
+          ("attachment '" + attachmentName + "' is not on this device, or is damaged here;")
+              + " fetch it, or sync on a link that is not metered");
     }
   }
 

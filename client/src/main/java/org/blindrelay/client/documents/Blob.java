@@ -10,6 +10,8 @@ import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
+import java.util.Iterator;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -83,18 +85,35 @@ public record Blob(long bytes, List<Hash> roots) {
   }
 
   void read(ChunkCipher cipher, Parts parts, OutputStream out) throws IOException {
-    List<Hash> chunks = chunks(parts);
-    int number = 0;
-    while (number < chunks.size()) {
-      int to = Math.min(chunks.size(), number + MAX_DIRECT_CHUNKS);
-      for (Part part : parts.apply(chunks.subList(number, to))) {
-        byte[] chunk = cipher.decrypt(number, part.payload());
-        long expected = Math.min(CHUNK_BYTES, bytes - (long) number * CHUNK_BYTES);
-        check(chunk.length == expected, "a chunk has the wrong size");
-        out.write(chunk);
-        number++;
-      }
+    for (Iterator<byte[]> chunks = decrypted(cipher, parts); chunks.hasNext(); ) {
+      out.write(chunks.next());
     }
+  }
+
+  /** Its chunks in order, which are read as they are asked for. */
+  Iterator<byte[]> decrypted(ChunkCipher cipher, Parts parts) {
+    List<Hash> chunks = chunks(parts);
+    return new Iterator<>() {
+      private Iterator<Part> fetched = Collections.emptyIterator();
+      private int number;
+
+      @Override
+      public boolean hasNext() {
+        return number < chunks.size();
+      }
+
+      @Override
+      public byte[] next() {
+        if (!fetched.hasNext()) {
+          int to = Math.min(chunks.size(), number + MAX_DIRECT_CHUNKS);
+          fetched = parts.apply(chunks.subList(number, to)).iterator();
+        }
+        byte[] chunk = cipher.decrypt(number, fetched.next().payload());
+        long expected = Math.min(CHUNK_BYTES, bytes - (long) number++ * CHUNK_BYTES);
+        check(chunk.length == expected, "a chunk has the wrong size");
+        return chunk;
+      }
+    };
   }
 
   byte[] read(ChunkCipher cipher, Parts parts) {
@@ -130,7 +149,7 @@ public record Blob(long bytes, List<Hash> roots) {
   }
 
   /** Android has no {@code readNBytes}. */
-  private static int fill(InputStream in, byte[] buffer) throws IOException {
+  static int fill(InputStream in, byte[] buffer) throws IOException {
     int length = 0;
     while (length < buffer.length) {
       int read = in.read(buffer, length, buffer.length - length);

@@ -1,6 +1,7 @@
 package org.blindrelay.client.documents;
 
 import com.google.gson.JsonObject;
+import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.util.ArrayList;
@@ -128,8 +129,16 @@ public final class WholeDocument implements AutoCloseable {
 
   /** Writes out one of the {@link #attachments}, and returns its size. */
   public long attachment(String name, OutputStream out) {
-    return chunks.read(
-        name, Attachment.decode(Objects.requireNonNull(version.files.get(name))), out);
+    return chunks.read(name, file(name), out);
+  }
+
+  /** Compares one of the {@link #attachments} with a stream. Call it without the lock. */
+  public FileComparison compare(String name, InputStream content) throws IOException {
+    return FileComparison.of(() -> chunks.chunks(name, file(name)), content);
+  }
+
+  private Attachment file(String name) {
+    return Attachment.decode(Objects.requireNonNull(version.files.get(name)));
   }
 
   /** Stores an attachment's chunks, for {@link #write} to attach. Call it without the lock. */

@@ -34,6 +34,10 @@ public final class FrameReader implements Frames {
 
   public FrameReader(Path file) {
     this.file = file;
+    if (Files.exists(file) && !Files.isRegularFile(file) && !Files.isDirectory(file)) {
+      throw new BlindrelayException(
+          file + " is a pipe or a device, and a sync file is read twice. Copy it to a file first.");
+    }
     try {
       in =
           new DataInputStream(

@@ -1,14 +1,12 @@
 package org.blindrelay.client.lines;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import com.google.gson.JsonObject;
-import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Base64;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -25,7 +23,7 @@ import org.blindrelay.format.Hash;
 public final class Exporter {
   private final Core core;
   private final Hash space;
-  private final OutputStream out;
+  private final LineWriter out;
   private final List<String> problems = new ArrayList<>();
   private final List<String> warnings = new ArrayList<>();
   private long documents;
@@ -34,19 +32,19 @@ public final class Exporter {
   public Exporter(Core core, Hash space, OutputStream out) {
     this.core = core;
     this.space = space;
-    this.out = new BufferedOutputStream(out, 64 << 10);
+    this.out = new LineWriter(out);
   }
 
   /** Exports these documents. It adds to the space's own problems and warnings. */
   public ExportResult run(
-      List<String> names, List<String> spaceProblems, List<String> spaceWarnings) {
+      Iterator<String> names, List<String> spaceProblems, List<String> spaceWarnings) {
     problems.addAll(spaceProblems);
     warnings.addAll(spaceWarnings);
     try {
-      for (String name : names) {
-        export(name);
+      while (names.hasNext()) {
+        export(names.next());
       }
-      out.flush();
+      out.end(problems.isEmpty());
     } catch (IOException e) {
       throw new BlindrelayException("could not write out the documents: " + e.getMessage(), e);
     }
@@ -64,7 +62,7 @@ public final class Exporter {
     JsonObject value = document.value();
     if (value != null) {
       Map<String, Long> sizes = readable(name, document);
-      write(new Form(name, value, sizes).print());
+      out.write(new Form(name, value, sizes).print());
       for (String file : sizes.keySet()) {
         document.attachment(file, new DataWriter(name, file));
       }
@@ -90,11 +88,6 @@ public final class Exporter {
       }
     }
     return sizes;
-  }
-
-  private void write(String line) throws IOException {
-    out.write(line.getBytes(UTF_8));
-    out.write('\n');
   }
 
   /** Drops what it is given. */
@@ -123,7 +116,7 @@ public final class Exporter {
       byte[] chunk = Arrays.copyOfRange(bytes, start, start + length);
       line.addProperty(Form.OFFSET, offset);
       line.addProperty(Form.DATA, Base64.getEncoder().encodeToString(chunk));
-      Exporter.this.write(line.toString());
+      out.write(line.toString());
       offset += length;
     }
   }

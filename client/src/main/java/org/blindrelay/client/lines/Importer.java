@@ -4,14 +4,10 @@ import com.google.gson.JsonObject;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.HashMap;
-import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.Consumer;
 import org.blindrelay.client.ImportOptions;
 import org.blindrelay.client.ImportResult;
@@ -25,15 +21,13 @@ import org.blindrelay.merge.Footprint;
 import org.blindrelay.merge.Json;
 import org.blindrelay.merge.TooLargeException;
 import org.blindrelay.merge.Transaction;
-import org.bouncycastle.crypto.digests.SHA256Digest;
-import org.bouncycastle.crypto.io.DigestOutputStream;
 import org.bouncycastle.util.io.Streams;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Reads JSON Lines into a space. A document is written only once all of its lines have proved good,
  * and then in one transaction, which it shares with its neighbours. Input is never awaited under
- * the device's lock. Memory follows the longest line, and the names.
+ * the device's lock. Memory follows the longest line.
  */
 public final class Importer {
   private static final int BATCH_DOCUMENTS = 256;
@@ -47,10 +41,11 @@ public final class Importer {
   private final Hash space;
   private final ImportOptions options;
   private final LineReader lines;
-  private final Map<String, Long> firstLines = new HashMap<>();
 
-  /** Of the documents so far whose names have several. */
-  private final Set<String> spellings = new HashSet<>();
+  /** The lines' names as they are given, and the documents that those have gone to. */
+  private final SeenNames names = new SeenNames();
+
+  private final SeenNames targets = new SeenNames();
 
   private final List<Ready> batch = new ArrayList<>();
   private final List<ImportResult.Problem> problems = new ArrayList<>();
@@ -71,13 +66,17 @@ public final class Importer {
 
   public ImportResult run() {
     core.run(this::requireAllDocuments);
-    try {
+    try (names;
+        targets) {
       while (takeDocument()) {
         if (batch.size() >= BATCH_DOCUMENTS || batchBytes >= BATCH_BYTES) {
           commit();
         }
       }
       commit();
+      if (lines.number() == 0) {
+        refuse(1, "the input is empty, as after an export that failed or was stopped");
+      }
     } catch (IOException | BlindrelayException e) {
       long line = batch.isEmpty() ? lines.number() : batch.get(0).line;
       throw new BlindrelayException(
@@ -131,12 +130,12 @@ public final class Importer {
 
   private void take(long number, Form form) throws IOException {
     WholeDocument.checkNames(form.name(), form.attachments().keySet());
-    Long first = firstLines.putIfAbsent(form.name(), number);
+    long first = names.putIfAbsent(form.name(), number);
     FormatException.check(
-        first == null, "line " + first + " has the name '" + form.name() + "' too; keep one");
+        first == 0, "line " + first + " has the name '" + form.name() + "' too; keep one");
     int length = lines.length();
     Json.checkNesting(form.value());
-    WholeDocument document = documentFor(form.name());
+    WholeDocument document = documentFor(form.name(), number);
     JsonObject present = document.value();
     if (!options.replace() && document.wasWritten()) {
       FormatException.check(
@@ -144,29 +143,27 @@ public final class Importer {
           ("document '" + form.name() + (present == null ? "' was deleted" : "' differs"))
               + " on this device; rename the line, or let it replace the document (--replace)");
       unchanged++;
-    } else if (present != null
-        && form.attachments().isEmpty()
-        && Json.equal(present, form.value())) {
-      unchanged++;
-    } else {
-      document.checkHasHistory();
-      List<Consumer<Transaction>> edits =
-          present != null && Json.equal(present, form.value())
-              ? List.of()
-              : Pieces.of(form.value(), length, document);
-      upload(form, document);
-      batch.add(new Ready(number, document, edits));
-      batchBytes += Footprint.of(form.value()) + document.footprint();
+      return;
     }
+    boolean isEqual = present != null && Json.equal(present, form.value());
+    if (!isEqual) {
+      document.checkHasHistory();
+    }
+    List<Consumer<Transaction>> edits =
+        isEqual ? List.of() : Pieces.of(form.value(), length, document);
+    if (!uploadWhatDiffers(form, document) && isEqual) {
+      unchanged++;
+      return;
+    }
+    batch.add(new Ready(number, document, edits));
+    batchBytes += Footprint.of(form.value()) + document.footprint();
   }
 
-  /** Older versions exported names that differ only in spelling. The later one gets a number. */
-  private WholeDocument documentFor(String name) {
+  /** Names that differ only in spelling may mean one document. The later one gets a number. */
+  private WholeDocument documentFor(String name, long line) throws IOException {
     WholeDocument document = new WholeDocument(core, space, name);
-    if (Spellings.of(name).size() > 1) {
-      for (int number = 2; !spellings.add(document.spelling()); number++) {
-        document = new WholeDocument(core, space, numbered(name, number));
-      }
+    for (int number = 2; targets.putIfAbsent(document.spelling(), line) != 0; number++) {
+      document = new WholeDocument(core, space, numbered(name, number));
     }
     return document;
   }
@@ -175,31 +172,36 @@ public final class Importer {
     return Spellings.composed(name) + "~" + number;
   }
 
-  private void upload(Form form, WholeDocument document) throws IOException {
+  /** Returns whether any attachment is new, differs, or cannot be read here. */
+  private boolean uploadWhatDiffers(Form form, WholeDocument document) throws IOException {
+    boolean differs = false;
     try {
       for (Map.Entry<String, DataLines> file : data(form).entrySet()) {
-        if (options.checkOnly()) {
-          Streams.drain(file.getValue());
-        } else {
-          document.upload(file.getKey(), file.getValue());
+        InputStream content =
+            document.attachments().contains(file.getKey())
+                ? document.compare(file.getKey(), file.getValue()).replacement()
+                : file.getValue();
+        if (content != null) {
+          differs = true;
+          document.checkHasHistory();
+          if (options.checkOnly()) {
+            Streams.drain(content);
+          } else {
+            document.upload(file.getKey(), content);
+          }
         }
       }
-    } catch (RuntimeException e) {
+    } catch (IOException | RuntimeException e) {
       document.close();
       throw e;
     }
+    return differs;
   }
 
   private boolean hasAttachments(WholeDocument document, Form form) throws IOException {
     for (Map.Entry<String, DataLines> file : data(form).entrySet()) {
-      if (!document.attachments().contains(file.getKey())) {
-        return false;
-      }
-      DigestOutputStream given = new DigestOutputStream(new SHA256Digest());
-      DigestOutputStream stored = new DigestOutputStream(new SHA256Digest());
-      Streams.pipeAll(file.getValue(), given);
-      document.attachment(file.getKey(), stored);
-      if (!Arrays.equals(given.getDigest(), stored.getDigest())) {
+      if (!document.attachments().contains(file.getKey())
+          || !document.compare(file.getKey(), file.getValue()).isEqual()) {
         return false;
       }
     }

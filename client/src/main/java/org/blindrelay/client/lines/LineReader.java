@@ -57,9 +57,19 @@ final class LineReader {
                 + (MAX_LINE_BYTES >> 20)
                 + " MiB, the most that this device reads at once; put each document on its own line");
       }
-      String text = decode(line);
-      if (!text.trim().isEmpty()) {
-        return parse(text);
+      try {
+        String text = decode(line);
+        FormatException.check(
+            text.indexOf(0) < 0,
+            "it has zero bytes; copy the file again if it is damaged, or save it as UTF-8");
+        if (!text.trim().isEmpty()) {
+          return parse(text);
+        }
+      } catch (FormatException e) {
+        throw end > 0
+            ? e
+            : new FormatException(
+                e.getMessage() + ". The input ends in this line, so it may have been cut off", e);
       }
     }
     return null;

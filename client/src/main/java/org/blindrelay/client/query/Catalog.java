@@ -99,9 +99,16 @@ final class Catalog {
 
   /** The names of some documents, in order. */
   List<String> names(BitSet documents) {
+    return names(documents, null, Integer.MAX_VALUE);
+  }
+
+  /** The first of those that come after a name, or with null of all. */
+  List<String> names(BitSet documents, @Nullable String after, int limit) {
+    byte[] from = after == null ? Values.NONE : Values.encode(after + "\0");
     List<String> names = new ArrayList<>();
-    Postings.Walk walk = postings.walk(Postings.Span.whole(Schema.NAME), documents);
-    while (walk.next()) {
+    Postings.Walk walk =
+        postings.walk(new Postings.Span(Schema.NAME, from, Values.END, false, false), documents);
+    while (names.size() < limit && walk.next()) {
       names.add(Values.decodeString(walk.value()));
     }
     return names;

@@ -3,7 +3,9 @@ package org.blindrelay.client.query;
 import com.google.gson.JsonObject;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Iterator;
 import java.util.List;
+import java.util.NoSuchElementException;
 import org.blindrelay.client.Changes;
 import org.blindrelay.client.Filter;
 import org.blindrelay.client.Group;
@@ -24,6 +26,7 @@ import org.jspecify.annotations.Nullable;
 /** Answers the queries and feeds of all of a device's spaces. Thread-safe. */
 public final class Queries implements AutoCloseable {
   private static final int LISTENER_PAGE = 1000;
+  private static final int NAMES_PAGE = 4096;
 
   /** A page ends early once its values take this much. A watcher holds two, and their text. */
   private static final long MAX_PAGE_BYTES = Footprint.LIMIT / 2;
@@ -59,12 +62,43 @@ public final class Queries implements AutoCloseable {
   }
 
   public List<String> names(Hash space) {
+    NameList all = new NameList();
+    eachName(space).forEachRemaining(all::add);
+    return all.names();
+  }
+
+  /** Reads a page at a time, so it has every document that exists throughout, once. */
+  public Iterator<String> eachName(Hash space) {
+    return new Iterator<>() {
+      private List<String> page = namesAfter(space, null);
+      private int taken;
+
+      @Override
+      public boolean hasNext() {
+        if (taken == NAMES_PAGE) {
+          page = namesAfter(space, page.get(taken - 1));
+          taken = 0;
+        }
+        return taken < page.size();
+      }
+
+      @Override
+      public String next() {
+        if (!hasNext()) {
+          throw new NoSuchElementException();
+        }
+        return page.get(taken++);
+      }
+    };
+  }
+
+  private List<String> namesAfter(Hash space, @Nullable String after) {
     return catalogs.answer(
         space,
         catalog -> {
           BitSet all = select(space, catalog, Filter.all());
           all.or(catalog.tooLarge());
-          return catalog.names(all);
+          return catalog.names(all, after, NAMES_PAGE);
         });
   }
 

@@ -2,6 +2,7 @@ package org.blindrelay.client.lines;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -87,6 +88,89 @@ class JsonLinesTest {
     assertThat(to.documents()).containsExactly("\u00c5", "\u00c5~2");
     assertThat(to.document("\u00c5").attachments()).containsExactly("\u00e9", "\u00e9~2");
     assertThat(load(lines, EXPORTED).unchanged()).isEqualTo(2);
+  }
+
+  @Test
+  void twoNamesWithOneComposedFormStayTwoDocuments() {
+    String lines = "{\"id\":\"10\u03a9\",\"n\":1}\n{\"id\":\"10\u2126\",\"n\":2}\n";
+    assertThat(load(lines, PLAIN.withReplace(true)).imported()).isEqualTo(2);
+    assertThat(to.document("10\u03a9").json()).contains("\"n\":1");
+    assertThat(to.document("10\u03a9~2").json()).contains("\"n\":2");
+    assertThat(load(lines, PLAIN).unchanged()).isEqualTo(2);
+  }
+
+  @Test
+  void noWholeBlocksOfAnExportPassForAllOfIt() {
+    // Lines of 64 bytes would each end a block in their turn.
+    String line = "{\"name\":\"%04d\",\"value\":{\"t\":\"" + "x".repeat(31) + "\"}}\n";
+    assertThat(line.formatted(0)).hasSize(64);
+    load(IntStream.range(0, 1100).mapToObj(line::formatted).collect(joining()), EXPORTED);
+    List<Integer> sizes = new ArrayList<>();
+    ByteArrayOutputStream out =
+        new ByteArrayOutputStream() {
+          @Override
+          public synchronized void write(byte[] bytes, int start, int length) {
+            sizes.add(size());
+            super.write(bytes, start, length);
+          }
+        };
+    to.exportJsonLines(out);
+    String whole = out.toString(UTF_8);
+    assertThat(sizes).hasSizeGreaterThan(1).allMatch(size -> size % 4096 == 0);
+    for (int cut = 0; cut < whole.length(); cut += 4096) {
+      assertThat(load(whole.substring(0, cut), EXPORTED).problems())
+          .singleElement()
+          .asString()
+          .contains(cut == 0 ? "empty" : "cut off");
+    }
+    assertThat(load(whole, EXPORTED)).isEqualTo(new ImportResult(0, 1100, 0, List.of()));
+    assertThat(load(export(from), EXPORTED)).isEqualTo(new ImportResult(0, 0, 0, List.of()));
+  }
+
+  @Test
+  void zeroBytesAreNoBlankLine() {
+    for (String before : List.of("", "{\"id\":1}\n", "{\"id\":1}")) {
+      assertThat(load(before + "\0".repeat(4096), PLAIN).problems())
+          .singleElement()
+          .asString()
+          .contains("zero bytes");
+    }
+  }
+
+  @Test
+  void replacingWritesOnlyTheAttachmentsThatDiffer() {
+    byte[] photo = noise(1_300_000);
+    from.document("a").put("{}");
+    from.document("a").attach("empty", new byte[0]);
+    from.document("a").attach("photo", photo);
+    load(export(from), EXPORTED);
+    ImportOptions replace = EXPORTED.withReplace(true);
+    Hash empty = to.document("a").attachmentIds().get("empty");
+    List<byte[]> versions = new ArrayList<>();
+    for (int at : new int[] {1_299_999, 1_100_000, 65_000, 0}) {
+      photo[at]++;
+      versions.add(photo.clone());
+    }
+    for (int length : new int[] {1_300_001, 130_000, 129_999, 0, 1}) {
+      versions.add(Arrays.copyOf(photo, length));
+    }
+    for (byte[] version : versions) {
+      assertThat(load(export(from), replace)).isEqualTo(new ImportResult(0, 1, 0, List.of()));
+      from.document("a").attach("photo", version);
+      assertThat(load(export(from), replace.withCheckOnly(true)).imported()).isEqualTo(1);
+      assertThat(load(export(from), replace).imported()).isEqualTo(1);
+      assertThat(export(to).equals(export(from))).isTrue();
+    }
+    assertThat(to.document("a").attachmentIds()).containsEntry("empty", empty);
+  }
+
+  @Test
+  void aLongFileIsListedInOrderAndItsRepeatedNamesAreFound() {
+    List<String> names = IntStream.range(0, 9000).mapToObj("%04d"::formatted).toList();
+    String lines = names.stream().map("{\"id\":\"%s\"}\n"::formatted).collect(joining());
+    assertThat(load(lines + "{\"id\":8999}\n{\"id\":1000}", PLAIN).problems().toString())
+        .contains("line 9000 has the name '8999'", "line 1001 has the name '1000'");
+    assertThat(to.documents()).isEqualTo(names);
   }
 
   @Test

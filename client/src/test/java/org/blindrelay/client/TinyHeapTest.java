@@ -1,0 +1,73 @@
+package org.blindrelay.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.blindrelay.merge.TooLargeException;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A process with a quarter of a tablet's heap meets its limits with a quarter of the data. */
+class TinyHeapTest {
+  private static final Unlock KEY = Unlock.key(new byte[32]);
+  private static final DeviceOptions OPTIONS = DeviceOptions.defaults().withoutFsync();
+
+  @TempDir Path dir;
+
+  @Test
+  void namesThatTogetherExceedTheHeapAreImportedAndExported() throws Exception {
+    String line = "{\"name\":\"\u0416" + "n".repeat(480) + "%05d\",\"value\":{}}";
+    Path lines = dir.resolve("lines");
+    Files.write(lines, IntStream.range(0, 30_000).mapToObj(line::formatted).toList());
+    try (Device device = create();
+        InputStream in = Files.newInputStream(lines)) {
+      Space space = device.createSpace("s");
+      space.importJsonLines(in, ImportOptions.defaults());
+      assertThat(space.documents()).hasSize(30_000);
+    }
+    assertThat(run(Names.class)).containsExactly("30000", "30000", "too large");
+  }
+
+  static final class Names {
+    public static void main(String[] args) throws IOException {
+      try (Device device = Device.open(Path.of("home"), KEY, OPTIONS);
+          InputStream in = Files.newInputStream(Path.of("lines"))) {
+        Space space = device.space("s");
+        System.out.println(space.exportJsonLines(OutputStream.nullOutputStream()).documents());
+        System.out.println(space.importJsonLines(in, ImportOptions.defaults()).unchanged());
+        System.out.println(space.documents().size());
+      } catch (TooLargeException e) {
+        System.out.println("too large");
+      }
+    }
+  }
+
+  private Device create() {
+    return Device.createOrganization(dir.resolve("home"), KEY, "Tidewater", OPTIONS);
+  }
+
+  private List<String> run(Class<?> program) throws IOException, InterruptedException {
+    Process process =
+        new ProcessBuilder(
+                System.getProperty("java.home") + "/bin/java",
+                "-Xmx32m",
+                "-XX:+UseSerialGC",
+                "-XX:+ExitOnOutOfMemoryError",
+                "-cp",
+                System.getProperty("java.class.path"),
+                program.getName())
+            .directory(dir.toFile())
+            .redirectError(dir.resolve("errors").toFile())
+            .start();
+    String out = new String(process.getInputStream().readAllBytes(), UTF_8);
+    assertThat(process.waitFor()).as(out + Files.readString(dir.resolve("errors"))).isZero();
+    return out.lines().toList();
+  }
+}
