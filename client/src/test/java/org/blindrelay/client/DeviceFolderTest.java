@@ -47,13 +47,14 @@ class DeviceFolderTest {
     Device.open(Path.of(args[0]), OLD, OPTIONS.withLockWait(Duration.ZERO)).close();
   }
 
-  private static boolean anotherProcessOpens(Path home) throws IOException, InterruptedException {
+  private static boolean anotherProcessOpens(Path home, String... launcher)
+      throws IOException, InterruptedException {
     String java = Path.of(System.getProperty("java.home"), "bin", "java").toString();
     String classes = System.getProperty("java.class.path");
-    Process other =
-        new ProcessBuilder(java, "-cp", classes, DeviceFolderTest.class.getName(), home.toString())
-            .redirectErrorStream(true)
-            .start();
+    List<String> command = new ArrayList<>(List.of(launcher));
+    command.addAll(
+        List.of(java, "-cp", classes, DeviceFolderTest.class.getName(), home.toString()));
+    Process other = new ProcessBuilder(command).redirectErrorStream(true).start();
     String output = new String(other.getInputStream().readAllBytes(), ISO_8859_1);
     assertThat(other.waitFor() == 0 || output.contains("is in use")).as(output).isTrue();
     return other.exitValue() == 0;
@@ -69,6 +70,21 @@ class DeviceFolderTest {
       assertThat(anotherProcessOpens(backup)).isTrue();
     }
     assertThat(anotherProcessOpens(home)).isTrue();
+  }
+
+  @Test
+  @EnabledOnOs(OS.LINUX)
+  void itHoldsItAgainstAProcessThatCannotSeeIt() throws Exception {
+    String[] container = {
+      "unshare", "--user", "--map-root-user", "--pid", "--fork", "--mount-proc"
+    };
+    Path home = dir.resolve("admin");
+    try (Device unused = Device.createOrganization(home, OLD, "Tidewater", OPTIONS)) {
+      Path backup = copy(home, "backup");
+      assertThat(anotherProcessOpens(home, container)).isFalse();
+      assertThat(anotherProcessOpens(backup, container)).isTrue();
+    }
+    assertThat(anotherProcessOpens(home, container)).isTrue();
   }
 
   @Test

@@ -1,16 +1,16 @@
 package org.blindrelay.client.internal;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import java.io.File;
 import java.io.IOException;
 import java.io.RandomAccessFile;
-import java.nio.file.Files;
+import java.nio.channels.FileLock;
 import java.nio.file.Path;
-import java.nio.file.Paths;
 import java.time.Duration;
 import java.util.Arrays;
-import java.util.Set;
+import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.store.StoreException;
@@ -22,33 +22,50 @@ import org.jspecify.annotations.Nullable;
  * process ends, so the file never needs removing.
  *
  * <p>It also drops it when the holder closes any other descriptor of the file, as an application
- * that copies its own folder does. So the file names its holder's process, which is believed for as
- * long as {@code /proc} shows that it has this very file open.
+ * that copies its own folder does. So the holder keeps taking the lock again, and names itself in
+ * the file until it lets go. Whoever finds a free lock with a name in it looks for that {@link
+ * LockHolder}, and if it is out of sight, gives it time to take the lock again.
  */
 final class HomeLock implements AutoCloseable {
   private static final long POLL_MILLIS = 20;
-  private static final int PROCESS_BYTES = 16;
-  private static final Path PROCESSES = Paths.get("/proc");
+  private static final long RENEW_MILLIS = 250;
+  private static final long UNSEEN_HOLDER_MILLIS = 2000;
+  private static final int NAME_BYTES = 48;
 
   /** Closing any descriptor of a file drops the process's lock on it, so only one may be open. */
-  private static final Set<Path> HELD_BY_THIS_PROCESS = ConcurrentHashMap.newKeySet();
+  private static final Map<Path, HomeLock> OF_THIS_PROCESS = new ConcurrentHashMap<>();
+
+  /** Runs while there is a lock to renew. Guarded by the class. */
+  private static @Nullable Thread renewer;
+
+  private enum Attempt {
+    TAKEN,
+    IN_USE,
+    PERHAPS_IN_USE
+  }
 
   private final Path file;
-  private final RandomAccessFile opened;
 
-  private HomeLock(Path file, RandomAccessFile opened) {
+  /** The first byte and the rest, so that one stays locked while the other is taken again. */
+  private final @Nullable FileLock[] halves = new FileLock[2];
+
+  private @Nullable RandomAccessFile opened;
+
+  private HomeLock(Path file) {
     this.file = file;
-    this.opened = opened;
   }
 
   static HomeLock acquire(Path home, Duration wait) throws IOException {
-    Path file = home.toRealPath().resolve("lock");
+    HomeLock lock = new HomeLock(home.toRealPath().resolve("lock"));
+    long freeFor = 0;
     for (long waited = 0; ; waited += POLL_MILLIS) {
-      HomeLock lock = tryAcquire(file);
-      if (lock != null) {
+      Attempt attempt = lock.tryAcquire(freeFor >= UNSEEN_HOLDER_MILLIS);
+      if (attempt == Attempt.TAKEN) {
+        startRenewing();
         return lock;
       }
-      if (waited >= Waits.millis(wait)) {
+      freeFor = attempt == Attempt.IN_USE ? 0 : freeFor + POLL_MILLIS;
+      if (attempt == Attempt.IN_USE && waited >= Waits.millis(wait)) {
         throw new BlindrelayException(
             "The device in "
                 + home
@@ -63,79 +80,109 @@ final class HomeLock implements AutoCloseable {
     }
   }
 
-  private static @Nullable HomeLock tryAcquire(Path file) throws IOException {
-    if (!HELD_BY_THIS_PROCESS.add(file)) {
-      return null;
+  private synchronized Attempt tryAcquire(boolean waitedOutHolder) throws IOException {
+    if (OF_THIS_PROCESS.putIfAbsent(file, this) != null) {
+      return Attempt.IN_USE;
     }
-    RandomAccessFile opened = null;
-    HomeLock lock = null;
+    Attempt attempt = Attempt.IN_USE;
     try {
-      opened = new RandomAccessFile(file.toFile(), "rw");
-      if (opened.getChannel().tryLock() != null && !isHeldByNamedProcess(file, opened)) {
-        nameThisProcess(opened);
-        lock = new HomeLock(file, opened);
+      RandomAccessFile content = new RandomAccessFile(file.toFile(), "rw");
+      opened = content;
+      if (lockHalves(content)) {
+        byte[] name = new byte[NAME_BYTES];
+        content.read(name);
+        attempt =
+            switch (LockHolder.of(new String(name, US_ASCII).trim(), file)) {
+              case GONE -> Attempt.TAKEN;
+              case THERE -> Attempt.IN_USE;
+              case OUT_OF_SIGHT -> waitedOutHolder ? Attempt.TAKEN : Attempt.PERHAPS_IN_USE;
+            };
       }
-      return lock;
+      if (attempt == Attempt.TAKEN) {
+        sign(content, LockHolder.thisProcess());
+      }
+      return attempt;
     } finally {
-      if (lock == null) {
-        release(file, opened);
+      if (attempt != Attempt.TAKEN) {
+        release();
       }
     }
   }
 
-  private static boolean isHeldByNamedProcess(Path file, RandomAccessFile opened)
-      throws IOException {
-    byte[] content = new byte[PROCESS_BYTES];
-    opened.read(content);
-    String holder = new String(content, US_ASCII).trim();
-    if (!holder.matches("[0-9]+") || holder.equals(thisProcess())) {
-      return false;
+  private boolean lockHalves(RandomAccessFile content) throws IOException {
+    for (int half = 0; half < halves.length; half++) {
+      FileLock held = halves[half];
+      halves[half] = null;
+      if (held != null) {
+        held.release();
+      }
+      halves[half] = content.getChannel().tryLock(half, half == 0 ? 1 : Long.MAX_VALUE - 1, false);
     }
-    File[] descriptors = PROCESSES.resolve(holder).resolve("fd").toFile().listFiles();
-    return descriptors != null && Arrays.stream(descriptors).anyMatch(one -> leadsTo(one, file));
+    return Arrays.stream(halves).allMatch(Objects::nonNull);
   }
 
-  private static boolean leadsTo(File descriptor, Path file) {
+  private static void sign(RandomAccessFile content, String name) {
     try {
-      return Files.isSameFile(descriptor.toPath(), file);
-    } catch (IOException closed) {
-      return false;
-    }
-  }
-
-  /** Empty where there is no {@code /proc}. */
-  private static String thisProcess() {
-    try {
-      return Files.readSymbolicLink(PROCESSES.resolve("self")).toString();
-    } catch (IOException e) {
-      return "";
-    }
-  }
-
-  private static void nameThisProcess(RandomAccessFile opened) {
-    byte[] name = Arrays.copyOf(thisProcess().getBytes(US_ASCII), PROCESS_BYTES);
-    try {
-      opened.seek(0);
-      opened.write(name);
+      content.seek(0);
+      content.write(Arrays.copyOf(name.getBytes(US_ASCII), NAME_BYTES));
     } catch (IOException e) {
       // A full disk must not keep the device shut. The system's lock then stands alone.
     }
   }
 
-  private static void release(Path file, @Nullable RandomAccessFile opened) throws IOException {
+  private static synchronized void startRenewing() {
+    if (renewer == null) {
+      Thread thread = new Thread(HomeLock::renewAll, "blindrelay-lock");
+      thread.setDaemon(true);
+      thread.start();
+      renewer = thread;
+    }
+  }
+
+  private static synchronized boolean goesOnRenewing() {
+    if (OF_THIS_PROCESS.isEmpty()) {
+      renewer = null;
+    }
+    return renewer != null;
+  }
+
+  private static void renewAll() {
+    while (goesOnRenewing()) {
+      try {
+        MILLISECONDS.sleep(RENEW_MILLIS);
+        OF_THIS_PROCESS.values().forEach(HomeLock::renew);
+      } catch (InterruptedException | OutOfMemoryError e) {
+        // The devices are still open, so their locks are still needed.
+      }
+    }
+  }
+
+  private synchronized void renew() {
     try {
       if (opened != null) {
-        opened.close();
+        lockHalves(opened);
       }
+    } catch (IOException e) {
+      // The next round tries again.
+    }
+  }
+
+  private void release() throws IOException {
+    try (RandomAccessFile unused = opened) {
+      opened = null;
+      Arrays.fill(halves, null);
     } finally {
-      HELD_BY_THIS_PROCESS.remove(file);
+      OF_THIS_PROCESS.remove(file, this);
     }
   }
 
   @Override
-  public void close() {
+  public synchronized void close() {
     try {
-      release(file, opened);
+      if (opened != null) {
+        sign(opened, "");
+      }
+      release();
     } catch (IOException e) {
       throw new StoreException("Cannot release " + file + ": " + e, e);
     }
