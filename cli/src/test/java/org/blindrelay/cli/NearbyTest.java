@@ -13,6 +13,7 @@ import java.net.NetworkInterface;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import org.blindrelay.access.Role;
 import org.blindrelay.client.Device;
 import org.blindrelay.client.DeviceOptions;
@@ -67,13 +68,61 @@ class NearbyTest {
   /** A shipmate who comes into range has long since announced, and is found only by asking. */
   @Test
   void everySearchAsksTheNetwork() {
+    assertThat(linesOf(TwoSearches.class)).containsExactly("asked", "asked");
+  }
+
+  private List<String> linesOf(Class<?> program) {
     String java = "\"$JAVA_HOME/bin/java\" -cp \"$1\" \"$2\"";
     String script = "ip link set lo up multicast on; " + java;
     String arguments =
-        "'%s' '%s'".formatted(System.getProperty("java.class.path"), TwoSearches.class.getName());
+        "'%s' '%s'".formatted(System.getProperty("java.class.path"), program.getName());
 
-    assertThat(shell.ok(ISOLATED + "bash -ec '" + script + "' - " + arguments).lines())
-        .containsExactly("asked", "asked");
+    return shell.ok(ISOLATED + "bash -ec '" + script + "' - " + arguments).lines().toList();
+  }
+
+  @Test
+  void shipmatesAreFoundAgainWhenTheNetworkComesBack() {
+    assertThat(linesOf(Outage.class)).containsExactly("[10.9.0.1:7000]", "[10.9.0.1:7001]");
+  }
+
+  /** Says whom it finds before an outage, and the announcement that only a mended pair can pass. */
+  static final class Outage {
+    public static void main(String[] args) throws IOException, InterruptedException {
+      ip("link add wifi up type veth peer name router");
+      ip("link set router up");
+      ip("address add 10.9.0.1/24 dev wifi");
+      Thread.sleep(1500); // Until the interface counts as running.
+      InetAddress own = InetAddress.getByName("10.9.0.1");
+      try (Device tablet = Device.open(Path.of("tablet"), LOCK, DeviceOptions.defaults());
+          Device admin = Device.open(Path.of("admin"), LOCK, DeviceOptions.defaults());
+          Shipmates seeker = Shipmates.on(own, tablet);
+          Shipmates server = Shipmates.on(own, admin)) {
+        server.announce(7000);
+        System.out.println(seek(seeker, "10.9.0.1:7000"));
+        ip("link set wifi down");
+        server.announce(7001);
+        for (int second = 0; second < 16; second++) {
+          seeker.find(Duration.ofSeconds(1));
+        }
+        ip("link set wifi up");
+        System.out.println(seek(seeker, "10.9.0.1:7001"));
+      }
+    }
+
+    private static void ip(String arguments) throws IOException, InterruptedException {
+      assertThat(new ProcessBuilder(("ip " + arguments).split(" ")).start().waitFor()).isZero();
+    }
+
+    private static List<String> seek(Shipmates seeker, String address) {
+      for (int second = 0; second < 45; second++) {
+        if (seeker.find(Duration.ofSeconds(1)).contains(address)) {
+          return List.of(address);
+        }
+      }
+      return List.of();
+    }
+
+    private Outage() {}
   }
 
   /** Searches twice, and says for each search whether a question went out. */

@@ -1,5 +1,7 @@
 package org.blindrelay.discovery;
 
+import static org.blindrelay.discovery.Membership.SERVICE;
+
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InterfaceAddress;
@@ -19,7 +21,8 @@ import org.blindrelay.format.BlindrelayException;
 
 /**
  * Announces a device on one local network, and finds the others of its organization, by multicast
- * DNS. Nothing is sent until one is made. What it finds is only a hint: a sync authenticates.
+ * DNS. Nothing is sent until one is made. What it finds is only a hint: a sync authenticates. If
+ * the network goes away, it rejoins once the same address is back.
  *
  * <pre>{@code
  * try (PeerServer server = device.servePeers(new InetSocketAddress(wifi, 0));
@@ -37,14 +40,12 @@ public final class Shipmates implements AutoCloseable {
   /** The most that one search returns. */
   public static final int MAX_FOUND = 64;
 
-  private static final String SERVICE = "_blindrelay._tcp.local.";
-
-  private final JmDNS dns;
+  private final Membership membership;
   private final Subnet subnet;
   private final Callsigns callsigns;
 
-  private Shipmates(JmDNS dns, Subnet subnet, Callsigns callsigns) {
-    this.dns = dns;
+  private Shipmates(Membership membership, Subnet subnet, Callsigns callsigns) {
+    this.membership = membership;
     this.subnet = subnet;
     this.callsigns = callsigns;
   }
@@ -55,8 +56,7 @@ public final class Shipmates implements AutoCloseable {
         new Callsigns(device.core().organization().directory(), device.id(), new SecureRandom());
     try {
       Subnet subnet = subnetOf(own);
-      // Given no name, the library would announce the machine's own.
-      return new Shipmates(JmDNS.create(own, callsigns.anonymous()), subnet, callsigns);
+      return new Shipmates(Membership.join(own, callsigns), subnet, callsigns);
     } catch (IOException e) {
       throw unusable(own, e);
     }
@@ -80,7 +80,7 @@ public final class Shipmates implements AutoCloseable {
   /** Announces, until this is closed, that the device serves peers on that port. */
   public void announce(int port) {
     try {
-      dns.registerService(ServiceInfo.create(SERVICE, callsigns.own(), port, ""));
+      membership.announce(port);
     } catch (IOException e) {
       throw unusable(subnet.own(), e);
     }
@@ -88,6 +88,7 @@ public final class Shipmates implements AutoCloseable {
 
   /** Listens for that long, and returns the others' addresses, for {@link Device#syncWithPeer}. */
   public List<String> find(Duration wait) {
+    JmDNS dns = membership.dns();
     dns.list(SERVICE, 1); // Starts collecting. It returns at the first answer, not the last.
     ServiceListener asker = new Asker();
     dns.addServiceListener(SERVICE, asker);
@@ -127,11 +128,7 @@ public final class Shipmates implements AutoCloseable {
   /** Withdraws the announcement, and leaves the network. */
   @Override
   public void close() {
-    try {
-      dns.close();
-    } catch (IOException e) {
-      throw unusable(subnet.own(), e);
-    }
+    membership.leave();
   }
 
   private static BlindrelayException unusable(InetAddress own, IOException cause) {
