@@ -1,6 +1,6 @@
 # A download that filled the disk shut the device
 
-Status: partly fixed. A space that is too large, and holds unsaved work, still cannot be freed.
+Status: fixed.
 
 Found by the tester of tablets. After a space larger than the disk was synced, every command failed with "the
 disk is full", also the one that frees a space.
@@ -15,9 +15,12 @@ It had three causes.
 - Freeing was one transaction that needed as much room as it freed. It now
   [goes in steps](bug-tablets-17-freeing-ran-out-of-memory.md).
 
-The first version of the test failed, and showed what is left. A space that holds unsaved work of this device
-is read in full even when unfollowed, since only such a read can cover that work. If that very space is too
-large, it cannot be freed until room is made elsewhere. The device opens and reads meanwhile.
+The first version of the test failed, and showed a fourth. A space with unsaved work of this device was read in full even when unfollowed, since only
+a cursor lets a bundle leave the outbox. If that very space was too large, it could never be freed. Now acked bundles of an unfollowed space simply stay in the outbox, and
+are offered on each new link, as in a space that the device has left. There, receipts are enough for freeing, and [K51](bug-k51-loss-of-a-freed-space.md)'s check takes over. The space is read in full only
+while a bundle gets no ack. `BehindStoriesTest` has two tests of this, which I saw fail without it. The second showed that the old way missed the host's loss of such work.
+
+The first fix also stopped uploads: see [device-1](bug-device-1-full-disk-stopped-the-upload.md).
 
 The tester's script waits for a write to fail for want of room, which no longer happens, so it gives no verdict.
 Its replacement has the same disk and spaces, reads with no byte left, and checks that the room comes back.

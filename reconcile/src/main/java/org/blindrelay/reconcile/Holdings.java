@@ -331,7 +331,11 @@ public final class Holdings {
 
   /** An item's parts and, as far as they are here, theirs. */
   public List<Hash> reachableParts(Item item) {
-    return reachableParts(item.space(), item.parts(), (part, children) -> children);
+    return reachableParts(item.space(), item.parts());
+  }
+
+  public List<Hash> reachableParts(Hash space, List<Hash> roots) {
+    return reachableParts(space, roots, (part, children) -> children);
   }
 
   private List<Hash> reachableParts(

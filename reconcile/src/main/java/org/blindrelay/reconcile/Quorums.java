@@ -3,10 +3,13 @@ package org.blindrelay.reconcile;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.function.BiPredicate;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
 import org.blindrelay.format.ClusterMap;
+import org.blindrelay.format.Hash;
 import org.blindrelay.reconcile.Vouching.Vote;
 
 /**
@@ -94,6 +97,13 @@ public final class Quorums {
       }
     }
     return stayers >= 2 || (stayers == 1 && movers == 2);
+  }
+
+  /** Whether a quorum of these voters have named an object as one that they lack. */
+  public boolean lack(Map<Vote, Set<Hash>> absences, Hash id) {
+    List<Vote> lacking = new ArrayList<>(absences.keySet());
+    lacking.removeIf(vote -> !absences.getOrDefault(vote, Set.of()).contains(id));
+    return !find(lacking, vote -> vote).isEmpty();
   }
 
   /** Returns two or three of the voters that form a quorum, or none. */

@@ -113,6 +113,7 @@ final class Writes {
       stored.addAllReservedByOthers(
           replica.shard.reservations.reserve(space.id(), uploader, put, isMissing, reply));
     }
+    stored.addAllIncarnations(replica.incarnations());
     stored.setMissingItems(reported(missingItems)).setMissingParts(reported(missingParts));
     reply.accept(Frame.newBuilder().setStored(stored));
   }

@@ -22,6 +22,7 @@ import org.blindrelay.client.internal.Freeing;
 import org.blindrelay.client.lines.Importer;
 import org.blindrelay.format.Hash;
 import org.blindrelay.reconcile.Wire;
+import org.blindrelay.simulation.machine.Line;
 import org.blindrelay.simulation.machine.Socket;
 import org.blindrelay.sync.FileIntake;
 import org.blindrelay.sync.FileOutcome;
@@ -116,6 +117,67 @@ class BehindStoriesTest {
     assertThat(result.warnings()).singleElement().asString().contains("lacks saved work");
     assertThat(result.losses()).hasSize(1);
     assertThat(quay.upToDate(quay.anna).warnings()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void itIsReportedWhileTheSpaceIsNotFollowedAlsoIfItIsAShipmates(boolean own) {
+    quay.upToDate(quay.ben);
+    Runnable restore = quay.backUp();
+    quay.edit(own ? quay.anna : quay.ben, space, 1);
+    List.of(quay.ben, quay.anna, quay.admin).forEach(quay::upToDate);
+    anna.run(new Freeing(anna.workspace(), space)::run);
+    assertThat(quay.upToDate(quay.anna).warnings()).isEmpty();
+    restore.run();
+
+    SyncResult result = quay.upToDate(quay.anna);
+    assertThat(result.warnings()).singleElement().asString().contains("lacks saved work");
+    assertThat(result.losses()).hasSize(own ? 1 : 0);
+    quay.upToDate(quay.admin);
+    assertThat(quay.upToDate(quay.anna).warnings()).isEmpty();
+  }
+
+  @Test
+  void workInAnUnfollowedSpaceIsSavedWithoutReadingItAndCanThenBeFreed() {
+    quay.attach(quay.admin, space, 2_000_000);
+    quay.upToDate(quay.admin);
+    quay.edit(quay.anna, space, 1);
+    anna.run(() -> anna.following().coverage().setFollowed(space, false));
+
+    SyncResult result = quay.upToDate(quay.anna);
+    assertThat(result.changesSent()).isEqualTo(1);
+    assertThat(result.bytesReceived()).isLessThan(100_000);
+    anna.run(new Freeing(anna.workspace(), space)::run);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 200})
+  void aDiskTooFullForADownloadStillLetsTheUploadFinish(int fullAfterMillis) {
+    quay.attach(quay.admin, space, 20_000_000);
+    quay.upToDate(quay.admin);
+    quay.attach(quay.anna, space, 4_000_000);
+    Line up = new Line(quay.scheduler, 8000, 20 * MILLI);
+    quay.throttle(quay.anna, up, new Line(quay.scheduler, 80_000, 20 * MILLI));
+    Uplink.sync(quay.anna.run(), SyncOptions.defaults(), result -> {});
+    quay.scheduler.sleep(fullAfterMillis * MILLI);
+    quay.anna.image().disk().fullUntil(Long.MAX_VALUE);
+    quay.scheduler.sleep(20 * SECOND);
+
+    assertThat(quay.upToDate(quay.admin).changesReceived()).isEqualTo(1);
+  }
+
+  @Test
+  void theHostsLossOfWorkInAnUnfollowedSpaceIsHealed() {
+    Runnable restore = quay.backUp();
+    quay.edit(quay.anna, space, 1);
+    quay.upToDate(quay.anna);
+    quay.edit(quay.anna, space, 1);
+    anna.run(() -> anna.following().coverage().setFollowed(space, false));
+    quay.upToDate(quay.anna);
+    restore.run();
+
+    assertThat(quay.upToDate(quay.anna).losses()).hasSize(2);
+    assertThat(quay.upToDate(quay.ben).changesReceived()).isGreaterThanOrEqualTo(4);
   }
 
   @ParameterizedTest

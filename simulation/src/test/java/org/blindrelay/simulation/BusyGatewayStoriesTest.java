@@ -25,6 +25,22 @@ class BusyGatewayStoriesTest {
   private static final int CROWD = 240;
 
   @Test
+  void gatewaysThatFreezeAtEachRequestAreNotTakenForASlowLink() {
+    Quay port = new Quay(HONEST, 3, 2 * MILLI);
+    long until = port.scheduler.now() + 25 * SECOND;
+    port.loses =
+        (from, frame) -> {
+          long now = port.scheduler.now();
+          if (frame.hasRead() && Quay.sends(port.admin, from) && now < until) {
+            port.world.servers.forEach(server -> server.program().pauseUntil(now + 4 * SECOND));
+          }
+          return false;
+        };
+
+    assertThat(port.syncPatiently(port.admin).problems()).isEmpty();
+  }
+
+  @Test
   void devicesInALongLineGetFewPulsesAndKeepTheirPlaces() {
     Quay quay = new Quay(HONEST, CROWD, 10 * MILLI);
     Map<Socket, List<Integer>> gaps = new HashMap<>();

@@ -107,6 +107,23 @@ class CrewStoriesTest {
   }
 
   @Test
+  void aTabletWithAGoodLinkOfItsOwnDoesNotWaitForAShipmatesBadOne() {
+    quay = new Quay(HONEST, 3, 60 * MILLI);
+    space = quay.found(quay.anna, quay.ben);
+    quay.world.tablets.forEach(quay::upToDate);
+    quay.attach(quay.anna, space, 3_000_000);
+    quay.meet(quay.anna, quay.ben);
+    quay.edit(quay.ben, space, 1);
+    up = new Line(quay.scheduler, 128, 200 * MILLI);
+    quay.throttle(quay.anna, up, new Line(quay.scheduler, 128, 200 * MILLI));
+    Uplink.sync(quay.anna.run(), SyncOptions.defaults(), unused -> {});
+    quay.scheduler.sleep(5 * SECOND);
+    connect(List.of(quay.ben));
+
+    assertThat(awaitUpToDate(1)).isLessThan(30 * SECOND);
+  }
+
+  @Test
   void onAFastLinkNobodyReservesOrWaits() {
     sail(2 * MILLI, 1_000_000);
     List<Frame> reserving = new ArrayList<>();

@@ -98,6 +98,10 @@ class SavedStoriesTest {
     quay.loses = (from, frame) -> Quay.sends(quay.ben, from) && frame.hasPut();
     assertThat(quay.sync(quay.ben).upToDate()).isFalse();
     assertThat(status(quay.ben)).isEqualTo(DocumentStatus.ON_DEVICE);
+    assertThat(new FileReceipts(ben).read(() -> Quay.file(receipts)).problems())
+        .singleElement()
+        .asString()
+        .doesNotContain("has lost");
 
     quay.loses = (from, frame) -> frame.hasPut() && frame.getPut().getItemsCount() > 0;
     assertThat(quay.sync(quay.ben).warnings()).isNotEmpty();
@@ -153,6 +157,21 @@ class SavedStoriesTest {
     assertThat(revokeAnnaAfterSheRemovesBen(Erase.UNLESS_UNSENT)).isEmpty();
     assertThat(anna.status().notices())
         .anyMatch(one -> one.contains("removal of " + quay.ben.name));
+  }
+
+  @Test
+  void anOrderToEraseDoesNotSpareWhatCameFromTheClusterUnconfirmed() {
+    quay.edit(quay.ben, space, 1);
+    quay.upToDate(quay.ben);
+    long last = ben.holdings().store().space(space).end().position();
+    Verified pushed = anna.holdings().verifier().verify(ben.holdings().item(space, last));
+    anna.run(() -> anna.holdings().add(pushed, new Batch()));
+    core(quay.admin).with(parts -> parts.revoker().revoke(quay.anna.name, Erase.UNLESS_UNSENT));
+    quay.upToDate(quay.admin);
+    assertThat(quay.sync(quay.anna).upToDate()).isFalse();
+
+    List<String> said = anna.with(parts -> parts.erasure().obeyRemovals());
+    assertThat(said).anyMatch(one -> one.contains("erased"));
   }
 
   @Test

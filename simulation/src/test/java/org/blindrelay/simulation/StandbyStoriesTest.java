@@ -12,6 +12,7 @@ import java.util.List;
 import org.blindrelay.client.SyncOptions;
 import org.blindrelay.client.SyncResult;
 import org.blindrelay.format.Hash;
+import org.blindrelay.simulation.machine.Program;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -87,6 +88,26 @@ class StandbyStoriesTest {
     delayOfAnEdit();
     quay.scheduler.sleep(SECOND);
     assertThat(pushes[0]).isEqualTo(1);
+  }
+
+  @Test
+  void aMeteredSubscriberSoonLeavesAFrozenGateway() {
+    core(quay.ben).following().coverage().setMetered(true);
+    quay.upToDate(quay.ben);
+    Program[] gateway = {null};
+    quay.loses =
+        (from, frame) -> {
+          gateway[0] = sends(quay.ben, from) ? from.other().program() : gateway[0];
+          return false;
+        };
+    quay.scheduler.sleep(900 * SECOND);
+    quay.upToDate(quay.ben);
+    gateway[0].pauseUntil(quay.scheduler.now() + 200 * SECOND);
+    quay.edit(quay.anna, space, 1);
+    quay.upToDate(quay.anna);
+
+    assertThat(quay.scheduler.await(25 * SECOND, () -> items(quay.ben) == items(quay.anna)))
+        .isTrue();
   }
 
   @Test

@@ -38,6 +38,7 @@ final class Acks {
   private final Set<Hash> neverSent = new HashSet<>();
   private final Map<Hash, Integer> absentAttachments = new HashMap<>();
   private final Set<Hash> warnedSpaces = new LinkedHashSet<>();
+  private final Set<Hash> reportedOfFreed = new HashSet<>();
   private final Map<Hash, Item> kept = new HashMap<>();
   private long keptBytes;
 
@@ -246,17 +247,22 @@ final class Acks {
     return unsaved;
   }
 
-  /** A quorum lacks a bundle that this device made, saw saved, and has freed. */
+  /** A quorum lacks a bundle that this device saw saved, and has freed. */
   void lostAfterFreeing(Hash space, Hash bundle) {
+    if (!reportedOfFreed.add(bundle)) {
+      return;
+    }
     Receipts.putLossOfFreed(engine(), space);
     Map<Integer, Receipt> receipts = Receipts.of(engine(), bundle);
     if (!receipts.isEmpty()) {
       losses.add(new LostItem(space, bundle, receipts));
     }
-    warn(
-        ("the host lacks saved work of this device in space " + host.describe(space))
-            + ", as if it withheld it or was restored from a backup. It was freed here, so only"
-            + " a device that still has it can upload it again");
+    if (warnedSpaces.add(space)) {
+      warn(
+          ("the host lacks saved work in space " + host.describe(space))
+              + ", as if it withheld it or was restored from a backup. It was freed here, so only"
+              + " a device that still has it can upload it again");
+    }
   }
 
   /** Whether a shipmate's file said that the cluster has it. */
@@ -267,19 +273,22 @@ final class Acks {
   /**
    * A quorum has been read since these acks, so saved cursors now cover their items, but for
    * bundles if only access records were read. No cursor covers a notice, so those stay while a
-   * grant may yet go up. Nor does any cover a space that the device has left.
+   * grant may yet go up. Nor does any cover a space that the device has left, or the bundles of one
+   * that it does not follow.
    */
   void retireConfirmed(boolean bundlesToo) {
     List<Entry> retired = confirmed.isEmpty() ? new ArrayList<>() : host.outbox().entries();
     boolean grantsWait =
         retired.stream().anyMatch(e -> e.kind() == Outbox.Kind.ACCESS && !isConfirmed(e));
+    Coverage coverage = host.following().coverage();
     Set<Hash> left = retired.isEmpty() ? Set.of() : spacesLeft();
     retired.removeIf(
         entry ->
             !isConfirmed(entry)
                 || (left.contains(entry.space()) && entry.kind() != Outbox.Kind.CACHE)
                 || (entry.kind() == Outbox.Kind.NOTICE && grantsWait)
-                || (entry.kind() == Outbox.Kind.BUNDLE && !bundlesToo));
+                || (entry.kind() == Outbox.Kind.BUNDLE
+                    && !(bundlesToo && coverage.isFollowed(entry.space()))));
     retire(retired);
     retired.forEach(entry -> confirmed.remove(entry.id()));
   }
@@ -292,8 +301,11 @@ final class Acks {
   }
 
   /** For a connection on which a sync has completed: no restore leaves a link open. */
-  void trustSpacesLeft() {
-    for (Hash space : spacesLeft()) {
+  void trustSpacesUnread() {
+    Set<Hash> unread = spacesLeft();
+    Coverage coverage = host.following().coverage();
+    coverage.spacesBehind().stream().filter(one -> !coverage.isFollowed(one)).forEach(unread::add);
+    for (Hash space : unread) {
       host.outbox().entries(space).stream()
           .filter(entry -> entry.state() == State.ACKED)
           .forEach(entry -> confirmed.add(entry.id()));

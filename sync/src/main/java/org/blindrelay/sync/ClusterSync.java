@@ -188,8 +188,9 @@ public final class ClusterSync {
     @Override
     public void connected() {
       acks.doubtConfirmed();
+      findings.checksFreed = !keptUp.getAsBoolean();
       if (keptUp.getAsBoolean()) {
-        acks.trustSpacesLeft();
+        acks.trustSpacesUnread();
       }
       findings.asksAll |= rounds.pacing.hasStalled();
       if (onlyCaches) {
@@ -254,7 +255,11 @@ public final class ClusterSync {
     public void late(Round round) {
       currentAsOf = began;
       if (!rounds.pacing.leaseRanOut(round)) {
-        giveUp(List.of(SLOW_LINK));
+        if (rounds.pacing.triesNewLink()) {
+          connector.drop("its answers come too late");
+        } else {
+          giveUp(List.of(SLOW_LINK));
+        }
       } else if (rounds.pacing.isAlwaysLate(round)) {
         giveUp(List.of(SLOW_ROUNDS));
       } else {
@@ -289,7 +294,10 @@ public final class ClusterSync {
     }
   }
 
-  /** Uploads, and prefetches meanwhile. A revocation must go first, which only a pass sees to. */
+  /**
+   * Uploads, and prefetches meanwhile while the disk has room. A revocation must go first, which
+   * only a pass sees to.
+   */
   private void moveBulk() {
     List<Entry> pending = acks.pending(false);
     if (pending.isEmpty() || !host.revocations().unacked().isEmpty()) {
@@ -298,7 +306,11 @@ public final class ClusterSync {
     }
     enter(Stage.BULK);
     Round round = rounds.next();
-    Set<Hash> spaces = options.accessOnly() ? new LinkedHashSet<>() : host.following().spaces();
+    round.yieldsWhenFull = hasRoom();
+    Set<Hash> spaces =
+        options.accessOnly() || !round.yieldsWhenFull
+            ? new LinkedHashSet<>()
+            : host.following().spaces();
     Set<Hash> written = new LinkedHashSet<>(spaces);
     written.retainAll(pending.stream().map(Entry::space).collect(toSet()));
     ClusterIntake intake = new ClusterIntake(round, findings, rounds.linkHasDropped());
@@ -306,6 +318,10 @@ public final class ClusterSync {
         new Prefetch(round, intake, written, () -> round.soon(() -> bulkMoved(round)));
     Upload upload = send(round, pending, () -> round.soon(prefetch::stop));
     prefetch.start(keptUp.getAsBoolean() ? Set.of() : spaces, upload);
+  }
+
+  private boolean hasRoom() {
+    return host.holdings().store().engine().hasRoom();
   }
 
   private void bulkMoved(Round round) {

@@ -112,15 +112,19 @@ final class Connector implements Link.Listener {
     return link != null;
   }
 
-  /** Tells the gateway that the sync is over. It then pulses less, and is checked less often. */
-  void rest() {
-    monitor.setResting(true);
+  /**
+   * Tells the gateway that the sync is over. It then pulses less, and is checked less often.
+   *
+   * @param alone whether no other link brings the same pushes
+   */
+  void rest(boolean alone) {
+    monitor.rest(alone);
     send(Frame.newBuilder().setRelease(Release.newBuilder().setIdle(true)));
   }
 
   /** A sync is about to start. */
   void wake() {
-    monitor.setResting(false);
+    monitor.wake();
   }
 
   long bytesSent() {

@@ -3,7 +3,9 @@ package org.blindrelay.sync;
 import static org.blindrelay.store.Engine.Table.PRIVATE;
 
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.blindrelay.format.Decoder;
 import org.blindrelay.format.Encoder;
@@ -26,6 +28,11 @@ public final class Coverage {
   private static final int BEHIND = 's';
   private static final int BARE_BUNDLE = 'a';
   private static final int FREED_OWN_BUNDLE = 'o';
+  private static final int FREED_HEADS = 'h';
+
+  /** As many as one request may ask about. */
+  private static final int MAX_FREED_HEADS = 1024;
+
   private static final byte UNFOLLOWED = 1;
   private static final byte FOLLOWED_AGAIN = 2;
   private static final byte UNREAD = 3;
@@ -126,6 +133,7 @@ public final class Coverage {
   }
 
   private static Batch notBehind(Batch batch, Hash space) {
+    batch.delete(PRIVATE, key(FREED_HEADS).id(space).toBytes());
     batch.delete(PRIVATE, key(FREED_OWN_BUNDLE).id(space).toBytes());
     return batch.delete(PRIVATE, key(BEHIND).id(space).toBytes());
   }
@@ -141,6 +149,28 @@ public final class Coverage {
     byte[] row = engine.get(PRIVATE, key(FREED_OWN_BUNDLE).id(space.id()).toBytes());
     Hash bundle = row == null || row.length == 0 ? null : Hash.fromBytes(row);
     return bundle == null || space.holds(bundle) ? null : bundle;
+  }
+
+  /** Remembers, for as long as a freed space is behind, the newest bundles that needed the rest. */
+  public void putFreedHeads(Hash space, List<Hash> oldestFirst) {
+    int from = Math.max(0, oldestFirst.size() - MAX_FREED_HEADS);
+    byte[] row = new Encoder().ids(oldestFirst.subList(from, oldestFirst.size())).toBytes();
+    engine.write(new Batch().put(PRIVATE, key(FREED_HEADS).id(space).toBytes(), row));
+  }
+
+  /** By space. None is empty. */
+  public Map<Hash, List<Hash>> freedHeads() {
+    Map<Hash, List<Hash>> heads = new LinkedHashMap<>();
+    engine.scan(
+        PRIVATE,
+        key(FREED_HEADS).toBytes(),
+        (key, row) -> {
+          if (row.length > 1) {
+            heads.put(ids(key).hash(), new Decoder(row).hashes());
+          }
+          return true;
+        });
+    return heads;
   }
 
   public Batch putBare(Batch batch, Bare bare) {

@@ -88,9 +88,13 @@ public final class FileReceipts {
     for (ReceiptCount.Ack ack : found) {
       List<Entry> entries =
           ack.items().stream().filter(unsaved::containsKey).map(unsaved::get).collect(toList());
+      boolean lost = entries.stream().anyMatch(entry -> entry.state() == State.LOST);
       if (entries.removeIf(entry -> mayBeLost(entry, engine))) {
         problems.add(
-            "the host has lost, or may have lost, work that it had; only a sync saves that again");
+            lost
+                ? "the host has lost work that it had; only a sync saves that again"
+                : "some work had receipts before this device was upgraded, or before a sync missed"
+                    + " it on the cluster; only a sync can confirm that it is still there");
       }
       acks.acked(entries, ack.receipts());
     }

@@ -37,11 +37,11 @@ public final class Following {
   }
 
   /**
-   * What to read of a space: everything, or if it is not followed its access records. Bundles leave
-   * the outbox only under cursors that cover them, so while there are any it is read in full.
+   * What to read of a space: everything, or if it is not followed its access records. A bundle that
+   * gets no ack may need one that the host has lost, which only reading in full finds out.
    */
   @Nullable Topic topic(Hash space, Outbox outbox) {
-    return coverage.isFollowed(space) || outbox.holdsBundles(space) ? null : Topic.ACCESS;
+    return coverage.isFollowed(space) || outbox.holdsUnackedBundles(space) ? null : Topic.ACCESS;
   }
 
   /** Those it is a member of, or may be: the grant has yet to come, or a record is damaged. */

@@ -17,6 +17,9 @@ final class LinkMonitor {
   /** One a second, with TCP's reply, comes to 11 MB a day. */
   private static final int RESTING_PULSE_MILLIS = 30_000;
 
+  /** With no standby, only the missing pulses tell that pushes have stopped too. */
+  private static final int LONE_RESTING_PULSE_MILLIS = 7000;
+
   private static final int MAX_PATIENCE = 5;
   private static final int PATIENCE_FALLS_MILLIS = 30_000;
 
@@ -33,7 +36,7 @@ final class LinkMonitor {
   private final Runnable onSilence;
   private @Nullable Link link;
   private Loop.@Nullable Timer timer;
-  private boolean resting;
+  private int restingPulseMillis;
   private long roundTripMillis;
   private int promisedPulseMillis;
   private int patience;
@@ -75,8 +78,13 @@ final class LinkMonitor {
     return roundTripMillis;
   }
 
-  void setResting(boolean now) {
-    resting = now;
+  void rest(boolean alone) {
+    restingPulseMillis = alone ? LONE_RESTING_PULSE_MILLIS : RESTING_PULSE_MILLIS;
+    checkAfresh();
+  }
+
+  void wake() {
+    restingPulseMillis = 0;
     checkAfresh();
   }
 
@@ -97,8 +105,8 @@ final class LinkMonitor {
 
   /** Ten pulses a second, with TCP's replies, would take a fifth of a link of 20 kbit/s. */
   private int pulseMillis() {
-    if (resting) {
-      return RESTING_PULSE_MILLIS;
+    if (restingPulseMillis > 0) {
+      return restingPulseMillis;
     }
     return roundTripMillis > MIN_CHECK_MILLIS
         ? (int) Math.min(roundTripMillis, MAX_SYNCING_PULSE_MILLIS)

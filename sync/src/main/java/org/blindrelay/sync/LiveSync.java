@@ -201,7 +201,7 @@ public final class LiveSync {
       environment.loop().execute(this::startNext);
       return;
     }
-    connector.rest();
+    connector.rest(!standby.exists());
     startAfter(
         behind ? GATHER_MILLIS : renewals.nextMillis(changesSynced + pushed.changesReceived));
   }
@@ -279,6 +279,9 @@ public final class LiveSync {
       if (isStandby()) {
         tellOvertaking(events -> events.lost(reason, notEnrolled));
         standby.lost();
+        if (running == null && !standby.exists()) {
+          connector.rest(true);
+        }
         return;
       }
       listener.disconnected(reason);

@@ -8,6 +8,7 @@ import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.blindrelay.access.SpaceAccess;
 import org.blindrelay.format.Decoder;
 import org.blindrelay.format.Encoder;
@@ -230,10 +231,18 @@ public final class Outbox {
     return entries().stream().filter(e -> e.isToBeSent() && e.kind != Kind.CACHE).count();
   }
 
-  /** Whether a bundle waits to be listed. One that is only being confirmed does not. */
-  boolean holdsBundles(Hash space) {
+  /** Whether any work waits for its ack. What is only being confirmed does not. */
+  public boolean holdsUnacked(Hash space) {
+    return unacked(space).anyMatch(entry -> entry.kind != Kind.CACHE);
+  }
+
+  boolean holdsUnackedBundles(Hash space) {
+    return unacked(space).anyMatch(entry -> entry.kind == Kind.BUNDLE);
+  }
+
+  private Stream<Entry> unacked(Hash space) {
     return entries(space).stream()
-        .anyMatch(entry -> entry.kind == Kind.BUNDLE && entry.state != State.UNCONFIRMED);
+        .filter(entry -> entry.state != State.UNCONFIRMED && entry.state != State.ACKED);
   }
 
   /** If an unreadable row was an entry, queues its item again as unacked. */

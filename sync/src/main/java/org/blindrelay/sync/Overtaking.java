@@ -131,7 +131,7 @@ final class Overtaking implements Rounds.Events {
   private void endRound() {
     if (link != null && rounds != null && rounds.current() != null) {
       rounds.end();
-      link.rest();
+      link.rest(false);
     }
   }
 

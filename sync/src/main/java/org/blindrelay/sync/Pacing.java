@@ -26,6 +26,11 @@ final class Pacing {
 
   private static final int MAX_LATE_ROUNDS_WITH_MANY_SPACES = 2;
 
+  private static final int QUICK_HANDSHAKE_MILLIS = 500;
+  private static final int MAX_NEW_LINKS = 4;
+
+  private boolean hadQuickHandshake;
+  private int newLinks;
   private int failedRounds;
   private int lateRoundsAtCap;
   private int spacesRead;
@@ -36,6 +41,7 @@ final class Pacing {
   /** One that cannot stand would only hold up writers, and use up the device's allowance. */
   int leaseMillis(Round round, int spaces) {
     spacesRead = spaces;
+    hadQuickHandshake |= round.roundTripMillis <= QUICK_HANDSHAKE_MILLIS;
     if (wasPastCap(round)) {
       return Vouching.TOKEN_LEASE_MILLIS;
     }
@@ -58,6 +64,20 @@ final class Pacing {
     lateRounds++;
     lastRoundWasPastCap = isPastCap(round);
     return !(before && lastRoundWasPastCap);
+  }
+
+  /**
+   * Whether to time a link afresh that seems too slow. One whose handshake was quick may only have
+   * met gateways that froze.
+   */
+  boolean triesNewLink() {
+    if (!hadQuickHandshake || newLinks == MAX_NEW_LINKS) {
+      return false;
+    }
+    newLinks++;
+    hadQuickHandshake = false;
+    lastRoundWasPastCap = false;
+    return true;
   }
 
   /** Whether the link was too slow for the longest lease when it was last timed. */

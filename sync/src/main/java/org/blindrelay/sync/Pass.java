@@ -29,6 +29,8 @@ final class Pass implements Download.Events {
 
   private static final int FAST_LEASED_FETCH_BYTES = 4 * 1024 * 1024;
 
+  private static final int FREED_PATIENCE_MILLIS = 200;
+
   /** Hears how the round ended. */
   interface Events {
     /** The sync is up to date at this very moment. {@link #completed} follows. */
@@ -60,11 +62,12 @@ final class Pass implements Download.Events {
   private final Download download;
   private final Upload upload;
   private final RevocationRound revocations;
+  private final FreedCheck freed;
   private final int leaseMillis;
   private LongSupplier sinceSent = () -> Long.MAX_VALUE;
   private long fetchedBytes;
   private boolean leased;
-  private int jobsLeft = 3;
+  private int jobsLeft = 4;
 
   /** Begins the next round. {@code topic} limits what is read. */
   Pass(Rounds rounds, Findings findings, @Nullable Topic topic, Events events) {
@@ -84,6 +87,7 @@ final class Pass implements Download.Events {
     download = new Download(round, intake, spaces, topic, !findings.asksAll, this);
     upload = new Upload(round, acks, pending, rounds.manner(round, false), this::jobDone);
     revocations = new RevocationRound(round, topic == null);
+    freed = new FreedCheck(round, acks);
     boolean mayBeLast = pending.isEmpty() && damage.isEmpty();
     leaseMillis = mayBeLast ? rounds.pacing.leaseMillis(round, spaces.size()) : 0;
   }
@@ -100,6 +104,7 @@ final class Pass implements Download.Events {
     sinceSent = round.leaseTimer();
     round.onEnd(this::release);
     revocations.start();
+    freed.start(findings.checksFreed && topic == null ? spaces : Set.of());
     download.start(leaseMillis, watch);
     upload.start();
     new Repairs(round, intake, this::jobDone).start(damage);
@@ -124,6 +129,7 @@ final class Pass implements Download.Events {
 
   @Override
   public void done() {
+    freed.finish(FREED_PATIENCE_MILLIS + round.roundTripMillis, this::jobDone);
     revocations.afterDownload(leaseMillis > 0 ? download.spaces() : List.of(), this::jobDone);
   }
 

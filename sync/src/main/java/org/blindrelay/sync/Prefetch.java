@@ -101,7 +101,7 @@ final class Prefetch {
   }
 
   private void follow(Hash space) {
-    if (round.host.following().topic(space, round.host.outbox()) != null) {
+    if (!round.host.following().coverage().isFollowed(space)) {
       return;
     }
     Marks marks = new Marks(round, space, null);

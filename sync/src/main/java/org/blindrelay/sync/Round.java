@@ -60,6 +60,9 @@ final class Round {
   /** Whether it took 2 s or more to reach the gateway. Only {@link #timeLink} sets it. */
   boolean linkIsSlow;
 
+  /** Whether it is to start again without its download if the disk fills, rather than fail. */
+  boolean yieldsWhenFull;
+
   long retryAfterMillis;
 
   private final Loop loop;

@@ -20,7 +20,7 @@ final class Rounds implements Connector.Events {
 
     void lost(String reason, boolean notEnrolled);
 
-    /** The round has ended, because some of its spaces have moved. */
+    /** The round has ended, because some of its spaces have moved, or the disk has filled. */
     void outdated();
   }
 
@@ -98,6 +98,11 @@ final class Rounds implements Connector.Events {
     }
     if (frame.hasObjects() && !round.isMetered && host.following().coverage().isMetered()) {
       connector.drop("the link has become metered"); // Attachments are already on their way.
+      return;
+    }
+    if (frame.hasObjects() && round.yieldsWhenFull && !host.holdings().store().engine().hasRoom()) {
+      end();
+      events.outdated();
       return;
     }
     long progress = tally.progress;

@@ -4,6 +4,7 @@ import static java.util.stream.Collectors.toList;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
@@ -19,6 +20,7 @@ import org.blindrelay.format.Bundle;
 import org.blindrelay.format.FormatException;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.Item;
+import org.blindrelay.format.Part;
 import org.blindrelay.reconcile.Holdings;
 import org.blindrelay.reconcile.Loop;
 import org.blindrelay.reconcile.Quorums;
@@ -171,9 +173,13 @@ final class SpaceUpload {
       if (item instanceof Bundle
           && holdings.missingParts(item).stream().anyMatch(lacked::contains)
           && !givesUpParts(item)) {
+        boolean damaged =
+            holdings.missingParts(item).stream().anyMatch(holdings.store().space(space)::isDamaged);
         refusals.add(
             ("neither they nor this device have the attachment of item " + entry.id())
-                + "; a device that has it must sync");
+                + (damaged
+                    ? ", as it is damaged" + Repairs.OR_SALVAGE
+                    : "; a device that has it must sync"));
       } else if (item != null) {
         List<Hash> parts = holdings.reachableParts(item);
         parts.removeIf(part -> !(everything || lacked.contains(part)) || !plannedParts.add(part));
@@ -198,18 +204,12 @@ final class SpaceUpload {
     List<Hash> absent = holdings.missingParts(bundle);
     SpaceStore stored = holdings.store().space(space);
     if (absent.stream().anyMatch(stored::isDamaged)
-        || absent.stream().noneMatch(part -> quorumLacks(absentParts, part))
+        || absent.stream().noneMatch(part -> quorums.lack(absentParts, part))
         || !upload.acks.givesUpAttachment(space, bundle.id())) {
       return false;
     }
     withoutParts.add(bundle.id());
     return true;
-  }
-
-  private boolean quorumLacks(Map<Vote, Set<Hash>> absences, Hash id) {
-    List<Vote> lacking = new ArrayList<>(absences.keySet());
-    lacking.removeIf(vote -> !absences.getOrDefault(vote, Set.of()).contains(id));
-    return !quorums.find(lacking, vote -> vote).isEmpty();
   }
 
   /** What shipmates have sent is claimed at the end, since each claim costs three signatures. */
@@ -218,6 +218,7 @@ final class SpaceUpload {
     shipmateWait.cancel();
     if (plan.awaitsShipmates()) {
       followsOthers = true;
+      upload.trial.waitBegan();
       shipmateWait = round.after(MAX_SHIPMATE_WAIT_MILLIS, this::stopAwaitingShipmates);
     } else {
       claims.addAll(Chunks.of(List.copyOf(sentByShipmates), MAX_IDS_PER_OFFER));
@@ -227,13 +228,26 @@ final class SpaceUpload {
     awaitReceiptsIfAllSent();
   }
 
-  private void stopAwaitingShipmates() {
+  /** Asks about one awaited id so many times, only to see how long that takes. */
+  void askIdly(int times, Runnable answered) {
+    List<Hash> ids = Collections.nCopies(times, plan.awaited().get(0));
+    Put.Builder query = newPut().setQuery(true).setOfferedParts(Wire.bytes(ids));
+    round.calls.ask(Frame.newBuilder().setPut(query).setNode(queried), reply -> answered.run());
+  }
+
+  void stopAwaitingShipmates() {
     plan.stopAwaiting(plan.awaited(), false);
     release();
   }
 
   boolean awaitsShipmates() {
     return plan.awaitsShipmates();
+  }
+
+  private int mostBytesOf(Hash id) {
+    SpaceStore stored = holdings.store().space(space);
+    long position = unacked.containsKey(id) ? stored.position(id) : 0;
+    return position == 0 ? Part.MAX_BYTES : stored.entry(position).bytes();
   }
 
   private Put.Builder newPut() {
@@ -374,7 +388,9 @@ final class SpaceUpload {
     }
 
     private void heardOfShipmates(Stored news) {
-      boolean awaited = plan.stopAwaiting(at(news.getArrivedList()), true);
+      List<Hash> arrived = at(news.getArrivedList());
+      arrived.forEach(id -> upload.trial.shipmateSent(mostBytesOf(id)));
+      boolean awaited = plan.stopAwaiting(arrived, true);
       awaited |= plan.stopAwaiting(at(news.getHandedOverList()), false);
       if (awaited && !offering) {
         round.tally.progress++;
@@ -396,7 +412,7 @@ final class SpaceUpload {
       absences.put(vote, new HashSet<>(absent));
       for (Hash id : absent) {
         Entry entry = unacked.get(id);
-        if (entry != null && wasSaved(entry) && quorumLacks(absences, id)) {
+        if (entry != null && wasSaved(entry) && quorums.lack(absences, id)) {
           unacked.put(id, upload.acks.lost(entry));
         }
       }

@@ -93,10 +93,14 @@ final class Standby {
     bytesAtSwap = -1;
     if (syncing) {
       watched = Set.of();
-      opened.rest();
+      opened.rest(false);
     } else {
       watch(opened);
     }
+  }
+
+  boolean exists() {
+    return connector != null;
   }
 
   void lost() {
@@ -134,7 +138,7 @@ final class Standby {
     connector = silent;
     bytesAtSwap = silent.bytesReceived();
     silent.avoid(ready.gateway());
-    silent.rest();
+    silent.rest(false);
     ready.avoid(-1);
     return ready;
   }
@@ -158,7 +162,7 @@ final class Standby {
       unread.ask(Frame.newBuilder().setRead(read), reply -> {});
       unread.forget();
     }
-    link.rest();
+    link.rest(false);
   }
 
   /** Names a replica on which the first link's pushes do not depend. */

@@ -40,6 +40,7 @@ final class Upload {
   final Round round;
   final Acks acks;
   final Manner manner;
+  final LinkTrial trial;
   private final Runnable done;
   private final Deque<List<Entry>> inboxes = new ArrayDeque<>();
   private final Deque<List<Entry>> spaces = new ArrayDeque<>();
@@ -57,6 +58,7 @@ final class Upload {
     this.acks = acks;
     this.manner = manner;
     this.done = done;
+    this.trial = new LinkTrial(round, this::idleWaiters);
     Map<Hash, List<Entry>> bySpace = new LinkedHashMap<>();
     for (Entry entry : entries) {
       bySpace.computeIfAbsent(entry.space(), unused -> new ArrayList<>()).add(entry);
@@ -84,6 +86,12 @@ final class Upload {
   /** Whether it waits for the link or for shipmates, who are then uploading too. */
   boolean isHeldUp() {
     return round.unsentBytes() > 0 || active.stream().anyMatch(SpaceUpload::awaitsShipmates);
+  }
+
+  private List<SpaceUpload> idleWaiters() {
+    List<SpaceUpload> waiters = new ArrayList<>(active);
+    waiters.removeIf(space -> bytesInFlight > 0 || !space.awaitsShipmates());
+    return waiters;
   }
 
   boolean allAcked() {

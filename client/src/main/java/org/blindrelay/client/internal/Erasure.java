@@ -76,7 +76,7 @@ public final class Erasure {
       boolean ordered =
           asked != Erase.NO
               || (wasRemoved(state) && isOrdered(state.id(), workspace.identity.id()));
-      if (ordered && (asked == Erase.ALWAYS || isAllSaved(state.id()))) {
+      if (ordered && (asked == Erase.ALWAYS || isAllSent(state.id(), asked != Erase.NO))) {
         warnings.addAll(RevocationNotices.ofUnsavedRemovals(workspace, state));
         erase(state.id(), true);
         warnings.add(
@@ -137,13 +137,23 @@ public final class Erasure {
                         && !workspace.trust.distrusts(access, each.author()));
   }
 
+  /** A revoked device can confirm nothing, and is not the last copy of what the cluster gave it. */
+  private boolean isAllSent(Hash space, boolean revoked) {
+    return revoked
+        ? !workspace.outbox.holdsUnacked(space) && changesOutsideBundles(space) == 0
+        : isAllSaved(space);
+  }
+
   private boolean isAllSaved(Hash space) {
     return workspace.outbox.saved().unsaved(space).items() == 0 && unsavedChanges(space) == 0;
   }
 
   private long unsavedChanges(Hash space) {
-    return workspace.outbox.saved().unsaved(space).changes()
-        + workspace.documents.unsealedChanges(space)
+    return workspace.outbox.saved().unsaved(space).changes() + changesOutsideBundles(space);
+  }
+
+  private long changesOutsideBundles(Hash space) {
+    return workspace.documents.unsealedChanges(space)
         + (BacklogSalvage.keepsWork(engine, space) ? 1 : 0);
   }
 }

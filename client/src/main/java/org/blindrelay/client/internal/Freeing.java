@@ -3,7 +3,9 @@ package org.blindrelay.client.internal;
 import static org.blindrelay.store.Engine.Table.PRIVATE;
 
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import org.blindrelay.access.Chunks;
 import org.blindrelay.client.documents.BacklogSalvage;
 import org.blindrelay.format.BlindrelayException;
@@ -19,6 +21,8 @@ import org.blindrelay.store.LogEntry;
 import org.blindrelay.store.PartUses;
 import org.blindrelay.store.SpaceStore;
 import org.blindrelay.sync.Coverage;
+import org.blindrelay.sync.Saved;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Deletes a space's documents from a device that stays its member. Its access records and keys
@@ -53,7 +57,7 @@ public final class Freeing {
           "This device is no member of that space, and could not fetch it again. 'space erase'"
               + " deletes it for good.");
     } else if (workspace.documents.unsealedChanges(space) > 0
-        || workspace.outbox.saved().awaitsCluster(space)
+        || awaitsCluster()
         || workspace.holdings.isAccessDamaged(space)) {
       throw new BlindrelayException(
           state.label()
@@ -69,10 +73,35 @@ public final class Freeing {
     if (own != null && coverage.freedOwnBundle(stored()) == null) {
       coverage.putFreedOwnBundle(space, own);
     }
+    rememberHeads(own);
     dropAttachments();
     keepOnlyAccessRecords(state);
     workspace.holdings.store().sweep();
     engine.shrink();
+  }
+
+  /** No sync covers the bundles of a space that is not followed, so there acks will do. */
+  private boolean awaitsCluster() {
+    Saved saved = workspace.outbox.saved();
+    return coverage.isFollowed(space)
+        ? saved.awaitsCluster(space)
+        : saved.unsaved(space).items() > 0;
+  }
+
+  /** The device's own last bundle is always among them, since it has that one's receipts. */
+  private void rememberHeads(@Nullable Hash own) {
+    Set<Hash> heads = new LinkedHashSet<>(coverage.freedHeads().getOrDefault(space, List.of()));
+    for (long position = 1; position <= stored().end().position(); position++) {
+      if (workspace.holdings.item(space, position) instanceof Bundle bundle) {
+        bundle.needs().forEach(heads::remove);
+        heads.add(bundle.id());
+      }
+    }
+    if (own != null) {
+      heads.remove(own);
+      heads.add(own);
+    }
+    coverage.putFreedHeads(space, new ArrayList<>(heads));
   }
 
   private SpaceStore stored() {
