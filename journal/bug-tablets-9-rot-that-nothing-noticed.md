@@ -1,6 +1,6 @@
 # Rot in the index, in a key or in the log was never noticed
 
-Status: partly fixed. Rot in the index of a log is mended by salvage, but still goes unnoticed until then.
+Status: fixed.
 
 Found by the tester of tablets, who flipped one bit in each of three places. Each time the device showed an
 older value, said that everything was saved, and salvage found nothing or was not asked for.
@@ -22,7 +22,7 @@ head is damage too. Cost: the head is written once for each page, not once for e
 
 Test: `SalvageTest.aPageOrItsHeadThatHasVanishedIsNoticed`.
 
-## The index of a log: mended by salvage, but not noticed unasked
+## The index of a log: fixed
 
 Salvage now checks each log's entries, ids and topics against the bodies, and writes the index anew from
 the first difference. A scan of the log that comes up short is an error. That also mends the gaps that
@@ -30,10 +30,16 @@ the first difference. A scan of the log that comes up short is an error. That al
 
 Tests: `SalvagedWorkTest.anyRowThatABundleAddedToTheIndexIsMadeAgain` and `aGapInTheLogIsFetchedAgain`.
 
-A flipped bit in a topic row's key still hides that bundle from its document until someone salvages. A
-checksum in each row does not help, as the row is never visited. Two designs would, and neither was built:
+That left a flipped bit in a topic row's key, which hid a bundle from its document until someone salvaged. A checksum in each row does not help, as the row is never
+visited. I meant to store only topic rows twice, and first wrote `RottenKeyTest`, which flips bits in every key and in every value of the index. It failed at once, with an
+`IndexOutOfBoundsException` from a log that had become too short. So the fix is one rule for all rows.
 
-- Checksums of whole pages. SQLite has them only as a VFS extension, which Android's SQLite cannot load.
-- A checksum of the key in each row, and a look at both neighbours of every miss and every range. A search
-  that one bad key misleads ends beside that key. It costs two more seeks for each miss, on the sync's
-  busiest path, and a rewrite of every stored index.
+`MirroredEngine` gives each row of the index a second copy with a checksum, and reads the sound one. A private row's mirror holds only its key, so that a row which has vanished counts as damaged, and
+salvage deals with it. Older stores get their mirrors at their first opening with room.
+
+Rejected: checksums of whole pages, which SQLite has only as an extension that Android cannot load; and looking at the neighbours of every miss, which only notices. SQLite may
+not find a row whose key is out of order, so no salvage could delete it, and the alarm would never end.
+
+Cost: the index is twice as large, and is written and scanned twice. Damage to both copies of a row is not noticed, nor is rot in SQLite's own page headers that SQLite itself passes over.
+
+Tests: `RottenKeyTest`, and `MirroredEngineTest` against a plain engine. `SalvagedWorkTest` now takes away both copies of a row, or it would have nothing to salvage.

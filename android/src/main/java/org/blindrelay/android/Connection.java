@@ -19,25 +19,28 @@ import org.blindrelay.store.sqlite.SqliteSchema;
  */
 final class Connection implements AutoCloseable {
   private final SQLiteDatabase database;
+  private final Path file;
   private final LogStamps stamps;
   private boolean inTransaction;
   private boolean isOlder;
+  private boolean isNameless;
 
   Connection(Path file, boolean fsync) {
+    this.file = file;
     LogFile.requireSound(file);
     stamps = new LogStamps(file);
     int flags = SQLiteDatabase.CREATE_IF_NECESSARY | SQLiteDatabase.NO_LOCALIZED_COLLATORS;
     // Android's own handler of damage would delete the file, with all its unsent work.
     database = SQLiteDatabase.openDatabase(file.toString(), null, flags, damaged -> {});
     try {
-      prepare(file, fsync);
+      prepare(fsync);
     } catch (SQLiteException e) {
       database.close();
       throw e;
     }
   }
 
-  private void prepare(Path file, boolean fsync) {
+  private void prepare(boolean fsync) {
     number(SqliteSchema.LOCK);
     long version = number("PRAGMA user_version");
     if (version == 0) {
@@ -49,16 +52,17 @@ final class Connection implements AutoCloseable {
       throw new SQLiteException("it was written by a newer version of this program");
     }
     SqliteSchema.settings(fsync).forEach(this::number);
-    makeLogDurable(file);
+    makeLogDurable();
     for (String statement : version == 0 ? SqliteSchema.tables() : List.<String>of()) {
       write(statement);
     }
     commit();
     isOlder = version != 0 && version < SqliteSchema.VERSION;
+    isNameless = LogStamps.isNone(number(LogStamps.READ));
   }
 
   /** A disk that has no room for a checkpoint must not keep the store shut. */
-  private void makeLogDurable(Path file) {
+  private void makeLogDurable() {
     try {
       emptyLog();
     } catch (SQLiteException full) {
@@ -95,6 +99,11 @@ final class Connection implements AutoCloseable {
   }
 
   void write(String sql, byte[]... arguments) {
+    if (isNameless) {
+      stamp();
+      isNameless = false;
+      makeLogDurable();
+    }
     if (!inTransaction) {
       database.execSQL("SAVEPOINT unsynced");
       inTransaction = true;

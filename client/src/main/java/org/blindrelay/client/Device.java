@@ -17,7 +17,6 @@ import org.blindrelay.client.internal.DeviceHome;
 import org.blindrelay.client.internal.Names;
 import org.blindrelay.client.internal.RecoveryFile;
 import org.blindrelay.client.internal.RecoveryKit;
-import org.blindrelay.client.internal.Salvage;
 import org.blindrelay.client.query.Queries;
 import org.blindrelay.client.sync.Syncer;
 import org.blindrelay.client.sync.TimeLimit;
@@ -135,12 +134,7 @@ public final class Device implements AutoCloseable {
    * it changes nothing.
    */
   public static SalvageReport salvage(Path home, Unlock unlock, DeviceOptions options) {
-    Random random = new SecureRandom();
-
-    boolean logWasCut = DeviceHome.giveUpDamagedLog(home, mode(options, false));
-    try (DeviceHome opened = DeviceHome.open(home, unlock.lock, mode(options, false), random)) {
-      return Salvage.run(opened.engine(), random, logWasCut);
-    }
+    return DeviceHome.salvage(home, unlock.lock, mode(options, false), new SecureRandom());
   }
 
   private static DeviceHome.Mode mode(DeviceOptions options, boolean create) {

@@ -22,6 +22,7 @@ import org.blindrelay.store.Batch;
 import org.blindrelay.store.DamagedException;
 import org.blindrelay.store.Engine;
 import org.blindrelay.store.ForwardingEngine;
+import org.blindrelay.store.StoreException;
 import org.blindrelay.store.sqlite.SqliteEngine;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -222,6 +223,68 @@ class SalvageTest {
     assertThat(Device.salvage(home, KEY, OPTIONS).toEnterAgain())
         .isNotEmpty()
         .isEqualTo(spelledOut);
+  }
+
+  @Test
+  void aRottenChunkOfAnUnsealedEditIsFound() {
+    try (Device tablet = Device.open(home, KEY, OPTIONS)) {
+      tablet.space("aurora").document("hull").attach("crack", new byte[30_000]);
+    }
+    try (Engine file = SqliteEngine.open(home.resolve("store.db"), false)) {
+      Batch batch = new Batch();
+      file.scan(
+          Engine.Table.BODIES,
+          new byte[1],
+          new byte[] {-1},
+          (key, row) -> {
+            if (row.length > 30_000) {
+              row[100] ^= 1;
+              batch.put(Engine.Table.BODIES, key, row);
+            }
+            return true;
+          });
+      assertThat(batch.writes()).hasSize(1);
+      file.write(batch);
+    }
+
+    assertThat(Device.salvage(home, KEY, OPTIONS).notes())
+        .anyMatch(note -> note.contains("check attachment 'crack' of hull"));
+    assertThat(Device.salvage(home, KEY, OPTIONS).damagedRows()).isZero();
+  }
+
+  @Test
+  void aSalvageThatFailsLeavesTheLossOfTheLogsEndToBeReported() throws IOException {
+    Path killed;
+    try (Device tablet = Device.open(home, KEY, OPTIONS)) {
+      for (int edit = 0; edit < 4; edit++) {
+        tablet.space("aurora").document("hull").put("{\"n\": " + edit + "}");
+      }
+      killed = copy(home, "killed");
+    }
+    byte[] log = Files.readAllBytes(killed.resolve("store.db-wal"));
+    log[8000] ^= 1;
+    Files.write(killed.resolve("store.db-wal"), log);
+    Unlock wrong = Unlock.key("w".repeat(32).getBytes(ISO_8859_1));
+    assertThatThrownBy(() -> Device.salvage(killed, wrong, OPTIONS)).hasMessageContaining("Wrong");
+    assertThat(killed.resolve("store.db-wal")).hasBinaryContent(log);
+    DeviceOptions failing =
+        OPTIONS.withPlatform(
+            new Platform() {
+              @Override
+              public Engine openStore(Path file, boolean fsync) {
+                throw new StoreException("a read failed");
+              }
+
+              @Override
+              public long elapsedMillis() {
+                return 0;
+              }
+            });
+    assertThatThrownBy(() -> Device.salvage(killed, KEY, failing)).hasMessage("a read failed");
+
+    assertThat(Device.salvage(killed, KEY, OPTIONS).notes())
+        .anyMatch(note -> note.contains("back at an earlier moment"));
+    assertThat(Device.salvage(killed, KEY, OPTIONS).notes()).isEmpty();
   }
 
   @Test

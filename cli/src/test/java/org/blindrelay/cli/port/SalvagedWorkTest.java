@@ -27,6 +27,7 @@ import org.blindrelay.client.Unlock;
 import org.blindrelay.store.Batch;
 import org.blindrelay.store.Engine;
 import org.blindrelay.store.Keys;
+import org.blindrelay.store.MirroredEngine;
 import org.blindrelay.store.sqlite.SqliteEngine;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -60,10 +61,11 @@ class SalvagedWorkTest extends WithPort {
     return port.home(tablet.name());
   }
 
+  /** Changes both copies of a row, as a bug of an earlier version would have. */
   private void onTheDisk(Consumer<Engine> change) {
     tablet.close();
     try (Engine file = SqliteEngine.open(home().resolve("store.db"), false)) {
-      change.accept(file);
+      change.accept(new MirroredEngine(file));
     }
     tablet = port.open(tablet.name());
   }

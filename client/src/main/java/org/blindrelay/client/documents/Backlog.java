@@ -44,6 +44,10 @@ final class Backlog {
     return open(space).changes();
   }
 
+  List<Hash> roots(Hash space) {
+    return open(space).roots();
+  }
+
   /** Commits a change, or returns false if its space must be sealed first. */
   boolean append(Change change, List<Hash> sources, List<Hash> parts) {
     OpenBundle bundle = open(change.context().space());

@@ -30,6 +30,7 @@ import org.blindrelay.store.Batch;
 import org.blindrelay.store.Deletion;
 import org.blindrelay.store.Engine;
 import org.blindrelay.store.Keys;
+import org.blindrelay.store.SpaceStore;
 import org.blindrelay.store.StoreException;
 import org.jspecify.annotations.Nullable;
 
@@ -190,6 +191,18 @@ public final class BacklogSalvage {
       engine.write(new Batch().put(PRIVATE, key, row));
       notes.accept("a file of " + name + " is kept; salvage again once this device may write");
     }
+  }
+
+  /** Returns whether it did. Only a bundle can go up without some of its chunks. */
+  public boolean sealIfAFileIsDamaged() {
+    SpaceStore stored = shared.holdings().store().space(space);
+    boolean damaged =
+        shared.holdings().reachableParts(space, shared.backlog().roots(space)).stream()
+            .anyMatch(part -> stored.part(part) == null && stored.isDamaged(part));
+    if (damaged) {
+      shared.backlog().seal(space);
+    }
+    return damaged;
   }
 
   /** Attaches the files that an earlier salvage had to keep, and returns how many it could. */

@@ -4,8 +4,10 @@ import static org.blindrelay.store.Engine.Table.PRIVATE;
 
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.blindrelay.format.Bundle;
 import org.blindrelay.format.BundleBuilder;
 import org.blindrelay.format.Change;
@@ -38,6 +40,7 @@ final class OpenBundle {
   private final Map<Topic, List<Change>> byDocument = new HashMap<>();
   private final List<Change> changes = new ArrayList<>();
   private final Encoder page = new Encoder();
+  private final Set<Hash> roots = new LinkedHashSet<>();
   private int pageCount;
   private @Nullable BundleBuilder builder;
 
@@ -150,6 +153,11 @@ final class OpenBundle {
     page.truncate(0).raw(stored);
   }
 
+  /** The parts that its changes name. */
+  List<Hash> roots() {
+    return new ArrayList<>(roots);
+  }
+
   private boolean add(Change change, List<Hash> sources, List<Hash> parts) {
     BundleBuilder next =
         builder != null ? builder : new BundleBuilder(change.context(), lastSealed(engine, space));
@@ -158,6 +166,7 @@ final class OpenBundle {
     }
     builder = next;
     changes.add(change);
+    roots.addAll(parts);
     byDocument.computeIfAbsent(change.document(), unused -> new ArrayList<>()).add(change);
     return true;
   }

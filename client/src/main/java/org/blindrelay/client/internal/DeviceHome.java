@@ -10,11 +10,13 @@ import java.util.Random;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.blindrelay.client.Platform;
+import org.blindrelay.client.SalvageReport;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.secrets.ContentKey;
 import org.blindrelay.secrets.KeyLock;
 import org.blindrelay.store.BufferedEngine;
 import org.blindrelay.store.Engine;
+import org.blindrelay.store.MirroredEngine;
 import org.blindrelay.store.Store;
 import org.blindrelay.store.StoreException;
 import org.blindrelay.store.sqlite.LogFile;
@@ -29,6 +31,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class DeviceHome implements AutoCloseable {
   private static final String STORE_FILE = "store.db";
+  private static final String CUT_MARK = "store.db-cut";
   private static final Set<String> OWN_FILES =
       Set.of(
           "key",
@@ -36,6 +39,7 @@ public final class DeviceHome implements AutoCloseable {
           "lock",
           "app",
           STORE_FILE,
+          CUT_MARK,
           "store.db-wal",
           "store.db-journal",
           "store.db-spare");
@@ -61,6 +65,7 @@ public final class DeviceHome implements AutoCloseable {
     this.keyFile = keyFile;
     this.lock = HomeLock.acquire(directory, mode.lockWait);
     List<ContentKey> keys;
+    MirroredEngine mirrored;
     LargeBodyEngine bodies;
     try {
       Path path = directory.resolve(STORE_FILE);
@@ -76,7 +81,8 @@ public final class DeviceHome implements AutoCloseable {
           mode.platform == null
               ? SqliteEngine.open(path, mode.fsync)
               : mode.platform.openStore(path, mode.fsync);
-      bodies = new LargeBodyEngine(file, directory, mode.fsync);
+      mirrored = new MirroredEngine(file);
+      bodies = new LargeBodyEngine(mirrored, directory, mode.fsync);
       this.encrypted = new EncryptedEngine(bodies, keys, random);
       this.engine = new BufferedEngine(encrypted);
     } catch (IOException | RuntimeException | Error e) {
@@ -84,6 +90,7 @@ public final class DeviceHome implements AutoCloseable {
       throw e;
     }
     try {
+      mirrored.fill();
       if (keys.size() > 1) {
         dropOldKeys();
       }
@@ -116,14 +123,36 @@ public final class DeviceHome implements AutoCloseable {
     }
   }
 
-  /** Gives up the end of a closed device's log if that is damaged, and returns whether it was. */
-  public static boolean giveUpDamagedLog(Path directory, Mode mode) {
+  /**
+   * Opens a device for a salvage, giving up the end of its log if that is damaged. That is
+   * remembered until a salvage has returned its report.
+   */
+  public static SalvageReport salvage(Path directory, KeyLock keyLock, Mode mode, Random random) {
     Path store = directory.resolve(STORE_FILE);
-    if (!Files.exists(store)) {
-      return false;
+    Path cutMark = directory.resolve(CUT_MARK);
+    KeyFile keyFile = new KeyFile(directory, keyLock, mode.fsync, random);
+    if (!keyFile.exists()) {
+      throw noDevice(directory);
     }
-    try (HomeLock unused = HomeLock.acquire(directory, mode.lockWait)) {
-      return LogFile.giveUpDamagedEnd(store);
+    try {
+      try (HomeLock unused = HomeLock.acquire(directory, mode.lockWait)) {
+        keyFile.read();
+        if (LogFile.isDamaged(store)) {
+          if (!Files.exists(cutMark)) {
+            PrivateFiles.create(cutMark, new byte[0], false);
+          }
+          if (mode.fsync) {
+            PrivateFiles.force(directory);
+          }
+          LogFile.giveUpDamagedEnd(store);
+        }
+      }
+      SalvageReport report;
+      try (DeviceHome opened = new DeviceHome(directory, mode, keyFile, random)) {
+        report = Salvage.run(opened.engine, random, Files.exists(cutMark));
+      }
+      Files.deleteIfExists(cutMark);
+      return report;
     } catch (IOException e) {
       throw unusable(directory, e);
     }

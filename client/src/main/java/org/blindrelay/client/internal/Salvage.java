@@ -171,9 +171,22 @@ public final class Salvage {
       parts.outbox.requeue(key);
       SpaceReader.dropCatalogOf(key, engine);
     }
-    Map<Hash, LogSalvage> logs = new TreeMap<>();
     Set<Hash> spaces = BacklogSalvage.spaces(engine);
     spaces.addAll(parts.holdings.store().spaces());
+    mendSpaces(core, spaces);
+    Set<Hash> sealed = BacklogSalvage.spaces(engine);
+    sealed.removeIf(space -> !backlogOf(core, space).sealIfAFileIsDamaged());
+    if (!sealed.isEmpty()) {
+      mendSpaces(core, sealed);
+    }
+    for (Hash space : spaces) {
+      otherFaults += backlogOf(core, space).attachRescued();
+    }
+  }
+
+  private void mendSpaces(Core core, Set<Hash> spaces) {
+    Workspace parts = core.unmendedWorkspace();
+    Map<Hash, LogSalvage> logs = new TreeMap<>();
     for (Hash space : spaces) {
       LogSalvage log = new LogSalvage(parts, space);
       if (log.run()) {
@@ -189,9 +202,6 @@ public final class Salvage {
     }
     if (!damaged.isEmpty() || otherFaults > 0) {
       rebuild(core, logs, withBacklog);
-    }
-    for (Hash space : spaces) {
-      otherFaults += backlogOf(core, space).attachRescued();
     }
   }
 

@@ -67,6 +67,12 @@ public final class LogFile {
     }
   }
 
+  /** Whether rot has cut the log short. */
+  public static boolean isDamaged(Path store) {
+    LogFile log = read(store);
+    return log.cutShort && !log.isAnothers();
+  }
+
   /** Cuts a damaged log back to what is sound, and returns whether there was one. */
   public static boolean giveUpDamagedEnd(Path store) throws IOException {
     LogFile log = read(store);

@@ -43,6 +43,14 @@ public final class LogStamps {
     return READ + " = " + (earlier << NAME_BITS | name);
   }
 
+  /**
+   * Whether a file with this stamp must be given one, and checkpointed, before any other write. All
+   * files of earlier versions have none, so a log that follows one would pass for any other's.
+   */
+  public static boolean isNone(long stamp) {
+    return stamp == 0;
+  }
+
   /** Whether the transaction that now begins must write one. */
   public boolean isDue() {
     logHasOne = logHasOne && !logStartsAgain();

@@ -133,6 +133,9 @@ public final class SqliteEngine implements Engine {
 
   private void begin() throws SQLException {
     resume();
+    if (!claimed) {
+      SqliteFile.nameIfNameless(connection);
+    }
     dirty = true;
     if (!claimed) {
       SqliteFile.claim(connection);

@@ -110,6 +110,23 @@ final class SqliteFile {
     }
   }
 
+  /** Gives the file itself its first stamp, as far as there is room. No write may be pending. */
+  static void nameIfNameless(Connection connection) throws SQLException {
+    try (Statement sql = connection.createStatement()) {
+      if (LogStamps.isNone(number(sql, "application_id"))) {
+        stamp(connection);
+        connection.commit();
+        try {
+          sql.executeUpdate(SqliteSchema.EMPTY_LOG);
+        } catch (SQLException e) {
+          if (!is(e, SQLiteErrorCode.SQLITE_FULL)) {
+            throw e;
+          }
+        }
+      }
+    }
+  }
+
   /** Writes the next of the {@link LogStamps}, in the present transaction. */
   static void stamp(Connection connection) throws SQLException {
     try (Statement sql = connection.createStatement()) {

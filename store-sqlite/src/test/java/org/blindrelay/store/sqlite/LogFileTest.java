@@ -9,6 +9,9 @@ import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.List;
 import org.blindrelay.store.Batch;
@@ -85,6 +88,26 @@ class LogFileTest {
       count(engine, 10);
     }
     assertRefused(mix(dir.resolve("store"), killed), "different ages");
+  }
+
+  @Test
+  void norDoesAnEarlierVersionsBackupOverAStoreThatWasJustUpgraded() throws Exception {
+    List<Path> backups = new ArrayList<>();
+    for (int i = 0; i < 2; i++) {
+      try (Engine engine = open()) {
+        count(engine, 10);
+      }
+      try (Connection plain = DriverManager.getConnection("jdbc:sqlite:" + dir.resolve("store"));
+          Statement sql = plain.createStatement()) {
+        sql.execute("PRAGMA application_id = 0");
+      }
+      backups.add(copy());
+    }
+    try (Engine engine = open()) {
+      count(engine, 10);
+      assertRefused(mix(backups.get(0), dir.resolve("store")), "different ages");
+      assertThat(countIn(copy())).isEqualTo(3);
+    }
   }
 
   @Test

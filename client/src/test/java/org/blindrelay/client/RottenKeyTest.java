@@ -1,0 +1,127 @@
+package org.blindrelay.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.blindrelay.store.Engine.Table.INDEX;
+
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.Stream;
+import org.blindrelay.access.Role;
+import org.blindrelay.client.internal.Office;
+import org.blindrelay.format.BlindrelayException;
+import org.blindrelay.format.Hash;
+import org.blindrelay.store.Batch;
+import org.blindrelay.store.Engine;
+import org.blindrelay.store.sqlite.SqliteEngine;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/**
+ * One bit flips where nothing is authenticated. The device still reads rightly, or says why not.
+ */
+class RottenKeyTest {
+  private static final Unlock KEY = Unlock.key(new byte[32]);
+  private static final DeviceOptions OPTIONS = DeviceOptions.defaults().withoutFsync();
+
+  private final Random random = new Random(1);
+  @TempDir Path dir;
+  private int copies;
+
+  private Path sail() {
+    Path home = dir.resolve("tablet");
+    try (Device admin = Device.createOrganization(dir.resolve("admin"), KEY, "Tidewater", OPTIONS);
+        Device tablet = Device.request(home, KEY, "tablet", OPTIONS)) {
+      Hash space = admin.createSpace("aurora").id();
+      tablet.join(admin.enroll(tablet.enrolmentRequest()));
+      admin.space("aurora").add("tablet", Role.WRITER);
+      for (String verdict : List.of("fit to sail", "DETAIN")) {
+        admin.space("aurora").document("hull").put("{\"verdict\": \"" + verdict + "\"}");
+        Office.deliver(admin.core(), Office.items(admin.core(), space), tablet.core());
+      }
+      tablet.space("aurora").document("deck").attach("bow", new byte[300_000]);
+      tablet.core().seal();
+      tablet.space("aurora").document("engine").put("{\"oil\": \"low\"}");
+    }
+    return home;
+  }
+
+  private static String reads(Path home) {
+    try (Device tablet = Device.open(home, KEY, OPTIONS)) {
+      Space aurora = tablet.space("aurora");
+      List<Object> read = new ArrayList<>(aurora.documents());
+      for (String name : List.of("hull", "deck", "engine")) {
+        read.add(aurora.document(name).json());
+        read.add(aurora.document(name).status());
+      }
+      read.add(aurora.document("deck").attachment("bow", new ByteArrayOutputStream()));
+      return read.toString();
+    }
+  }
+
+  @Test
+  void inAnyKeyOrAnyValueOfTheIndex() throws IOException {
+    Path home = sail();
+    String right = reads(home);
+    List<Batch.Write> rows = new ArrayList<>();
+    try (Engine file = SqliteEngine.open(home.resolve("store.db"), false)) {
+      for (Engine.Table table : Engine.Table.values()) {
+        file.scan(
+            table, new byte[1], new byte[] {-1}, (k, v) -> rows.add(new Batch.Write(table, k, v)));
+      }
+    }
+    List<String> wrong = new ArrayList<>();
+    for (Batch.Write row : rows) {
+      List<Batch> rots = new ArrayList<>();
+      for (int time = 0; time < 3; time++) {
+        rots.add(
+            new Batch()
+                .delete(row.table(), row.key())
+                .put(row.table(), flip(row.key()), row.value()));
+        if (row.table() == INDEX && row.value().length > 0) {
+          rots.add(new Batch().put(INDEX, row.key(), flip(row.value())));
+        }
+      }
+      for (Batch rot : rots) {
+        String where = row.table() + " " + HexFormat.of().formatHex(row.key()) + ": ";
+        try {
+          String read = reads(copy(home, rot));
+          if (!read.equals(right)) {
+            wrong.add(where + read);
+          }
+        } catch (BlindrelayException e) {
+          if (!e.getMessage().matches("(?s).*(salvage|damaged).*")) {
+            wrong.add(where + e.getMessage());
+          }
+        }
+      }
+    }
+    assertThat(rows).hasSizeGreaterThan(30);
+    assertThat(String.join("\n", wrong)).isEmpty();
+  }
+
+  private byte[] flip(byte[] bytes) {
+    byte[] flipped = Arrays.copyOf(bytes, bytes.length);
+    flipped[random.nextInt(bytes.length)] ^= (byte) (1 << random.nextInt(Byte.SIZE));
+    return flipped;
+  }
+
+  private Path copy(Path home, Batch rot) throws IOException {
+    Path to = Files.createDirectory(dir.resolve("copy" + ++copies));
+    try (Stream<Path> files = Files.list(home)) {
+      for (Path file : files.toList()) {
+        Files.copy(file, to.resolve(file.getFileName()));
+      }
+    }
+    try (Engine file = SqliteEngine.open(to.resolve("store.db"), false)) {
+      file.write(rot);
+    }
+    return to;
+  }
+}

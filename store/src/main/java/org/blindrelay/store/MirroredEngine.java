@@ -1,0 +1,181 @@
+package org.blindrelay.store;
+
+import static org.blindrelay.store.Engine.Table.BODIES;
+import static org.blindrelay.store.Engine.Table.INDEX;
+import static org.blindrelay.store.Engine.Table.PRIVATE;
+import static org.bouncycastle.util.Arrays.compareUnsigned;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Predicate;
+import org.blindrelay.format.FormatException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Makes rot show where nothing is authenticated: in the index, and in the keys of private rows. A
+ * row whose key has changed would otherwise just be absent.
+ *
+ * <p>Each such row has a {@link Mirror} with a checksum. A row of the index is read from its mirror
+ * if that is sound. A private row that is absent though it has a mirror is damaged. Not
+ * thread-safe.
+ */
+public final class MirroredEngine extends ForwardingEngine {
+  private static final int FILL_ROWS = 8192;
+  private static final byte[] END = {(byte) 0xff};
+
+  private final Engine rows;
+
+  /** Whether every row has been given its mirror. */
+  private boolean filled;
+
+  public MirroredEngine(Engine rows) {
+    super(rows);
+    this.rows = rows;
+  }
+
+  /** Mirrors the rows that an earlier version wrote, in durable steps, while there is room. */
+  public void fill() {
+    if (rows.get(INDEX, Mirror.FILLED) == null) {
+      if (!fill(INDEX) || !fill(PRIVATE)) {
+        return;
+      }
+      rows.write(new Batch().put(INDEX, Mirror.FILLED, new byte[0]));
+      rows.sync();
+    }
+    filled = true;
+  }
+
+  private boolean fill(Table table) {
+    for (byte[] from = {0}; rows.hasRoom(); ) {
+      List<Batch.Write> page = new ArrayList<>();
+      rows.scan(
+          table,
+          from,
+          END,
+          (key, value) ->
+              page.add(new Batch.Write(table, key, table == INDEX ? value : END))
+                  && page.size() < FILL_ROWS);
+      Batch batch = new Batch();
+      for (Batch.Write row : page) {
+        if (!Mirror.isOne(table, row.key()) && Mirror.read(rows, table, row.key()) == null) {
+          batch.writes().add(Mirror.of(row));
+        }
+        from = Keys.successor(row.key());
+      }
+      rows.write(batch);
+      if (page.size() < FILL_ROWS) {
+        return true;
+      }
+      rows.sync();
+    }
+    return false;
+  }
+
+  @Override
+  public byte @Nullable [] get(Table table, byte[] key) {
+    byte[] mirrored = table == INDEX ? Mirror.read(rows, table, key) : null;
+    byte[] value = mirrored != null ? mirrored : rows.get(table, key);
+    if (value == null && table == PRIVATE && Mirror.read(rows, table, key) != null) {
+      throw vanished();
+    }
+    return mirrored == null && value != null && isStray(table, key, value) ? null : value;
+  }
+
+  @Override
+  public void scan(Table table, byte[] from, byte[] to, Visitor visitor) {
+    merge(
+        table,
+        from,
+        to,
+        visitor,
+        key -> {
+          throw vanished();
+        });
+  }
+
+  @Override
+  public void scanKeys(Table table, byte[] from, byte[] to, Predicate<byte[]> visitor) {
+    merge(table, from, to, (key, value) -> visitor.test(key), visitor);
+  }
+
+  private void merge(
+      Table table, byte[] from, byte[] to, Visitor visitor, Predicate<byte[]> vanished) {
+    if (table == BODIES) {
+      rows.scan(table, from, to, visitor);
+      return;
+    }
+    Mirror.Range mirrors = new Mirror.Range(rows, table, from, to);
+    Visitor alone = table == INDEX ? visitor : (key, none) -> vanished.test(key);
+    boolean[] more = {true};
+    rows.scan(
+        table,
+        from,
+        to,
+        (key, value) -> {
+          if (!Mirror.isOne(table, key) && !isOutside(key, from, to)) {
+            more[0] = visit(table, key, value, mirrors, visitor, alone);
+          }
+          return more[0];
+        });
+    if (more[0]) {
+      mirrors.visitBefore(to, alone);
+    }
+  }
+
+  /** Only a row whose key has changed in place can be. */
+  private static boolean isOutside(byte[] key, byte[] from, byte[] to) {
+    return compareUnsigned(key, from) < 0 || compareUnsigned(key, to) >= 0;
+  }
+
+  private boolean visit(
+      Table table, byte[] key, byte[] value, Mirror.Range mirrors, Visitor visitor, Visitor alone) {
+    if (mirrors.hasPassed(key)) {
+      return true;
+    }
+    byte[] mirrored = mirrors.takeIfNext(key);
+    if (mirrored == null) {
+      if (isStray(table, key, value)) {
+        return true;
+      } else if (!mirrors.visitBefore(key, alone)) {
+        return false;
+      }
+      mirrored = mirrors.takeIfNext(key);
+    }
+    return visitor.row(key, mirrored != null && table == INDEX ? mirrored : value);
+  }
+
+  /** Whether a row of the index is another's, one bit of whose key has changed. */
+  private boolean isStray(Table table, byte[] key, byte[] value) {
+    if (!filled || table != INDEX || Mirror.read(rows, table, key) != null) {
+      return false;
+    }
+    for (int bit = 0; bit < key.length * Byte.SIZE; bit++) {
+      byte[] other = key.clone();
+      other[bit / Byte.SIZE] ^= (byte) (1 << bit % Byte.SIZE);
+      if (Arrays.equals(value, Mirror.read(rows, table, other)) && rows.get(table, other) == null) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private static DamagedException vanished() {
+    return new DamagedException(
+        "A row of this device's store is damaged. Run 'device salvage' to keep all that can still"
+            + " be read.",
+        new FormatException("the row has vanished"));
+  }
+
+  @Override
+  public void write(Batch batch) {
+    Batch both = batch.isRecomputable() ? Batch.recomputable() : new Batch();
+    both.writes().addAll(batch.writes());
+    for (Batch.Write write : batch.writes()) {
+      if (write.table() != BODIES) {
+        both.writes().add(Mirror.of(write));
+      }
+    }
+    rows.write(both);
+  }
+}
