@@ -6,6 +6,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import org.blindrelay.app.api.LocalApi;
 import org.blindrelay.app.http.LocalServer;
 import org.blindrelay.app.http.Pages;
+import org.blindrelay.app.http.UnixDoor;
 import org.blindrelay.client.BackgroundSync;
 import org.blindrelay.client.Device;
 import org.blindrelay.format.BlindrelayException;
@@ -17,7 +18,7 @@ public final class App implements AutoCloseable {
    * How to serve.
    *
    * @param port 0 for any; null for that of the last run if it is free, so that open pages carry on
-   * @param online whether to start syncing with the cluster
+   * @param online whether to start syncing with the cluster, unless the user last chose not to
    * @param parents the origins that may show the app in a frame
    */
   public record Options(@Nullable Integer port, boolean online, List<String> parents) {
@@ -29,6 +30,8 @@ public final class App implements AutoCloseable {
   private final AppFolder folder;
   private final LocalServer server;
   private final LocalApi api;
+  private final FormerPorts formerPorts;
+  private @Nullable UnixDoor door;
 
   /** Starts serving. The folder gets the address and the token, and is made private. */
   public App(Device device, Path dir, Options options) {
@@ -37,21 +40,30 @@ public final class App implements AutoCloseable {
     if (folder.isMetered()) {
       device.setMetered(true);
     }
-    api = new LocalApi(device, options.online(), notices, folder::setMetered);
+    api =
+        new LocalApi(
+            device,
+            options.online() && !folder.isOffline(),
+            notices,
+            folder::setMetered,
+            online -> folder.setOffline(!online));
     try {
       int last = folder.lastPort();
       server = listen(folder.key(), options.port(), last);
       if (last != 0 && last != server.port()) {
         notices.add(
             ("the app last ran on port " + last + ", and a browser keeps unsent edits by port;")
-                + (" if the page then warned of any, start the app once with --port " + last));
+                + (" an open page fetches them once that port is free, as would --port " + last));
       }
+      formerPorts = new FormerPorts(folder, server, api.routes(), options.parents());
     } catch (RuntimeException e) {
       api.close();
       throw e;
     }
-    server.start(new Pages(List.of(Pages.APP), options.parents(), List.of()), api.routes());
+    server.start(
+        new Pages(List.of(Pages.APP), options.parents(), formerPorts.origins()), api.routes());
     try {
+      door = new UnixDoor(folder.socket(), server);
       folder.announce(server);
     } catch (RuntimeException e) {
       close();
@@ -85,7 +97,11 @@ public final class App implements AutoCloseable {
   /** Leaves the device open. */
   @Override
   public void close() {
+    if (door != null) {
+      door.close();
+    }
     server.close();
+    formerPorts.close();
     api.close();
     folder.withdraw();
   }

@@ -6,14 +6,23 @@ import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import java.util.Optional;
+import java.util.StringJoiner;
+import java.util.UUID;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.blindrelay.app.http.Credentials;
 import org.blindrelay.app.http.LocalServer;
 import org.blindrelay.format.BlindrelayException;
 
 /** The files through which a user's own programs find a server. Only that user can read them. */
 public final class AppFolder {
+  private static final Pattern PAGE_PORT = Pattern.compile("(?m)^(\\d{1,5}) (\\S+)$");
+
   private final Path dir;
 
   public AppFolder(Path dir) {
@@ -32,6 +41,9 @@ public final class AppFolder {
   }
 
   public void announce(LocalServer server) {
+    if (read("ports").isEmpty()) {
+      writePagePorts(pagePorts()); // Earlier releases kept only the last port.
+    }
     write("url", server.url());
     write("header", "Authorization: Bearer " + server.token());
     write(
@@ -44,6 +56,7 @@ public final class AppFolder {
     try {
       Files.deleteIfExists(dir.resolve("header"));
       Files.deleteIfExists(openingPage());
+      Files.deleteIfExists(socket());
     } catch (IOException e) {
       throw unusable(e);
     }
@@ -53,6 +66,19 @@ public final class AppFolder {
     return read("key")
         .filter(key -> key.matches("[0-9a-f]{64}"))
         .orElseGet(() -> write("key", Credentials.newSecret()));
+  }
+
+  Path socket() {
+    return dir.resolve("socket");
+  }
+
+  /** Whether the user last chose to work offline. */
+  boolean isOffline() {
+    return read("offline").map(Boolean::parseBoolean).orElse(false);
+  }
+
+  void setOffline(boolean offline) {
+    write("offline", String.valueOf(offline));
   }
 
   /** Whether the user last marked the link as metered. */
@@ -73,6 +99,29 @@ public final class AppFolder {
         .orElse(0);
   }
 
+  /** The ports on which a page has been opened, each with a word that is new at every opening. */
+  synchronized Map<Integer, String> pagePorts() {
+    Map<Integer, String> ports = new LinkedHashMap<>();
+    Matcher line = PAGE_PORT.matcher(read("ports").orElseGet(() -> lastPort() + " first"));
+    while (line.find()) {
+      ports.put(Integer.parseInt(line.group(1)), line.group(2));
+    }
+    ports.keySet().removeIf(port -> port == 0 || port > 0xFFFF);
+    return ports;
+  }
+
+  synchronized void addPagePort(int port) {
+    Map<Integer, String> ports = pagePorts();
+    ports.put(port, UUID.randomUUID().toString());
+    writePagePorts(ports);
+  }
+
+  private void writePagePorts(Map<Integer, String> ports) {
+    StringJoiner lines = new StringJoiner("\n");
+    ports.forEach((port, opening) -> lines.add(port + " " + opening));
+    write("ports", lines.toString());
+  }
+
   private Optional<String> read(String name) {
     Path file = dir.resolve(name);
     try {
@@ -85,7 +134,8 @@ public final class AppFolder {
   private String write(String name, String line) {
     try {
       // A temporary file is private to its owner from the start.
-      Path draft = Files.writeString(Files.createTempFile(dir, name, ".new"), line + "\n");
+      Path draft = Files.createTempFile(dir, name, ".new");
+      Files.writeString(draft, line + "\n", StandardOpenOption.SYNC);
       Files.move(draft, dir.resolve(name), ATOMIC_MOVE);
       return line;
     } catch (IOException e) {

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.concurrent.Callable;
 import org.blindrelay.app.App;
 import org.blindrelay.client.Device;
+import org.blindrelay.client.SyncState;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -15,9 +16,9 @@ import picocli.CommandLine.Option;
     name = "app",
     description = {
       "Serve the inspection app and a JSON API, to this user of this machine only.",
-      "It syncs in the background. Programs find the address and the token in the files",
-      "app/url and app/header in the device's folder. Other commands cannot use the device",
-      "until it is stopped."
+      "It syncs in the background. Programs call through app/socket in the device's folder,",
+      "with the address in app/url and the token in app/header. Other commands cannot use",
+      "the device until it is stopped."
     })
 final class AppCommand implements Callable<Integer> {
   @Option(
@@ -48,14 +49,32 @@ final class AppCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws InterruptedException {
+    Thread.setDefaultUncaughtExceptionHandler(AppCommand::threadDied);
     App.Options options = new App.Options(port, !offline, List.of());
     try (Device device = home.open();
         NearbySync unused = nearby == null ? null : NearbySync.start(device, nearby);
         App app = new App(device, home.dir().resolve("app"), options)) {
       Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(app, device)));
+      if (!offline && app.sync().state().phase() == SyncState.Phase.OFFLINE) {
+        Output.note("Working offline, as last chosen. Go online in the app, or by PUT /v1/online.");
+      }
       invitation.showAndWait(app.server(), app.folder());
     }
     return Exit.OK;
+  }
+
+  /**
+   * The thread may be the one that takes calls, or that syncs. An app that has stopped says so and
+   * can be started again, and all that it has answered is on the disk.
+   */
+  private static void threadDied(Thread thread, Throwable cause) {
+    try {
+      Exit.failed(cause);
+    } finally {
+      if (cause instanceof Error) {
+        Runtime.getRuntime().halt(Exit.FAILED);
+      }
+    }
   }
 
   /** Closing the device leaves all of its rows in one file. */

@@ -92,7 +92,7 @@ final class Exit {
         : e;
   }
 
-  private static int failed(Throwable e) {
+  static int failed(Throwable e) {
     boolean trace = System.getenv("BLINDRELAY_DEBUG") != null;
     if (e instanceof BlindrelayException) {
       complain(e.getMessage());

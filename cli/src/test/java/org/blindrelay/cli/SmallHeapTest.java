@@ -180,6 +180,28 @@ class SmallHeapTest extends WithPort {
         .isGreaterThan(15);
   }
 
+  @Test
+  void manyLargeCallsAtOnceAreEachAnswered() throws InterruptedException {
+    Space space = share("crowd", line("report", 10_000));
+    Hash version = space.document("report").edit(edit -> edit.set("/port", "Bergen"));
+    Port.sync(port.admin);
+    shell.ok(TABLET + "blindrelay sync");
+    String script =
+        """
+        url=$(cat tablet/app/url)/v1/spaces/crowd/documents/report
+        for i in $(seq 16); do
+          for call in "$url" "$url/history/VERSION"; do
+            curl -s -H @tablet/app/header -o /dev/null -w '%{http_code}\\n' "$call" &
+          done
+        done
+        wait
+        """;
+    assertThat(withTheApp(script.replace("VERSION", version.toString())).lines())
+        .hasSize(32)
+        .contains("200")
+        .isSubsetOf("200", "503");
+  }
+
   /** Signs 80,000 changes, none of which follows any other. */
   private static void forkEverywhere(Core core, Hash space, String name) {
     ChangeContext context = core.keyring().writeContext(space);

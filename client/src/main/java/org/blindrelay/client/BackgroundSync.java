@@ -15,6 +15,9 @@ public interface BackgroundSync extends AutoCloseable {
   /** Syncs without waiting any longer, as when the network has come back. Offline, does nothing. */
   void syncNow();
 
+  /** As {@link Device#sync}, but going offline or closing ends it, with an exception. */
+  SyncResult syncAndWait(SyncOptions options);
+
   /** Cancels a running sync, and disconnects for good. */
   @Override
   void close();

@@ -45,7 +45,9 @@ public record Index(String name, Kind kind, List<String> pointers) {
       throw new BlindrelayException(
           "An index needs 1 to " + MAX_POINTERS + " JSON Pointers, such as /title.");
     }
-    pointers.forEach(Fields::check);
+    for (String pointer : pointers) {
+      Fields.check(pointer, kind);
+    }
   }
 
   /** Indexes the string, number, boolean or null at a pointer, or those in a list there. */
@@ -55,7 +57,8 @@ public record Index(String name, Kind kind, List<String> pointers) {
 
   /**
    * Indexes the words of the document's name, and of every string and number at or under the
-   * pointers. The empty pointer, or none, is the whole document.
+   * pointers. The empty pointer, or none, is the whole document. A pointer after a minus sign is
+   * left out, and {@code -$name} leaves out the name.
    */
   public static Index text(String name, String... pointers) {
     return new Index(name, Kind.TEXT, pointers.length == 0 ? List.of("") : List.of(pointers));

@@ -2,6 +2,7 @@ package org.blindrelay.client;
 
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.blindrelay.client.background.Scheduler;
 import org.blindrelay.client.documents.Housekeeper;
@@ -35,15 +36,19 @@ final class Presence implements AutoCloseable {
 
   /** Syncs over the standing connection if it is open, and otherwise over one of its own. */
   SyncResult sync(SyncOptions options) {
-    return syncRun.run(options, this::syncOverAnyConnection, () -> true);
+    return syncWhile(options, () -> true);
   }
 
-  private SyncResult syncOverAnyConnection(SyncOptions options) {
+  private SyncResult syncWhile(SyncOptions options, BooleanSupplier wanted) {
+    return syncRun.run(options, cut -> syncOverAnyConnection(cut, wanted), wanted);
+  }
+
+  private SyncResult syncOverAnyConnection(SyncOptions options, BooleanSupplier wanted) {
     TimeLimit limit = new TimeLimit(options.timeout());
     return Optional.ofNullable(online.get())
         .filter(Online::isOpen)
         .flatMap(connection -> connection.sync(options))
-        .orElseGet(() -> syncers.get().sync(limit.cut(options)));
+        .orElseGet(() -> syncers.get().syncWhile(limit.cut(options), wanted));
   }
 
   Subscription subscribe(SyncListener listener) {
@@ -56,7 +61,12 @@ final class Presence implements AutoCloseable {
     close();
     int turn = nextTurn();
     BackgroundSync started =
-        new Scheduler(core, listener -> stayOnline(listener, turn), this::syncUnasked, options);
+        new Scheduler(
+            core,
+            listener -> stayOnline(listener, turn),
+            this::syncUnasked,
+            this::syncWhile,
+            options);
     replaceBackground(started);
     return started;
   }

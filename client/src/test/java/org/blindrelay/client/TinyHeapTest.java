@@ -10,6 +10,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.blindrelay.format.Hash;
 import org.blindrelay.merge.TooLargeException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -43,6 +44,35 @@ class TinyHeapTest {
         System.out.println(space.exportJsonLines(OutputStream.nullOutputStream()).documents());
         System.out.println(space.importJsonLines(in, ImportOptions.defaults()).unchanged());
         System.out.println(space.documents().size());
+      } catch (TooLargeException e) {
+        System.out.println("too large");
+      }
+    }
+  }
+
+  @Test
+  void anEditIsKnownByItsIdThoughItsVersionCannotBeRebuilt() throws Exception {
+    Hash made;
+    try (Device device = create()) {
+      Document log = device.createSpace("s").document("log");
+      log.put("{}");
+      for (int i = 0; i < 100; i++) {
+        log.edit(edit -> edit.set("/scan", "x".repeat(160_000)));
+      }
+      Files.writeString(dir.resolve("seen"), log.heads().get(0).toString());
+      made = log.editAt(log.heads(), "first", edit -> edit.set("/n", 1));
+    }
+    assertThat(run(Repeat.class)).containsExactly(made.toString(), "too large");
+  }
+
+  static final class Repeat {
+    public static void main(String[] args) throws IOException {
+      List<Hash> seen = List.of(Hash.fromHex(Files.readString(Path.of("seen"))));
+      try (Device device = Device.open(Path.of("home"), KEY, OPTIONS)) {
+        for (String id : List.of("first", "second")) {
+          Document log = device.space("s").document("log");
+          System.out.println(log.editAt(seen, id, edit -> edit.set("/n", 1)));
+        }
       } catch (TooLargeException e) {
         System.out.println("too large");
       }

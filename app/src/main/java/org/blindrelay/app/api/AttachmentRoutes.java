@@ -8,6 +8,7 @@ import org.blindrelay.app.api.Targets.Written;
 import org.blindrelay.app.http.Call;
 import org.blindrelay.app.http.HttpError;
 import org.blindrelay.app.http.HttpError.Code;
+import org.blindrelay.app.http.Load;
 import org.blindrelay.app.http.Routes;
 import org.blindrelay.client.Document;
 import org.blindrelay.client.SyncOptions;
@@ -26,10 +27,10 @@ final class AttachmentRoutes {
   }
 
   void addTo(Routes routes) {
-    routes.addStream("GET", PATH, this::download);
-    routes.add("PUT", PATH, this::upload);
+    routes.with(Load.FILE).addStream("GET", PATH, this::download);
+    routes.with(Load.FILE).add("PUT", PATH, this::upload);
     routes.add("DELETE", PATH, this::detach);
-    routes.addBare(PATH + "/fetch", this::fetch);
+    routes.with(Load.FILE).addBare(PATH + "/fetch", this::fetch);
     routes.add("GET", PATH + "/history", this::history);
   }
 

@@ -20,6 +20,7 @@ import org.blindrelay.app.http.Routes;
 import org.blindrelay.client.Conflict;
 import org.blindrelay.client.Document;
 import org.blindrelay.client.DocumentStatus;
+import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.Hash;
 import org.blindrelay.merge.TooLargeException;
 import org.blindrelay.merge.Transaction;
@@ -72,25 +73,34 @@ final class DocumentRoutes {
   private View view(Call call) {
     Fields asked = call.parameters("seen", "text", "from", "to");
     for (int attempt = 0; attempt < MAX_READ_ATTEMPTS; attempt++) {
-      Document document = targets.existing(call);
+      Document document = targets.document(call);
       List<Hash> heads = document.heads();
-      View view =
-          new View(
-              document.name(),
-              document.read(),
-              heads,
-              document.status(),
-              document.conflicts(),
-              document.attachments(),
-              document.attachmentIds(),
-              held(document),
-              document.warnings(),
-              selection(document, asked));
-      if (document.heads().equals(heads)) {
-        return view;
+      try {
+        View view = viewOf(targets.existing(call), heads, asked);
+        if (document.heads().equals(heads)) {
+          return view;
+        }
+      } catch (BlindrelayException e) {
+        if (document.heads().equals(heads)) {
+          throw e;
+        }
       }
     }
     throw new HttpError(Code.BUSY, "the document is changing too fast to read; try again");
+  }
+
+  private static View viewOf(Document document, List<Hash> heads, Fields asked) {
+    return new View(
+        document.name(),
+        document.read(),
+        heads,
+        document.status(),
+        document.conflicts(),
+        document.attachments(),
+        document.attachmentIds(),
+        held(document),
+        document.warnings(),
+        selection(document, asked));
   }
 
   /** Where a selection in a text of an earlier version is now, if that is asked and can be told. */
@@ -139,7 +149,9 @@ final class DocumentRoutes {
         throw HttpError.badRequest(
             (isRepeat ? "\"repeat\"" : "\"id\"") + " needs \"seen\"; add it");
       }
-      return new Written(document.edit(edit));
+      boolean restores = body.value("deleted").isPresent() && !body.flag("deleted");
+      return new Written(
+          restores && document.isDeleted() ? document.restore() : document.edit(edit));
     }
     if (id.isPresent()) {
       return new Written(document.editAt(seen.get(), id.get(), edit));

@@ -39,7 +39,8 @@ final class EventStreams {
   private static final int HEARTBEAT_SECONDS = 5;
   private static final Map<String, String> HEADERS = Map.of("Content-Type", "text/event-stream");
 
-  private record Changed(String space, List<DocumentChange> documents, String token) {}
+  private record Changed(
+      String space, List<DocumentChange> documents, String token, boolean restarted) {}
 
   private final Device device;
   private final Semaphore places = new Semaphore(MAX_STREAMS);
@@ -113,7 +114,11 @@ final class EventStreams {
             public void changed(Changes changes) {
               if (broken
                   || !queue.offer(
-                      new Changed(space.name(), changes.documents(), changes.token()))) {
+                      new Changed(
+                          space.name(),
+                          changes.documents(),
+                          changes.token(),
+                          changes.restarted()))) {
                 broken = true;
               }
               news.release();

@@ -3,6 +3,7 @@ package org.blindrelay.app.api;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import org.blindrelay.app.http.Load;
 import org.blindrelay.app.http.Routes;
 import org.blindrelay.client.BackgroundOptions;
 import org.blindrelay.client.BackgroundSync;
@@ -16,10 +17,14 @@ public final class LocalApi implements AutoCloseable {
 
   /**
    * The status shows the notices, as they are then, beside the device's own. {@code keepMetered}
-   * remembers that choice for the next run.
+   * and {@code keepOnline} remember those choices for the next run.
    */
   public LocalApi(
-      Device device, boolean online, List<String> notices, Consumer<Boolean> keepMetered) {
+      Device device,
+      boolean online,
+      List<String> notices,
+      Consumer<Boolean> keepMetered,
+      Consumer<Boolean> keepOnline) {
     events = new EventStreams(device);
     SyncWatcher watcher = new SyncWatcher(this::sync);
     sync =
@@ -35,10 +40,11 @@ public final class LocalApi implements AutoCloseable {
             sync,
             watcher,
             notices,
-            keepMetered.andThen(device::setMetered).andThen(unused -> events.statusChanged()));
+            keepMetered.andThen(device::setMetered).andThen(unused -> events.statusChanged()),
+            keepOnline);
     syncRoutes.addTo(routes);
-    new DocumentRoutes(targets).addTo(routes);
-    new HistoryRoutes(targets).addTo(routes);
+    new DocumentRoutes(targets).addTo(routes.with(Load.DOCUMENT));
+    new HistoryRoutes(targets).addTo(routes.with(Load.HISTORY));
     new AttachmentRoutes(targets).addTo(routes);
     new QueryRoutes(targets).addTo(routes);
     byte[] draftKey = device.core().identity().secrets().draftKey();

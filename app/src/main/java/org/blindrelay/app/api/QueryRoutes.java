@@ -12,6 +12,7 @@ import java.util.function.Function;
 import org.blindrelay.app.http.Call;
 import org.blindrelay.app.http.Fields;
 import org.blindrelay.app.http.HttpError;
+import org.blindrelay.app.http.Load;
 import org.blindrelay.app.http.Routes;
 import org.blindrelay.client.Document;
 import org.blindrelay.client.DocumentStatus;
@@ -38,11 +39,12 @@ final class QueryRoutes {
     routes.add("GET", SPACE + "/indexes", call -> indexes(targets.space(call)));
     routes.add("PUT", SPACE + "/indexes/{index}", this::declare);
     routes.add("DELETE", SPACE + "/indexes/{index}", this::drop);
-    routes.add("POST", SPACE + "/query", this::query);
-    routes.add("POST", SPACE + "/deleted", this::deleted);
-    routes.add("POST", SPACE + "/held", this::held);
-    routes.add("POST", SPACE + "/count", this::count);
-    routes.add("GET", SPACE + "/changes", this::changes);
+    Routes queries = routes.with(Load.QUERY);
+    queries.add("POST", SPACE + "/query", this::query);
+    queries.add("POST", SPACE + "/deleted", this::deleted);
+    queries.add("POST", SPACE + "/held", this::held);
+    queries.add("POST", SPACE + "/count", this::count);
+    queries.add("GET", SPACE + "/changes", this::changes);
   }
 
   private Object declare(Call call) throws IOException {
@@ -92,12 +94,15 @@ final class QueryRoutes {
 
   /** Rows for documents that a query may not find. */
   private QueryResult listed(Call call, Function<Space, List<String>> lister) throws IOException {
-    Fields body = call.fields("limit", "select", "unsaved");
+    Fields body = call.fields("limit", "select", "unsaved", "undecided");
     int limit = body.number("limit", 1, MAX_ROWS, USUAL_ROWS);
     Space space = targets.space(call);
     List<String> names = new ArrayList<>(lister.apply(space));
     if (body.flag("unsaved")) {
       names.removeIf(name -> space.document(name).status() == DocumentStatus.SAVED);
+    }
+    if (body.flag("undecided")) {
+      names.removeIf(name -> !mayHaveConflicts(space.document(name)));
     }
     List<QueryResult.Row> rows = new ArrayList<>();
     List<String> warnings = new ArrayList<>();
@@ -116,9 +121,19 @@ final class QueryRoutes {
 
   private static QueryResult.Row lastVersion(Document document) {
     JsonObject value = document.readAt(document.heads());
-    boolean hasConflicts =
-        (document.isDeleted() || document.exists()) && !document.conflicts().isEmpty();
-    return new QueryResult.Row(document.name(), value, document.status(), hasConflicts);
+    return new QueryResult.Row(document.name(), value, document.status(), hasConflicts(document));
+  }
+
+  private static boolean hasConflicts(Document document) {
+    return (document.isDeleted() || document.exists()) && !document.conflicts().isEmpty();
+  }
+
+  private static boolean mayHaveConflicts(Document document) {
+    try {
+      return hasConflicts(document);
+    } catch (TooLargeException e) {
+      return true; // A warning then names it.
+    }
   }
 
   private static QueryResult.Row select(Fields body, QueryResult.Row row) {

@@ -18,6 +18,7 @@ import org.blindrelay.client.IndexProgress;
 import org.blindrelay.client.SyncOptions;
 import org.blindrelay.client.SyncResult;
 import org.blindrelay.client.SyncState;
+import org.blindrelay.format.BlindrelayException;
 import org.jspecify.annotations.Nullable;
 
 /** Where the device stands, and control of its syncing. */
@@ -51,13 +52,16 @@ final class SyncRoutes {
   private final SyncWatcher watcher;
   private final List<String> notices;
   private final Consumer<Boolean> setMetered;
+  private final Consumer<Boolean> keepOnline;
 
   SyncRoutes(
       Device device,
       BackgroundSync sync,
       SyncWatcher watcher,
       List<String> notices,
-      Consumer<Boolean> setMetered) {
+      Consumer<Boolean> setMetered,
+      Consumer<Boolean> keepOnline) {
+    this.keepOnline = keepOnline;
     this.setMetered = setMetered;
     this.notices = notices;
     this.watcher = watcher;
@@ -79,7 +83,7 @@ final class SyncRoutes {
         device.spaces().stream().map(space -> new SpaceInfo(space.name(), space.role())).toList(),
         status.unackedChanges(),
         status.heldChanges(),
-        Stream.concat(status.notices().stream(), notices.stream()).toList(),
+        Stream.concat(status.notices().stream(), notices.stream().distinct()).toList(),
         watcher.warnings(),
         sync.state(),
         device.isMetered(),
@@ -87,7 +91,16 @@ final class SyncRoutes {
   }
 
   private Status setOnline(Call call) throws IOException {
-    sync.setOnline(call.fields("online").requiredFlag("online"));
+    boolean online = call.fields("online").requiredFlag("online");
+    synchronized (this) {
+      sync.setOnline(online);
+      try {
+        keepOnline.accept(online);
+      } catch (BlindrelayException e) {
+        // On a full disk the user must still be able to sync, and to stop.
+        notices.add("whether to work offline will not be remembered: " + e.getMessage());
+      }
+    }
     return status();
   }
 
@@ -104,7 +117,7 @@ final class SyncRoutes {
       throw new HttpError(Code.REFUSED, "the device is set to work offline; PUT /v1/online first");
     }
     SyncResult result =
-        device.sync(SyncOptions.defaults().withTimeout(Duration.ofSeconds(seconds)));
+        sync.syncAndWait(SyncOptions.defaults().withTimeout(Duration.ofSeconds(seconds)));
     return new Outcome(
         result.upToDate(),
         result.asOf(),

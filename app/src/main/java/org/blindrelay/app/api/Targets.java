@@ -1,5 +1,6 @@
 package org.blindrelay.app.api;
 
+import java.text.Normalizer;
 import java.util.List;
 import org.blindrelay.app.http.Call;
 import org.blindrelay.app.http.HttpError;
@@ -25,7 +26,7 @@ record Targets(Device device) {
   }
 
   Space space(Call call) {
-    String name = call.name("space");
+    String name = Normalizer.normalize(call.name("space"), Normalizer.Form.NFC);
     return device.spaces().stream()
         .filter(space -> space.name().equals(name))
         .findFirst()

@@ -6,16 +6,20 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.gson.JsonElement;
 import com.google.gson.JsonObject;
 import com.sun.net.httpserver.HttpExchange;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.io.SequenceInputStream;
 import java.net.URLDecoder;
 import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import org.blindrelay.app.http.HttpError.Code;
 import org.blindrelay.merge.Json;
+import org.jspecify.annotations.Nullable;
 
 /** One request that has been let in. Whatever it reads is bounded. */
 public final class Call {
@@ -23,6 +27,7 @@ public final class Call {
 
   private final HttpExchange exchange;
   private final Map<String, String> names;
+  private byte @Nullable [] received;
 
   Call(HttpExchange exchange, Map<String, String> names) {
     this.exchange = exchange;
@@ -57,13 +62,57 @@ public final class Call {
     return Json.parse(text());
   }
 
-  /** The body. One that says it is longer is refused at once; the reader must bound any other. */
+  /** The body. One that says it is longer is refused at once, and any other when it proves so. */
   public InputStream body(long maxBytes) {
-    String length = exchange.getRequestHeaders().getFirst("Content-Length");
-    if (length != null && Long.parseLong(length) > maxBytes) {
+    if (declaredLength().orElse(0L) > maxBytes) {
       throw tooLarge(maxBytes);
     }
-    return exchange.getRequestBody();
+    InputStream in =
+        received == null ? exchange.getRequestBody() : new ByteArrayInputStream(received);
+    return new InputStream() {
+      private long count;
+
+      @Override
+      public int read() throws IOException {
+        byte[] one = new byte[1];
+        return read(one, 0, 1) < 0 ? -1 : one[0] & 0xff;
+      }
+
+      @Override
+      public int read(byte[] into, int at, int wanted) throws IOException {
+        int length = in.read(into, at, wanted);
+        count += Math.max(length, 0);
+        if (count > maxBytes) {
+          throw tooLarge(maxBytes);
+        }
+        return length;
+      }
+    };
+  }
+
+  private Optional<Long> declaredLength() {
+    return Optional.ofNullable(exchange.getRequestHeaders().getFirst("Content-Length"))
+        .map(Long::parseLong);
+  }
+
+  /** Reads a JSON body ahead of its use, once there is room. Close the result after that use. */
+  Budget.Share receive() throws IOException {
+    InputStream in = body(MAX_JSON_BYTES);
+    byte[] start = in.readNBytes(Load.SMALL_BYTES);
+    long rest =
+        start.length < Load.SMALL_BYTES ? 0 : declaredLength().orElse((long) MAX_JSON_BYTES);
+    Budget.Share room = Load.BODIES.take(rest);
+    try {
+      received = new SequenceInputStream(new ByteArrayInputStream(start), in).readAllBytes();
+      return room;
+    } catch (IOException | RuntimeException | Error e) {
+      room.close();
+      throw e;
+    }
+  }
+
+  void dropBody() {
+    received = null;
   }
 
   /**
@@ -79,7 +128,7 @@ public final class Call {
 
       @Override
       public void write(byte[] bytes, int offset, int length) throws IOException {
-        started().write(bytes, offset, length);
+        Replies.write(started(), bytes, offset, length);
       }
 
       @Override
@@ -98,11 +147,7 @@ public final class Call {
   }
 
   private String text() throws IOException {
-    byte[] bytes = body(MAX_JSON_BYTES).readNBytes(MAX_JSON_BYTES + 1);
-    if (bytes.length > MAX_JSON_BYTES) {
-      throw tooLarge(MAX_JSON_BYTES);
-    }
-    return utf8(bytes);
+    return utf8(received != null ? received : body(MAX_JSON_BYTES).readAllBytes());
   }
 
   /** The server has checked the escapes, and gives each other byte as one character. */

@@ -19,7 +19,7 @@ import org.blindrelay.store.UnknownOutcomeException;
 /** Serves pages and an API on 127.0.0.1. No route is reached except through the {@link Guard}. */
 public final class LocalServer implements AutoCloseable {
   private static final String LOOPBACK = "127.0.0.1";
-  private static final int MAX_CONNECTIONS = 256;
+  static final int MAX_CONNECTIONS = 256;
   private static final int MAX_REQUEST_SECONDS = 300;
 
   static {
@@ -53,7 +53,8 @@ public final class LocalServer implements AutoCloseable {
     try {
       server =
           HttpServer.create(
-              new InetSocketAddress(InetAddress.getByAddress(new byte[] {127, 0, 0, 1}), port), 0);
+              new InetSocketAddress(InetAddress.getByAddress(new byte[] {127, 0, 0, 1}), port),
+              MAX_CONNECTIONS);
     } catch (IOException e) {
       throw new BlindrelayException(
           "cannot listen on port " + port + " (" + e.getMessage() + "); choose another", e);
@@ -63,7 +64,6 @@ public final class LocalServer implements AutoCloseable {
   }
 
   public void start(Pages pages, Routes routes) {
-    routes.add("GET", "/v1/key", call -> Map.of("key", credentials.key));
     server.createContext("/", exchange -> handle(exchange, pages, routes));
     server.setExecutor(threads);
     server.start();
@@ -75,7 +75,15 @@ public final class LocalServer implements AutoCloseable {
 
   /** The origin, with no slash after it. */
   public String url() {
-    return "http://" + LOOPBACK + ":" + port();
+    return url(port());
+  }
+
+  public static String url(int port) {
+    return "http://" + LOOPBACK + ":" + port;
+  }
+
+  InetSocketAddress address() {
+    return server.getAddress();
   }
 
   public String token() {
@@ -94,18 +102,33 @@ public final class LocalServer implements AutoCloseable {
     threads.shutdown();
   }
 
+  /**
+   * The JDK's server forgets a broken connection only if the handler throws an exception. {@link
+   * HttpExchange#close} would swallow that, and the connection would count for ever.
+   */
   private void handle(HttpExchange exchange, Pages pages, Routes routes) throws IOException {
+    try {
+      answerOrRefuse(exchange, pages, routes);
+      exchange.getResponseBody().flush();
+      exchange.getRequestBody().close();
+      exchange.getResponseBody().close();
+    } catch (Error e) {
+      throw new IOException(e);
+    }
+  }
+
+  private void answerOrRefuse(HttpExchange exchange, Pages pages, Routes routes)
+      throws IOException {
     Guard.markAsData(exchange.getResponseHeaders());
     try {
       answer(exchange, pages, routes);
-    } catch (RuntimeException e) {
+    } catch (RuntimeException | Error e) {
       if (exchange.getResponseCode() >= 0) {
         throw e; // The server then drops the connection, without the mark that ends a body.
       }
-      Failure failure = describe(e);
+      Failure failure = describe(e, exchange.getRequestMethod().equals("GET"));
       Replies.sendJson(exchange, failure.error.status, failure);
     }
-    exchange.close();
   }
 
   private void answer(HttpExchange exchange, Pages pages, Routes routes) throws IOException {
@@ -123,11 +146,22 @@ public final class LocalServer implements AutoCloseable {
       return;
     }
     guard.requireToken(request);
+    if (path.equals("/v1/key") && exchange.getRequestMethod().equals("GET")) {
+      Replies.sendJson(exchange, 200, Map.of("key", credentials.key));
+      return;
+    }
     routes.dispatch(exchange, path);
   }
 
-  private static Failure describe(RuntimeException e) {
+  private static Failure describe(Throwable e, boolean isRead) {
     String message = Objects.requireNonNullElse(e.getMessage(), "");
+    if (e instanceof OutOfMemoryError) {
+      return isRead
+          ? new Failure(Code.BUSY, "the app ran out of memory; try again")
+          : new Failure(
+              Code.UNKNOWN_OUTCOME,
+              "the app ran out of memory; see whether the call took effect, and try again");
+    }
     if (e instanceof HttpError error) {
       return new Failure(error.code, message);
     }

@@ -9,6 +9,7 @@ import com.google.gson.JsonPrimitive;
 import com.google.gson.JsonSerializer;
 import com.sun.net.httpserver.HttpExchange;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.time.Instant;
 import java.util.Locale;
 import org.blindrelay.format.Hash;
@@ -18,6 +19,9 @@ import org.blindrelay.format.PublicKey;
  * Writes responses. Records become objects with snake_case keys, and constants lower-case words.
  */
 public final class Replies {
+  static final String JSON = "application/json";
+
+  private static final int MAX_WRITE_BYTES = 16 << 10;
   private static final JsonSerializer<Object> AS_TEXT =
       (value, type, context) -> new JsonPrimitive(value.toString());
   private static final JsonSerializer<Enum<?>> AS_WORD =
@@ -45,16 +49,28 @@ public final class Replies {
   }
 
   static void sendJson(HttpExchange exchange, int status, Object value) throws IOException {
-    send(exchange, status, "application/json", (json(value) + "\n").getBytes(UTF_8));
+    send(exchange, status, JSON, line(value));
+  }
+
+  static byte[] line(Object value) {
+    return (json(value) + "\n").getBytes(UTF_8);
+  }
+
+  /** The server keeps a buffer of twice a connection's longest write. */
+  static void write(OutputStream out, byte[] bytes, int offset, int length) throws IOException {
+    for (int done = 0; done < length; done += MAX_WRITE_BYTES) {
+      out.write(bytes, offset + done, Math.min(MAX_WRITE_BYTES, length - done));
+    }
   }
 
   static void send(HttpExchange exchange, int status, String type, byte[] body) throws IOException {
     exchange.getResponseHeaders().set("Content-Type", type + "; charset=utf-8");
     if (exchange.getRequestMethod().equals("HEAD")) {
+      exchange.getRequestBody().close(); // The next call would swallow a failure of this.
       exchange.sendResponseHeaders(status, -1);
     } else {
       exchange.sendResponseHeaders(status, body.length);
-      exchange.getResponseBody().write(body);
+      write(exchange.getResponseBody(), body, 0, body.length);
     }
   }
 }

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import org.blindrelay.app.http.HttpError.Code;
+import org.jspecify.annotations.Nullable;
 
 /** The calls that a server answers. Add them all before it starts. */
 public final class Routes {
@@ -23,11 +24,12 @@ public final class Routes {
     void stream(Call call) throws IOException;
   }
 
+  /** Returns the answer's bytes, or null if it has written them. */
   private interface Action {
-    void run(HttpExchange exchange, Call call) throws IOException;
+    byte @Nullable [] run(Call call) throws IOException;
   }
 
-  private record Route(String method, List<String> pattern, Action action) {
+  private record Route(String method, List<String> pattern, Load load, Action action) {
     Optional<Map<String, String>> match(List<String> path) {
       Map<String, String> names = new HashMap<>();
       boolean same = path.size() == pattern.size();
@@ -43,12 +45,26 @@ public final class Routes {
     }
   }
 
-  private final List<Route> routes = new ArrayList<>();
+  private final List<Route> routes;
+  private final Load load;
+
+  public Routes() {
+    this(new ArrayList<>(), Load.LIGHT);
+  }
+
+  private Routes(List<Route> routes, Load load) {
+    this.routes = routes;
+    this.load = load;
+  }
+
+  /** The same routes, for adding calls with this load. */
+  public Routes with(Load itsLoad) {
+    return new Routes(routes, itsLoad);
+  }
 
   /** Adds a route whose path may have parts such as <code>{space}</code>. */
   public void add(String method, String path, Handler handler) {
-    Action action = (exchange, call) -> Replies.sendJson(exchange, 200, handler.answer(call));
-    routes.add(new Route(method, parts(path), action));
+    routes.add(new Route(method, parts(path), load, call -> Replies.line(handler.answer(call))));
   }
 
   /** Adds a POST that takes no keys. */
@@ -63,7 +79,12 @@ public final class Routes {
   }
 
   public void addStream(String method, String path, Streamer streamer) {
-    routes.add(new Route(method, parts(path), (exchange, call) -> streamer.stream(call)));
+    Action action =
+        call -> {
+          streamer.stream(call);
+          return null;
+        };
+    routes.add(new Route(method, parts(path), load, action));
   }
 
   void dispatch(HttpExchange exchange, String path) throws IOException {
@@ -72,11 +93,7 @@ public final class Routes {
     for (Route route : routes) {
       Optional<Map<String, String>> names = route.match(parts);
       if (names.isPresent() && route.method.equals(exchange.getRequestMethod())) {
-        Call call = new Call(exchange, names.get());
-        if (route.method.equals("GET") || route.method.equals("DELETE")) {
-          call.fields(); // None of them takes a body.
-        }
-        route.action.run(exchange, call);
+        run(route, exchange, new Call(exchange, names.get()));
         return;
       }
       names.ifPresent(unused -> allowed.add(route.method));
@@ -86,6 +103,30 @@ public final class Routes {
     }
     exchange.getResponseHeaders().set("Allow", String.join(", ", allowed));
     throw new HttpError(Code.WRONG_METHOD, "this path takes " + String.join(", ", allowed));
+  }
+
+  /** A slow caller holds no turn while its JSON comes or goes. */
+  private static void run(Route route, HttpExchange exchange, Call call) throws IOException {
+    byte[] answer;
+    Budget.Share room;
+    try (Budget.Share unusedBody = route.load == Load.FILE ? null : call.receive();
+        Budget.Share unusedTurn = route.load.awaitTurn()) {
+      if (route.method.equals("GET") || route.method.equals("DELETE")) {
+        call.fields(); // None of them takes a body.
+      }
+      answer = route.action.run(call);
+      if (answer == null) {
+        return;
+      }
+      // Only a call that reads may still be told that it is busy.
+      boolean reads = route.method.equals("GET") || route.load == Load.QUERY;
+      room = Load.ANSWERS.take(reads && answer.length > Load.SMALL_BYTES ? answer.length : 0);
+    } finally {
+      call.dropBody();
+    }
+    try (room) {
+      Replies.send(exchange, 200, Replies.JSON, answer);
+    }
   }
 
   private static List<String> parts(String path) {

@@ -7,9 +7,13 @@ import java.io.ByteArrayOutputStream;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.stream.IntStream;
 import org.blindrelay.app.App;
 import org.blindrelay.app.Browser;
+import org.blindrelay.app.Caller;
 import org.blindrelay.client.Device;
 import org.blindrelay.client.Document;
 import org.blindrelay.client.SyncState;
@@ -128,6 +132,23 @@ class AppStatusTest {
         here.attachment("weld.jpg", bytes);
         assertThat(bytes.size()).isEqualTo(100_000);
       }
+    }
+  }
+
+  @Test
+  void goingOfflineEndsASyncThatACallerWaitsFor(@TempDir Path dir) throws Exception {
+    Device tablet = port.writer("offline");
+    tablet.space("offline").document("survey").put("{}");
+    port.cluster.down();
+    try (App app = new App(tablet, dir.resolve("app"), App.Options.defaults())) {
+      Caller api = new Caller(dir.resolve("app"));
+      CompletableFuture<?> sync =
+          CompletableFuture.runAsync(() -> api.ok("POST", "/v1/sync", "{'timeout_s': 600}"));
+      assertThatThrownBy(() -> sync.get(1, TimeUnit.SECONDS)).isInstanceOf(TimeoutException.class);
+      api.ok("PUT", "/v1/online", "{'online': false}");
+      port.cluster.up();
+      assertThatThrownBy(sync::join).hasMessageContaining("work offline");
+      assertThat(app.sync().state().unackedChanges()).isPositive();
     }
   }
 }

@@ -14,6 +14,7 @@ import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.function.BiFunction;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.blindrelay.client.BackgroundOptions;
@@ -42,6 +43,7 @@ public final class Scheduler implements BackgroundSync {
   private final Core core;
   private final Function<SyncObserver, Online> connect;
   private final BiFunction<Online, SyncOptions, SyncResult> sync;
+  private final BiFunction<SyncOptions, BooleanSupplier, SyncResult> syncWhile;
   private final Consumer<SyncState> stateListener;
   private final ScheduledThreadPoolExecutor control =
       new ScheduledThreadPoolExecutor(1, THREADS, new ThreadPoolExecutor.DiscardPolicy());
@@ -59,15 +61,20 @@ public final class Scheduler implements BackgroundSync {
   /** Only the control thread touches it. */
   private @Nullable SyncState reported;
 
-  /** Starts at once. {@code sync} runs one whole sync over a connection, and waits for it. */
+  /**
+   * Starts at once. {@code sync} runs one whole sync over a connection, and waits for it. {@code
+   * syncWhile} does so over any, for as long as a condition holds.
+   */
   public Scheduler(
       Core core,
       Function<SyncObserver, Online> connect,
       BiFunction<Online, SyncOptions, SyncResult> sync,
+      BiFunction<SyncOptions, BooleanSupplier, SyncResult> syncWhile,
       BackgroundOptions options) {
     this.core = core;
     this.connect = connect;
     this.sync = sync;
+    this.syncWhile = syncWhile;
     this.stateListener = options.stateListener();
     this.online = options.online();
     BackOff backOff = new BackOff(options.firstWait(), options.longestWait(), new SecureRandom());
@@ -133,6 +140,11 @@ public final class Scheduler implements BackgroundSync {
   @Override
   public void syncNow() {
     loop.execute(background::syncNow);
+  }
+
+  @Override
+  public SyncResult syncAndWait(SyncOptions options) {
+    return syncWhile.apply(options, () -> online && !closed);
   }
 
   @Override

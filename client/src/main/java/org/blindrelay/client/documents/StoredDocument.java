@@ -37,6 +37,7 @@ import org.blindrelay.merge.Caret;
 import org.blindrelay.merge.ChangeSummary;
 import org.blindrelay.merge.Resolution;
 import org.blindrelay.merge.Rollback;
+import org.blindrelay.merge.TooLargeException;
 import org.blindrelay.merge.Transaction;
 import org.blindrelay.merge.WriteMark;
 import org.blindrelay.sync.SyncHost;
@@ -125,7 +126,14 @@ final class StoredDocument implements Document {
 
   @Override
   public Hash editAt(List<Hash> seen, String id, Consumer<Transaction> edit) {
-    return editTagged(seen, WriteMark.tagOf(id), edit);
+    String tag = WriteMark.tagOf(id);
+    try {
+      return editTagged(seen, tag, edit);
+    } catch (TooLargeException e) {
+      // That version cannot be rebuilt, but another try is still known by its id.
+      return locked(() -> Tries.find(past(), host.signer().publicKey(), base(seen, tag)))
+          .orElseThrow(() -> e);
+    }
   }
 
   @Override

@@ -2,11 +2,14 @@ package org.blindrelay.client.documents;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.PublicKey;
 import org.blindrelay.merge.Change;
 import org.blindrelay.merge.Draft;
+import org.blindrelay.merge.Past;
 import org.blindrelay.merge.WriteMark;
 import org.jspecify.annotations.Nullable;
 
@@ -36,6 +39,20 @@ final class Tries {
       }
     }
     return null;
+  }
+
+  /** The change that this device made of a version under its tag. It reads the past in pieces. */
+  static Optional<Hash> find(Past past, PublicKey self, SeenVersion.Base base) {
+    List<Hash> found = new ArrayList<>();
+    past.forEach(
+        change -> {
+          if (change.author().equals(self)
+              && change.dependencies().containsAll(base.heads())
+              && Objects.equals(WriteMark.read(change), base.tag())) {
+            found.add(change.id());
+          }
+        });
+    return found.stream().findFirst();
   }
 
   private static boolean isSameWrite(Change ours, Change other) {

@@ -61,6 +61,7 @@ final class Catalog {
   private int steps;
 
   private long mostLeft;
+  private int stepsPerHold = 1;
 
   Catalog(Engine engine, Hash space, SizedCache<Tree.PageId, Page> pages, Random random) {
     this.engine = engine;
@@ -114,8 +115,27 @@ final class Catalog {
     return names;
   }
 
+  /**
+   * Works for one hold of the lock, and returns whether the catalog is then right. That is one
+   * step, unless others add more between two holds than a step does. Holds then get longer until
+   * each gains on them.
+   */
+  boolean advance(SpaceReader reader) {
+    long before = steps == 0 ? Long.MAX_VALUE : workLeft();
+    for (int taken = 1; !step(reader); taken++) {
+      if (workLeft() < before) {
+        return false;
+      } else if (taken == stepsPerHold) {
+        stepsPerHold = Math.min(2 * stepsPerHold, Integer.MAX_VALUE / 2);
+        return false;
+      }
+    }
+    stepsPerHold = 1;
+    return true;
+  }
+
   /** Does a bounded amount of work, and returns whether the catalog is then right. */
-  boolean step(SpaceReader reader) {
+  private boolean step(SpaceReader reader) {
     schema = Schema.load(engine, rows.space);
     observe(reader);
     // Without the first key no document can be named. Its arrival brings every item up again.

@@ -125,7 +125,7 @@ final class Catalogs {
     return new SpaceReader(core.documents(), space);
   }
 
-  /** Takes one step if need be, and returns the catalog if it is then right. */
+  /** Advances the catalog if need be, and returns it if it is then right. */
   private Optional<Catalog> rightCatalog(Hash space) {
     SpaceReader reader = reader(space);
     if (reloads != core.documents().reloads()) {
@@ -140,7 +140,7 @@ final class Catalogs {
     try {
       catalog = catalog != null ? catalog : new Catalog(engine(), space, pages, core.random());
       open.put(space, catalog);
-      boolean done = catalog.step(reader);
+      boolean done = catalog.advance(reader);
       spent = false;
       if (!done) {
         underWay.put(

@@ -158,9 +158,12 @@ record Schema(List<Index> declared) {
 
   /** Visits what the text index with this number takes from a document. */
   void visitTexts(int number, String name, JsonObject value, Consumer<String> texts) {
-    texts.accept(name);
+    Index index = declared.get(number - BUILT_IN.size());
+    if (Fields.takesName(index)) {
+      texts.accept(name);
+    }
     Fields.visit(
-        declared.get(number - BUILT_IN.size()),
+        index,
         value,
         found -> {
           if (found instanceof JsonPrimitive scalar && !scalar.isBoolean()) {

@@ -42,6 +42,16 @@ public final class Syncer {
     return requireNonNull(run(options, sync -> {}, () -> false));
   }
 
+  /** The same for as long as it is wanted. After that it throws. */
+  public SyncResult syncWhile(SyncOptions options, BooleanSupplier wanted) {
+    SyncResult result =
+        wanted.getAsBoolean() ? run(options, sync -> {}, () -> !wanted.getAsBoolean()) : null;
+    if (result == null) {
+      throw new BlindrelayException("the device was set to work offline, so the sync has stopped");
+    }
+    return result;
+  }
+
   /**
    * Syncs beside another sync whose listener it shares. Each reports its items before it unlocks
    * the device, so none that the other's completion covers is reported after that. Once the other

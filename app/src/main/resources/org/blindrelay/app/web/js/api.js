@@ -2,6 +2,8 @@
 
 import { ApiError, authorization, lostTouch } from './session.js';
 
+const BUSY_MS = 500;
+
 /** Joins names into a path under /v1. */
 export function path(...names) {
   return `/v1/${names.map(encodeURIComponent).join('/')}`;
@@ -54,7 +56,9 @@ async function send(method, target, body, signal) {
   if (response.status === 401) throw lostTouch();
   if (!response.ok) {
     const { error, message } = await whole(response.json());
-    throw new ApiError(error, message);
+    if (error !== 'busy') throw new ApiError(error, message);
+    await new Promise((resume) => setTimeout(resume, BUSY_MS));
+    return send(method, target, body, signal);
   }
   return response;
 }

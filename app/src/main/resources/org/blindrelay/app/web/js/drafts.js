@@ -4,6 +4,7 @@
 // does no harm, since its writes go as repeats. The page that holds the lock of its id owns it.
 
 import { parse } from './api.js';
+import { within } from './messages.js';
 import { askKeeper } from './storage.js';
 
 const PATIENCE_MS = 5000;
@@ -33,6 +34,9 @@ export async function resumeDrafts(newEditor, onChange) {
 export class Draft {
   /** Whether the browser's storage has every unsent photo, and keeps up with the edits. */
   isKept = false;
+  /** Whether the storage has refused it, or lost it. */
+  hasFailed = false;
+  #isSaving = false;
   #id;
   #lock;
   /** By the id of each photo's record, its storing. An id is random: a name would tell too much. */
@@ -73,23 +77,37 @@ export class Draft {
   /** Stores an editor's unsent work. It never fails, but then leaves `isKept` false. */
   async save(unsent) {
     const version = ++this.#version;
+    this.#isSaving = true;
     const photos = unsent.writes.flatMap((write) => write.photo ?? []);
-    const added = photos.filter((photo) => !photo.id);
-    added.forEach((photo) => (photo.id = `${this.#id}/${crypto.randomUUID()}`));
+    const added = photos.filter((photo) => photo.file && !this.#files.has(photo.id));
+    added.forEach((photo) => (photo.id ??= `${this.#id}/${crypto.randomUUID()}`));
     const record = askKeeper('put', this.#id, new Blob([JSON.stringify(pack(unsent))]));
     this.#record = record;
-    if (version === 1) record.then(() => news.postMessage(null)).catch(() => {});
+    if (version === 1 || this.hasFailed) record.then(() => news.postMessage(null)).catch(() => {});
     added.forEach(({ id, file }) => this.#files.set(id, askKeeper('put', id, file)));
     this.#dropFilesBut(photos);
     if (added.length > 0) this.isKept = false;
     const outcomes = await Promise.allSettled([record, ...this.#files.values()]);
-    if (version === this.#version) this.isKept = outcomes.every((o) => o.status === 'fulfilled');
+    if (version !== this.#version) return;
+    this.#isSaving = false;
+    this.isKept = outcomes.every((outcome) => outcome.status === 'fulfilled');
+    this.hasFailed = !this.isKept;
+  }
+
+  /** Whether it must be saved again, as after the user has cleared the storage. */
+  async isMissing() {
+    if (this.#isSaving) return false;
+    const version = this.#version;
+    const ids = await within(PATIENCE_MS, askKeeper('ids')).catch(() => []);
+    if (version !== this.#version || (ids.includes(this.#id) && !this.hasFailed)) return false;
+    [this.isKept, this.hasFailed] = [false, true];
+    this.#files.clear();
+    return true;
   }
 
   /** Waits for the edits to be stored, but no longer than a browser that works would take. */
   caughtUp() {
-    const patience = new Promise((resume) => setTimeout(resume, PATIENCE_MS));
-    return Promise.race([this.#record, patience]).catch(() => {});
+    return within(PATIENCE_MS, this.#record).catch(() => {});
   }
 
   async delete() {

@@ -15,6 +15,7 @@ import { pinned, send } from './writes.js';
 // A change holds 192 KiB, so a long paste goes as several.
 const MAX_SPLICE_CODE_POINTS = 8000;
 const MAX_BATCH_CHARACTERS = 32_000;
+const UNDO_PATIENCE_MS = 2000;
 
 export class Editor extends EventTarget {
   value = {};
@@ -29,6 +30,8 @@ export class Editor extends EventTarget {
   loaded = false;
   /** Why the device has nothing to show, such as that the report is deleted; or null. */
   absence = null;
+  /** Whether it has nothing to show because the device did not answer. */
+  isOutOfReach = false;
   outbox = new Outbox(
     (write) => this.#send(write),
     () => this.#settle(),
@@ -42,6 +45,9 @@ export class Editor extends EventTarget {
   selection = () => null;
   /** What that gave for the text that was last replaced, with `from` and `to` as they are now. */
   movedSelection = null;
+  /** While an undo is on its way to the screen, the keys that wait for it. */
+  keysAfterUndo = null;
+  #undoTimer;
   #drafted = 0;
   #base = { seen: [] };
   #edits = 0;
@@ -132,6 +138,8 @@ export class Editor extends EventTarget {
   }
 
   detach(name) {
+    if (!this.attachments.some(([each]) => each === name)) return;
+    this.attachments = this.attachments.filter(([each]) => each !== name);
     this.#addInTurn({ detach: name });
   }
 
@@ -165,14 +173,32 @@ export class Editor extends EventTarget {
 
   /** Takes back the latest step of the "undo" or the "redo" stack. A redo is the undo of an undo. */
   reverse(stack) {
+    this.endUndo();
     const step = this.steps.take(stack);
-    if (step) this.#add({ undo: true, step });
+    if (!step) return;
+    this.#add({ undo: true, step });
+    if (this.outbox.problem) return;
+    this.keysAfterUndo = [];
+    this.#undoTimer = setTimeout(() => this.endUndo(), UNDO_PATIENCE_MS);
+  }
+
+  /** Types the keys that have waited for an undo, into whatever shows now. */
+  endUndo() {
+    const keys = this.keysAfterUndo ?? [];
+    this.keysAfterUndo = null;
+    clearTimeout(this.#undoTimer);
+    keys.forEach((type) => type());
   }
 
   /** Gives up what the device has refused. */
   discard() {
     this.steps = new Steps();
     this.outbox.discard();
+  }
+
+  remark(text) {
+    this.remarks.push(text);
+    queueMicrotask(() => this.#announce());
   }
 
   dismissRemarks() {
@@ -192,6 +218,18 @@ export class Editor extends EventTarget {
     this.#drafted = -1;
     this.#updateDraft();
     await this.draft.caughtUp();
+  }
+
+  /** While edits are stuck, sees to it that the browser still has them. */
+  async checkDraft() {
+    if (!this.outbox.problem || !(await this.draft?.isMissing())) return;
+    this.#drafted = -1;
+    this.#announce();
+  }
+
+  /** Whether a further edit would be refused, or be kept by nothing but this page. */
+  get isLocked() {
+    return this.outbox.isRefused || Boolean(this.outbox.problem && this.draft?.hasFailed);
   }
 
   /** While an on-screen keyboard is composing a word, changing the field would break it off. */
@@ -305,7 +343,9 @@ export class Editor extends EventTarget {
       this.conflicts = answer.state?.conflicts ?? [];
       this.held = answer.state?.held ?? [];
     }
+    this.isOutOfReach = !this.loaded && answer.code === 'unreachable';
     this.#announce();
+    this.endUndo();
   }
 
   #updateDraft() {

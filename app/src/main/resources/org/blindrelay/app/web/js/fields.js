@@ -46,6 +46,7 @@ function typedField(editor, place, label, input, { hint = '', classes = '' } = {
   input.addEventListener('compositionstart', () => editor.setComposing(true));
   input.addEventListener('compositionend', () => editor.setComposing(false));
   input.addEventListener('blur', () => editor.setComposing(false));
+  input.addEventListener('beforeinput', (event) => awaitUndo(editor, input, event));
   const element = h(`label.field${classes}`, {}, h('span', {}, label), input);
   let shown = '';
   /** Returns whether the text is new. */
@@ -60,20 +61,52 @@ function typedField(editor, place, label, input, { hint = '', classes = '' } = {
   return { element, show };
 }
 
+/** A key that follows an undo is meant for the text that the undo is about to show. */
+function awaitUndo(editor, input, event) {
+  const { data, inputType, cancelable } = event;
+  const lineBreak = input.type === 'textarea' ? '\n' : null;
+  const texts = { insertText: data, insertLineBreak: lineBreak, deleteContentBackward: '' };
+  const text = texts[inputType];
+  if (!editor.keysAfterUndo || inputType.startsWith('history')) return;
+  if (!cancelable || typeof text !== 'string') {
+    // It must not overtake them.
+    if (editor.keysAfterUndo.length > 0) editor.endUndo();
+    return;
+  }
+  event.preventDefault();
+  editor.keysAfterUndo.push(() => {
+    if (!input.isConnected) return; // The undo took its finding away.
+    const { value, selectionStart: from, selectionEnd: to } = input;
+    const erased = text === '' && from === to ? [...value.slice(0, from)].at(-1) : '';
+    input.setRangeText(text, from - (erased?.length ?? 0), to, 'end');
+    input.dispatchEvent(new Event('input'));
+  });
+}
+
 function markDispute(element, editor, pointer) {
   element.classList.toggle('disputed', editor.conflictAt(pointer) !== undefined);
 }
 
 export function dateField(editor, pointer, label) {
+  let isHalfTyped = false;
   const input = h('input', {
     type: 'date',
     name: pointer,
-    onchange: () => editor.set(pointer, input.value),
+    // A browser reports a date after each digit, so 2027 comes as the years 2, 20 and 202 first.
+    onchange: () => {
+      isHalfTyped = input.value.startsWith('0') || input.validity.badInput;
+      if (!isHalfTyped || document.activeElement !== input) store();
+    },
+    onblur: () => isHalfTyped && store(),
   });
+  const store = () => {
+    isHalfTyped = false;
+    if (input.value !== editor.get(pointer)) editor.set(pointer, input.value, true);
+  };
   const element = h('label.field', {}, h('span', {}, label), input);
   const update = () => {
     const date = asText(editor.get(pointer));
-    if (input.value !== date) input.value = date;
+    if (input.value !== date && !isHalfTyped) input.value = date;
     markDispute(element, editor, pointer);
   };
   return { element, update };

@@ -5,11 +5,16 @@ import { checkField, choiceField, lineField, textField } from './fields.js';
 import { SEVERITIES, asText, findingsOf } from './layout.js';
 import { isObject } from './patch.js';
 
+const REMOVED = 'The finding that you were typing in has been removed. The history still has it.';
+
 export function findingsSection(editor) {
   const list = h('div.findings');
   const show = keyed(list, (key) => (key.startsWith('plain') ? plainFinding : finding)(editor));
-  const update = () =>
+  const update = () => {
+    const field = list.querySelector('textarea:focus, input:not([type]):focus');
     show(keysOf(findingsOf(editor.value))).forEach((view, index) => view.update(index));
+    if (field && !field.isConnected && !editor.keysAfterUndo) editor.remark(REMOVED);
+  };
   const add = () => {
     if (!Array.isArray(editor.value.findings)) editor.set('/findings', []);
     const value = {
@@ -56,9 +61,10 @@ function card(editor, fieldsAt) {
   let pointer;
   const fields = fieldsAt(() => pointer);
   const heading = h('h3');
-  const remove = iconButton('Remove finding', 'trash', () =>
-    editor.edit({ op: 'remove', path: pointer }),
-  );
+  const remove = iconButton('Remove finding', 'trash', () => {
+    element.querySelector(':focus')?.blur();
+    editor.edit({ op: 'remove', path: pointer });
+  });
   const element = h(
     'article.finding',
     {},

@@ -3,12 +3,13 @@
 import { call, path } from './api.js';
 import { button, count, h, icon, keyed, redraw, sentence } from './dom.js';
 import { asText, openFindings, titleOf } from './layout.js';
+import { search as find } from './search.js';
 import { badge } from './status.js';
+import { inOwnWords } from './warnings.js';
 
 const PAGE = 50;
 const MAX_ROWS = 1000;
 const PAUSE_MS = 100;
-const INDEXES = { 'app-words': { text: [''] }, 'app-date': { field: '/date' } };
 const FILTERS = {
   All: {},
   'Not saved': { not: { status: 'saved' } },
@@ -17,11 +18,11 @@ const FILTERS = {
   Held: 'held',
   Deleted: 'deleted',
 };
+const DELETED_TOO = { 'Not saved': { unsaved: true }, 'To decide': { undecided: true } };
 
 export function reportList({ onOpen, onNew, statusOf, unsent }) {
-  const declared = new Set();
   let [space, current, filter, limit] = [null, null, 'All', PAGE];
-  let [rows, stale, loading] = [[], false, false];
+  let [rows, answered, stale, loading] = [[], null, false, false];
 
   const restart = () => {
     limit = PAGE;
@@ -72,57 +73,47 @@ export function reportList({ onOpen, onNew, statusOf, unsent }) {
     loading = true;
     while (stale && space !== null) {
       stale = false;
-      await load(space).catch((error) => (footer.textContent = sentence(error.message)));
+      await load(space).catch(fail);
       await new Promise((resume) => setTimeout(resume, PAUSE_MS));
     }
     loading = false;
   }
 
   async function load(asked) {
-    const select = ['title', 'vessel', 'date', 'findings'];
+    const wanted = { limit, select: ['title', 'vessel', 'date', 'findings'] };
+    const [asks, deletedOnes] = [question(), !search.value && DELETED_TOO[filter]];
     const result = await (typeof FILTERS[filter] === 'string'
-      ? call('POST', path('spaces', asked, FILTERS[filter]), { limit, select })
-      : find(asked, select));
-    if (listsAllUnsaved()) {
-      const body = { limit, select, unsaved: true };
+      ? call('POST', path('spaces', asked, FILTERS[filter]), wanted)
+      : find(asked, search.value, FILTERS[filter], wanted));
+    if (deletedOnes) {
+      const body = { ...wanted, ...deletedOnes };
       const deleted = await call('POST', path('spaces', asked, 'deleted'), body);
       result.rows.push(...deleted.rows.map((row) => ({ ...row, isDeleted: true })));
       result.total += deleted.total;
     }
+    const warnings = await inOwnWords(asked, result.warnings);
     if (asked !== space) return;
-    rows = result.rows;
+    [rows, answered] = [result.rows, asks];
     more.hidden = rows.length >= result.total || limit >= MAX_ROWS;
-    footer.textContent = [tally(result.total), ...result.warnings.map(inOwnWords)].join(' ');
+    footer.textContent = [tally(result.total), ...warnings].join(' ');
     draw();
   }
 
-  /** No query finds deletions, or what only the browser has. */
-  function listsAllUnsaved() {
-    return filter === 'Not saved' && !search.value;
+  function question() {
+    return `${filter} ${search.value}`;
   }
 
-  async function find(asked, select) {
-    if (!declared.has(asked)) {
-      for (const [name, index] of Object.entries(INDEXES)) {
-        await call('PUT', path('spaces', asked, 'indexes', name), index);
-      }
-      declared.add(asked);
-    }
-    const query = {
-      where: { index: 'app-words', matches: search.value.toWellFormed(), ...FILTERS[filter] },
-      order_by: 'app-date',
-      descending: true,
-      select,
-    };
-    // Long reports make a page short.
-    const found = new Map();
-    let page;
-    do {
-      const rest = { limit: Math.max(limit - found.size, 1), after: page?.next };
-      page = await call('POST', path('spaces', asked, 'query'), { ...query, ...rest });
-      for (const row of page.rows) found.set(row.name, row);
-    } while (page.next && found.size < limit);
-    return { ...page, rows: [...found.values()] };
+  /** The rows may stay only if they are what is asked for. */
+  function fail(error) {
+    footer.textContent = sentence(error.message);
+    if (answered === question()) return;
+    [rows, answered, more.hidden] = [[], null, true];
+    draw();
+  }
+
+  /** No query finds what only the browser has. */
+  function listsAllUnsaved() {
+    return filter === 'Not saved' && !search.value;
   }
 
   function tally(total) {
@@ -160,15 +151,6 @@ export function reportList({ onOpen, onNew, statusOf, unsent }) {
 
   const showsUnsaved = () => rows.some((row) => row.status === 'on_device');
   return { element, select, refresh, showsUnsaved, isLoading: () => loading };
-}
-
-/** The device's warnings point to commands, and the page has tabs for the same. */
-function inOwnWords(warning) {
-  return sentence(
-    warning
-      .replace(/see 'space held'$/, 'see Held')
-      .replace(/see 'doc conflicts'$/, 'see Deleted'),
-  );
 }
 
 function summary({ name, value, status, has_conflicts: disputed, isDeleted }) {

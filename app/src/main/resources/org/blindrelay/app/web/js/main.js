@@ -8,12 +8,14 @@ import { Editor } from './editor.js';
 import { indexingNotice } from './indexing.js';
 import { blankReport } from './layout.js';
 import { reportList } from './list.js';
+import { watchFormerPorts } from './ports.js';
 import { reportView } from './report.js';
+import { newName } from './search.js';
 import { acceptLink } from './session.js';
 import { syncStatus } from './status.js';
 import { lastPlace, rememberPlace, unlockStorage } from './storage.js';
 import { ignoreSecondTaps } from './taps.js';
-import { unsentReports, unsentStatus, unsentWarnings } from './unsent.js';
+import { spaceGone, unsentReports, unsentStatus, unsentWarnings } from './unsent.js';
 
 const RECONNECT_MS = 500;
 const RECHECK_MS = 2000;
@@ -64,7 +66,7 @@ function enter(name) {
 function open(name) {
   view?.dispose();
   editors = editors.filter(
-    ({ outbox, steps, remarks }) => outbox.isBusy || steps.undo.length + remarks.length > 0,
+    ({ outbox, steps, remarks }) => outbox.isBusy || steps.count + remarks.length > 0,
   );
   const context = {
     onBack: () => open(null),
@@ -94,7 +96,7 @@ function newEditor(itsSpace, name) {
 
 function create() {
   const report = blankReport(status.device);
-  const name = `report-${report.date}-${crypto.randomUUID().slice(0, 13)}`;
+  const name = newName(report.date);
   editorOf(name).create(report);
   open(name);
   pane.querySelector('input').focus();
@@ -112,6 +114,10 @@ function update() {
 }
 
 function showStatus(latest) {
+  // A space that shares its name has a suffix, which may come and go.
+  const bare = ({ name }) => name.split('~')[0];
+  const isGone = (known) => !latest.spaces.some((each) => bare(each) === bare(known));
+  status?.spaces.filter(isGone).forEach(({ name }) => unsent.element.after(spaceGone(name)));
   status = latest;
   inTouch = true;
   device.textContent = status.device;
@@ -161,6 +167,10 @@ async function showFirstStatus() {
   await unlockStorage();
   // Nothing can be typed before the browser is ready to keep it, unless that never happens.
   await Promise.race([takeUpDrafts(), new Promise((resume) => setTimeout(resume, STORAGE_MS))]);
+  // A full disk must not keep the reports from being read.
+  await watchFormerPorts(takeUpDrafts).catch((error) => {
+    if (error.code !== 'refused') throw error;
+  });
   const place = await lastPlace();
   showStatus(await call('GET', '/v1/status'));
   sync.element.hidden = false;
@@ -184,7 +194,7 @@ async function follow() {
       if (event === 'status') showStatus(data);
       if (connecting) takeUpDrafts();
       if (connecting) refresh();
-      else if (event === 'changes' && data.space === space) refresh(data.documents);
+      else if (event === 'changes' && data.space === space) refresh(!data.restarted && data.documents);
       sync.element.hidden = connecting = false;
     };
     if (!document.hidden)
@@ -206,6 +216,7 @@ document.body.append(
 );
 addEventListener('hashchange', acceptLink);
 setInterval(recheck, RECHECK_MS);
+setInterval(() => editors.forEach((editor) => editor.checkDraft()), RECHECK_MS);
 ignoreSecondTaps();
 acceptLink();
 follow();

@@ -60,7 +60,7 @@ export class Outbox {
       );
       clearTimeout(timer);
       if (problem === null) this.#change(this.writes.filter((other) => other !== write));
-      else if (['unreachable', 'bug'].includes(problem.code)) write.doubtful = true;
+      else if (['unreachable', 'bug', 'unknown_outcome'].includes(problem.code)) write.doubtful = true;
       this.#report(problem);
       if (this.isRefused) break;
       if (this.problem) await new Promise((resume) => setTimeout(resume, RETRY_MS));

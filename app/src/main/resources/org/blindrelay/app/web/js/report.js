@@ -1,12 +1,13 @@
 // The open report: its toolbar and its form.
 
 import { conflictsButton, conflictsSection } from './conflicts.js';
-import { button, h, iconButton, redraw, sentence } from './dom.js';
+import { button, h, iconButton, redraw } from './dom.js';
 import { reportForm } from './form.js';
 import { heldNotice } from './held.js';
 import { showHistory } from './history.js';
 import { photosSection } from './photos.js';
 import { badge } from './status.js';
+import { aboutReport } from './warnings.js';
 
 export function reportView(editor, { onBack, canWrite, isAdmin, statusOf }) {
   const form = reportForm(editor, {
@@ -50,12 +51,12 @@ export function reportView(editor, { onBack, canWrite, isAdmin, statusOf }) {
   );
 
   function update() {
-    const { absence, outbox } = editor;
+    const { absence } = editor;
     const status = statusOf(editor.name) ?? editor.status;
     const shown = editor.loaded && !absence;
     redraw(state, [shown, status], () => [shown && badge(status)]);
     form.element.hidden = !shown;
-    form.element.disabled = !canWrite() || outbox.isRefused;
+    form.element.disabled = !canWrite() || editor.isLocked;
     undo.disabled = form.element.disabled || editor.steps.undo.length === 0;
     redo.disabled = form.element.disabled || editor.steps.redo.length === 0;
     remove.hidden = !shown || !canWrite();
@@ -68,12 +69,13 @@ export function reportView(editor, { onBack, canWrite, isAdmin, statusOf }) {
           contested && `Note that ${deleter} deleted it without having seen edits by ${author}.`,
         ]
       : [
+          editor.isOutOfReach && 'This report can be shown once the app is running again.',
           !canWrite() && 'This device can read this report, but not edit it.',
           // Held edits have a notice of their own.
           ...editor.warnings.filter((warning) => !/^\d+ edits? by .* held/.test(warning)),
         ];
     redraw(notes, [lines, canWrite()], () => [
-      ...lines.filter(Boolean).map((line) => h('p.note', {}, sentence(line))),
+      ...lines.filter(Boolean).map((line) => h('p.note', {}, aboutReport(editor.name, line))),
       deleted && canWrite() && button('primary', 'Restore report', () => editor.restore()),
       contested && canWrite() && button('plain', 'Keep deleted', () => editor.choose(contested, 0)),
     ]);
@@ -84,6 +86,7 @@ export function reportView(editor, { onBack, canWrite, isAdmin, statusOf }) {
 
   const dispose = () => {
     removeEventListener('keydown', onkeydown);
+    editor.endUndo();
     editor.setComposing(false);
     form.dispose();
   };

@@ -16,3 +16,9 @@ export async function seal(key, blob) {
 export async function unseal(key, { iv, bytes }) {
   return new Blob([await crypto.subtle.decrypt({ name: 'AES-GCM', iv }, key, bytes)]);
 }
+
+/** Null if there are no slices. */
+export async function unsealAll(key, slices) {
+  const blobs = await Promise.all(slices.map((slice) => unseal(key, slice)));
+  return blobs.length > 0 ? new Blob(blobs) : null;
+}

@@ -10,6 +10,10 @@ export class Steps {
   #typingIn = null;
   #lastEdit = 0;
 
+  get count() {
+    return this.undo.length + this.redo.length;
+  }
+
   /** The step that an edit belongs to. `field` is its place if it is typing, and otherwise null. */
   current(field) {
     const typingOn =

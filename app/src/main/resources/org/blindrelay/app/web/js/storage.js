@@ -1,19 +1,24 @@
 // The page's way to the browser's storage, which holds nothing readable of a report.
 
 import { call } from './api.js';
-import { importKey, seal, unseal } from './sealing.js';
+import { ask } from './messages.js';
+import { importKey, seal, unseal, unsealAll } from './sealing.js';
 
 const KEEPER = '/js/keeper.js';
 
 const policy = globalThis.trustedTypes?.createPolicy('keeper', { createScriptURL: () => KEEPER });
 
 let key = null;
+let tag = null;
 let keeper = null;
 let remembering = Promise.resolve();
 
 /** Gets the key from the device. Nothing else here works before that. */
 export async function unlockStorage() {
-  key ??= await importKey(Uint8Array.from((await call('GET', '/v1/draft-key')).key));
+  if (key) return;
+  const secret = Uint8Array.from((await call('GET', '/v1/draft-key')).key);
+  tag = new Uint8Array(await crypto.subtle.digest('SHA-256', secret), 0, 8).join('.');
+  key = await importKey(secret);
 }
 
 /** Has the keeper do one of its actions. It fails if the browser allows the page no storage. */
@@ -23,12 +28,17 @@ export async function askKeeper(action, id, blob) {
     throw error;
   });
   const worker = await keeper;
-  const { port1, port2 } = new MessageChannel();
-  worker.postMessage({ action, key, id, blob }, [port2]);
-  const { data } = await new Promise((resolve) => (port1.onmessage = resolve));
-  port1.close();
-  if (data.error) throw new Error(data.error);
-  return data.result;
+  return ask((ports) => worker.postMessage({ action, key, id, blob }, ports));
+}
+
+/** What was stored on another port. It fails if another device sealed that. */
+export function unsealSlices(slices) {
+  return unsealAll(key, slices);
+}
+
+/** Tells this device's pages from those of another that has had the port, and says nothing else. */
+export function deviceTag() {
+  return tag;
 }
 
 /**

@@ -1,8 +1,9 @@
 // The warning about edits that the device has not stored, and the ways to keep them.
 
-import { button, h, icon, redraw, saveAs, sentence } from './dom.js';
+import { button, h, icon, redraw, saveAs } from './dom.js';
 import { contentOf, othersDrafts } from './drafts.js';
 import { captionOf, titleOf } from './layout.js';
+import { aboutReport } from './warnings.js';
 
 /**
  * The badge for the reports that pass the test, or undefined if the device has all that was done to
@@ -29,7 +30,7 @@ export function unsentWarnings(editors) {
     const stuck = editors().filter((editor) => editor.outbox.problem);
     const remarked = editors().filter((editor) => editor.remarks.length > 0);
     const data = [
-      stuck.map(({ name, outbox, draft }) => [name, outbox.problem.message, draft?.isKept]),
+      stuck.map(({ name, outbox, draft }) => [name, outbox.problem.message, keeping(draft)]),
       remarked.map(({ name, remarks }) => [name, remarks]),
     ];
     redraw(element, data, () => [...stuck.map(warning), ...remarked.map(remark)]);
@@ -37,12 +38,16 @@ export function unsentWarnings(editors) {
   return { element, update };
 }
 
+function keeping(draft) {
+  if (draft?.isKept) return ' This browser keeps them, encrypted, unless its window is private.';
+  const why = draft?.hasFailed ? ' This browser cannot keep them, so the report is locked.' : '';
+  return `${why} They may be lost if this page closes.`;
+}
+
 function warning(editor) {
   const { outbox } = editor;
   const discard = () => confirm('Discard the edits that were not stored?') && editor.discard();
-  const kept = editor.draft?.isKept
-    ? ' This browser keeps them, encrypted.'
-    : ' They may be lost if this page closes.';
+  const kept = keeping(editor.draft);
   const advice = outbox.isRefused ? kept : ` They are stored as soon as it is back.${kept}`;
   const retry =
     outbox.problem.code === 'deleted'
@@ -50,7 +55,7 @@ function warning(editor) {
       : button('plain', 'Try again', () => outbox.flush());
   return banner(
     `Your latest edits to “${titleOf(editor.name, editor.value)}” are not stored. `,
-    sentence(outbox.problem.message) + advice,
+    aboutReport(editor.name, outbox.problem.message) + advice,
     outbox.isRefused && retry,
     button('plain', 'Save a copy', () => saveCopy(editor)),
     outbox.isRefused && button('danger', 'Discard', discard),
@@ -60,9 +65,19 @@ function warning(editor) {
 function remark(editor) {
   return banner(
     `“${titleOf(editor.name, editor.value)}”: `,
-    editor.remarks.map(sentence).join(' '),
+    editor.remarks.map((each) => aboutReport(editor.name, each)).join(' '),
     button('plain', 'OK', () => editor.dismissRemarks()),
   );
+}
+
+/** Says that the device no longer has a space, until the user has read it. */
+export function spaceGone(name) {
+  const element = banner(
+    `The space “${name}” is no longer on this device. `,
+    'It was erased here after this device was removed from it.',
+    button('plain', 'OK', () => element.remove()),
+  );
+  return h('div.unsent-list', { role: 'alert' }, element);
 }
 
 function banner(lead, text, ...actions) {

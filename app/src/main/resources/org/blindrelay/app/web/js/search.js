@@ -1,0 +1,53 @@
+// Finds reports by what the page shows of them. The ids that the app makes up are no words.
+
+import { call, path } from './api.js';
+
+const INDEXES = {
+  'app-words': { text: ['', '-/findings/*/id', '-$name'] },
+  'app-names': { text: ['-/'] },
+  'app-date': { field: '/date' },
+};
+
+const MADE_UP_NAME = { index: '$name', starts_with: 'report-20' };
+
+const declared = new Set();
+
+export function newName(date) {
+  return `report-${date}-${crypto.randomUUID().slice(0, 13)}`;
+}
+
+/** Up to `limit` rows that have these words and pass the filter, newest first. */
+export async function search(space, words, filter, { limit, select }) {
+  const where = { and: [filter, ...words.toWellFormed().split(/\s+/).map(hasWord)] };
+  const query = { where, order_by: 'app-date', descending: true, select };
+  // Long reports make a page short.
+  const found = new Map();
+  let page;
+  do {
+    const rest = { limit: Math.max(limit - found.size, 1), after: page?.next };
+    page = await ask(space, { ...query, ...rest });
+    for (const row of page.rows) found.set(row.name, row);
+  } while (page.next && found.size < limit);
+  return { ...page, rows: [...found.values()] };
+}
+
+function hasWord(matches) {
+  const inName = { index: 'app-names', matches, not: MADE_UP_NAME };
+  return { or: [{ index: 'app-words', matches }, inName] };
+}
+
+/** Indexes go with a space that is erased, and a script may drop them. */
+async function ask(space, query) {
+  const wasDeclared = declared.has(space);
+  for (const [name, index] of wasDeclared ? [] : Object.entries(INDEXES)) {
+    await call('PUT', path('spaces', space, 'indexes', name), index);
+  }
+  declared.add(space);
+  try {
+    return await call('POST', path('spaces', space, 'query'), query);
+  } catch (error) {
+    declared.delete(space);
+    if (wasDeclared && error.code === 'refused') return ask(space, query);
+    throw error;
+  }
+}

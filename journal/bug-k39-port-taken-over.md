@@ -1,0 +1,28 @@
+# K39: after a kill, whoever took the app's port got scripts' requests
+
+Status: partly fixed. The manual's way to call is safe. A caller that uses the port itself cannot be made so.
+
+It comes from the project's own record. `app/url` and `app/header` outlive a kill, and the manual's `curl` sent its report to
+whoever listened there.
+
+## The fix
+
+The app also listens on `app/socket`, a Unix socket in its private folder, and the manual calls through that. No other user can
+take it, and a dead one refuses the connection. The JDK's HTTP server cannot listen on such a socket, so `UnixDoor` relays to the
+port inside the process. That costs two threads for each connection. A device's folder must be on a disk that allows sockets.
+
+I looked for a way to protect unchanged scripts, by making `header` vanish with the process. A watching child process is too late by
+some milliseconds, and dies with a power cut. A link into `/proc/PID/fd` exists only on Linux, and after a reboot may lead to
+another process's file. I built neither.
+
+## What is left
+
+- A script that calls the port sends its request before any answer, so nothing that the dead app left can stop it. It must use the socket.
+- A browser knows an `http` page only by its address, and any user can take a free port. So a page that is *reloaded* while the app
+  is down is the other program's. It finds no readable draft and no valid token, but it can show a form. A new address at each start
+  would not help a reload, which goes to the old one. It would take a certificate that the browser trusts, or a port that only root can take.
+- Another user can hold the 256 connections. The JDK's server counts them before any handler runs, and the socket leads there too.
+
+Tests: `AppCommandTest.afterAKillThatExampleSendsNothingToThePortsNextOwner` and
+`EveryCallTest.theSocketLeadsToTheApiAndTakesThePlaceOfADeadOne`. I saw both fail without the fix.
+`known-bugs/shown/k39-reloaded-page-is-another-programs.py` shows the rest.
