@@ -117,7 +117,7 @@ final class DeviceSession implements Link.Listener, Room.Tenant {
     leaveUnlessSyncing();
   }
 
-  /** If the device is shut out, tells it so, and serves nothing more. */
+  /** If the device is shut out, or this node cannot tell, says so and serves nothing more. */
   void leaveIfShutOut() {
     RevocationEntry by = revocations.list().shutOutBy(credential);
     if (by != null && !shutOut) {
@@ -125,6 +125,37 @@ final class DeviceSession implements Link.Listener, Room.Tenant {
       serveNoMore();
       link.send(RevocationWire.refusal(credential, by, revocations.list()).build());
       link.finish();
+    } else if (!mayEndRestore()) {
+      leaveUnlessCurrent();
+    }
+  }
+
+  private boolean mayEndRestore() {
+    return revocations.lease.awaitsAdministrator()
+        && credential.isAdministrator()
+        && account.equals(device);
+  }
+
+  /** Returns whether the device has been turned away. */
+  private boolean leaveUnlessCurrent() {
+    String hindrance = revocations.hindrance();
+    if (hindrance != null && !shutOut) {
+      shutOut = true;
+      serveNoMore();
+      Reception.sendOn(link, hindrance);
+    }
+    return shutOut;
+  }
+
+  /** Its other requests are dropped, so it starts again, here or elsewhere. */
+  private void hearAdministrator(Frame frame) {
+    if (frame.hasRevocations()) {
+      Frame.Builder reply = revocations.hearAdministrator(frame.getRevocations());
+      if (reply == null) {
+        leaveUnlessCurrent();
+      } else {
+        send(reply.setRequest(frame.getRequest()).setNode(gateway.self));
+      }
     }
   }
 
@@ -148,7 +179,10 @@ final class DeviceSession implements Link.Listener, Room.Tenant {
 
   @Override
   public void received(Link from, Frame frame) {
-    if (sentOn || revocations.isAnswered(frame.getRevocations())) {
+    if (!sentOn && mayEndRestore()) {
+      hearAdministrator(frame);
+      return;
+    } else if (sentOn || leaveUnlessCurrent() || revocations.isAnswered(frame.getRevocations())) {
       return;
     }
     if (isBulk(frame)) {
@@ -285,7 +319,7 @@ final class DeviceSession implements Link.Listener, Room.Tenant {
   private boolean forwardFirst(Held queue) {
     Frame frame = queue.first();
     queue.lack = Room.Lack.NOTHING;
-    if (frame == null || !admitted || throttled) {
+    if (frame == null || !admitted || throttled || leaveUnlessCurrent()) {
       return false;
     }
     Allowance allowance = gateway.allowance(account);
@@ -434,7 +468,7 @@ final class DeviceSession implements Link.Listener, Room.Tenant {
   }
 
   private void transmit(Frame frame) {
-    if (!shutOut) {
+    if (!shutOut && (mayEndRestore() || !leaveUnlessCurrent())) {
       gateway.allowance(account).spend(RequestCost.ofBytes(frame), loop.nowMillis());
       pulses.spoke();
       room.grew(this, frame.getSerializedSize());

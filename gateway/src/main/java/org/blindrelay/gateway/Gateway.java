@@ -77,27 +77,21 @@ public final class Gateway {
     this.reception = new Reception(loop, nodes::isCaughtUp);
     this.revocations =
         new RevocationService(
-            self,
-            loop,
-            maps,
-            known,
+            self, environment, maps, known,
             verifier,
             (node, frame) -> nodes.send(node, nodes.stamp(frame).build()),
             this::dismissRevoked);
   }
 
-  /** Catches up on the revocation list, before which it takes no device. */
+  /** Starts to keep the revocation list current, without which it serves no device. */
   public void start() {
-    revocations.gossip.catchUp();
+    revocations.lease.renew();
   }
 
   /** Sends a device on if it should take another gateway, and says so. Any thread may call. */
   public boolean turnsAway(Hello hello, Link link) {
     if (reception.sendsOn(hello)) {
       sendOn(link);
-      return true;
-    } else if (hello.hasDeviceCredential() && !revocations.gossip.isCaughtUp()) {
-      Reception.sendOn(link, "it has just started, and has reached no other node");
       return true;
     }
     return false;

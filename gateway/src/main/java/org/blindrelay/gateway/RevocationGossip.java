@@ -8,7 +8,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.TreeSet;
+import java.util.HashSet;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -24,8 +24,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Compares this node's revocation list with other nodes': with all of them when a device brings an
- * entry, with its fellow replicas when it starts, and with any whose frames show a different list.
- * While the lists agree, nothing is sent. It runs on the gateway's loop.
+ * entry, with a few for its {@link RevocationLease}, and with any whose frames show a different list. It runs on the gateway's loop.
  */
 final class RevocationGossip {
   private static final int MAX_NODES_AT_ONCE = 64;
@@ -36,8 +35,8 @@ final class RevocationGossip {
   /** Keeps its requests' numbers apart from others on the same links. */
   private static final long SESSION = -1;
 
-  /** How a round of comparisons went: how many nodes replied, and how many took the list. */
-  private record Count(int replied, int informed) {}
+  /** How a round of comparisons went: each node's last reply, and when the last of all came. */
+  private record Replies(Map<Integer, Frame> last, long at) {}
 
   private final int self;
   private final Loop loop;
@@ -46,7 +45,7 @@ final class RevocationGossip {
   private final BiPredicate<Integer, Frame.Builder> send;
   private final Calls calls = new Calls();
   private final List<Tour> tours = new ArrayList<>();
-  private volatile boolean caughtUp;
+  
   private volatile long mayCompareAt = Long.MIN_VALUE;
 
   /** {@code send} says whether the node seems to be there. */
@@ -63,47 +62,46 @@ final class RevocationGossip {
     this.send = send;
   }
 
-  /** Whether this process has learnt what its disk may lack. May be called from any thread. */
-  boolean isCaughtUp() {
-    return caughtUp;
+  /** {@code done} gets the node's last reply, or null if it is out of reach. */
+  void compare(int node, Consumer<@Nullable Frame> done) {
+    visit(List.of(node), List.of(), replies -> done.accept(replies.last.get(node)));
   }
 
-  /** Asks the nodes that it shares partitions with, until one has replied. */
-  void catchUp() {
-    Set<Integer> fellows = new TreeSet<>();
-    for (ClusterMap.Partition partition : maps.current().partitions()) {
-      if (partition.members().contains(self)) {
-        fellows.addAll(partition.members());
-      }
-    }
-    List<Integer> asked = others();
-    if (fellows.isEmpty()) {
-      asked = asked.subList(0, Math.min(asked.size(), ClusterMap.REPLICAS));
-    } else {
-      asked.retainAll(fellows);
-    }
-    visit(
-        asked,
-        List.of(),
-        count -> {
-          caughtUp = count.replied > 0;
-          if (!caughtUp) {
-            loop.after(RETRY_MILLIS, this::catchUp);
+  /**
+   * Takes entries to every node that it can reach, and says whether enough have them. If so, it
+   * first waits until any others have stopped serving without them.
+   */
+  void spread(List<RevocationEntry> entries, Consumer<Boolean> done) {
+    visit(others(), entries, replies -> awaitTheRest(replies, done));
+  }
+
+  private void awaitTheRest(Replies replies, Consumer<Boolean> done) {
+    ClusterMap map = maps.current();
+    Set<Integer> informed = new HashSet<>(replies.last.keySet());
+    informed.retainAll(others());
+    replies.last.forEach(
+        (node, last) -> {
+          if (!last.hasRevocations() || last.getMapVersion() > map.version()) {
+            informed.remove(node);
           }
         });
-  }
-
-  /** Takes entries to every node that it can reach, and says whether most nodes then have them. */
-  void spread(List<RevocationEntry> entries, Consumer<Boolean> done) {
-    List<Integer> others = others();
-    visit(others, entries, count -> done.accept(2 * (count.informed + 1) > others.size() + 1));
+    informed.add(self);
+    int nodes = others().size() + 1;
+    if (informed.size() == nodes) {
+      done.accept(true);
+    } else if (2 * informed.size() > nodes && RevocationLease.meetEveryLease(map, informed)) {
+      long left = replies.at + RevocationLease.OUTLASTED_MILLIS - loop.nowMillis();
+      loop.after(Math.max(0, left), () -> done.accept(true));
+    } else {
+      done.accept(false);
+    }
   }
 
   /** A node's frame shows that its list is another. May be called from any thread. */
   void differsAt(int node) {
     if (node != self && loop.nowMillis() >= mayCompareAt) {
       mayCompareAt = loop.nowMillis() + MIN_GAP_MILLIS;
-      loop.execute(() -> visit(List.of(node), List.of(), count -> {}));
+      loop.execute(() -> visit(List.of(node), List.of(), replies -> {}));
     }
   }
 
@@ -125,8 +123,7 @@ final class RevocationGossip {
     return new ArrayList<>(all.filter(node -> node != self && !map.isGone(node)).boxed().toList());
   }
 
-  private void visit(Collection<Integer> nodes, List<RevocationEntry> news, Consumer<Count> done) {
-    Tour tour = new Tour(new ArrayDeque<>(nodes), news, done);
+  private void visit(Collection<Integer> nodes, List<RevocationEntry> news, Consumer<Replies> done) { Tour tour = new Tour(new ArrayDeque<>(nodes), news, done);
     tours.add(tour);
     tour.advance();
   }
@@ -135,13 +132,13 @@ final class RevocationGossip {
   private final class Tour {
     private final Deque<Integer> waiting;
     private final List<RevocationEntry> news;
-    private final Consumer<Count> done;
+    private final Consumer<Replies> done;
     private final Map<Integer, Calls.Group> running = new LinkedHashMap<>();
     private Loop.@Nullable Timer silence;
-    private int replied;
-    private int informed;
+    private final Map<Integer, Frame> replied = new LinkedHashMap<>();
+private long repliedAt = loop.nowMillis();
 
-    Tour(Deque<Integer> waiting, List<RevocationEntry> news, Consumer<Count> done) {
+    Tour(Deque<Integer> waiting, List<RevocationEntry> news, Consumer<Replies> done) {
       this.waiting = waiting;
       this.news = news;
       this.done = done;
@@ -161,7 +158,7 @@ final class RevocationGossip {
       expectReply();
       if (running.isEmpty()) {
         tours.remove(this);
-        done.accept(new Count(replied, informed));
+        done.accept(new Replies(replied, repliedAt));
       }
     }
 
@@ -196,8 +193,10 @@ final class RevocationGossip {
       Calls.Group group = running.remove(node);
       if (group != null) {
         group.forget();
-        replied += last != null ? 1 : 0;
-        informed += last != null && last.hasRevocations() ? 1 : 0;
+        if (last != null) {
+ replied.put(node, last);
+ repliedAt = loop.nowMillis();
+}
         advance();
       }
     }

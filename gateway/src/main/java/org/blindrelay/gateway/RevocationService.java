@@ -1,5 +1,10 @@
 package org.blindrelay.gateway;
 
+import org.jspecify.annotations.Nullable;
+import org.blindrelay.host.NodeEnvironment;
+import org.blindrelay.host.NodeEvents;
+import java.util.Queue;
+import java.util.ArrayDeque;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiPredicate;
@@ -21,27 +26,98 @@ import org.blindrelay.wire.Revocations;
 
 /** Takes and hands out entries of the revocation list, on the gateway's loop. */
 public final class RevocationService implements RevocationSync.Holder {
+  private static final String AWAITS_ADMINISTRATOR =
+      "the cluster was restored, and serves nobody until an administrator has synced";
   private static final int MAX_FSYNC_MILLIS = 5000;
+  private static final int MAX_AWAITING_MILLIS = 2000;
 
   final RevocationGossip gossip;
+  final RevocationLease lease;
   private final Loop loop;
   private final KnownRevocations known;
   private final Verifier verifier;
   private final Runnable changed;
+  private final NodeEvents events;
+  private final Queue<Runnable> awaitingLease = new ArrayDeque<>();
+  private long awaitingSince;
+  private boolean wasCurrent;
+  private boolean wasAwaitingAdministrator;
 
   RevocationService(
       int self,
-      Loop loop,
-      Maps maps,
+      NodeEnvironment environment, Maps maps,
       KnownRevocations known,
       Verifier verifier,
       BiPredicate<Integer, Frame.Builder> send,
       Runnable changed) {
-    this.loop = loop;
+    this.loop = environment.gateway();
+this.events = environment.events();
     this.known = known;
     this.verifier = verifier;
     this.changed = changed;
     this.gossip = new RevocationGossip(self, loop, maps, this, send);
+    this.lease = new RevocationLease(self, loop, maps, known, gossip, this::leaseJudged);
+  }
+
+  private void leaseJudged() {
+    if (wasCurrent != known.isCurrent()) {
+      wasCurrent = !wasCurrent;
+      changed.run();
+    }
+    if (lease.awaitsAdministrator() && !wasAwaitingAdministrator) {
+      wasAwaitingAdministrator = true;
+      events.log(AWAITS_ADMINISTRATOR);
+    }
+    while (mayCopy() && !awaitingLease.isEmpty()) {
+      awaitingLease.remove().run();
+    }
+    if (loop.nowMillis() > awaitingSince + MAX_AWAITING_MILLIS) {
+      awaitingLease.clear();
+    }
+  }
+
+  private boolean mayCopy() {
+    return known.isCurrent() || lease.awaitsAdministrator();
+  }
+
+  /**
+   * Runs a task that stores another replica's items, once this node could tell a late one. If that
+   * takes long the task is dropped, like a frame that was lost.
+   */
+  public void whenAbleToDate(Runnable task) {
+    if (awaitingLease.isEmpty() && mayCopy()) {
+      task.run();
+    } else {
+      awaitingSince = awaitingLease.isEmpty() ? loop.nowMillis() : awaitingSince;
+      awaitingLease.add(task);
+    }
+  }
+
+  /**
+   * After a restore, an administrator's list stands in for what the nodes have lost. Returns the
+   * reply to its request, or null once the lists are the same.
+   */
+  Frame.@Nullable Builder hearAdministrator(Revocations request) {
+    try {
+      add(RevocationWire.fromDevice(request, list(), verifier), () -> {});
+    } catch (FormatException e) {
+      return Wire.refusal(Refusal.Reason.INVALID_ITEM, String.valueOf(e.getMessage()));
+    }
+    if (!RevocationWire.isSame(list(), request)) {
+      return RevocationWire.reply(request, list());
+    }
+    known.beSure();
+    return null;
+  }
+
+  /** Why this node serves no device now, or null if it does. */
+  @Nullable String hindrance() {
+    if (known.isCurrent()) {
+      return null;
+    }
+    return lease.awaitsAdministrator()
+        ? AWAITS_ADMINISTRATOR
+        : "it reaches too few other nodes to know who is revoked";
   }
 
   @Override
@@ -77,10 +153,14 @@ public final class RevocationService implements RevocationSync.Holder {
     try {
       takeFromNode(
           RevocationWire.entries(request, list()),
-          () -> reply.accept(RevocationWire.reply(request, list())));
+          () -> reply.accept(withDoubt(RevocationWire.reply(request, list()))));
     } catch (FormatException e) {
       reply.accept(Wire.refusal(Refusal.Reason.MALFORMED, String.valueOf(e.getMessage())));
     }
+  }
+
+  private Frame.Builder withDoubt(Frame.Builder reply) {
+    return reply.setRevocations(reply.getRevocations().toBuilder().setDoubt(known.doubt()));
   }
 
   /** Whether a device's request needs no reply. */
@@ -90,7 +170,7 @@ public final class RevocationService implements RevocationSync.Holder {
 
   /**
    * Replies at once, unless the request brings entries that are new here or the device's own. The
-   * reply is then their ack: most nodes have fsynced them, and so has every node within reach.
+   * reply is then their ack: most nodes have fsynced them, and no node serves without them.
    */
   void serveDevice(PublicKey device, Revocations request, Consumer<Frame.Builder> reply) {
     List<RevocationEntry> news;

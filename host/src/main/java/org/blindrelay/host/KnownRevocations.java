@@ -1,60 +1,158 @@
 package org.blindrelay.host;
 
+import static org.blindrelay.store.Engine.Table.PRIVATE;
+import java.util.ArrayList;
 import java.util.List;
 import org.blindrelay.access.Organization;
 import org.blindrelay.access.RevocationEntry;
 import org.blindrelay.access.RevocationList;
+import org.blindrelay.format.FormatException;
+import org.blindrelay.format.Verifier;
 import org.blindrelay.reconcile.RevocationRows;
+import org.blindrelay.reconcile.RevocationWire;
 import org.blindrelay.store.Batch;
 import org.blindrelay.store.Engine;
+import org.blindrelay.wire.Revocations.Doubt;
+import org.jspecify.annotations.Nullable;
 
-/** A node's copy of the revocation list. An entry counts at once, before it is on the disk. */
+/**
+ * A node's copy of the revocation list, and how far it can be relied on. An entry counts at once,
+ * before it is on the disk. Any thread may read; only the gateway's loop makes changes.
+ */
 public final class KnownRevocations {
+  private static final byte[] DOUBT = {'V', 'd'};
+
   private final Engine engine;
   private final NodeEnvironment environment;
+  private final RevocationCopy copy;
   private volatile RevocationList list;
+  private volatile Doubt doubt;
+  private volatile long currentUntil = Long.MIN_VALUE;
   private int writing;
 
-  public KnownRevocations(Engine engine, Organization organization, NodeEnvironment environment) {
+  /** {@code intact} says whether the store is proved to have lost nothing. */
+  public KnownRevocations(
+      Engine engine, boolean intact, Organization organization, NodeEnvironment environment) {
     this.engine = engine;
     this.environment = environment;
+    this.copy = environment.events().revocationCopy();
     this.list = RevocationRows.load(engine, organization);
+    List<RevocationEntry> kept = onlyIn(copy, list);
+    byte[] row = engine.get(PRIVATE, DOUBT);
+    int before = row == null ? Doubt.SURE_VALUE : row[0];
+    if (kept == null && (before == Doubt.RESTORED_VALUE || environment.events().cameFromBackup())) {
+      doubt = Doubt.RESTORED;
+    } else if (intact && before == Doubt.SURE_VALUE) {
+      doubt = Doubt.SURE;
+    } else {
+      doubt = kept == null ? Doubt.UNKEPT : Doubt.KEPT;
+    }
+    List<RevocationEntry> more = kept == null ? List.of() : kept;
+    list = list.with(more);
+    if (!more.isEmpty() || before != doubt.getNumber()) {
+      engine.write(batch(more, doubt));
+    }
+    if (doubt == Doubt.SURE) {
+      copy.write(encoded(list));
+    }
   }
 
-  /** May be called from any thread. */
+  /** Null if there is no sound copy. */
+  private static @Nullable List<RevocationEntry> onlyIn(RevocationCopy copy, RevocationList list) {
+    List<byte[]> kept = copy.read();
+    if (kept == null) {
+      return null;
+    }
+    try {
+      List<RevocationEntry> entries = new ArrayList<>();
+      kept.forEach(each -> entries.add(new RevocationEntry(list.organization(), each)));
+      return RevocationWire.verified(entries, list::lacks, list, new Verifier());
+    } catch (FormatException e) {
+      return null;
+    }
+  }
+
+  private static List<byte[]> encoded(RevocationList list) {
+    return list.entries().stream().map(RevocationEntry::encoded).toList();
+  }
+
+  private static Batch batch(List<RevocationEntry> entries, Doubt doubt) {
+    byte[] row = {(byte) doubt.getNumber()};
+    return RevocationRows.put(new Batch(), entries).put(PRIVATE, DOUBT, row);
+  }
+
   public RevocationList list() {
     return list;
   }
 
-  /** What frames to other nodes carry, so that they notice a difference. Any thread may call. */
+  /** What frames to other nodes carry, so that they notice a difference. */
   public long shortHash() {
     return list.hash().longAt(0);
   }
 
+  public Doubt doubt() {
+    return doubt;
+  }
+
+  /** The list has again whatever was acked before this node started. */
+  public void beSure() {
+    if (doubt != Doubt.SURE) {
+      doubt = Doubt.SURE;
+      save(List.of(), () -> {});
+    }
+  }
+
+  /** Whether the list has every entry that is acked by now. */
+  public boolean isCurrent() {
+    return environment.gateway().nowMillis() < currentUntil;
+  }
+
+  /** No entry that the list lacks will be acked before this time. */
+  public void currentUntil(long millis) {
+    currentUntil = Math.max(currentUntil, millis);
+  }
+
   /**
-   * Adds verified entries, and runs a task once the whole list is durable. Call it from the
-   * gateway's loop, which also runs the task. A shard does the waiting for the disk.
+   * Adds verified entries, and runs a task on the gateway's loop once the whole list is durable. A
+   * shard does the waiting for the disk.
    */
   public void add(List<RevocationEntry> entries, Runnable then) {
-    if (entries.isEmpty() && writing == 0) {
-      then.run();
-      return;
-    }
     list = list.with(entries);
+    if (!entries.isEmpty()) {
+      save(entries, then);
+    } else if (writing > 0) {
+      afterWrites(() -> {}, then);
+    } else {
+      then.run();
+    }
+  }
+
+  private void save(List<RevocationEntry> entries, Runnable then) {
+    RevocationList all = list;
+    Doubt now = doubt;
+    Runnable write =
+        () -> {
+          engine.write(batch(entries, now));
+          engine.sync();
+          if (now == Doubt.SURE || now == Doubt.KEPT) {
+            copy.write(encoded(all));
+          }
+        };
+    afterWrites(write, then);
+  }
+
+  private void afterWrites(Runnable write, Runnable then) {
     writing++;
     Runnable written =
         () -> {
           writing--;
           then.run();
         };
-    Runnable write =
+    Runnable both =
         () -> {
-          if (!entries.isEmpty()) {
-            engine.write(RevocationRows.put(new Batch(), entries));
-            engine.sync();
-          }
+          write.run();
           environment.gateway().execute(written);
         };
-    environment.shards().get(0).execute(write);
+    environment.shards().get(0).execute(both);
   }
 }

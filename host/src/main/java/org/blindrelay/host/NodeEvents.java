@@ -26,6 +26,10 @@ public interface NodeEvents {
     return false;
   }
 
+  default RevocationCopy revocationCopy() {
+    return RevocationCopy.NONE;
+  }
+
   /** Called on the hot path. */
   default void measured(Measure what, long amount) {}
 

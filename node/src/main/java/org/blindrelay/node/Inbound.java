@@ -106,7 +106,7 @@ final class Inbound implements Link.Listener {
     } else if (!map.isGone(node) && frame.hasRevocations()) {
       Consumer<Frame.Builder> reply =
           out ->
-              link.send(out.setRequest(frame.getRequest()).setSession(frame.getSession()).build());
+              link.send(out.setRequest(frame.getRequest()).setSession(frame.getSession()).setMapVersion(maps.current().version()).build());
       gatewayLoop.execute(() -> revocations.serveNode(frame.getRevocations(), reply));
     } else if (!map.isGone(node)) {
       revocations.heard(node, frame.getRevocationsHash());

@@ -166,7 +166,9 @@ final class Neighbours implements Nodes {
     }
     news.heard(node, frame.getMapVersion());
     pulls.received(node, frame);
-    if (frame.hasReplica()) {
+    if (frame.hasReplica() && frame.hasObjects()) {
+      gateway.revocations.whenAbleToDate(() -> shards.dispatch(frame, reply -> {}));
+    } else if (frame.hasReplica()) {
       shards.dispatch(frame, reply -> {});
     } else {
       gateway.received(node, frame);

@@ -1,5 +1,6 @@
 package org.blindrelay.replica;
 
+import org.blindrelay.replica.CutoffMarks.Age;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -36,6 +37,7 @@ final class Cutoffs {
   private static final int PAGE_ENTRIES = 4096;
   private static final int PAGE_BYTES = 8 * 1024 * 1024;
 
+  final Redating redating;
   private final Replica replica;
   private final Holdings holdings;
   private final KnownRevocations revocations;
@@ -43,31 +45,31 @@ final class Cutoffs {
   Cutoffs(Replica replica) {
     this.replica = replica;
     this.holdings = replica.holdings;
+ this.redating = new Redating(replica, this);
     this.revocations = replica.shard.host.revocations();
   }
 
-  /** A replica that is catching up cannot tell when an item came, and notes that instead. */
+  /** A replica that may have lost its disk cannot tell when an item came, and notes that instead. */
   void added(Item item) {
     RevocationList list = revocations.list();
     PublicKey author = authorOf(item);
     if (author != null && list.isRevoked(author)) {
       SpaceStore space = holdings.store().space(item.space());
-      Hash mark = replica.isVoting() ? list.term(author) : undatedMark(list.term(author));
-      boolean isNew = space.position(item.id()) == space.end().position();
-      if (isNew && space.cursor(mark) == null) {
-        space.saveCursor(mark, space.end());
+      if (space.position(item.id()) != space.end().position()) {
+        return;
+      }
+      CutoffMarks marks = marks(space, author);
+      if (replica.isVoting() || replica.isResumed()) {
+        marks.lastIsLate();
+      } else {
+        marks.lastIsUndated();
+        redating.add(item.space(), author);
       }
     }
   }
 
-  private static Hash undatedMark(Hash term) {
-    return Domain.REVOCATION_TERM.begin().id(term).hash();
-  }
-
-  /** Where a mark is, or else the position after the log's end. */
-  private static long positionOf(SpaceStore space, Hash mark) {
-    Cursor cursor = space.cursor(mark);
-    return cursor == null ? space.end().position() + 1 : cursor.position();
+  CutoffMarks marks(SpaceStore space, PublicKey device) {
+    return new CutoffMarks(space, revocations.list().term(device));
   }
 
   private static @Nullable PublicKey authorOf(Item item) {
@@ -86,17 +88,31 @@ final class Cutoffs {
       throw new Refused(Refusal.Reason.NOT_READY, "the replica is catching up");
     }
     holdings.requireMember(space.id(), asker);
-    long firstLate = positionOf(space, list.term(device));
+    CutoffMarks marks = marks(space, device);
     if (!request.getDisputed().isEmpty()) {
       List<Hash> missed = Wire.hashes(request.getDisputed());
-      missed.removeIf(id -> space.knows(id) && space.position(id) < firstLate);
+      missed.removeIf(id -> space.knows(id) && marks.ageOf(id) != Age.LATE);
       return Frame.newBuilder().setCutoff(Cutoff.newBuilder().setMissed(Wire.bytes(missed)));
     }
-    long firstUndated = Math.min(firstLate, positionOf(space, undatedMark(list.term(device))));
-    long from =
-        Math.max(request.getAfter(), Math.min(known(space, device, request), firstUndated - 1));
-    Cutoff.Builder page = scan(space, device, from, firstUndated, firstLate);
+    long from = Math.max(request.getAfter(), Math.min(known(space, device, request), marks.early()));
+    Cutoff.Builder page = scan(space, device, from);
     return Frame.newBuilder().setCutoff(page.addAllIncarnations(replica.incarnations()));
+  }
+
+  /** Says which of some items did not come early here, to a peer that has copied them. */
+  Frame.Builder answerPeer(Locate request) {
+    SpaceStore space = holdings.store().space(Wire.hash(request.getSpace()));
+    CutoffMarks marks = marks(space, PublicKey.fromBytes(request.getRevoked().toByteArray()));
+    List<Hash> late = new ArrayList<>();
+    List<Hash> missed = new ArrayList<>();
+    for (Hash id : Wire.hashes(request.getDisputed())) {
+      Age age = space.knows(id) ? marks.ageOf(id) : Age.UNDATED;
+      if (age != Age.EARLY) {
+        (age == Age.LATE ? late : missed).add(id);
+      }
+    }
+    return Frame.newBuilder()
+        .setCutoff(Cutoff.newBuilder().setLate(Wire.bytes(late)).setMissed(Wire.bytes(missed)));
   }
 
   /** How much of the log can hold nothing of the device's that the asker lacks. */
@@ -109,8 +125,9 @@ final class Cutoffs {
     return !held.getHash().isEmpty() && space.passes(Wire.cursor(held)) ? held.getPosition() : 0;
   }
 
-  private static Cutoff.Builder scan(
-      SpaceStore space, PublicKey device, long from, long firstUndated, long firstLate) {
+  /** One page of the log. */
+ Cutoff.Builder scan(SpaceStore space, PublicKey device, long from) {
+ CutoffMarks marks = marks(space, device);
     List<Hash> late = new ArrayList<>();
     List<Hash> undated = new ArrayList<>();
     List<Hash> records = new ArrayList<>();
@@ -131,10 +148,11 @@ final class Cutoffs {
       BundleHeader header = Bundle.isBundle(body) ? BundleHeader.ofStored(space.id(), body) : null;
       PublicKey author =
           header != null ? header.context().author() : authorOf(Item.parseStored(space.id(), body));
-      if (device.equals(author) && reached >= firstUndated && reached < firstLate) {
+      Age age = device.equals(author) ? marks.ageOf(entry.id()) : null;
+ if (age == Age.UNDATED) {
         undated.add(entry.id());
       }
-      if (device.equals(author) && reached >= firstLate) {
+      if (age == Age.LATE) {
         late.add(entry.id());
       } else if (device.equals(author) && header != null) {
         if (header.previous() != null && !heads.remove(header.previous())) {

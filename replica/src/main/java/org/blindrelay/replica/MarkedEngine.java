@@ -46,6 +46,11 @@ public final class MarkedEngine extends ForwardingEngine {
     return intact ? row.varint() : run;
   }
 
+  /** Whether the store is proved to have all that the run before this one showed. */
+  public boolean isIntact() {
+    return lineage != run;
+  }
+
   long lineage() {
     return lineage;
   }

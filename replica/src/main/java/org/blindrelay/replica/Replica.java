@@ -315,6 +315,8 @@ final class Replica {
     } else if (frame.hasGrowth()) {
       followerOf(from)
           .ifPresent(follower -> follower.heard(header.getProcess(), frame.getGrowth()));
+    } else if (!frame.getLocate().getRevoked().isEmpty()) {
+      shard.refusing(() -> reply.accept(cutoffs.answerPeer(frame.getLocate())), reply);
     } else if (Responder.serves(frame)) {
       shard.serveReplica(holdings, partition, frame, reply);
     } else if (frame.hasFeed() && !incarnations.isEstablished()) {

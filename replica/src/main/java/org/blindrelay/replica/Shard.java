@@ -181,6 +181,9 @@ final class Shard {
       PublicKey device = standingDevice(frame);
       if (!frame.getLocate().getRevoked().isEmpty()) {
         reply.accept(replica(spaceOf(frame)).cutoffs.answer(device, frame.getLocate()));
+      } else if (frame.hasPut() && !host.revocations.isCurrent()) {
+        // It would take a late item for an early one.
+        throw new Refused(Refusal.Reason.NOT_READY, "the replica is catching up");
       } else if (frame.hasPut()) {
         new Writes(replica(spaceOf(frame)), device, frame.getPut(), reply).accept();
       } else if (frame.hasLocate() && !replica(spaceOf(frame)).isVoting()) {

@@ -43,7 +43,8 @@ final class Startup {
   Startup(Replica replica, List<Follower> followers, Runnable vote) {
     this.replica = replica;
     this.followers = followers;
-    this.vote = () -> onceProven(vote);
+    List<Integer> peers = followers.stream().map(Follower::node).toList();
+    this.vote = () -> onceProven(() -> replica.cutoffs.redating.run(peers, vote));
   }
 
   /** Takes whatever step the followers' progress allows. */

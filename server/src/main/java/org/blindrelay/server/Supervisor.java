@@ -1,5 +1,6 @@
 package org.blindrelay.server;
 
+import org.blindrelay.host.RevocationCopy;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
@@ -151,6 +152,11 @@ final class Supervisor implements Runnable, NodeEvents {
   @Override
   public boolean cameFromBackup() {
     return unproven;
+  }
+
+  @Override
+  public RevocationCopy revocationCopy() {
+    return new RevocationFile(directory);
   }
 
   /** The node votes in all that it holds. */

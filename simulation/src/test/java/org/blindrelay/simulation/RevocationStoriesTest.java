@@ -6,6 +6,7 @@ import static org.blindrelay.simulation.machine.Scheduler.MILLI;
 import static org.blindrelay.simulation.machine.Scheduler.SECOND;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -14,6 +15,7 @@ import org.blindrelay.access.RevocationEntry.Erase;
 import org.blindrelay.client.SyncOptions;
 import org.blindrelay.client.SyncResult;
 import org.blindrelay.format.Hash;
+import org.blindrelay.simulation.machine.Disk;
 import org.blindrelay.simulation.machine.Program;
 import org.blindrelay.simulation.machine.Socket;
 import org.blindrelay.wire.Frame;
@@ -100,6 +102,120 @@ class RevocationStoriesTest {
     assertThat(Quay.core(quay.admin).status().heldChanges()).isPositive();
     assertThat(Quay.core(quay.admin).status().notices())
         .noneMatch(each -> each.contains("revoked"));
+  }
+
+  @Test
+  void aNodeThatIsStillCutOffServesNobodyOnceItIsAcked() {
+    Hash space = crewed();
+    quay.edit(quay.admin, space, 1);
+    quay.upToDate(quay.admin);
+    quay.scheduler.sleep(5 * SECOND);
+    Server lone = replicas().get(0);
+    revokeAnna();
+    quay.loses = (from, frame) -> touches(from, lone);
+    quay.upToDate(quay.admin);
+
+    List<Frame> served = new ArrayList<>();
+    quay.loses =
+        (from, frame) -> {
+          boolean hers = Quay.sends(quay.anna, from) || Quay.sends(quay.anna, from.other());
+          if (hers && (frame.hasObjects() || frame.hasAnswer() || frame.hasReceipt())) {
+            served.add(frame);
+          }
+          return hers != touches(from, lone);
+        };
+    quay.edit(quay.anna, space, 1);
+    quay.sync(quay.anna);
+    assertThat(served).isEmpty();
+  }
+
+  @Test
+  void aNodeThatLostItsDiskDoesNotVouchForOneThatMissedIt() {
+    crewed();
+    Server missed = replicas().get(0);
+    Server wiped = replicas().get(1);
+    Disk old = wiped.disk().backUp();
+    revokeAnna();
+    quay.loses = (from, frame) -> touches(from, missed);
+    quay.upToDate(quay.admin);
+
+    boolean[] answered = {false};
+    quay.loses =
+        (from, frame) -> {
+          answered[0] |= frame.hasAnswer() && Quay.sends(quay.anna, from.other());
+          return quay.world.servers.stream()
+              .anyMatch(each -> !each.equals(missed) && !each.equals(wiped) && touches(from, each));
+        };
+    wiped.replaceDisk(old, quay.scheduler.now());
+    quay.scheduler.sleep(20 * SECOND);
+    quay.sync(quay.anna);
+    assertThat(answered[0]).isFalse();
+  }
+
+  @Test
+  void itIsNotAckedWhileTwoReplicasOfAPartitionAreOutOfReach() {
+    revokeAnna();
+    quay.loses = (from, frame) -> touches(from, replicas().get(0)) || touches(from, replicas().get(1));
+    quay.sync(quay.admin);
+    assertThat(Quay.core(quay.admin).<Boolean>with(parts -> parts.standing().hasUnsent())).isTrue();
+  }
+
+  @Test
+  void aLateEditIsHeldAndSavedWorkStaysAfterEveryReplicaWasRebuilt() {
+    List<Disk> empty = replicas().stream().map(each -> new Disk(quay.scheduler, MILLI)).toList();
+    Hash space = crewed();
+    quay.edit(quay.anna, space, 2);
+    quay.upToDate(quay.anna);
+    revokeAnnaWithoutRemovingHer();
+    quay.edit(quay.anna, space, 1);
+    quay.meet(quay.anna, quay.ben);
+    quay.upToDate(quay.ben);
+
+    for (int i = 0; i < empty.size(); i++) {
+      replicas().get(i).replaceDisk(empty.get(i), quay.scheduler.now());
+      quay.scheduler.sleep(SECOND);
+      quay.awaitVoting();
+    }
+    quay.upToDate(quay.admin);
+    assertThat(Quay.core(quay.admin).status().heldChanges()).isEqualTo(1);
+  }
+
+  @Test
+  void aReplicaThatHasNotHeardOfItCopiesNoLateEditAsIfItWereEarly() {
+    Hash space = crewed();
+    Server deaf = replicas().get(0);
+    revokeAnna();
+    BiPredicate<Socket, Frame> unheard = (from, frame) -> touches(from, deaf) && (isGossip(from, frame) || quay.world.tabletOf(from.program()) != null);
+    quay.loses = unheard.or((from, frame) -> frame.hasLocate());
+    quay.sync(quay.admin);
+    quay.edit(quay.anna, space, 1);
+    quay.meet(quay.anna, quay.ben);
+    quay.sync(quay.ben);
+    quay.scheduler.sleep(10 * SECOND);
+
+    quay.loses = (from, frame) -> touches(from, replicas().get(1));
+    quay.scheduler.sleep(30 * SECOND);
+    quay.syncPatiently(quay.admin);
+    assertThat(Quay.core(quay.admin).status().heldChanges()).isEqualTo(1);
+  }
+
+  private Hash crewed() {
+    Hash space = quay.found(quay.anna, quay.ben);
+    List.of(quay.admin, quay.anna, quay.ben).forEach(quay::upToDate);
+    return space;
+  }
+
+  private List<Server> replicas() {
+    return quay.world.map.partitions().get(0).members().stream()
+        .map(quay.world.servers::get)
+        .toList();
+  }
+
+  private void revokeAnnaWithoutRemovingHer() {
+    revokeAnna();
+    quay.loses = (from, frame) -> frame.hasLocate();
+    quay.sync(quay.admin);
+    quay.loses = (from, frame) -> false;
   }
 
   private void revokeAnna() {

@@ -1,0 +1,205 @@
+package org.blindrelay.gateway;
+
+import java.util.ArrayList;
+
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+import org.blindrelay.format.ClusterMap;
+import org.blindrelay.host.KnownRevocations;
+import org.blindrelay.host.Maps;
+import org.blindrelay.reconcile.Loop;
+import org.blindrelay.reconcile.Quorums;
+import org.blindrelay.reconcile.RevocationWire;
+import org.blindrelay.wire.Frame;
+import org.blindrelay.wire.Refusal;
+import org.blindrelay.wire.Revocations.Doubt;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps a node's revocation list provably current, on the gateway's loop.
+ *
+ * <p>An entry is acked only once a quorum of <em>every</em> partition has had it for longer than a
+ * lease, unless all nodes have it. So a node that has the lists of a quorum of <em>any</em>
+ * partition lacks no acked entry until a lease after it asked. Only nodes that are sure of their
+ * lists count. One that may have lost its disk becomes so by hearing from the rest of a partition.
+ */
+final class RevocationLease {
+  private static final int MILLIS = 8000;
+
+  /** Allows for clocks whose rates differ by a tenth. */
+  static final int OUTLASTED_MILLIS = MILLIS + MILLIS / 8;
+
+  private static final int RENEW_MILLIS = 2000;
+  private static final int RETRY_MILLIS = 100;
+
+  /** This node has all that another had at some moment after it asked. */
+  private record Answer(long askedAt, Doubt doubt) {}
+
+  private final int self;
+  private final Loop loop;
+  private final Maps maps;
+  private final KnownRevocations known;
+  private final RevocationGossip gossip;
+  private final Runnable changed;
+  private final Map<Integer, Answer> answers = new HashMap<>();
+  private final Set<Integer> asking = new HashSet<>();
+
+  /** This node's own partitions, one for each placement. */
+  private List<Integer> own = List.of();
+
+  private long ownVersion;
+  private int renewedBy;
+  private int other;
+  private long renewedAt = Long.MIN_VALUE;
+  private boolean awaitsAdministrator;
+
+  RevocationLease(
+      int self,
+      Loop loop,
+      Maps maps,
+      KnownRevocations known,
+      RevocationGossip gossip,
+      Runnable changed) {
+    this.self = self;
+    this.loop = loop;
+    this.maps = maps;
+    this.known = known;
+    this.gossip = gossip;
+    this.changed = changed;
+    this.other = self % maps.current().partitions().size();
+    this.renewedBy = other;
+  }
+
+  /** Whether these nodes share one with any others that are enough, in each partition. */
+  static boolean meetEveryLease(ClusterMap map, Set<Integer> nodes) {
+    return IntStream.range(0, map.partitions().size())
+        .allMatch(partition -> areEnough(map, new Quorums(map, partition), nodes::contains));
+  }
+
+  private static boolean areEnough(ClusterMap map, Quorums partition, IntPredicate nodes) {
+    return partition.canForm(slot -> nodes.test(partition.members().get(slot)))
+        || present(map, partition).stream().allMatch(nodes::test);
+  }
+
+  private static List<Integer> present(ClusterMap map, Quorums partition) {
+    return partition.members().stream().filter(node -> !map.isGone(node)).toList();
+  }
+
+  /** Whether it and its fellows came from backups, so that no node can say what was acked since. */
+  boolean awaitsAdministrator() {
+    return awaitsAdministrator && known.doubt() != Doubt.SURE;
+  }
+
+  /** Asks one partition's nodes, or all of its fellows if that has not been enough. For ever. */
+  void renew() {
+    ClusterMap map = maps.current();
+    judge();
+    boolean overdue = loop.nowMillis() > renewedAt + RENEW_MILLIS * 3 / 2;
+    Set<Integer> nodes = new TreeSet<>();
+    if (overdue) {
+      other = (other + 1) % map.partitions().size();
+    }
+    for (int number : overdue ? numbers(map) : List.of(renewedBy)) {
+      nodes.addAll(present(map, new Quorums(map, number)));
+    }
+    nodes.stream().filter(node -> node != self && asking.add(node)).forEach(this::ask);
+    loop.after(known.isCurrent() ? RENEW_MILLIS : RETRY_MILLIS, this::renew);
+  }
+
+  private void ask(int node) {
+    long askedAt = loop.nowMillis();
+    gossip.compare(
+        node,
+        last -> {
+          asking.remove(node);
+          if (last != null && settles(last)) {
+            answers.put(node, new Answer(askedAt, last.getRevocations().getDoubt()));
+            judge();
+          }
+        });
+  }
+
+  /** Under a newer map the node may be in no quorum. One of 0.1.0 has no list, and acks nothing. */
+  private boolean settles(Frame last) {
+    return last.hasRevocations()
+        ? RevocationWire.isSame(known.list(), last.getRevocations())
+            && last.getMapVersion() <= maps.current().version()
+        : last.getRefusal().getReason() == Refusal.Reason.MALFORMED;
+  }
+
+  private void judge() {
+    ClusterMap map = maps.current();
+    for (int number : numbers(map)) {
+      Quorums partition = new Quorums(map, number);
+      List<Integer> members = present(map, partition);
+      if (known.doubt() != Doubt.SURE && !members.isEmpty()) {
+        recover(map, partition);
+      }
+      for (int member : members) {
+        long since = sureAt(member);
+        if (since > renewedAt && areEnough(map, partition, node -> sureAt(node) >= since)) {
+          renewedAt = since;
+          renewedBy = number;
+          known.currentUntil(since + MILLIS);
+        }
+      }
+    }
+    changed.run();
+  }
+
+  private long sureAt(int node) {
+    Answer answer = answerOf(node);
+    return answer != null && answer.doubt == Doubt.SURE ? answer.askedAt : Long.MIN_VALUE;
+  }
+
+  private @Nullable Answer answerOf(int node) {
+    return node == self ? new Answer(loop.nowMillis(), known.doubt()) : answers.get(node);
+  }
+
+  private void recover(ClusterMap map, Quorums partition) {
+    List<Integer> members = present(map, partition);
+    List<Doubt> doubts = new ArrayList<>();
+    for (int node : members) {
+      Answer answer = answerOf(node);
+      if (answer != null) {
+        doubts.add(answer.doubt);
+      }
+    }
+    if (areEnough(map, partition, node -> sureAt(node) > Long.MIN_VALUE)) {
+      known.beSure();
+    } else if (doubts.size() == members.size()) {
+      long kept = doubts.stream().filter(Doubt.KEPT::equals).count();
+      if (doubts.contains(Doubt.SURE) || !doubts.contains(Doubt.RESTORED) || kept > 1) {
+        known.beSure();
+      } else {
+        awaitsAdministrator = true;
+      }
+    }
+  }
+
+  /** Its own partitions, the one that last renewed the lease, and each of the others in turn. */
+  private List<Integer> numbers(ClusterMap map) {
+    if (ownVersion != map.version()) {
+      ownVersion = map.version();
+      Map<Set<Integer>, Integer> distinct = new LinkedHashMap<>();
+      for (int number = 0; number < map.partitions().size(); number++) {
+        List<Integer> members = map.partitions().get(number).members();
+        if (members.contains(self)) {
+          distinct.putIfAbsent(Set.copyOf(members), number);
+        }
+      }
+      own = List.copyOf(distinct.values());
+    }
+    List<Integer> numbers = new ArrayList<>(own);
+    numbers.add(renewedBy);
+    numbers.add(other);
+    return numbers;
+  }
+}

@@ -1,0 +1,73 @@
+package org.blindrelay.replica;
+
+import org.blindrelay.format.Domain;
+import org.blindrelay.format.Hash;
+import org.blindrelay.store.Cursor;
+import org.blindrelay.store.SpaceStore;
+
+/**
+ * What a replica has noted in one log of one revoked device: where its first late item lies, where
+ * the first that it could not date does, and its peers' word for single items between the two.
+ */
+final class CutoffMarks {
+  enum Age {
+    EARLY,
+    UNDATED,
+    LATE
+  }
+
+  private final SpaceStore space;
+  private final Hash term;
+  private final Hash undated;
+
+  CutoffMarks(SpaceStore space, Hash term) {
+    this.space = space;
+    this.term = term;
+    this.undated = Domain.REVOCATION_TERM.begin().id(term).hash();
+  }
+
+  /** The log's last item came after the revocation, and so will all that follow. */
+  void lastIsLate() {
+    set(term);
+  }
+
+  void lastIsUndated() {
+    set(undated);
+  }
+
+  void date(Hash item, Age age) {
+    set(markOf(item, age));
+  }
+
+  /** The position up to which everything is early. */
+  long early() {
+    return Math.min(positionOf(term), positionOf(undated)) - 1;
+  }
+
+  /** Of an item that the log has. */
+  Age ageOf(Hash item) {
+    long position = space.position(item);
+    if (position >= positionOf(term)) {
+      return Age.LATE;
+    } else if (position < positionOf(undated) || space.cursor(markOf(item, Age.EARLY)) != null) {
+      return Age.EARLY;
+    }
+    return space.cursor(markOf(item, Age.LATE)) != null ? Age.LATE : Age.UNDATED;
+  }
+
+  private Hash markOf(Hash item, Age age) {
+    return Domain.REVOCATION_TERM.begin().id(term).id(item).string(age.name()).hash();
+  }
+
+  private void set(Hash mark) {
+    if (space.cursor(mark) == null) {
+      space.saveCursor(mark, space.end());
+    }
+  }
+
+  /** Where a mark is, or else the position after the log's end. */
+  private long positionOf(Hash mark) {
+    Cursor cursor = space.cursor(mark);
+    return cursor == null ? space.end().position() + 1 : cursor.position();
+  }
+}
