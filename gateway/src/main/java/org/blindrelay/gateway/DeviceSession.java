@@ -142,6 +142,9 @@ final class DeviceSession implements Link.Listener, Room.Tenant {
     if (hindrance != null && !shutOut) {
       shutOut = true;
       serveNoMore();
+      if (mapVersion < gateway.maps.current().version()) {
+        link.send(gateway.maps.update(mapVersion).build()); // This node may have left.
+      }
       Reception.sendOn(link, hindrance);
     }
     return shutOut;

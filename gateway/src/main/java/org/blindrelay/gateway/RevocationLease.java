@@ -36,7 +36,10 @@ final class RevocationLease {
   /** Allows for clocks whose rates differ by a tenth. */
   static final int OUTLASTED_MILLIS = MILLIS + MILLIS / 8;
 
-  private static final int RENEW_MILLIS = 2000;
+  /** Replies to the replicas' news usually renew it sooner, at no cost in frames. */
+  private static final int RENEW_MILLIS = 4500;
+
+  private static final int CHECK_MILLIS = 500;
   private static final int RETRY_MILLIS = 100;
 
   /** This node has all that another had at some moment after it asked. */
@@ -97,11 +100,18 @@ final class RevocationLease {
     return awaitsAdministrator && known.doubt() != Doubt.SURE;
   }
 
-  /** Asks one partition's nodes, or all of its fellows if that has not been enough. For ever. */
+  /** Goes on for ever. */
   void renew() {
     ClusterMap map = maps.current();
+    if (loop.nowMillis() > renewedAt + RENEW_MILLIS) {
+      askAround(map, loop.nowMillis() > renewedAt + RENEW_MILLIS + CHECK_MILLIS);
+    }
+    loop.after(known.isCurrent() ? CHECK_MILLIS : RETRY_MILLIS, this::renew);
+  }
+
+  /** Asks one partition's nodes, or all of its fellows if that has not been enough. */
+  private void askAround(ClusterMap map, boolean overdue) {
     judge();
-    boolean overdue = loop.nowMillis() > renewedAt + RENEW_MILLIS * 3 / 2;
     Set<Integer> nodes = new TreeSet<>();
     if (overdue) {
       other = (other + 1) % map.partitions().size();
@@ -110,7 +120,6 @@ final class RevocationLease {
       nodes.addAll(present(map, new Quorums(map, number)));
     }
     nodes.stream().filter(node -> node != self && asking.add(node)).forEach(this::ask);
-    loop.after(known.isCurrent() ? RENEW_MILLIS : RETRY_MILLIS, this::renew);
   }
 
   private void ask(int node) {
@@ -120,18 +129,26 @@ final class RevocationLease {
         last -> {
           asking.remove(node);
           if (last != null && settles(last)) {
-            answers.put(node, new Answer(askedAt, last.getRevocations().getDoubt()));
-            judge();
+            answered(node, askedAt, last.getRevocations().getDoubt(), last.getMapVersion());
           }
         });
   }
 
-  /** Under a newer map the node may be in no quorum. One of 0.1.0 has no list, and acks nothing. */
+  /** The node's list is the same as this one's. Under a newer map it may be in no quorum. */
+  void answered(int node, long askedAt, Doubt doubt, long mapVersion) {
+    if (mapVersion <= maps.current().version()) {
+      answers.put(node, new Answer(askedAt, doubt));
+      if (askedAt > renewedAt) {
+        judge();
+      }
+    }
+  }
+
+  /** A node of 0.1.0 has no list, and so has no part in any ack. */
   private boolean settles(Frame last) {
     return last.hasRevocations()
         ? RevocationWire.isSame(known.list(), last.getRevocations())
-            && last.getMapVersion() <= maps.current().version()
-        : last.getRefusal().getReason() == Refusal.Reason.MALFORMED;
+            : last.getRefusal().getReason() == Refusal.Reason.MALFORMED;
   }
 
   private void judge() {

@@ -148,6 +148,21 @@ this.events = environment.events();
     }
   }
 
+  /** Adds this node's word for its list to its reply to another's news. Any thread may call. */
+  public Frame vouch(Frame reply) {
+    return reply.toBuilder()
+        .setKnownRevocations(Revocations.newBuilder().setDoubt(known.doubt()))
+        .setRevocationsHash(known.shortHash())
+        .build();
+  }
+
+  /** Takes such a reply. Its request's number is the time at which the news was sent. */
+  public void tookNews(int node, Frame reply) {
+    if (reply.getRevocationsHash() == known.shortHash()) {
+      lease.answered(node, reply.getRequest(), reply.getKnownRevocations().getDoubt(), reply.getMapVersion());
+    }
+  }
+
   /** Another node has judged the entries, so they are taken as they are. */
   public void serveNode(Revocations request, Consumer<Frame.Builder> reply) {
     try {

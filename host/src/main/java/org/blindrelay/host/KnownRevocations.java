@@ -25,6 +25,7 @@ public final class KnownRevocations {
   private final Engine engine;
   private final NodeEnvironment environment;
   private final RevocationCopy copy;
+ private final List<RevocationEntry> fromCopy;
   private volatile RevocationList list;
   private volatile Doubt doubt;
   private volatile long currentUntil = Long.MIN_VALUE;
@@ -47,11 +48,13 @@ public final class KnownRevocations {
     } else {
       doubt = kept == null ? Doubt.UNKEPT : Doubt.KEPT;
     }
-    List<RevocationEntry> more = kept == null ? List.of() : kept;
-    list = list.with(more);
-    if (!more.isEmpty() || before != doubt.getNumber()) {
-      engine.write(batch(more, doubt));
-    }
+    fromCopy = kept == null ? List.of() : kept;
+    list = list.with(fromCopy);
+  }
+
+  /** Call it before anything else is written, so that no later run can take the store for sure. */
+  public void start() {
+    engine.write(batch(fromCopy, doubt));
     if (doubt == Doubt.SURE) {
       copy.write(encoded(list));
     }

@@ -112,7 +112,7 @@ final class Inbound implements Link.Listener {
       revocations.heard(node, frame.getRevocationsHash());
       neighbours.news.heard(node, frame.getMapVersion());
       gateway.overhear(node, frame);
-      shards.dispatch(frame, reply -> sendUnlessBehind(link, reply));
+      shards.dispatch(frame, reply -> sendUnlessBehind(link, frame.hasNews() ? revocations.vouch(reply) : reply));
     } else if (frame.hasInspect() && frame.getInspect().getSpace().isEmpty()) {
       shards.dispatch(frame, link::send);
     } else {

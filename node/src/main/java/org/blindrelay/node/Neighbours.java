@@ -64,7 +64,7 @@ final class Neighbours implements Nodes {
     this.random = environment.random();
     this.scout = new Scout(new Search(), loop, environment.dialer(), SCOUT_EVERY_MILLIS);
     this.pulls = new PullWindows(loop, this::stamp, peers::send);
-    this.batches = new NewsBatches(loop, this::ask);
+    this.batches = new NewsBatches(loop, (node, frame) -> ask(node, frame.setRequest(loop.nowMillis())));
   }
 
   private final class Search implements Scout.Seeker {
@@ -85,7 +85,8 @@ final class Neighbours implements Nodes {
   }
 
   void start() {
-    maps.start(
+ shards.revocations.start();
+ maps.start(
         () -> {
           started = true;
           seat(maps.current());
@@ -165,6 +166,10 @@ final class Neighbours implements Nodes {
       return;
     }
     news.heard(node, frame.getMapVersion());
+    if (frame.hasPulse()) {
+      gateway.revocations.tookNews(node, frame);
+      return;
+    }
     pulls.received(node, frame);
     if (frame.hasReplica() && frame.hasObjects()) {
       gateway.revocations.whenAbleToDate(() -> shards.dispatch(frame, reply -> {}));

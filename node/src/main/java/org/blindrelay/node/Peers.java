@@ -226,7 +226,7 @@ final class Peers {
         suspectSince.remove(node);
         environment.events().log("node " + node + " is reachable");
       }
-      if (!frame.hasPulse()) {
+      if (!frame.hasPulse() || frame.hasKnownRevocations()) {
         received.accept(node, frame);
       }
     }

@@ -245,7 +245,7 @@ class BehindStoriesTest {
   @Test
   void aLookupDoesNotTakeTheWordOfOneReplicaOrOfOneThatIsCatchingUp() {
     takeOnlyKeys();
-    quay.world.servers.get(0).kill(quay.scheduler.now() + 600 * SECOND);
+    quay.silenceUntil(quay.scheduler.now() + 600 * SECOND, quay.world.servers.subList(0, 1));
     quay.world.servers.get(1).cutPower(quay.scheduler.now());
     quay.world.servers.get(1).loseMark();
     quay.scheduler.sleep(40 * SECOND);

@@ -192,11 +192,11 @@ class SavedStoriesTest {
   }
 
   /**
-   * Two servers are down while Anna's photo reaches the third, and Ben, who has an edit to send.
+   * Two servers are silent while Anna's photo reaches the third, and Ben, who has an edit to send.
    */
   private void leaveOneCopyWithBen() {
     long backAt = quay.scheduler.now() + 50 * SECOND;
-    quay.world.servers.subList(1, 3).forEach(server -> server.kill(backAt));
+    quay.silenceUntil(backAt, quay.world.servers.subList(1, 3));
     quay.attach(quay.anna, space, 100);
     assertThat(quay.sync(quay.anna).upToDate()).isFalse();
     quay.edit(quay.ben, bensOwn, 1);

@@ -1,5 +1,8 @@
 package org.blindrelay.cli.port;
 
+import org.blindrelay.server.Disk;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.blindrelay.cli.port.Port.sync;
 
@@ -54,6 +57,39 @@ class RestoredNodesTest {
       port.cluster.up();
       sync(away);
       assertThat(away.space("ship").documents()).containsExactlyInAnyOrder("acked", "log");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aDeviceThatWasRevokedSinceTheBackupsIsNotServed(boolean foldersSurvive) throws IOException {
+    try (Port port = new Port(dir)) {
+      Device lost = port.writer("ship");
+      Device honest = port.writer("ship");
+      Path real = dir.resolve("cluster");
+      Path folder = foldersSurvive ? real : dir.resolve("ghosts");
+      LocalCluster ghosts = restoreElsewhere(real, dir.resolve("ghosts"));
+      port.admin.organization().revoke(lost.name(), false);
+      sync(port.admin);
+      port.cluster.down();
+      for (int node : foldersSurvive ? FOUNDERS : List.<Integer>of()) {
+        Disk.deleteTree(ClusterLayout.node(real, node).data());
+        new Backups(dir.resolve("backups-" + node)).restore(ClusterLayout.node(real, node), null);
+      }
+      Backups.confirm(ClusterLayout.node(folder, 0));
+      LocalCluster restored = foldersSurvive ? port.cluster : ghosts;
+      try {
+        restored.up();
+        if (!foldersSurvive) {
+          assertThat(lost.sync(Port.SYNC.withTimeout(TIME_TO_VOTE)).problems())
+              .anyMatch(each -> each.contains("until an administrator has synced"));
+          sync(port.admin);
+        }
+        assertThat(lost.sync(Port.SYNC).problems()).anyMatch(each -> each.contains("revoked"));
+        sync(honest);
+      } finally {
+        restored.down();
+      }
     }
   }
 
