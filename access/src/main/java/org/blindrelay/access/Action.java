@@ -71,6 +71,9 @@ public sealed interface Action {
   /** Gives roles, and wraps the keys of some epochs to the devices that get them. */
   record Add(List<Hash> epochs, List<Grant> grants, byte[] sealedNames) implements GivesRoles {}
 
+  /** A grant that lowered a role. Closing it ends neither lower grants nor those that follow it. */
+  record Demotion(Hash grant, Role role) {}
+
   /**
    * Ends every grant of a device that does not follow this record.
    *
@@ -78,7 +81,7 @@ public sealed interface Action {
    * @param overruled records by the device that lose effect although this record follows them. The
    *     founding record among them stands for every removal that this one has not seen.
    * @param erase whether the device is asked to erase the space
-   * @param spared if this closes a demotion, the role up to which grants are not ended
+   * @param closes the demotion that this closes, if any
    * @param revocation the entry of the revocation list that this carries out, or nothing
    */
   record Remove(
@@ -86,8 +89,8 @@ public sealed interface Action {
       List<Hash> kept,
       List<Hash> overruled,
       boolean erase,
-      @Nullable Role spared,
-      byte[] revocation)
+      @Nullable Demotion closes,
+ byte[] revocation)
       implements Action {
     public static final int MAX_REVOCATION_BYTES = 4096;
 
@@ -95,8 +98,9 @@ public sealed interface Action {
       this(device, kept, overruled, erase, null, new byte[0]);
     }
 
-    public static Remove closing(PublicKey device, List<Hash> kept, Role spared) {
-      return new Remove(device, kept, List.of(), false, spared, new byte[0]);
+    public static Remove closing(
+        PublicKey device, List<Hash> kept, List<Hash> overruled, Demotion demotion) {
+      return new Remove(device, kept, overruled, false, demotion, new byte[0]);
     }
 
     public static Remove ofRevoked(
@@ -110,7 +114,7 @@ public sealed interface Action {
 
     /** Whether a grant of the device's is high enough to be ended. */
     boolean reaches(AccessRecord grant) {
-      return spared == null || !spared.includes(grant.roleOf(device));
+      return closes == null || !closes.role.includes(grant.roleOf(device));
     }
   }
 

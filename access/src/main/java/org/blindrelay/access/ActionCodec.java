@@ -1,5 +1,6 @@
 package org.blindrelay.access;
 
+import org.blindrelay.format.Domain;
 import static org.blindrelay.format.FormatException.check;
 
 import java.util.ArrayList;
@@ -32,7 +33,7 @@ final class ActionCodec {
   private static final int ROTATE_WITHHELD = 16;
   private static final int FOUND = 17;
   private static final int UPGRADE = 18;
-  private static final int CLOSE = 19;
+  
   private static final int REMOVE_REVOKED = 20;
 
   private ActionCodec() {}
@@ -44,13 +45,11 @@ final class ActionCodec {
       encode(found.grants(), out).bytes(found.sealedNames());
     } else if (action instanceof Add add) {
       encode(add.grants(), out.u8(ADD).ids(add.epochs())).bytes(add.sealedNames());
-    } else if (action instanceof Remove close && close.spared() != null) {
-      close.spared().encode(out.u8(CLOSE).id(close.device()).ids(close.kept()));
     } else if (action instanceof Remove remove && remove.citesRevocation()) {
       out.u8(REMOVE_REVOKED).id(remove.device()).ids(remove.kept()).ids(remove.overruled());
       out.bytes(remove.revocation());
     } else if (action instanceof Remove remove) {
-      out.u8(REMOVE).id(remove.device()).ids(remove.kept()).ids(remove.overruled());
+      out.u8(REMOVE).id(remove.device()).ids(remove.kept()).ids(overruled(remove));
       out.varint(remove.erase() ? 1 : 0);
     } else if (action instanceof Rotate rotate) {
       out.u8(rotate.withheld() ? ROTATE_WITHHELD : ROTATE);
@@ -75,8 +74,7 @@ final class ActionCodec {
           new Found(in.bytes(), in.hash(), in.bytes(), grants(in), in.bytes(), true);
       case UPGRADE -> new Upgrade();
       case ADD -> new Add(epochs(in), grants(in), in.bytes());
-      case REMOVE -> new Remove(in.publicKey(), in.hashes(), in.hashes(), in.varint(1) == 1);
-      case CLOSE -> Remove.closing(in.publicKey(), in.hashes(), lowerRole(in));
+      case REMOVE -> removal(in.publicKey(), in.hashes(), in.hashes(), in.varint(1) == 1);
       case REMOVE_REVOKED ->
           Remove.ofRevoked(in.publicKey(), in.hashes(), in.hashes(), revocation(in));
       case ROTATE -> new Rotate(in.hash(), epochs(in), in.bytes());
@@ -115,10 +113,35 @@ final class ActionCodec {
     return entry;
   }
 
-  private static Role lowerRole(Decoder in) {
-    Role role = Role.decode(in);
-    check(role != Role.ADMIN, "no demotion leads to the role of admin");
-    return role;
+  /**
+   * A closing has no tag of its own. Every later removal needs it, and so would be lost on a device
+   * of an earlier release that could not store it.
+   */
+  private static List<Hash> overruled(Remove remove) {
+    Action.Demotion closes = remove.closes();
+    List<Hash> ids = new ArrayList<>();
+    if (closes != null) {
+      ids.add(closingMark(closes.role()));
+      ids.add(closes.grant());
+    }
+    ids.addAll(remove.overruled());
+    return ids;
+  }
+
+  private static Remove removal(PublicKey device, List<Hash> kept, List<Hash> ids, boolean erase) {
+    for (Role role : List.of(Role.READER, Role.WRITER)) {
+      if (!erase && ids.size() >= 2 && ids.get(0).equals(closingMark(role))) {
+        return Remove.closing(
+            device, kept, ids.subList(2, ids.size()), new Action.Demotion(ids.get(1), role));
+      }
+    }
+    return new Remove(device, kept, ids, erase);
+  }
+
+  private static Hash closingMark(Role role) {
+    Encoder mark = Domain.DEMOTION.begin();
+    role.encode(mark);
+    return mark.hash();
   }
 
   private static List<Hash> epochs(Decoder in) {

@@ -18,15 +18,15 @@ import org.blindrelay.format.PublicKey;
  */
 final class IgnoredRemovals {
   private final RecordGraph graph;
-  private final PublicKey recovery;
+  private final Organization organization;
 
   /** For each removal that cites a revocation, the plain ones that would have opposed it. */
   private final Map<Hash, Set<Hash>> outranked = new HashMap<>();
 
   /** Takes from each removal that cites a revocation those opponents that it opposes in turn. */
-  IgnoredRemovals(RecordGraph graph, PublicKey recovery, Map<Hash, Set<Hash>> opponents) {
+  IgnoredRemovals(RecordGraph graph, Organization organization, Map<Hash, Set<Hash>> opponents) {
     this.graph = graph;
-    this.recovery = recovery;
+    this.organization = organization;
     for (Hash removal : new ArrayList<>(opponents.keySet())) {
       if (action(removal).citesRevocation()) {
         Set<Hash> rest = new HashSet<>(opponents.getOrDefault(removal, Set.of()));
@@ -42,17 +42,25 @@ final class IgnoredRemovals {
     }
   }
 
-  /** Whether a failed removal is a revoked device's answer to its own removal. */
-  boolean isOutranked(Hash failed, Disputes decided) {
+  /**
+   * Whether a failed removal is a revoked device's answer to its removal by its revoker. Anyone else
+   * who cites the revocation may be a thief whom the device had rightly removed.
+   */
+  boolean isAnswerToRevoker(Hash failed, Disputes decided) {
     return decided.defeaters(failed).stream()
-        .anyMatch(winner -> outranked.getOrDefault(winner, Set.of()).contains(failed));
+        .filter(winner -> outranked.getOrDefault(winner, Set.of()).contains(failed))
+        .anyMatch(winner -> revoker(winner).equals(graph.get(winner).author()));
   }
 
-  /** Whether the recovery key has defeated it unseen. Nothing can put that in doubt. */
+  private PublicKey revoker(Hash removal) {
+    return new RevocationEntry(organization, action(removal).revocation()).issuer();
+  }
+
+  /** Whether the recovery key has closed its author's history. Nothing can put that in doubt. */
   boolean isShutOutByRecoveryKey(Hash failed, Disputes decided) {
     return winnersUnaware(failed, decided)
         .anyMatch(
-            winner -> winner.author().equals(recovery) && action(winner.id()).spared() == null);
+            winner -> winner.author().equals(organization.recovery().id()) && closesHistory(winner));
   }
 
   /**

@@ -73,7 +73,16 @@ final class RecordGraph {
 
   /** Whether a removal, if it takes effect, ends a grant of its target. */
   boolean wouldEnd(Hash removal, Hash grant) {
-    return !follows(grant, removal) && ((Action.Remove) get(removal).action()).reaches(get(grant));
+    Action.Remove remove = (Action.Remove) get(removal).action();
+    Action.Demotion closes = remove.closes();
+    return !follows(grant, removal)
+        && remove.reaches(get(grant))
+        && !(closes != null && isGrantBefore(closes.grant(), removal) && follows(grant, closes.grant()));
+  }
+
+  private boolean isGrantBefore(Hash id, Hash later) {
+    AccessRecord record = find(id);
+    return record != null && record.action() instanceof Action.Add && follows(later, id);
   }
 
   @Nullable AccessRecord find(Hash id) {

@@ -1,5 +1,6 @@
 package org.blindrelay.access;
 
+import org.blindrelay.format.Encoder;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -29,6 +30,7 @@ import org.jspecify.annotations.Nullable;
 public final class RevocationList {
   private final Organization organization;
   private final Map<Hash, RevocationEntry> byId;
+  private final Set<Hash> lateHere;
   private final List<RevocationEntry> ordered;
   private final List<Hash> runningHashes = new ArrayList<>();
   private final Map<PublicKey, List<RevocationEntry>> inForce = new HashMap<>();
@@ -40,10 +42,11 @@ public final class RevocationList {
 
   /** An empty list. */
   public RevocationList(Organization organization) {
-    this(organization, Map.of());
+    this(organization, Map.of(), Set.of());
   }
 
-  private RevocationList(Organization organization, Map<Hash, RevocationEntry> byId) {
+  private RevocationList(Organization organization, Map<Hash, RevocationEntry> byId, Set<Hash> lateHere) {
+ this.lateHere = lateHere;
     this.organization = organization;
     this.byId = byId;
     this.ordered = new ArrayList<>(byId.values());
@@ -62,7 +65,7 @@ public final class RevocationList {
       if (entry.content() instanceof Reinstate reinstate && !entry.isLate()) {
         annulled.addAll(reinstate.revocations());
         reinstatements.merge(reinstate.device(), 1, Integer::sum);
-      } else if (entry.content() instanceof Vouch vouch && !entry.isLate()) {
+      } else if (entry.content() instanceof Vouch vouch && !isLate(entry)) {
         vouchers.computeIfAbsent(vouch.subject(), id -> new ArrayList<>()).add(entry.credential());
       }
     }
@@ -74,7 +77,7 @@ public final class RevocationList {
       } else if (entry.content() instanceof Revoke revoke) {
         named.add(revoke.device());
         if (!annulled.contains(entry.id())) {
-          (entry.isLate() ? doubts : inForce)
+          (isLate(entry) ? doubts : inForce)
               .computeIfAbsent(revoke.device(), id -> new ArrayList<>())
               .add(entry);
         }
@@ -99,7 +102,25 @@ public final class RevocationList {
     }
     Map<Hash, RevocationEntry> all = new HashMap<>(byId);
     entries.forEach(entry -> all.put(entry.id(), entry));
-    return new RevocationList(organization, all);
+    return new RevocationList(organization, all, lateHere);
+  }
+
+  /**
+   * This list, in which these entries count as late whatever their marks say. Its hash is the same,
+   * and so is what it passes on.
+   */
+  public RevocationList takingAsLate(Collection<Hash> ids) {
+    Set<Hash> all = new HashSet<>(lateHere);
+    return all.addAll(ids) ? new RevocationList(organization, byId, all) : this;
+  }
+
+  private boolean isLate(RevocationEntry entry) {
+    return entry.isLate() || lateHere.contains(entry.id());
+  }
+
+  /** A revocation that shuts out an entry's issuer, or null. */
+  public @Nullable RevocationEntry against(RevocationEntry entry) {
+    return shutOutBy(entry.credential());
   }
 
   /** Whether an entry is new here, or is in force while this list has it as late. */
@@ -110,7 +131,7 @@ public final class RevocationList {
 
   /** An entry as it is to be taken from a device: late, if its issuer is already shut out. */
   public RevocationEntry judged(RevocationEntry entry) {
-    return shutOutBy(entry.credential()) == null ? entry : entry.asLate(organization);
+    return against(entry) == null ? entry : entry.asLate(organization);
   }
 
   /** A revocation that shuts out the holder of a verified credential, or null. */
@@ -233,6 +254,13 @@ public final class RevocationList {
   /** A hash of the whole list, which is zero if it is empty. */
   public Hash hash() {
     return hashOfFirst(ordered.size());
+  }
+
+  /** A hash of the entries' ids, which does not change when one turns out not to be late. */
+  public Hash hashOfIds() {
+    Encoder ids = Domain.REVOCATION_LIST.begin().varint(ordered.size());
+    ordered.forEach(entry -> ids.id(entry.id()));
+    return ids.hash();
   }
 
   public Organization organization() {

@@ -1,5 +1,6 @@
 package org.blindrelay.access;
 
+import static java.util.stream.Collectors.toSet;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -28,7 +29,12 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Rights {
   private final RecordGraph graph;
-  private final PublicKey recovery;
+  private final Organization organization;
+
+  /** Records that are taken to be undercut, whatever the others say. Usually there are none. */
+  private final Set<Hash> discounted;
+
+  private final Set<PublicKey> regranted = new TreeSet<>();
   private final List<AccessRecord> removals = new ArrayList<>();
   private final Map<PublicKey, List<AccessRecord>> removalsOf = new HashMap<>();
   private final Map<PublicKey, List<AccessRecord>> grantsOf = new LinkedHashMap<>();
@@ -47,13 +53,17 @@ public final class Rights {
 
   private final List<AccessRecord> ignored = new ArrayList<>();
 
-  Rights(RecordGraph graph, PublicKey recovery) {
-    this.recovery = recovery;
+  Rights(RecordGraph graph, Organization organization, Set<Hash> discounted) {
+    this.organization = organization;
+    this.discounted = discounted;
     this.graph = graph;
   }
 
   void add(AccessRecord record) {
     for (Grant grant : record.grants()) {
+      if (grantsOf.containsKey(grant.device().id())) {
+        regranted.add(grant.device().id());
+      }
       grantsOf.computeIfAbsent(grant.device().id(), id -> new ArrayList<>(1)).add(record);
     }
     if (record.action() instanceof Action.Remove remove) {
@@ -132,6 +142,11 @@ public final class Rights {
   /** Every device that was ever given a role. */
   public Set<PublicKey> everGranted() {
     return Collections.unmodifiableSet(grantsOf.keySet());
+  }
+
+  /** The devices with more than one grant, in order of id. No other can have been demoted. */
+  public Set<PublicKey> regranted() {
+    return Collections.unmodifiableSet(regranted);
   }
 
   /** Whether the role that a record gave a device is still in effect. */
@@ -255,7 +270,7 @@ public final class Rights {
   private Disputes settled() {
     if (disputes == null) {
       Map<Hash, Set<Hash>> opponents = opponents();
-      IgnoredRemovals rules = new IgnoredRemovals(graph, recovery, opponents);
+      IgnoredRemovals rules = new IgnoredRemovals(graph, organization, opponents);
       Disputes decided = new Disputes(opponents);
       fallen.clear();
       graph.records().forEach(record -> judge(record, decided));
@@ -273,7 +288,7 @@ public final class Rights {
     Set<Hash> inert = new HashSet<>();
     for (AccessRecord removal : failed) {
       contested.add(((Action.Remove) removal.action()).device());
-      if (rules.isOutranked(removal.id(), decided)
+      if (rules.isAnswerToRevoker(removal.id(), decided)
           || rules.isShutOutByRecoveryKey(removal.id(), decided)) {
         inert.add(removal.id());
       }
@@ -283,7 +298,7 @@ public final class Rights {
         record -> !fallen.containsKey(record.id()) && !doubts.putsInDoubt(record);
     boolean more = inert.addAll(rules.ruledOut(failed, decided, this::allGrants, isBeyondDoubt));
     failed.stream()
-        .filter(each -> inert.contains(each.id()) && !rules.isOutranked(each.id(), decided))
+        .filter(each -> inert.contains(each.id()) && !rules.isAnswerToRevoker(each.id(), decided))
         .forEach(ignored::add);
     return more ? undoneBut(failed, inert) : doubts;
   }
@@ -306,8 +321,11 @@ public final class Rights {
   private Map<Hash, Set<Hash>> opponents() {
     Map<Hash, Set<Hash>> against = new HashMap<>();
     Map<Hash, Set<Hash>> ofRemovals = new LinkedHashMap<>();
+    Set<Hash> without = new HashSet<>();
     for (AccessRecord record : graph.records()) {
-      if (record.action().requires() == Role.ADMIN) {
+      if (discounted.contains(record.id()) || without.contains(record.authority())) {
+        without.add(record.id());
+      } else if (record.action().requires() == Role.ADMIN) {
         Set<Hash> all = against.getOrDefault(record.authority(), Set.of());
         List<Hash> own = undercutters(record);
         if (!own.isEmpty()) {
@@ -317,12 +335,16 @@ public final class Rights {
         (record.action() instanceof Action.Remove ? ofRemovals : against).put(record.id(), all);
       }
     }
+    if (!without.isEmpty()) {
+      ofRemovals.replaceAll(
+          (removal, all) -> all.stream().filter(id -> !without.contains(id)).collect(toSet()));
+    }
     return ofRemovals;
   }
 
   private void judge(AccessRecord record, Disputes decided) {
     if (record.action().requires() == Role.ADMIN) {
-      Hash blamed = fallen.get(record.authority());
+      Hash blamed = discounted.contains(record.id()) ? record.id() : fallen.get(record.authority());
       for (Hash removal : undercutters(record)) {
         blamed = blamed == null && decided.takesEffect(removal) ? removal : blamed;
       }
@@ -339,7 +361,7 @@ public final class Rights {
           graph.follows(removal.id(), record.id())
               && (record.founds()
                   || !((Action.Remove) removal.action()).overruled().contains(record.id()));
-      if (!accepted && !graph.follows(record.authority(), removal.id())) {
+      if (!accepted && graph.wouldEnd(removal.id(), record.authority())) {
         undercutters.add(removal.id());
       }
     }

@@ -36,7 +36,7 @@ public final class SpaceAccess {
   public SpaceAccess(Organization organization, Hash space) {
     this.organization = organization;
     this.space = space;
-    this.rights = new Rights(graph, organization.recovery().id());
+    this.rights = new Rights(graph, organization, Set.of());
   }
 
   /**
@@ -171,6 +171,22 @@ public final class SpaceAccess {
 
   public Rights rights() {
     return rights;
+  }
+
+  /**
+   * What the rights would be, had a removal overruled these records. Nobody's role depends on this.
+   * Use it only until the next record is added.
+   */
+  public Rights rightsWithout(Set<Hash> overruled) {
+    Set<Hash> discounted = new HashSet<>(overruled);
+    discounted.removeIf(
+        id -> !has(id) || id.equals(space) || record(id).action().requires() != Role.ADMIN);
+    if (discounted.isEmpty()) {
+      return rights;
+    }
+    Rights without = new Rights(graph, organization, discounted);
+    graph.records().forEach(without::add);
+    return without;
   }
 
   /** All records, each after its needs. The list only grows. */

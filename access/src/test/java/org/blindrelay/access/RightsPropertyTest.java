@@ -96,7 +96,7 @@ class RightsPropertyTest {
         Action removal =
             history.any(
                 List.of(
-                    Action.Remove.closing(id, List.of(), Role.WRITER),
+                    Action.Remove.closing(id, List.of(), List.of(), new Action.Demotion(history.any(scene.records).id(), Role.WRITER)),
                     Action.Remove.ofRevoked(id, List.of(), List.of(), scene.revocation(target)),
                     new Action.Remove(id, List.of(), List.of(scene.founding.id()), false)));
         scene.sign(power.device, power.grant, removal, history.any(scene.records));
@@ -118,12 +118,17 @@ class RightsPropertyTest {
   }
 
   @Test
-  void afterTheRecoveryKeyRemovesADeviceNoBackdatingChangesARoleOrEndsAGrant() {
+  void afterTheRecoveryKeyClosesADevicesHistoryNoBackdatingChangesARoleOrEndsAGrant() {
     for (int seed = 0; seed < SEEDS; seed++) {
       History history = new History(seed);
       String thief = history.any(history.powers).device;
       Statement[] all = history.scene.records.toArray(Statement[]::new);
-      history.scene.remove("root", history.scene.founding, thief, all);
+      List<Hash> forGood = List.of(history.scene.founding.id());
+      history.scene.sign(
+          "root",
+          history.scene.founding,
+          new Action.Remove(history.scene.id(thief), List.of(), forGood, false),
+          all);
       Map<String, Role> before = history.roles();
       List<Hash> unended = history.unendedGrants();
       history.powers.removeIf(power -> !power.device.equals(thief));

@@ -55,7 +55,7 @@ final class Scene {
 
   byte[] revocation(String device) {
     RevocationEntry.Revoke revoke = RevocationEntry.Revoke.brief(id(device));
-    return RevocationEntry.sign(organization, signer("root"), Credential.OF_RECOVERY_KEY, 0, revoke)
+    return RevocationEntry.sign(organization, signer("ann"), credential("ann", true), 0, revoke)
         .encoded();
   }
 

@@ -26,6 +26,7 @@ public enum Domain {
   REVOCATION(30),
   REVOCATION_LIST(31),
   REVOCATION_TERM(32),
+  DEMOTION(33),
   NODE(40),
   MAP(41),
   CONTROL(50),

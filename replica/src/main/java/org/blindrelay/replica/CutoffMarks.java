@@ -9,13 +9,7 @@ import org.blindrelay.store.SpaceStore;
  * What a replica has noted in one log of one revoked device: where its first late item lies, where
  * the first that it could not date does, and its peers' word for single items between the two.
  */
-final class CutoffMarks {
-  enum Age {
-    EARLY,
-    UNDATED,
-    LATE
-  }
-
+final class CutoffMarks implements Dates {
   private final SpaceStore space;
   private final Hash term;
   private final Hash undated;
@@ -39,13 +33,13 @@ final class CutoffMarks {
     set(markOf(item, age));
   }
 
-  /** The position up to which everything is early. */
-  long early() {
+  @Override
+ public long early() {
     return Math.min(positionOf(term), positionOf(undated)) - 1;
   }
 
-  /** Of an item that the log has. */
-  Age ageOf(Hash item) {
+  @Override
+ public Age ageOf(Hash item) {
     long position = space.position(item);
     if (position >= positionOf(term)) {
       return Age.LATE;

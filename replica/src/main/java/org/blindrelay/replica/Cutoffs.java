@@ -1,6 +1,6 @@
 package org.blindrelay.replica;
 
-import org.blindrelay.replica.CutoffMarks.Age;
+import org.blindrelay.replica.Dates.Age;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -32,6 +32,7 @@ import org.jspecify.annotations.Nullable;
  * Where a device's revocation falls in each of a replica's logs, so that its removal can keep just
  * the work that came before. Standing members still bring its items, and those are <em>late</em>.
  * An item that was acked before the revocation is not late on two replicas, so on no whole quorum.
+ * A demotion, or a removal that has failed, divides the log likewise, by where its record lies.
  */
 final class Cutoffs {
   private static final int PAGE_ENTRIES = 4096;
@@ -82,20 +83,26 @@ final class Cutoffs {
   /** Once it has answered, this replica signs no receipt for any further upload by that device. */
   Frame.Builder answer(PublicKey asker, Locate request) {
     RevocationList list = revocations.list();
-    PublicKey device = PublicKey.fromBytes(request.getRevoked().toByteArray());
+    boolean revoked = request.getRecord().isEmpty();
+    PublicKey device =
+        PublicKey.fromBytes((revoked ? request.getRevoked() : request.getAuthor()).toByteArray());
     SpaceStore space = holdings.store().space(Wire.hash(request.getSpace()));
-    if (!replica.isVoting() || !list.isRevoked(device)) {
+    if (!replica.isVoting() || (revoked && !list.isRevoked(device))) {
       throw new Refused(Refusal.Reason.NOT_READY, "the replica is catching up");
     }
-    holdings.requireMember(space.id(), asker);
-    CutoffMarks marks = marks(space, device);
+    // Its revoker may be out only by a late removal, which it is then to overrule.
+    if (holdings.access(space.id()).rights().allGrants(asker).isEmpty()
+        || list.revocationsOf(device).stream().noneMatch(each -> each.issuer().equals(asker))) {
+      holdings.requireMember(space.id(), asker);
+    }
+    Dates marks = revoked ? marks(space, device) : Dates.around(space, Wire.hash(request.getRecord()));
     if (!request.getDisputed().isEmpty()) {
       List<Hash> missed = Wire.hashes(request.getDisputed());
       missed.removeIf(id -> space.knows(id) && marks.ageOf(id) != Age.LATE);
       return Frame.newBuilder().setCutoff(Cutoff.newBuilder().setMissed(Wire.bytes(missed)));
     }
     long from = Math.max(request.getAfter(), Math.min(known(space, device, request), marks.early()));
-    Cutoff.Builder page = scan(space, device, from);
+    Cutoff.Builder page = scan(space, device, marks, from);
     return Frame.newBuilder().setCutoff(page.addAllIncarnations(replica.incarnations()));
   }
 
@@ -126,8 +133,7 @@ final class Cutoffs {
   }
 
   /** One page of the log. */
- Cutoff.Builder scan(SpaceStore space, PublicKey device, long from) {
- CutoffMarks marks = marks(space, device);
+ Cutoff.Builder scan(SpaceStore space, PublicKey device, Dates marks, long from) {
     List<Hash> late = new ArrayList<>();
     List<Hash> undated = new ArrayList<>();
     List<Hash> records = new ArrayList<>();

@@ -13,7 +13,7 @@ import org.blindrelay.format.PublicKey;
 import org.blindrelay.reconcile.Calls;
 import org.blindrelay.reconcile.Refused;
 import org.blindrelay.reconcile.Wire;
-import org.blindrelay.replica.CutoffMarks.Age;
+import org.blindrelay.replica.Dates.Age;
 import org.blindrelay.store.Batch;
 import org.blindrelay.store.SpaceStore;
 import org.blindrelay.store.Store;
@@ -99,7 +99,7 @@ final class Redating {
       Cutoff.Builder page = Cutoff.newBuilder();
       try {
         if (!isRemoved()) {
-          page = cutoffs.scan(space(), subject.device, Math.max(position, marks().early()));
+          page = cutoffs.scan(space(), subject.device, marks(), Math.max(position, marks().early()));
         }
       } catch (Refused e) {
         // An item is damaged on all three, so nobody can date what follows it.

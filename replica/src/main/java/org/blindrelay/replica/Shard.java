@@ -179,7 +179,7 @@ final class Shard {
       reply.accept(Frame.newBuilder().setNodeStatus(status));
     } else {
       PublicKey device = standingDevice(frame);
-      if (!frame.getLocate().getRevoked().isEmpty()) {
+      if (!frame.getLocate().getRevoked().isEmpty() || !frame.getLocate().getRecord().isEmpty()) {
         reply.accept(replica(spaceOf(frame)).cutoffs.answer(device, frame.getLocate()));
       } else if (frame.hasPut() && !host.revocations.isCurrent()) {
         // It would take a late item for an early one.

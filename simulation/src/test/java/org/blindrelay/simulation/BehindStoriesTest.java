@@ -245,7 +245,12 @@ class BehindStoriesTest {
   @Test
   void aLookupDoesNotTakeTheWordOfOneReplicaOrOfOneThatIsCatchingUp() {
     takeOnlyKeys();
-    quay.silenceUntil(quay.scheduler.now() + 600 * SECOND, quay.world.servers.subList(0, 1));
+    // The first only compares revocations, without which the others would serve nobody.
+    quay.loses =
+        (from, frame) ->
+            from.other().program().equals(quay.world.servers.get(0).program())
+                && (quay.world.tabletOf(from.program()) != null
+                    || !(frame.hasHello() || frame.hasRevocations()));
     quay.world.servers.get(1).cutPower(quay.scheduler.now());
     quay.world.servers.get(1).loseMark();
     quay.scheduler.sleep(40 * SECOND);

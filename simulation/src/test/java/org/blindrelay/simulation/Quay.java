@@ -152,19 +152,6 @@ final class Quay {
     scheduler.sleep(30 * SECOND);
   }
 
-  /**
-   * Until then, these servers can be reached only to compare revocations, without which the others
-   * would soon serve nobody.
-   */
-  void silenceUntil(long time, List<Server> servers) {
-    loses =
-        (from, frame) ->
-            scheduler.now() < time
-                && servers.stream().anyMatch(each -> each.program().equals(from.other().program()))
-                && (world.tabletOf(from.program()) != null
-                    || !(frame.hasHello() || frame.hasRevocations()));
-  }
-
   /** Returns what takes every server back to this moment. */
   Runnable backUp() {
     var disks = world.servers.stream().map(server -> server.disk().backUp()).toList();

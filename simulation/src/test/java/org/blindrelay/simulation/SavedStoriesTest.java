@@ -1,5 +1,7 @@
 package org.blindrelay.simulation;
 
+import org.blindrelay.client.SyncResult;
+import java.time.Duration;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.blindrelay.simulation.Quay.core;
@@ -192,13 +194,17 @@ class SavedStoriesTest {
   }
 
   /**
-   * Two servers are silent while Anna's photo reaches the third, and Ben, who has an edit to send.
+   * Two servers are down while Anna's photo reaches the third, and Ben, who has an edit to send.
    */
   private void leaveOneCopyWithBen() {
     long backAt = quay.scheduler.now() + 50 * SECOND;
-    quay.silenceUntil(backAt, quay.world.servers.subList(1, 3));
+    quay.world.servers.subList(1, 3).forEach(server -> server.kill(backAt));
     quay.attach(quay.anna, space, 100);
-    assertThat(quay.sync(quay.anna).upToDate()).isFalse();
+    // The third serves alone only for a few seconds.
+    List<SyncResult> results = new ArrayList<>();
+    Uplink.sync(quay.anna.run(), SyncOptions.defaults().withTimeout(Duration.ofSeconds(2)), results::add);
+    quay.scheduler.await(5 * SECOND, () -> !results.isEmpty());
+    assertThat(results.get(0).upToDate()).isFalse();
     quay.edit(quay.ben, bensOwn, 1);
     assertThat(quay.sync(quay.ben).changesReceived()).isEqualTo(1);
   }

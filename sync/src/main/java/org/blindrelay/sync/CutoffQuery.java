@@ -1,5 +1,6 @@
 package org.blindrelay.sync;
 
+import org.blindrelay.wire.Refusal;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashMap;
@@ -18,7 +19,7 @@ import org.blindrelay.wire.Frame;
 import org.blindrelay.wire.Locate;
 
 /**
- * Asks a space's replicas what a revoked device wrote before and after its revocation, for its
+ * Asks a space's replicas what a device wrote before and after it was revoked, suspended or demoted, for its
  * removal, and for members to hold what came late until then. Whatever any replica of a quorum had
  * in time is kept, so all that was acked is. A replica that lacks an item has no say in it. Nor has
  * one that cannot date it, and all that are within reach are then heard.
@@ -37,6 +38,7 @@ final class CutoffQuery {
   private final Runnable done;
   private final Quorums quorums;
   private final Store store;
+  private final boolean isMember;
   private final boolean isBehind;
   private final Map<Integer, Pages> open = new LinkedHashMap<>();
   private final List<Answer> answers = new ArrayList<>();
@@ -47,11 +49,19 @@ final class CutoffQuery {
 
   private int crossChecked = NOBODY;
 
+  /** A replica is of a release that does not know the question. */
+  private boolean metOldNode;
+
   CutoffQuery(Round round, Removals.Due due, boolean readAll, Runnable done) {
     this.round = round;
     this.due = due;
     this.done = done;
-    this.isBehind = !readAll || round.host.following().coverage().isBehind(due.space());
+    this.isMember = round.host.following().isMember(due.space());
+    this.isBehind =
+        !readAll
+            || !isMember
+            || round.host.following().coverage().isBehind(due.space())
+            || !round.host.outbox().bundlesToBeSent(due.space()).isEmpty();
     this.store = round.host.holdings().store();
     this.quorums = round.quorums(due.space());
   }
@@ -82,9 +92,11 @@ final class CutoffQuery {
   }
 
   private Locate.Builder request() {
-    return Locate.newBuilder()
-        .setSpace(Wire.bytes(due.space()))
-        .setRevoked(Wire.bytes(due.device()));
+    Locate.Builder request = Locate.newBuilder().setSpace(Wire.bytes(due.space()));
+    Hash record = due.record();
+    return record == null
+        ? request.setRevoked(Wire.bytes(due.device()))
+        : request.setAuthor(Wire.bytes(due.device())).setRecord(Wire.bytes(record));
   }
 
   private void heard(int node, Frame reply) {
@@ -93,7 +105,12 @@ final class CutoffQuery {
       return;
     }
     Cutoff page = reply.getCutoff();
-    List<Hash> needed = Wire.hashes(page.getRecords());
+    Refusal.Reason why = reply.getRefusal().getReason();
+    metOldNode |=
+        due.record() != null
+            ? !reply.hasCutoff() && why == Refusal.Reason.MALFORMED
+            : !isMember && why == Refusal.Reason.NOT_A_MEMBER;
+    List<Hash> needed = isMember ? Wire.hashes(page.getRecords()) : new ArrayList<>();
     needed.addAll(isBehind ? List.of() : Wire.hashes(page.getHeads()));
     if (!reply.hasCutoff() || !needed.stream().allMatch(store.space(due.space())::knows)) {
       refusals.add(
@@ -168,7 +185,12 @@ final class CutoffQuery {
 
   private void giveUp() {
     crossChecked = NOBODY;
-    round.noQuorum(due.space(), "date a revocation in", refusals);
+    if (metOldNode) {
+      round.host.removals().complete(due, List.of(), List.of());
+    } else {
+      String what = due.record() == null ? "revocation" : "change of role";
+      round.noQuorum(due.space(), "date a " + what + " in", refusals);
+    }
     done.run();
   }
 

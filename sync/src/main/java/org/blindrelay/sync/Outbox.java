@@ -245,6 +245,15 @@ public final class Outbox {
         .filter(entry -> entry.state != State.UNCONFIRMED && entry.state != State.ACKED);
   }
 
+  /** The bundles of a space that were made here or came from a shipmate, and wait to be listed. */
+  public List<Hash> carriedBundles(Hash space) {
+    List<Hash> ids = new ArrayList<>();
+    entries(space).stream()
+        .filter(entry -> entry.kind == Kind.BUNDLE && entry.state != State.UNCONFIRMED)
+        .forEach(entry -> ids.add(entry.id));
+    return ids;
+  }
+
   /** If an unreadable row was an entry, queues its item again as unacked. */
   public void requeue(byte[] key) {
     if (key[0] == PREFIX) {

@@ -1,16 +1,19 @@
 package org.blindrelay.sync;
 
+import org.jspecify.annotations.Nullable;
 import java.util.Collection;
 import java.util.List;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.PublicKey;
 
-/** What revocations leave for this device to do, once it is in port. */
+/** What revocations, suspensions and demotions leave for this device to do, once it is in port. */
 public interface Removals {
   /**
-   * A revoked device that a space's records have yet to remove, and whose items are to be dated.
+   * A device whose items in a space are to be dated, since no removal has settled them yet.
+   *
+   * @param record the access record against which to date them, or null for its revocation
    */
-  record Due(Hash space, PublicKey device) {}
+  record Due(Hash space, PublicKey device, @Nullable Hash record) {}
 
   /** Whether there is a device that only the directory says is revoked. */
   boolean hasUnlisted();
@@ -22,6 +25,12 @@ public interface Removals {
   void matchDirectory();
 
   List<Due> due();
+
+  /** Whether a device's new items in a space have to be dated before they can be relied on. */
+  boolean isInQuestion(Hash space, PublicKey device);
+
+  /** Whether asking about it now would date something that the last answer could not. */
+  boolean isRipe(Due due);
 
   /**
    * Holds the late items and, as an admin, records a removal that keeps all others. The space's

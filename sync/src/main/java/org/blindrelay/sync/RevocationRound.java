@@ -1,5 +1,6 @@
 package org.blindrelay.sync;
 
+import java.util.function.Predicate;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -28,6 +29,7 @@ final class RevocationRound {
   private boolean level = true;
   private boolean failed;
   private boolean comparedAgain;
+  private Predicate<Removals.Due> mayAsk = each -> false;
   private List<Removals.Due> due = List.of();
   private int started;
   private int ended;
@@ -95,8 +97,10 @@ final class RevocationRound {
       removals.matchDirectory();
     }
     if (!read.isEmpty() && store.unacked().isEmpty()) {
+      store.level();
+      mayAsk = each -> read.contains(each.space()) || !round.host.following().isMember(each.space());
       due = removals.due();
-      due.removeIf(each -> !read.contains(each.space()));
+      due.removeIf(mayAsk.negate());
     }
     askNext(done);
   }
@@ -118,6 +122,11 @@ final class RevocationRound {
 
   /** Whether every revocation here is acked, and carried out as far as this device can. */
   boolean isSettled() {
-    return !failed && store.unacked().isEmpty() && (due.isEmpty() || round.troubles.isEmpty());
+    Removals removals = round.host.removals();
+    return !failed
+        && store.unacked().isEmpty()
+        && (due.isEmpty()
+            || (round.troubles.isEmpty()
+                && removals.due().stream().filter(mayAsk).noneMatch(removals::isRipe)));
   }
 }

@@ -24,14 +24,21 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A device's copy of the revocation list. An entry of its own or from a shipmate counts at once,
- * but until it is acked the cluster has the last word on whether it is late.
+ * but until it is acked the cluster has the last word on whether it is late. The cluster has none
+ * on an entry that it brings after it has shown a whole list in which the issuer was shut out.
  */
 public final class RevocationStore implements RevocationSync.Holder {
   private static final byte[] UNACKED = {'V', 'u'};
 
+  /** The entries that have come since this list and the cluster's were last the same. */
+  private static final byte[] RECENT = {'V', 'n'};
+
+  private static final byte[] LATE_HERE = {'V', 'l'};
+
   private final Holdings holdings;
   private final Engine engine;
   private final Set<Hash> unacked = new HashSet<>();
+  private final Set<Hash> recent = new HashSet<>();
   private @Nullable RevocationList list;
 
   public RevocationStore(Holdings holdings) {
@@ -43,10 +50,28 @@ public final class RevocationStore implements RevocationSync.Holder {
   public RevocationList list() {
     if (list == null) {
       unacked.clear();
-      engine.scan(PRIVATE, UNACKED, (key, value) -> unacked.add(new Decoder(value).hash()));
-      list = RevocationRows.load(engine, holdings.organization());
+      unacked.addAll(idsUnder(UNACKED));
+      recent.clear();
+      recent.addAll(idsUnder(RECENT));
+      list = RevocationRows.load(engine, holdings.organization()).takingAsLate(idsUnder(LATE_HERE));
     }
     return list;
+  }
+
+  private List<Hash> idsUnder(byte[] prefix) {
+    List<Hash> ids = new ArrayList<>();
+    engine.scan(PRIVATE, prefix, (key, value) -> ids.add(new Decoder(value).hash()));
+    return ids;
+  }
+
+  /** The cluster has just shown the same list. */
+  void level() {
+    if (unacked().isEmpty() && !recent.isEmpty()) {
+      Batch batch = new Batch();
+      recent.forEach(id -> batch.delete(PRIVATE, key(RECENT, id)));
+      engine.write(batch);
+      recent.clear();
+    }
   }
 
   /** Forgets what is cached in memory. */
@@ -65,7 +90,7 @@ public final class RevocationStore implements RevocationSync.Holder {
   /** Stores and queues entries that this device has made or checked. */
   public void queue(List<RevocationEntry> entries) {
     Batch batch = new Batch();
-    entries.forEach(entry -> batch.put(PRIVATE, unackedKey(entry), entry.id().toBytes()));
+    entries.forEach(entry -> put(batch, UNACKED, entry.id()));
     add(entries, batch);
     entries.forEach(entry -> unacked.add(entry.id()));
   }
@@ -77,13 +102,24 @@ public final class RevocationStore implements RevocationSync.Holder {
   @Override
   public void take(List<RevocationEntry> fromCluster) {
     RevocationList known = list();
-    add(
+    List<RevocationEntry> news =
         RevocationWire.verified(
             fromCluster,
             entry -> known.lacks(entry) || (entry.isLate() && unacked.contains(entry.id())),
             known,
-            holdings.verifier()),
-        new Batch());
+            holdings.verifier());
+    RevocationList grown = known.with(news);
+    Batch batch = new Batch();
+    List<Hash> late = new ArrayList<>();
+    for (RevocationEntry entry : news) {
+      RevocationEntry against = known.against(entry);
+      if (against != null && !recent.contains(against.id()) && grown.against(entry) != null) {
+        late.add(entry.id());
+        put(batch, LATE_HERE, entry.id());
+      }
+    }
+    add(news, batch);
+    list = list().takingAsLate(late);
   }
 
   /** Takes the entry with which a gateway has turned this device away, if there is one. */
@@ -107,7 +143,7 @@ public final class RevocationStore implements RevocationSync.Holder {
     Batch batch = new Batch();
     for (RevocationEntry entry : entries) {
       if (unacked.remove(entry.id())) {
-        batch.delete(PRIVATE, unackedKey(entry));
+        batch.delete(PRIVATE, key(UNACKED, entry.id()));
       }
     }
     if (!batch.writes().isEmpty()) {
@@ -118,12 +154,18 @@ public final class RevocationStore implements RevocationSync.Holder {
   private void add(List<RevocationEntry> entries, Batch batch) {
     if (!entries.isEmpty()) {
       RevocationList grown = list().with(entries);
-      engine.write(RevocationRows.put(batch, entries));
+      entries.forEach(entry -> put(batch, RECENT, entry.id()));
+ engine.write(RevocationRows.put(batch, entries));
+ entries.forEach(entry -> recent.add(entry.id()));
       list = grown;
     }
   }
 
-  private static byte[] unackedKey(RevocationEntry entry) {
-    return new Encoder().raw(UNACKED).id(entry.id()).toBytes();
+  private static void put(Batch batch, byte[] prefix, Hash id) {
+    batch.put(PRIVATE, key(prefix, id), id.toBytes());
+  }
+
+  private static byte[] key(byte[] prefix, Hash id) {
+    return new Encoder().raw(prefix).id(id).toBytes();
   }
 }

@@ -204,6 +204,24 @@ class RevocationRecoveryTest {
     assertThat(third.status().notices()).isEmpty();
   }
 
+  @Test
+  void aFetchDoesNotPassOverTheSavedWorkOfARevokedDeviceThatIsNotYetRemoved() {
+    Device lost = port.writer("aurora");
+    Device office = port.writer("aurora");
+    office.space("aurora").unfollow();
+    put(lost, "aurora", "saved");
+    sync(lost);
+    port.admin.organization().revoke(lost.name(), false);
+    port.admin.files().write(dir.resolve("post"));
+    Courier.deliver(dir.resolve("post"), port.cluster.clusterJson(), dir.resolve("signed"), null);
+    sync(office);
+
+    assertThatThrownBy(() -> office.fetch("aurora", "saved", SYNC)).hasMessageContaining("follow it");
+    office.space("aurora").follow();
+    office.fetch("aurora", "saved", SYNC);
+    assertThat(office.space("aurora").document("saved").exists()).isTrue();
+  }
+
   private Device promoted() {
     Device deputy = port.newcomer("aurora", Role.WRITER);
     port.admin.organization().promote(deputy.name());

@@ -22,9 +22,8 @@ final class Demotions {
   static List<Grantee> dueHere(Workspace workspace, SpaceAccess access) {
     Rights rights = access.rights();
     List<Grantee> due = new ArrayList<>();
-    for (PublicKey device : rights.everGranted()) {
-      List<AccessRecord> open =
-          rights.allGrants(device).size() > 1 ? rights.openDemotions(device) : List.of();
+    for (PublicKey device : rights.regranted()) {
+      List<AccessRecord> open = rights.openDemotions(device);
       // Closing grants anew, which would uphold a stranger.
       if (!open.isEmpty()
           && !device.equals(workspace.identity.id())

@@ -1,5 +1,6 @@
 package org.blindrelay.client.internal;
 
+import org.blindrelay.sync.Outbox;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
@@ -42,7 +43,8 @@ public final class DeviceKeyring implements Keyring {
 
   DeviceKeyring(
       Holdings holdings,
-      PublicKey self,
+ Outbox outbox,
+ PublicKey self,
       EpochKeys keys,
       Recorder recorder,
       Coverage coverage,
@@ -53,7 +55,7 @@ public final class DeviceKeyring implements Keyring {
     this.self = self;
     this.keys = keys;
     this.recorder = recorder;
-    this.holds = new Holds(holdings, trust);
+    this.holds = new Holds(holdings, outbox, trust);
     this.names = new MemberNames(keys);
   }
 
@@ -146,6 +148,15 @@ public final class DeviceKeyring implements Keyring {
   @Override
   public boolean isUnsettled(Hash bundleId, BundleHeader header) {
     return holds.isUnsettled(bundleId, header);
+  }
+
+  @Override
+  public boolean hasOpenCase(Hash space, PublicKey device) {
+    return holds.hasOpenCase(holdings.access(space), device);
+  }
+
+  OpenCases cases(Hash space) {
+    return holds.cases(holdings.access(space));
   }
 
   LateBundles late() {

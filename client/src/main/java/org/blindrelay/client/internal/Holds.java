@@ -1,5 +1,8 @@
 package org.blindrelay.client.internal;
 
+import org.blindrelay.sync.Outbox;
+import org.blindrelay.format.Item;
+import static java.util.Objects.requireNonNull;
 import static org.blindrelay.store.Engine.Table.PRIVATE;
 
 import java.util.ArrayList;
@@ -31,16 +34,14 @@ import org.blindrelay.store.Engine;
 import org.blindrelay.store.SpaceStore;
 
 /**
- * Which bundles are held: a function of the items in the store, but for the {@link LateBundles} of
- * a revoked device that no record has removed yet.
+ * Which bundles are held: a function of the items in the store, but for the {@link OpenCases}.
  *
  * <p>A bundle has effect if an administrator admitted it, or if its grant stands and every removal
  * that ends the grant keeps it. A removal keeps its named heads and their earlier bundles, which
  * are traced once and then remembered.
  *
  * <p>While none of the bundles that a removal names is here, the store is merely behind: those that
- * it has come before them, and the removal holds none. Nor does it hold any before a named bundle
- * whose past is damaged here.
+ * it has come before them, and the removal holds only those that a shipmate has brought since, which may be a fork. Nor does it hold any before a named bundle whose past is damaged here.
  */
 final class Holds {
   private static final int MAX_CACHED_SPACES = 256;
@@ -51,6 +52,7 @@ final class Holds {
    *
    * @param awaits whether a kept bundle is missing or damaged, so that any arrival may matter
    * @param untraced for each removal that cannot be traced, the position up to which it holds none
+   * @param carried the bundles that it holds all the same
    */
   @SuppressWarnings("ArrayRecordComponent") // Never compared.
   private record View(
@@ -61,40 +63,78 @@ final class Holds {
       byte[] settled,
       Set<Hash> admitted,
       Map<Hash, Long> untraced,
-      Map<PublicKey, LateBundles.Dating> datings,
-      boolean hasUnsettled) {}
+      Set<Hash> carried,
+ OpenCases cases,
+ boolean hasUnsettled) {}
 
   final LateBundles late;
   private final Trust trust;
   private final Holdings holdings;
+ private final Outbox outbox;
   private final Engine engine;
   private final Map<Hash, View> views = new LruMap<>(MAX_CACHED_SPACES);
 
-  Holds(Holdings holdings, Trust trust) {
+  Holds(Holdings holdings, Outbox outbox, Trust trust) {
+ this.outbox = outbox;
     this.trust = trust;
     this.late = new LateBundles(holdings, trust, views::remove);
     this.holdings = holdings;
     this.engine = holdings.store().engine();
-    holdings.observe(item -> views.computeIfPresent(item.space(), (id, v) -> v.awaits ? null : v));
+    holdings.observe(this::arrived);
+  }
+
+  private void arrived(Item item) {
+    PublicKey author = LateBundles.authorOf(item);
+    if (author != null && !isPlain(holdings.access(item.space()))) {
+      SpaceAccess access = holdings.access(item.space());
+      if (trust.isRevokedOther(author)) {
+        late.arrived(OpenCase.revoked(author), item);
+      }
+      OpenCase.possible(access.rights(), author).forEach(open -> late.arrived(open, item));
+    }
+    views.computeIfPresent(item.space(), (id, view) -> view.awaits ? null : view);
+  }
+
+  /** Whether nothing has ever been taken from anyone in the space, as is usual. */
+  private boolean isPlain(SpaceAccess access) {
+    return access.rights().removals().isEmpty()
+        && access.rights().regranted().isEmpty()
+        && trust.list().entries().isEmpty();
+  }
+
+  boolean hasOpenCase(SpaceAccess access, PublicKey device) {
+    return !isPlain(access) && !cases(access).of(device).isEmpty();
+  }
+
+  OpenCases cases(SpaceAccess access) {
+    return view(access).cases;
   }
 
   boolean isHeld(Hash bundle, BundleHeader header) {
     ChangeContext context = header.context();
     SpaceAccess access = holdings.access(context.space());
-    Rights rights = access.rights();
-    if (!access.has(context.grant()) // Damaged here; the version changes once it is mended.
-        || (rights.isLive(context.author(), context.grant())
-            && !trust.isRevokedOther(context.author()))
-        || view(access).admitted.contains(bundle)) {
+    // A grant that is not here is damaged; the version changes once it is mended.
+    if (!access.has(context.grant()) || isPlain(access)) {
       return false;
     }
+    View view = view(access);
+    if (view.admitted.contains(bundle)) {
+      return false;
+    }
+    Rights rights = view.cases.rights();
     List<AccessRecord> endings = rights.endings(context.author(), context.grant());
-    LateBundles.Dating dating = view(access).datings.get(context.author());
     return !rights.stands(context.grant())
         || endings.stream().anyMatch(removal -> holds(access, removal.id(), bundle))
-        || (dating != null
-            && (endings.isEmpty() || dating.late().contains(bundle))
-            && dating.holds(bundle, holdings.store().space(access.space()).position(bundle)));
+        || view.cases.of(context.author()).stream()
+            .anyMatch(open -> holds(access, open, bundle, !endings.isEmpty()));
+  }
+
+  private boolean holds(SpaceAccess access, OpenCase open, Hash bundle, boolean isSettled) {
+    OpenCases cases = cases(access);
+    Hash record = open.record();
+    return (isSettled ? cases.isLate(open, bundle) : cases.mayBeLate(open, bundle))
+        && open.concernsBundles(access)
+        && !(record != null && keeps(access.space(), record, bundle));
   }
 
   /** Whether any bundle of the space can be {@linkplain #isUnsettled unsettled}. */
@@ -115,13 +155,13 @@ final class Holds {
         || view(access).admitted.contains(bundle)) {
       return false;
     }
-    List<AccessRecord> removals = access.rights().endings(context.author(), context.grant());
-    Suspension suspension = access.rights().suspension(context.author());
+    Rights rights = cases(access).rights();
+    List<AccessRecord> removals = rights.endings(context.author(), context.grant());
+    Suspension suspension = rights.suspension(context.author());
     if (suspension != null
         && suspension.removal().action() instanceof Action.Remove failed
         && failed.device().equals(context.author())) {
-      SpaceStore store = holdings.store().space(access.space());
-      failed.kept().forEach(head -> trace(store, suspension.removal().id(), head));
+      
       removals.add(suspension.removal());
     }
     return removals.stream().anyMatch(removal -> !keeps(access.space(), removal.id(), bundle));
@@ -130,7 +170,7 @@ final class Holds {
   private boolean holds(SpaceAccess access, Hash removal, Hash bundle) {
     Long limit = view(access).untraced.get(removal);
     long position = limit == null ? 0 : holdings.store().space(access.space()).position(bundle);
-    boolean mayBeKept = limit != null && position != 0 && position <= limit;
+    boolean mayBeKept = limit != null && position != 0 && position <= limit && !view(access).carried.contains(bundle);
     return !mayBeKept && !keeps(access.space(), removal, bundle);
   }
 
@@ -145,9 +185,7 @@ final class Holds {
   }
 
   private boolean holdsNone(SpaceAccess access) {
-    return access.rights().removals().isEmpty()
-        && (trust.list().entries().isEmpty()
-            || view(access).datings.values().stream().noneMatch(LateBundles.Dating::holdsAny));
+    return isPlain(access) || (access.rights().removals().isEmpty() && !cases(access).holdsAny());
   }
 
   /**
@@ -201,7 +239,9 @@ final class Holds {
   }
 
   private View compute(SpaceAccess access, SpaceStore store) {
-    Rights rights = access.rights();
+    OpenCases cases = new OpenCases(access, store, trust, late, (position, author) -> carriedSince(store, position, author));
+    Rights rights = cases.rights();
+    Set<Hash> carried = new HashSet<>();
     Set<Hash> inEffect = new TreeSet<>();
     Set<Hash> awaited = new TreeSet<>();
     Set<Hash> admitted = new HashSet<>();
@@ -218,8 +258,10 @@ final class Holds {
         if (!remove.kept().isEmpty() && remove.kept().stream().noneMatch(store::knows)) {
           untraced.put(record.id(), Long.MAX_VALUE);
           awaited.add(record.id());
-        }
-      } else if (record.action() instanceof Action.Admit admit && rights.stands(record.id())) {
+ carried.addAll(carriedSince(store, store.position(record.id()), remove.device()));
+ }
+      } else if (record.action() instanceof Action.Admit admit && rights.stands(record.id())
+ && cases.of(record.author()).stream().noneMatch(open -> cases.mayBeLate(open, record.id()))) {
         inEffect.add(record.id());
         admitted.addAll(admit.bundles());
       }
@@ -227,15 +269,17 @@ final class Holds {
     if (holdings.isAccessDamaged(access.space())) {
       access.records().forEach(record -> inEffect.add(record.id()));
     }
+    awaited.addAll(carried);
+    for (OpenCase open : cases.all()) {
+      for (Hash head : open.kept(access)) {
+        if (!trace(store, requireNonNull(open.record()), head)) {
+          awaited.add(head);
+        }
+      }
+    }
     boolean awaits = !awaited.isEmpty();
-    Map<PublicKey, LateBundles.Dating> datings = datings(access);
-    datings.forEach(
-        (device, dating) -> {
-          inEffect.addAll(dating.late());
-          if (dating.firstUndated() != LateBundles.NONE) {
-            awaited.add(new Encoder().id(device).varint(dating.firstUndated()).hash());
-          }
-        });
+    cases.all().forEach(open -> inEffect.addAll(cases.late(open)));
+    awaited.addAll(cases.undated());
     return new View(
         access.stamp(),
         trust.list(),
@@ -243,19 +287,18 @@ final class Holds {
         digest(inEffect, awaited),
         digest(inEffect, Set.of()),
         admitted,
-        untraced,
-        datings,
+        untraced, carried, cases,
         !untraced.isEmpty() || !rights.suspended().isEmpty());
   }
 
-  private Map<PublicKey, LateBundles.Dating> datings(SpaceAccess access) {
-    Map<PublicKey, LateBundles.Dating> datings = new HashMap<>();
-    if (!trust.list().entries().isEmpty()) {
-      trust
-          .unremoved(access)
-          .forEach(device -> datings.put(device, late.of(access.space(), device)));
-    }
-    return datings;
+  private List<Hash> carriedSince(SpaceStore store, long position, PublicKey author) {
+    List<Hash> carried = outbox.carriedBundles(store.id());
+    carried.removeIf(
+        id ->
+            store.position(id) < position
+                || !author.equals(
+                    LateBundles.authorOf(holdings.item(store.id(), store.position(id)))));
+    return carried;
   }
 
   private static byte[] digest(Set<Hash> inEffect, Set<Hash> awaited) {

@@ -14,7 +14,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import org.blindrelay.access.SpaceAccess;
-import org.blindrelay.access.Suspension;
+
 import org.blindrelay.format.Bundle;
 import org.blindrelay.format.BundleHeader;
 import org.blindrelay.format.Hash;
@@ -42,11 +42,11 @@ final class KeptBundles {
   }
 
   /**
-   * All of a device's bundles but the late ones, readable here or not. If this device lacks the
-   * space's bundles, the replicas' heads are named.
+   * All of a device's bundles but the late ones, readable here or not. If this device lacks the space's bundles, or has some that the replicas may lack, their heads are named.
    */
   List<Hash> before(PublicKey device, Collection<Hash> late, Collection<Hash> replicasHeads) {
-    if (!workspace.coverage.isBehind(store.id()) && replicasHeads.stream().allMatch(store::knows)) {
+    if (!workspace.coverage.isBehind(store.id())
+ && workspace.holdings.access(store.id()).isMember(workspace.identity.id()) && workspace.outbox.bundlesToBeSent(store.id()).isEmpty() && replicasHeads.stream().allMatch(store::knows)) {
       return requireNonNull(of(List.of(device), late).get(device));
     }
     List<Hash> listed = new ArrayList<>(replicasHeads);
@@ -60,23 +60,26 @@ final class KeptBundles {
   Map<PublicKey, List<Hash>> of(Collection<PublicKey> devices) {
     SpaceAccess access = workspace.holdings.access(store.id());
     Set<Hash> leftOut = new KeyGaps(workspace, access).hopelessBundles(devices);
-    devices.forEach(device -> leaveOutSinceSuspension(access, device, leftOut));
+    
+    devices.forEach(device -> leaveOutUndated(device, leftOut));
     return of(devices, leftOut);
   }
 
-  /** Confirming a removal that failed does not accept what has come since, and it did not keep. */
-  private void leaveOutSinceSuspension(SpaceAccess access, PublicKey device, Set<Hash> leftOut) {
-    Suspension suspension = access.rights().suspension(device);
-    if (suspension != null) {
-      StoredBundles.forEach(
-          store,
-          store.position(suspension.removal().id()),
-          (id, header) -> {
-            if (header.context().author().equals(device)
-                && workspace.keyring.isUnsettled(id, header)) {
-              leftOut.add(id);
-            }
-          });
+  /** Confirming a removal that failed does not accept what may have come since. */
+  private void leaveOutUndated(PublicKey device, Set<Hash> leftOut) {
+    OpenCases cases = workspace.keyring.cases(store.id());
+    for (OpenCase open : cases.of(device)) {
+      if (open.kind() == OpenCase.Kind.SUSPENDED && cases.firstUndated(open) != LateBundles.NONE) {
+        StoredBundles.forEach(
+            store,
+            cases.firstUndated(open) - 1,
+            (id, header) -> {
+              if (header.context().author().equals(device)
+                  && workspace.keyring.isUnsettled(id, header)) {
+                leftOut.add(id);
+              }
+            });
+      }
     }
   }
 

@@ -40,6 +40,9 @@ public interface Keyring {
   /** False if no bundle of the space is {@linkplain #isUnsettled unsettled}, as is usual. */
   boolean hasUnsettled(Hash space);
 
+  /** Whether the effect of a device's bundles depends on when the replicas got them. */
+  boolean hasOpenCase(Hash space, PublicKey device);
+
   /** The stored bundles that are {@linkplain #isHeld held}, in order of arrival. */
   List<Hash> heldBundles(Hash space);
 

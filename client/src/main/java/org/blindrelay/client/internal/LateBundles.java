@@ -1,5 +1,6 @@
 package org.blindrelay.client.internal;
 
+import org.blindrelay.format.Statement;
 import static org.blindrelay.store.Engine.Table.PRIVATE;
 
 import java.util.BitSet;
@@ -20,28 +21,18 @@ import org.blindrelay.store.SpaceStore;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Which of a revoked device's bundles a member holds until an admin has recorded the removal: those
- * that the replicas call late, and those that came after this device had heard, until the replicas
- * have dated them. So no saved edit that was ever shown here is held.
+ * What the replicas have said of each {@link OpenCase}: which of the device's items are late, and
+ * from where on those that have come since this device heard are yet to be dated.
  */
 final class LateBundles {
   static final long NONE = Long.MAX_VALUE;
 
   /**
-   * What is known of one device in one space.
+   * What is known of one case.
    *
-   * @param firstUndated the position from which its bundles have not been dated, or {@link #NONE}
+   * @param firstUndated the position from which its items have not been dated, or {@link #NONE}
    */
-  record Dating(long firstUndated, Set<Hash> late) {
-    boolean holdsAny() {
-      return firstUndated != NONE || !late.isEmpty();
-    }
-
-    /** A bundle that was only fetched has no position, and has not been dated either. */
-    boolean holds(Hash bundle, long position) {
-      return late.contains(bundle) || position == 0 || position >= firstUndated;
-    }
-  }
+  record Dating(long firstUndated, Set<Hash> late) {}
 
   private final Holdings holdings;
   private final Engine engine;
@@ -54,23 +45,27 @@ final class LateBundles {
     this.engine = holdings.store().engine();
     this.trust = trust;
     this.changed = changed;
-    holdings.observe(this::arrived);
   }
 
-  private void arrived(Item item) {
-    if (item instanceof Bundle bundle && trust.isRevokedOther(bundle.context().author())) {
-      PublicKey author = bundle.context().author();
-      Dating known = of(item.space(), author);
-      long position = holdings.store().space(item.space()).position(item.id());
-      if (position < known.firstUndated) {
-        save(item.space(), author, new Dating(position, known.late));
-      }
+  /** Notes an item of the case's device that has just been stored. */
+  void arrived(OpenCase open, Item item) {
+    Dating known = of(item.space(), open);
+    long position = holdings.store().space(item.space()).position(item.id());
+    if (position < known.firstUndated) {
+      save(item.space(), open, new Dating(position, known.late));
+ } else if (open.kind() == OpenCase.Kind.SUSPENDED) {
+ changed.accept(item.space());
+ }
+  }
+
+  Dating of(Hash space, OpenCase open) {
+    byte[] row = engine.get(PRIVATE, key(space, open));
+    Hash record = open.record();
+    if (row != null) {
+      return decode(row);
     }
-  }
-
-  Dating of(Hash space, PublicKey device) {
-    byte[] row = engine.get(PRIVATE, key(space, device));
-    return row == null ? new Dating(NONE, Set.of()) : decode(row);
+    return new Dating(
+        record == null ? NONE : holdings.store().space(space).position(record) + 1, Set.of());
   }
 
   /** For a log whose items are to move: a device with any undated bundle now has no dated one. */
@@ -99,40 +94,59 @@ final class LateBundles {
     return new Dating(in.fixed(Long.BYTES), new TreeSet<>(in.hashes()));
   }
 
-  boolean awaitsDating(Hash space, PublicKey device) {
-    return of(space, device).firstUndated != NONE;
+  boolean awaitsDating(Hash space, OpenCase open) {
+    return !wasEverDated(space, open) || of(space, open).firstUndated != NONE;
   }
 
-  boolean wasEverDated(Hash space, PublicKey device) {
-    return engine.get(PRIVATE, key(space, device)) != null;
+  /** Whether the replicas can date more than they have, since they lack only what is unsaved. */
+  boolean isRipe(Hash space, OpenCase open, BitSet unsaved) {
+    long first = of(space, open).firstUndated;
+    return !wasEverDated(space, open) || (first != NONE && !unsaved.get(Math.toIntExact(first)));
   }
 
-  /** Takes the replicas' word. It says nothing of the bundles at these positions. */
-  void dated(Hash space, PublicKey device, Collection<Hash> late, BitSet unsaved) {
-    Dating known = of(space, device);
+  private boolean wasEverDated(Hash space, OpenCase open) {
+    return engine.get(PRIVATE, key(space, open)) != null;
+  }
+
+  /**
+   * Takes the replicas' word. It says nothing of the items at unsaved positions, nor of unsent
+   * bundles, which are undated even if they came before this device had heard.
+   */
+  void dated(Hash space, OpenCase open, Collection<Hash> late, BitSet unsaved, Set<Hash> unsent) {
+    Dating known = of(space, open);
     Set<Hash> all = new TreeSet<>(known.late);
     all.addAll(late);
     SpaceStore store = holdings.store().space(space);
     long firstUndated =
         unsaved.stream()
             .asLongStream()
-            .filter(at -> at >= known.firstUndated && isBy(device, holdings.item(space, at)))
+            .filter(at -> at >= known.firstUndated || unsent.contains(store.entry(at).id()))
+            .filter(at -> open.device().equals(authorOf(holdings.item(space, at))))
             .filter(at -> !all.contains(store.entry(at).id()))
             .findFirst()
             .orElse(NONE);
-    save(space, device, new Dating(firstUndated, all));
+    save(space, open, new Dating(firstUndated, all));
   }
 
-  private static boolean isBy(PublicKey device, @Nullable Item item) {
-    return item instanceof Bundle bundle && bundle.context().author().equals(device);
+  /** Of a bundle or an access record. */
+  static @Nullable PublicKey authorOf(@Nullable Item item) {
+    if (item instanceof Bundle bundle) {
+      return bundle.context().author();
+    }
+    return item instanceof Statement record && record.isAccessRecord() ? record.author() : null;
   }
 
-  private void save(Hash space, PublicKey device, Dating dating) {
-    engine.write(new Batch().put(PRIVATE, key(space, device), encode(dating)));
+  private void save(Hash space, OpenCase open, Dating dating) {
+    engine.write(new Batch().put(PRIVATE, key(space, open), encode(dating)));
     changed.accept(space);
   }
 
-  private byte[] key(Hash space, PublicKey device) {
-    return Rows.LATE.key(space, trust.list().term(device));
+  private byte[] key(Hash space, OpenCase open) {
+    Hash record = open.record();
+    Hash cause =
+        record == null
+            ? trust.list().term(open.device())
+            : new Encoder().id(record).id(open.device()).hash();
+    return Rows.LATE.key(space, cause);
   }
 }

@@ -103,18 +103,31 @@ public final class Membership {
         || !state.closesDemotions()
         || workspace.coverage.isBehind(space)
         || workspace.holdings.isAccessDamaged(space)
-        || !new KeyGaps(workspace, access()).needed().isEmpty()) {
+ || !workspace.trust.unremoved(access()).isEmpty()
+ || !new KeyGaps(workspace, access()).needed().isEmpty()) {
       return false;
     }
     List<Grantee> demoted = Grantee.sorted(Demotions.dueHere(workspace, access()));
     if (demoted.isEmpty()) {
       return false;
     }
-    Map<PublicKey, Role> roles = new TreeMap<>();
-    demoted.forEach(each -> roles.put(each.keys().id(), each.role()));
+    Map<PublicKey, Action.Demotion> closed = new TreeMap<>();
+    Map<PublicKey, List<Hash>> late = new TreeMap<>();
+    OpenCases cases = workspace.keyring.cases(space);
+    for (Grantee each : demoted) {
+      PublicKey device = each.keys().id();
+      Hash grant = access().rights().openDemotions(device).get(0).id();
+      closed.put(device, new Action.Demotion(grant, each.role()));
+      Set<Hash> records = new TreeSet<>();
+      cases.of(device).forEach(open -> records.addAll(cases.late(open)));
+      records.removeIf(id -> !access().has(id));
+      late.put(device, lastOf(new ArrayList<>(records), MAX_LISTED_IDS));
+    }
     recordRemovals(
-        roles.keySet(),
-        (device, kept) -> Action.Remove.closing(device, kept, requireNonNull(roles.get(device))));
+        closed.keySet(),
+        (device, kept) ->
+            Action.Remove.closing(
+                device, kept, requireNonNull(late.get(device)), requireNonNull(closed.get(device))));
     recordGrants(demoted);
     workspace.recorder.rotate(space);
     return true;
@@ -147,7 +160,7 @@ public final class Membership {
       devices.add(device);
     }
     Set<PublicKey> again = new HashSet<>(devices);
-    again.removeIf(this::isMemberOrSuspended);
+    again.removeIf(device -> isMemberOrSuspended(device) || !hasMadeTrouble(device));
     removeDevices(devices, again, erase);
   }
 
@@ -157,8 +170,18 @@ public final class Membership {
    */
   private boolean isWorthRemoving(PublicKey device) {
     return isMemberOrSuspended(device)
-        || access().rights().allGrants(device).stream().anyMatch(g -> g.gives(device, Role.ADMIN))
+        || Recorder.everHad(access(), device, Role.ADMIN)
         || new KeyGaps(workspace, access()).waitingAuthors().contains(device);
+  }
+
+  /** Without that, a second removal may be no more than two administrators doing the same. */
+  private boolean hasMadeTrouble(PublicKey device) {
+    Rights rights = access().rights();
+    return rights.removals().stream()
+        .anyMatch(
+            each ->
+                each.author().equals(device)
+                    && (!rights.takesEffect(each.id()) || rights.isInCycle(each.id())));
   }
 
   private boolean isMemberOrSuspended(PublicKey device) {
@@ -205,7 +228,7 @@ public final class Membership {
   }
 
   /** Removes a revoked device, so that of all its items just the late ones lose effect. */
-  void removeRevoked(PublicKey device, Collection<Hash> late, Collection<Hash> replicasHeads) {
+  void removeRevoked(Hash authority, PublicKey device, Collection<Hash> late, Collection<Hash> replicasHeads) {
     List<Hash> kept = new KeptBundles(workspace, space).before(device, late, replicasHeads);
     Set<Hash> overruled = new LinkedHashSet<>(late);
     overruled.removeIf(id -> !access().has(id));
@@ -214,15 +237,22 @@ public final class Membership {
       overruled.addAll(workspace.directory.cutPromotionsBy(device));
     }
     overruled.addAll(disputedRecords(device));
-    byte[] cited =
-        workspace.trust.list().revocationsOf(device).stream()
-            .map(RevocationEntry::encoded)
-            .filter(entry -> entry.length <= Action.Remove.MAX_REVOCATION_BYTES)
-            .min(Comparator.comparing(entry -> entry.length))
-            .orElse(new byte[0]);
     List<Hash> listed = lastOf(new ArrayList<>(overruled), MAX_LISTED_IDS);
-    Action removal = Action.Remove.ofRevoked(device, kept, listed, cited);
-    workspace.recorder.record(space, removal, Wrapping.NONE, new Batch());
+    List<Action> removals = new ArrayList<>();
+    // Earlier releases can store this one, and so stop writing under a key that the device has.
+    removals.add(new Action.Remove(device, kept, listed, false));
+    if (Recorder.everHad(access(), device, Role.ADMIN)) {
+      workspace.trust.list().revocationsOf(device).stream()
+          .filter(entry -> entry.encoded().length <= Action.Remove.MAX_REVOCATION_BYTES)
+          .min(
+              Comparator.comparing(
+                      (RevocationEntry entry) -> !entry.issuer().equals(workspace.identity.id()))
+                  .thenComparing(entry -> entry.encoded().length))
+          .ifPresent(
+              entry -> removals.add(Action.Remove.ofRevoked(device, kept, listed, entry.encoded())));
+    }
+    removals.forEach(
+        each -> workspace.recorder.record(space, authority, each, Wrapping.NONE, new Batch()));
     rotateIfAble();
   }
 

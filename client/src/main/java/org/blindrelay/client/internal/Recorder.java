@@ -57,6 +57,10 @@ final class Recorder {
     return null;
   }
 
+  static boolean everHad(SpaceAccess access, PublicKey device, Role role) {
+    return access.rights().allGrants(device).stream().anyMatch(grant -> grant.gives(device, role));
+  }
+
   /** A record that gives this device at least that role. Throws if there is none. */
   Hash authority(SpaceAccess access, Role role) {
     if (holdings.isAccessDamaged(access.space())) {
@@ -132,7 +136,11 @@ final class Recorder {
   }
 
   Hash record(Hash space, Action action, Wraps wraps, Batch alsoWrite) {
-    Hash authority = authority(holdings.access(space), action.requires());
+    return record(space, authority(holdings.access(space), action.requires()), action, wraps, alsoWrite);
+  }
+
+  /** The same under a given grant, which need not be in effect. */
+  Hash record(Hash space, Hash authority, Action action, Wraps wraps, Batch alsoWrite) {
     List<Hash> parents = List.of();
     if (action.requires() != Role.READER) {
       parents = holdings.access(space).heads();

@@ -1,5 +1,10 @@
 package org.blindrelay.client.internal;
 
+import java.util.HashSet;
+import java.util.TreeSet;
+import org.blindrelay.access.Suspension;
+import org.blindrelay.access.Action;
+import org.jspecify.annotations.Nullable;
 import static java.util.stream.Collectors.toList;
 import static org.blindrelay.store.Engine.Table.PRIVATE;
 
@@ -21,8 +26,7 @@ import org.blindrelay.store.Batch;
 import org.blindrelay.sync.Removals;
 
 /**
- * Keeps track of the revoked devices that are still in this one's spaces, and of the spaces that
- * have {@link Suspects}.
+ * Keeps track of the revoked devices that are still in this one's spaces, and of the spaces that have {@link Suspects} or other {@link OpenCases}.
  */
 final class RevokedMembers implements Removals {
   private final Workspace workspace;
@@ -33,14 +37,15 @@ final class RevokedMembers implements Removals {
 
   /** Call it whenever the space's records or the revocation list have changed. */
   void review(SpaceAccess access, Batch batch) {
-    if (!workspace.revocations.list().entries().isEmpty()) {
-      Set<PublicKey> due = dueIn(access);
-      byte[] key = Rows.REVOKED_MEMBERS.key(access.space());
-      if (due.isEmpty() && new Suspects(workspace).in(access).isEmpty()) {
-        batch.delete(PRIVATE, key);
-      } else {
-        batch.put(PRIVATE, key, new Encoder().id(access.space()).ids(due).toBytes());
-      }
+    Set<PublicKey> due = dueIn(access);
+    byte[] key = Rows.REVOKED_MEMBERS.key(access.space());
+    if (!due.isEmpty()
+        || !OpenCase.in(access.rights()).isEmpty()
+        || (!workspace.revocations.list().entries().isEmpty()
+            && !new Suspects(workspace).in(access).isEmpty())) {
+      batch.put(PRIVATE, key, new Encoder().id(access.space()).ids(due).toBytes());
+    } else {
+      batch.delete(PRIVATE, key);
     }
   }
 
@@ -48,21 +53,56 @@ final class RevokedMembers implements Removals {
   private Set<PublicKey> dueIn(SpaceAccess access) {
     RevocationList list = workspace.revocations.list();
     Rights rights = access.rights();
-    if (!access.isMember(workspace.identity.id()) || list.isRevoked(workspace.identity.id())) {
+    if (list.entries().isEmpty() || list.isRevoked(workspace.identity.id())) {
       return Set.of();
     }
-    Set<PublicKey> due = workspace.trust.unremoved(access);
-    if (removesIn(access)) {
-      for (AccessRecord removal : rights.removals()) {
-        if (list.isRevoked(removal.author()) && rights.isInCycle(removal.id())) {
-          due.add(removal.author());
-        }
+    Set<PublicKey> unremoved = workspace.trust.unremoved(access);
+    Set<PublicKey> due = new TreeSet<>(unremoved);
+    for (AccessRecord removal : rights.removals()) {
+      if (list.isRevoked(removal.author()) && rights.isInCycle(removal.id())) {
+        due.add(removal.author());
       }
-    } else {
+    }
+    if (!due.isEmpty() && !removesIn(access)) {
+      boolean isMember = access.isMember(workspace.identity.id());
       due.removeIf(
-          device -> rights.allGrants(device).stream().noneMatch(g -> g.gives(device, Role.WRITER)));
+          device ->
+              !mayHaveOustedThis(access, device)
+                  && !(isMember
+                      && unremoved.contains(device)
+                      && Recorder.everHad(access, device, Role.WRITER)));
     }
     return due;
+  }
+
+  /** Whether this device revoked an admin of a space that it once administered too. */
+  private boolean mayHaveOustedThis(SpaceAccess access, PublicKey device) {
+    PublicKey self = workspace.identity.id();
+    return Recorder.everHad(access, self, Role.ADMIN)
+        && Recorder.everHad(access, device, Role.ADMIN)
+        && workspace.revocations.list().revocationsOf(device).stream()
+            .anyMatch(entry -> entry.issuer().equals(self));
+  }
+
+  /** The grant that would make this device an admin, but for what that one did too late. */
+  private @Nullable Hash grantButFor(SpaceAccess access, PublicKey device, Collection<Hash> late) {
+    PublicKey self = workspace.identity.id();
+    Rights rights = access.rightsWithout(new HashSet<>(late));
+    Suspension suspension = rights.suspension(self);
+    if (mayHaveOustedThis(access, device)
+        && access.rights().role(self) != Role.ADMIN
+        && (suspension == null
+            ? rights.role(self) == Role.ADMIN
+            : suspension.role() == Role.ADMIN && late.contains(suspension.removal().id()))) {
+      for (AccessRecord grant : rights.allGrants(self)) {
+        if (grant.gives(self, Role.ADMIN)
+            && rights.stands(grant.id())
+            && rights.endings(self, grant.id()).isEmpty()) {
+          return grant.id();
+        }
+      }
+    }
+    return null;
   }
 
   private boolean removesIn(SpaceAccess access) {
@@ -85,7 +125,14 @@ final class RevokedMembers implements Removals {
   @Override
   public List<Due> due() {
     List<Due> due = unremoved();
-    due.removeIf(each -> !isRemoval(each) && !needsDating(each));
+    for (Hash space : spacesUnderReview()) {
+      if (workspace.holdings.access(space).isMember(workspace.identity.id())) {
+        workspace.keyring.cases(space).all().stream()
+            .filter(open -> open.record() != null)
+            .forEach(open -> due.add(new Due(space, open.device(), open.record())));
+      }
+    }
+    due.removeIf(each -> !isRemoval(each) && !late().awaitsDating(each.space(), caseOf(each)));
     return due;
   }
 
@@ -97,13 +144,31 @@ final class RevokedMembers implements Removals {
   }
 
   private boolean isRemoval(Due due) {
-    return removesIn(workspace.holdings.access(due.space()));
+    return due.record() == null && removesIn(workspace.holdings.access(due.space()));
   }
 
-  private boolean needsDating(Due due) {
-    LateBundles late = workspace.keyring.late();
-    return late.awaitsDating(due.space(), due.device())
-        || !late.wasEverDated(due.space(), due.device());
+  @Override
+  public boolean isInQuestion(Hash space, PublicKey device) {
+    return workspace.keyring.hasOpenCase(space, device);
+  }
+
+  @Override
+  public boolean isRipe(Due due) {
+    return !workspace.holdings.isAccessDamaged(due.space())
+        && late().isRipe(due.space(), caseOf(due), workspace.outbox.saved().unsavedPositions(due.space()));
+  }
+
+  private OpenCase caseOf(Due due) {
+    Hash record = due.record();
+    if (record == null) {
+      return OpenCase.revoked(due.device());
+    }
+    boolean fails = workspace.holdings.access(due.space()).record(record).action() instanceof Action.Remove;
+    return new OpenCase(fails ? OpenCase.Kind.SUSPENDED : OpenCase.Kind.DEMOTED, due.device(), record);
+  }
+
+  private LateBundles late() {
+    return workspace.keyring.late();
   }
 
   private List<Due> unremoved() {
@@ -112,21 +177,19 @@ final class RevokedMembers implements Removals {
       Decoder in = new Decoder(row);
       Hash space = in.hash();
       for (int left = in.count(); left > 0; left--) {
-        due.add(new Due(space, in.publicKey()));
+        due.add(new Due(space, in.publicKey(), null));
       }
     }
     return due;
   }
 
-  /** The spaces with a removal that is due, or with a suspect. */
+  /** The spaces with an open case, or with a suspect. */
   List<Hash> spacesUnderReview() {
     return rows().stream().map(row -> new Decoder(row).hash()).collect(toList());
   }
 
   private List<byte[]> rows() {
-    if (workspace.revocations.list().entries().isEmpty()) {
-      return List.of();
-    }
+    
     workspace.spaces.catchUp();
     return Rows.REVOKED_MEMBERS.values(workspace.engine);
   }
@@ -134,16 +197,22 @@ final class RevokedMembers implements Removals {
   @Override
   public void complete(Due due, Collection<Hash> late, Collection<Hash> heads) {
     SpaceAccess access = workspace.holdings.access(due.space());
-    if (workspace.holdings.isAccessDamaged(due.space()) || !dueIn(access).contains(due.device())) {
+    if (workspace.holdings.isAccessDamaged(due.space())) {
       return;
     }
+    Hash authority = null;
+    if (due.record() == null && dueIn(access).contains(due.device())) {
+      authority =
+          removesIn(access)
+              ? workspace.recorder.authority(access, Role.ADMIN)
+              : grantButFor(access, due.device(), late);
+    }
     // A removal is for good, so it must not leave out work that is merely unconfirmed here.
-    boolean removes = removesIn(access);
     BitSet unsaved =
-        removes ? new BitSet() : workspace.outbox.saved().unsavedPositions(due.space());
-    workspace.keyring.late().dated(due.space(), due.device(), late, unsaved);
-    if (removes) {
-      workspace.membership(due.space()).removeRevoked(due.device(), late, heads);
+        authority != null ? new BitSet() : workspace.outbox.saved().unsavedPositions(due.space());
+    late().dated(due.space(), caseOf(due), late, unsaved, workspace.outbox.bundlesToBeSent(due.space()));
+    if (authority != null) {
+      workspace.membership(due.space()).removeRevoked(authority, due.device(), late, heads);
     }
   }
 }

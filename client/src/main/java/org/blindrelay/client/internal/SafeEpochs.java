@@ -1,5 +1,6 @@
 package org.blindrelay.client.internal;
 
+import org.blindrelay.access.RevocationList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -27,11 +28,12 @@ import org.jspecify.annotations.Nullable;
 final class SafeEpochs {
   private static final int COUNT_BYTES = 4;
 
-  private record ListMark(Hash hash, long entries) {}
+  private record ListMark(Hash hash, long entries, Hash ids) {}
 
   private final Holdings holdings;
   private final EpochKeys keys;
   private final Trust trust;
+  private @Nullable ListMark ownMark;
 
   SafeEpochs(Holdings holdings, EpochKeys keys, Trust trust) {
     this.holdings = holdings;
@@ -43,7 +45,7 @@ final class SafeEpochs {
   byte[] toSeal(List<ContentKey> earlier) {
     Encoder out = new Encoder().raw(ContentKey.join(earlier));
     ListMark own = ownList();
-    return (own.entries == 0 ? out : out.id(own.hash).fixed(own.entries, COUNT_BYTES)).toBytes();
+    return (own.entries == 0 ? out : out.id(own.hash).fixed(own.entries, COUNT_BYTES).id(own.ids)).toBytes();
   }
 
   /**
@@ -54,7 +56,7 @@ final class SafeEpochs {
     ListMark theirs = listOf(access, epoch);
     return theirs == null
         || theirs.entries < ownList().entries
-        || theirs.equals(ownList())
+        || theirs.ids.equals(ownList().ids)
         || !access.rights().isLive(epoch.author(), epoch.authority());
   }
 
@@ -86,7 +88,11 @@ final class SafeEpochs {
   }
 
   private ListMark ownList() {
-    return new ListMark(trust.list().hash(), trust.list().entries().size());
+    RevocationList list = trust.list();
+    if (ownMark == null || !ownMark.hash.equals(list.hash())) {
+      ownMark = new ListMark(list.hash(), list.entries().size(), list.hashOfIds());
+    }
+    return ownMark;
   }
 
   /** The list under which a record starts an epoch, or null if that cannot be told here. */
@@ -98,10 +104,10 @@ final class SafeEpochs {
     Decoder in =
         new Decoder(key == null ? new byte[0] : Sealed.EARLIER_KEYS.open(key, rotate.sealedKeys()));
     int keyBytes = rotate.epochs().size() * ContentKey.BYTES;
-    if (in.remaining() != keyBytes + Hash.BYTES + COUNT_BYTES) {
+    if (in.remaining() != keyBytes + 2 * Hash.BYTES + COUNT_BYTES) {
       return null;
     }
     in.skip(keyBytes);
-    return new ListMark(in.hash(), in.fixed(COUNT_BYTES));
+    return new ListMark(in.hash(), in.fixed(COUNT_BYTES), in.hash());
   }
 }

@@ -33,7 +33,7 @@ public final class Spaces {
   static final byte[] REVOCATIONS_SEEN = Rows.config("revocations");
 
   /** Goes up when the same records may give other rights. */
-  private static final int RULES_VERSION = 1;
+  private static final int RULES_VERSION = 2;
 
   private static final int FEED_PAGE_ENTRIES = 256;
 

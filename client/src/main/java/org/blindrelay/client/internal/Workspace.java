@@ -57,7 +57,7 @@ public final class Workspace {
     spaces = new Spaces(this);
     following = new Following(holdings, identity.id(), spaces::isKnownMember);
     coverage = following.coverage();
-    keyring = new DeviceKeyring(holdings, identity.id(), keys, recorder, coverage, trust);
+    keyring = new DeviceKeyring(holdings, outbox, identity.id(), keys, recorder, coverage, trust);
     documents = new Documents(holdings, outbox, keyring, identity.signer(), random, bundleLimit);
     directory = new Directory(this);
     administration = new Administration(this);

@@ -1,5 +1,6 @@
 package org.blindrelay.client.internal;
 
+import org.blindrelay.store.Batch;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -118,6 +119,25 @@ class LateWorkTest {
 
     admin.remove(space, "lost");
     assertThat(office.fields(admin)).containsExactlyInAnyOrder("seen-by-deputy", "seen-by-admin");
+  }
+
+  @Test
+  void aForkFromAShipmateIsHeldWhileTheKeptBundlesAreMissing() {
+    Core twin = office.twin(lost);
+    office.write(lost, "kept");
+    office.carry(lost, admin);
+    admin.run(() -> admin.outbox().saved().vouchForAll(space));
+    admin.remove(space, "lost");
+    List<Item> records = Office.items(admin, space);
+    records.removeIf(item -> item instanceof Bundle);
+    Office.deliver(admin, records, mate);
+    office.write(twin, "forked");
+    List<Item> items = Office.items(twin, space);
+    mate.run(() -> mate.outbox().publish(items.get(items.size() - 1), new Batch()));
+
+    assertThat(office.fields(mate)).isEmpty();
+    office.carry(admin, mate);
+    assertThat(office.fields(mate)).containsExactly("kept");
   }
 
   private Hash write(String field) {

@@ -1,5 +1,7 @@
 package org.blindrelay.client.internal;
 
+import org.blindrelay.format.Statement;
+import org.blindrelay.access.AccessRecord;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -288,6 +290,65 @@ class RemovalTest {
     assertThat(admin.status().notices()).singleElement().asString().contains("too late", "mate");
     admin.grant(space, Map.of("mate", Role.WRITER));
     assertThat(admin.status().notices()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aRemovalAtSeaSuspendsItsTargetWhoeverRemovedItsAuthorAndHowOften(boolean twice) {
+    Core deputy = office.member("deputy", Role.ADMIN);
+    deputy.remove(space, "leaver");
+    if (twice) {
+      admin.remove(space, "deputy");
+      admin.remove(space, "deputy");
+    } else {
+      String kit = admin.with(parts -> parts.administration.exportRecoveryKey());
+      Core root = Core.recover(new MemoryEngine(), office.fork(), Office.BUNDLE_LIMIT, kit);
+      office.carry(admin, root);
+      root.remove(space, "deputy");
+      office.carry(root, admin);
+    }
+    office.carry(deputy, admin);
+
+    assertThat(roleOf(leaver)).isNull();
+  }
+
+  @Test
+  void closingADemotionSparesAGrantThatHadAlreadyReversedIt() {
+    Core deputy = office.member("deputy", Role.ADMIN);
+    admin.grant(space, Map.of("leaver", Role.READER));
+    office.carry(admin, deputy);
+    admin.grant(space, Map.of("leaver", Role.WRITER));
+    office.carry(admin, leaver);
+    office.write(leaver, "work");
+    assertThat(deputy.caughtUp(space)).isTrue();
+    office.settle(admin, deputy, leaver);
+
+    assertThat(roleOf(leaver)).isEqualTo(Role.WRITER);
+    assertThat(office.fields(deputy)).containsExactly("work");
+  }
+
+  @Test
+  void aRevokedAdminsDemotionIsNotClosedBeforeItsAuthorIsRemoved() {
+    Core thief = office.member("thief", Role.ADMIN);
+    Office.revoke(admin, "thief");
+    thief.grant(space, Map.of("mate", Role.READER));
+    office.carry(thief, admin);
+
+    assertThat(admin.caughtUp(space)).isFalse();
+  }
+
+  /** Such a release stores nothing that needs a record of an unknown kind. */
+  @Test
+  void earlierReleasesCanStoreAClosingAndTheRemovalOfARevokedWriter() {
+    admin.grant(space, Map.of("mate", Role.READER));
+    admin.caughtUp(space);
+    Office.revoke(admin, "leaver");
+    Office.finishSync(admin);
+
+    assertThat(Office.items(admin, space))
+        .filteredOn(item -> new AccessRecord((Statement) item).action() instanceof Action.Remove)
+        .extracting(item -> (int) ((Statement) item).payload()[0])
+        .containsExactly(3, 3);
   }
 
   private Role roleOf(Core device) {

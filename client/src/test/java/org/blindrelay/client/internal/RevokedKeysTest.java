@@ -1,5 +1,6 @@
 package org.blindrelay.client.internal;
 
+import org.blindrelay.sync.RevocationStore;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -55,6 +56,25 @@ class RevokedKeysTest {
     }
     assertThat(office.fields(ben)).hasSize(6);
     assertThat(ben.holdings().access(office.space).epochs()).hasSize(2);
+  }
+
+  @Test
+  void aKeyIsStillHandedOnAfterAnEntryOfItsAuthorsListProvesNotToBeLate() {
+    Core revoked = office.administrator("revoked");
+    office.enrol("gone");
+    office.carryDirectory(office.admin, revoked);
+    Office.revoke(revoked, "gone");
+    Office.revoke(office.admin, "revoked");
+    RevocationEntry entry = revoked.with(parts -> parts.revocations.list().entries().get(0));
+    office.admin.run(
+        () -> {
+          RevocationStore store = office.admin.revocations();
+          store.queue(List.of(store.list().judged(entry)));
+        });
+    Hash epoch = office.context(office.admin).epoch();
+    Office.inform(revoked, office.admin);
+
+    assertThat(office.hasKey(office.member("newcomer", Role.READER), epoch)).isTrue();
   }
 
   @Test

@@ -1,0 +1,207 @@
+package org.blindrelay.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.blindrelay.simulation.Quay.core;
+import static org.blindrelay.simulation.Scenario.Host.HONEST;
+import static org.blindrelay.simulation.machine.Scheduler.MILLI;
+import static org.blindrelay.simulation.machine.Scheduler.SECOND;
+
+import java.util.List;
+import java.util.Map;
+import org.blindrelay.access.RevocationEntry;
+import org.blindrelay.access.RevocationEntry.Erase;
+import org.blindrelay.access.Role;
+import org.blindrelay.client.HeldEdits;
+import org.blindrelay.client.Member;
+import org.blindrelay.client.SyncOptions;
+import org.blindrelay.format.Hash;
+import org.blindrelay.reconcile.RevocationRows;
+import org.blindrelay.simulation.machine.Program;
+import org.blindrelay.store.Batch;
+import org.blindrelay.store.Engine;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What a device does after it was revoked, removed or demoted, and before that is settled. */
+class LateWorkStoriesTest {
+  private final Quay quay = new Quay(HONEST, 5, 10 * MILLI);
+  private final Tablet admin = quay.admin;
+  private final Tablet thief = quay.anna;
+  private final Tablet mate = quay.ben;
+  private final Tablet chief = quay.world.tablets.get(3);
+  private final Tablet other = quay.world.tablets.get(4);
+  private final Hash space = quay.found(thief, mate, chief, other);
+
+  LateWorkStoriesTest() {
+    give(chief, Role.ADMIN);
+    quay.edit(thief, space, 1);
+    quay.upToDate(thief);
+    syncAll();
+  }
+
+  @Test
+  void aRevokedAdminsLateRecordsNeitherHideSavedWorkNorAdmitItsOwn() {
+    give(thief, Role.ADMIN);
+    quay.edit(other, space, 2);
+    quay.upToDate(other);
+    revokeWithoutRemoving(thief);
+    core(thief).remove(space, other.name);
+    quay.edit(thief, space, 1);
+    quay.meet(thief, mate);
+
+    quay.upToDate(mate);
+    assertThat(held(mate)).containsExactly(thief.name);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aRevokerThatALateRecordReachesFirstStillRemovesItsAuthor(boolean demotes) {
+    give(thief, Role.ADMIN);
+    revokeWithoutRemoving(thief);
+    if (demotes) {
+      core(thief).grant(space, Map.of(admin.name, Role.READER));
+    } else {
+      core(thief).remove(space, admin.name);
+    }
+    quay.meet(thief, mate);
+    quay.upToDate(mate);
+
+    quay.upToDate(admin);
+    quay.upToDate(mate);
+    assertThat(roleOf(mate, admin)).isEqualTo(Role.ADMIN);
+    assertThat(roleOf(mate, thief)).isNull();
+    assertThat(held(mate)).isEmpty();
+  }
+
+  @Test
+  void aRevokerThatWasRemovedInTimeStaysOut() {
+    give(thief, Role.ADMIN);
+    core(thief).remove(space, admin.name);
+    quay.upToDate(thief);
+    revoke(thief);
+
+    quay.upToDate(admin);
+    quay.upToDate(mate);
+    assertThat(roleOf(mate, admin)).isNull();
+  }
+
+  @Test
+  void aStolenAdminDoesNotUndoItsRemovalByRemovingItsRevokedRemover() {
+    give(thief, Role.ADMIN);
+    core(chief).remove(space, thief.name);
+    quay.meet(chief, mate);
+    revokeWithoutRemoving(chief);
+    quay.upToDate(thief);
+
+    quay.upToDate(mate);
+    assertThat(roleOf(mate, thief)).isNull();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void anAccessOnlySyncDoesNotLetALateEditPass(boolean byAnAdmin) {
+    Tablet carrier = byAnAdmin ? chief : mate;
+    revokeWithoutRemoving(thief);
+    quay.edit(thief, space, 1);
+    quay.meet(thief, carrier);
+
+    quay.sync(carrier, SyncOptions.defaults().withAccessOnly(true));
+    quay.upToDate(carrier);
+    assertThat(held(carrier)).containsExactly(thief.name);
+  }
+
+  @Test
+  void aSuspendedDevicesLaterEditIsHeldAtOnceAndItsSavedWorkIsNot() {
+    quay.edit(thief, space, 1);
+    quay.upToDate(thief);
+    core(chief).remove(space, thief.name);
+    core(admin).remove(space, chief.name);
+    quay.upToDate(admin);
+    quay.sync(chief);
+    quay.upToDate(other);
+    assertThat(held(other)).as("the remover had not seen it").isEmpty();
+
+    quay.edit(thief, space, 1);
+    quay.meet(thief, mate);
+    quay.meet(mate, other);
+    assertThat(held(other)).as("at sea").containsExactly(thief.name);
+    List.of(mate, other, admin).forEach(quay::upToDate);
+    assertThat(List.of(held(mate), held(other), held(admin))).containsOnly(List.of(thief.name));
+
+    core(admin).remove(space, thief.name);
+    assertThat(held(admin)).as("once confirmed").containsExactly(thief.name);
+  }
+
+  @Test
+  void whatReachesTheClusterAfterADemotionHasNoEffectBeforeOrAfterItIsClosed() {
+    give(thief, Role.ADMIN);
+    quay.edit(thief, space, 1);
+    quay.upToDate(thief);
+    core(admin).grant(space, Map.of(thief.name, Role.READER));
+    quay.meet(admin, mate);
+    quay.upToDate(mate);
+    core(thief).grant(space, Map.of(other.name, Role.ADMIN));
+    quay.edit(thief, space, 1);
+    quay.sync(thief);
+
+    quay.upToDate(mate);
+    assertThat(held(mate)).containsExactly(thief.name);
+    List.of(admin, mate).forEach(quay::upToDate);
+    assertThat(held(mate)).containsExactly(thief.name);
+    assertThat(roleOf(mate, other)).isEqualTo(Role.WRITER);
+  }
+
+  @Test
+  void aThiefsRevocationThatTheHostPassesOffAsTimelyIsLateWhereTheTheftWasKnown() {
+    core(admin).with(parts -> parts.administration().promote(thief.name));
+    syncAll();
+    revoke(thief);
+    quay.upToDate(admin);
+    core(thief).with(parts -> parts.revoker().revoke(mate.name, Erase.NO));
+    List<RevocationEntry> forged = core(thief).transact(() -> core(thief).revocations().unacked());
+    for (Server server : quay.world.servers) {
+      server.kill(quay.scheduler.now() + SECOND);
+      Engine engine = server.disk().open(new Program(quay.scheduler, "bench", 1));
+      engine.write(RevocationRows.put(new Batch(), forged));
+      engine.sync();
+    }
+    quay.scheduler.sleep(2 * SECOND);
+    quay.awaitVoting();
+
+    quay.upToDate(admin);
+    assertThat(core(admin).<List<Member>>with(parts -> parts.membership(space).members()))
+        .extracting(Member::name)
+        .contains(mate.name);
+    assertThat(core(admin).status().notices()).anyMatch(each -> each.contains("came too late"));
+  }
+
+  private void give(Tablet tablet, Role role) {
+    core(admin).grant(space, Map.of(tablet.name, role));
+    syncAll();
+  }
+
+  private void syncAll() {
+    quay.world.tablets.forEach(quay::upToDate);
+  }
+
+  private void revoke(Tablet tablet) {
+    core(admin).with(parts -> parts.revoker().revoke(tablet.name, Erase.NO));
+  }
+
+  private void revokeWithoutRemoving(Tablet tablet) {
+    revoke(tablet);
+    quay.loses = (from, frame) -> frame.hasLocate();
+    quay.sync(admin);
+    quay.loses = (from, frame) -> false;
+  }
+
+  private List<String> held(Tablet tablet) {
+    List<HeldEdits> held = core(tablet).with(parts -> parts.membership(space).held());
+    return held.stream().map(HeldEdits::author).toList();
+  }
+
+  private Role roleOf(Tablet judge, Tablet tablet) {
+    return core(judge).holdings().access(space).rights().role(core(tablet).identity().id());
+  }
+}
