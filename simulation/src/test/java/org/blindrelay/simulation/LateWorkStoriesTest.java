@@ -176,6 +176,17 @@ class LateWorkStoriesTest {
     assertThat(core(admin).status().notices()).anyMatch(each -> each.contains("came too late"));
   }
 
+  @Test
+  void aRevokedDeviceErasesThoughItCarriesAShipmatesWork() {
+    quay.edit(mate, space, 1);
+    quay.meet(mate, other);
+    core(admin).with(parts -> parts.revoker().revoke(other.name, Erase.UNLESS_UNSENT));
+    quay.upToDate(admin);
+    quay.sync(other);
+
+    assertThat(core(other).<List<String>>with(parts -> parts.erasure().obeyRemovals())).hasSize(1);
+  }
+
   private void give(Tablet tablet, Role role) {
     core(admin).grant(space, Map.of(tablet.name, role));
     syncAll();

@@ -38,6 +38,16 @@ final class Credentials {
     }
   }
 
+  /** Takes an appointment. Should that prove cut, the enrolment is still good. */
+  void appoint(Credential appointment, Batch batch) {
+    Credential present = workspace.identity.credential();
+    if (present.isAdministrator()) {
+      Identity.putMembership(batch, workspace.organization, appointment);
+    } else {
+      use(appointment, present, batch);
+    }
+  }
+
   /** The one in use, which the spare replaces once it is known to be cut. */
   Credential best() {
     Credential present = workspace.identity.credential();

@@ -111,18 +111,23 @@ final class Directory {
 
   /** The entries that an administrator has shared: those whom it enrolled or appointed. */
   List<DirectoryEntry> enteredBy(PublicKey administrator) {
-    SpaceAccess access = workspace.holdings.access(space);
-    NoteJudge judge = judge(access);
     List<DirectoryEntry> entries = new ArrayList<>();
-    for (AccessRecord record : access.records()) {
-      if (record.author().equals(administrator)
-          && record.action() instanceof Action.Note note
-          && judge.stands(record)) {
-        ContentKey key = workspace.keys.key(space, note.epochs().get(0));
-        entries.addAll(key == null ? List.of() : open(note, key));
-      }
+    for (AccessRecord record : notesBy(administrator)) {
+      Action.Note note = (Action.Note) record.action();
+      ContentKey key = workspace.keys.key(space, note.epochs().get(0));
+      entries.addAll(key == null ? List.of() : open(note, key));
     }
     return entries;
+  }
+
+  /** An administrator's notes that count, be it only because it was reinstated. */
+  List<AccessRecord> notesBy(PublicKey administrator) {
+    SpaceAccess access = workspace.holdings.access(space);
+    NoteJudge judge = judge(access);
+    return access.records().stream()
+        .filter(record -> record.author().equals(administrator))
+        .filter(record -> record.action() instanceof Action.Note && judge.stands(record))
+        .collect(toList());
   }
 
   /** A revoked administrator's grants of the directory to devices whose appointments are cut. */
@@ -285,7 +290,7 @@ final class Directory {
       PublicKey holder =
           organization.authenticate(appointment.encode(), workspace.holdings.verifier());
       if (holder.equals(workspace.identity.id()) && appointment.isAdministrator()) {
-        Identity.putMembership(batch, organization, appointment);
+        new Credentials(workspace).appoint(appointment, batch);
       }
     } catch (FormatException e) {
       // A forged appointment would lock this device out, so it keeps the credential that it has.

@@ -1,5 +1,7 @@
 package org.blindrelay.client.internal;
 
+import org.blindrelay.access.Role;
+import org.blindrelay.format.Statement;
 import static org.blindrelay.store.Engine.Table.PRIVATE;
 
 import java.util.ArrayList;
@@ -137,11 +139,25 @@ public final class Erasure {
                         && !workspace.trust.distrusts(access, each.author()));
   }
 
-  /** A revoked device can confirm nothing, and is not the last copy of what the cluster gave it. */
+  /**
+   * A revoked device can confirm nothing, and hand nothing on. Nor is it the last copy of what the
+   * cluster or a shipmate gave it, so only its own edits and decisions count.
+   */
   private boolean isAllSent(Hash space, boolean revoked) {
     return revoked
-        ? !workspace.outbox.holdsUnacked(space) && changesOutsideBundles(space) == 0
+        ? changesOutsideBundles(space) == 0
+            && !(workspace.outbox.holdsUnacked(space) && hasOwnUnsaved(space))
         : isAllSaved(space);
+  }
+
+  private boolean hasOwnUnsaved(Hash space) {
+    return workspace.outbox.saved().unsavedPositions(space).stream()
+        .mapToObj(position -> workspace.holdings.item(space, position))
+        .filter(item -> workspace.identity.id().equals(LateBundles.authorOf(item)))
+        .anyMatch(
+            item ->
+                !(item instanceof Statement record)
+                    || new AccessRecord(record).action().requires() == Role.ADMIN);
   }
 
   private boolean isAllSaved(Hash space) {

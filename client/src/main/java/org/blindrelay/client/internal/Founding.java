@@ -1,5 +1,7 @@
 package org.blindrelay.client.internal;
 
+import org.blindrelay.format.PublicKey;
+import java.util.function.Predicate;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -25,6 +27,7 @@ record Founding(Statement record, Wraps wraps) {
       Credential credential,
       DeviceKeys recovery,
       List<Grantee> others,
+ Predicate<PublicKey> getsNoKey,
       Random random) {
     List<Grantee> all = new ArrayList<>(others);
     all.add(new Grantee(founder.name(), founder.keys(), Role.ADMIN));
@@ -38,8 +41,9 @@ record Founding(Statement record, Wraps wraps) {
             Sealed.SPACE_NAME.sealList(key, List.of(name), Encoder::string, random),
             Grantee.grants(grantees),
             Grantee.sealNames(grantees, key, random));
-    Wraps wraps =
-        Wrapping.wrap(Hash.ZERO, founder.id(), List.of(key), Grantee.devices(grantees), random);
+    List<DeviceKeys> trusted = new ArrayList<>(Grantee.devices(grantees));
+    trusted.removeIf(device -> getsNoKey.test(device.id()));
+    Wraps wraps = Wrapping.wrap(Hash.ZERO, founder.id(), List.of(key), trusted, random);
     return new Founding(AccessRecord.found(founder.signer(), found, wraps), wraps);
   }
 }

@@ -20,6 +20,38 @@ class DirectoryTest {
   private final Hash directory = admin.organization().directory();
 
   @Test
+  void aDeviceWhosePromotionIsCutGoesOnWithItsEnrolment() {
+    Core promoter = office.administrator("promoter");
+    Core tablet = office.enrol("promoted");
+    office.carryDirectory(office.admin, promoter);
+    Office.revoke(office.admin, "promoter");
+    promoter.with(parts -> parts.administration.promote("promoted"));
+    office.carryDirectory(promoter, tablet);
+
+    Office.inform(office.admin, tablet);
+
+    assertThat(tablet.<Boolean>with(parts -> parts.revoker().isShutOut())).isFalse();
+  }
+
+  @Test
+  void aDeviceStaysListedWhenItsReinstatedEnrollerIsRevokedAgain() {
+    Core enroller = office.administrator("enroller");
+    String kit = office.admin.with(parts -> parts.administration.exportRecoveryKey());
+    Core root = Core.recover(new MemoryEngine(), office.fork(), Office.BUNDLE_LIMIT, kit);
+    office.carryDirectory(office.admin, root);
+    office.enrol(enroller, "hers");
+    Office.revoke(root, "enroller");
+    Office.finishSync(root);
+    office.carryDirectory(enroller, root);
+    root.run(() -> root.workspace().revoker().reinstate("enroller"));
+    assertThat(Office.enrolled(root)).contains("hers");
+
+    Office.revoke(root, "enroller");
+
+    assertThat(Office.enrolled(root)).contains("hers");
+  }
+
+  @Test
   void aRevocationIsNothingButItsEntry() {
     office.administrator("deputy");
     List<Item> before = Office.items(admin, directory);

@@ -59,6 +59,22 @@ class RevokedKeysTest {
   }
 
   @Test
+  void anAdministratorInDoubtGetsNoKeyOfANewSpace() {
+    Core doubted = office.administrator("doubted");
+    Core revoked = office.administrator("revoked");
+    Office.revoke(revoked, "doubted");
+    Office.revoke(office.admin, "revoked");
+    RevocationEntry entry = revoked.with(parts -> parts.revocations.list().entries().get(0));
+    RevocationStore store = office.admin.revocations();
+    office.admin.run(() -> store.queue(List.of(store.list().judged(entry))));
+
+    Hash fresh = office.admin.createSpace("bid");
+    Office.deliver(office.admin, Office.items(office.admin, fresh), doubted);
+
+    assertThat(doubted.<Boolean>with(parts -> parts.keys.key(fresh, fresh) != null)).isFalse();
+  }
+
+  @Test
   void aKeyIsStillHandedOnAfterAnEntryOfItsAuthorsListProvesNotToBeLate() {
     Core revoked = office.administrator("revoked");
     office.enrol("gone");
