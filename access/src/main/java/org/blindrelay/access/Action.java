@@ -90,7 +90,7 @@ public sealed interface Action {
       List<Hash> overruled,
       boolean erase,
       @Nullable Demotion closes,
- byte[] revocation)
+      byte[] revocation)
       implements Action {
     public static final int MAX_REVOCATION_BYTES = 4096;
 

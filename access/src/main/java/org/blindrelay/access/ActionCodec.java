@@ -1,6 +1,5 @@
 package org.blindrelay.access;
 
-import org.blindrelay.format.Domain;
 import static org.blindrelay.format.FormatException.check;
 
 import java.util.ArrayList;
@@ -15,6 +14,7 @@ import org.blindrelay.access.Action.Request;
 import org.blindrelay.access.Action.Rotate;
 import org.blindrelay.access.Action.Upgrade;
 import org.blindrelay.format.Decoder;
+import org.blindrelay.format.Domain;
 import org.blindrelay.format.Encoder;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.NewerFormatException;
@@ -33,7 +33,7 @@ final class ActionCodec {
   private static final int ROTATE_WITHHELD = 16;
   private static final int FOUND = 17;
   private static final int UPGRADE = 18;
-  
+
   private static final int REMOVE_REVOKED = 20;
 
   private ActionCodec() {}

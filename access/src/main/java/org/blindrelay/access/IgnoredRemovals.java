@@ -43,8 +43,8 @@ final class IgnoredRemovals {
   }
 
   /**
-   * Whether a failed removal is a revoked device's answer to its removal by its revoker. Anyone else
-   * who cites the revocation may be a thief whom the device had rightly removed.
+   * Whether a failed removal is a revoked device's answer to its removal by its revoker. Anyone
+   * else who cites the revocation may be a thief whom the device had rightly removed.
    */
   boolean isAnswerToRevoker(Hash failed, Disputes decided) {
     return decided.defeaters(failed).stream()
@@ -60,7 +60,8 @@ final class IgnoredRemovals {
   boolean isShutOutByRecoveryKey(Hash failed, Disputes decided) {
     return winnersUnaware(failed, decided)
         .anyMatch(
-            winner -> winner.author().equals(organization.recovery().id()) && closesHistory(winner));
+            winner ->
+                winner.author().equals(organization.recovery().id()) && closesHistory(winner));
   }
 
   /**

@@ -77,7 +77,9 @@ final class RecordGraph {
     Action.Demotion closes = remove.closes();
     return !follows(grant, removal)
         && remove.reaches(get(grant))
-        && !(closes != null && isGrantBefore(closes.grant(), removal) && follows(grant, closes.grant()));
+        && !(closes != null
+            && isGrantBefore(closes.grant(), removal)
+            && follows(grant, closes.grant()));
   }
 
   private boolean isGrantBefore(Hash id, Hash later) {

@@ -1,6 +1,5 @@
 package org.blindrelay.access;
 
-import org.blindrelay.format.Encoder;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -14,6 +13,7 @@ import org.blindrelay.access.RevocationEntry.Reinstate;
 import org.blindrelay.access.RevocationEntry.Revoke;
 import org.blindrelay.access.RevocationEntry.Vouch;
 import org.blindrelay.format.Domain;
+import org.blindrelay.format.Encoder;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.PublicKey;
 import org.jspecify.annotations.Nullable;
@@ -45,8 +45,9 @@ public final class RevocationList {
     this(organization, Map.of(), Set.of());
   }
 
-  private RevocationList(Organization organization, Map<Hash, RevocationEntry> byId, Set<Hash> lateHere) {
- this.lateHere = lateHere;
+  private RevocationList(
+      Organization organization, Map<Hash, RevocationEntry> byId, Set<Hash> lateHere) {
+    this.lateHere = lateHere;
     this.organization = organization;
     this.byId = byId;
     this.ordered = new ArrayList<>(byId.values());

@@ -96,7 +96,11 @@ class RightsPropertyTest {
         Action removal =
             history.any(
                 List.of(
-                    Action.Remove.closing(id, List.of(), List.of(), new Action.Demotion(history.any(scene.records).id(), Role.WRITER)),
+                    Action.Remove.closing(
+                        id,
+                        List.of(),
+                        List.of(),
+                        new Action.Demotion(history.any(scene.records).id(), Role.WRITER)),
                     Action.Remove.ofRevoked(id, List.of(), List.of(), scene.revocation(target)),
                     new Action.Remove(id, List.of(), List.of(scene.founding.id()), false)));
         scene.sign(power.device, power.grant, removal, history.any(scene.records));

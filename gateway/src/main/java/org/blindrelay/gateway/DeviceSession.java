@@ -125,7 +125,7 @@ final class DeviceSession implements Link.Listener, Room.Tenant {
       serveNoMore();
       link.send(RevocationWire.refusal(credential, by, revocations.list()).build());
       link.finish();
-    } else if (!mayEndRestore()) {
+    } else {
       leaveUnlessCurrent();
     }
   }
@@ -139,7 +139,7 @@ final class DeviceSession implements Link.Listener, Room.Tenant {
   /** Returns whether the device has been turned away. */
   private boolean leaveUnlessCurrent() {
     String hindrance = revocations.hindrance();
-    if (hindrance != null && !shutOut) {
+    if (hindrance != null && !shutOut && !mayEndRestore()) {
       shutOut = true;
       serveNoMore();
       if (mapVersion < gateway.maps.current().version()) {
@@ -150,15 +150,13 @@ final class DeviceSession implements Link.Listener, Room.Tenant {
     return shutOut;
   }
 
-  /** Its other requests are dropped, so it starts again, here or elsewhere. */
+  /** Once the lists are the same, it is sent on until this node has a lease. */
   private void hearAdministrator(Frame frame) {
-    if (frame.hasRevocations()) {
-      Frame.Builder reply = revocations.hearAdministrator(frame.getRevocations());
-      if (reply == null) {
-        leaveUnlessCurrent();
-      } else {
-        send(reply.setRequest(frame.getRequest()).setNode(gateway.self));
-      }
+    Frame.Builder reply = revocations.hearAdministrator(frame.getRevocations());
+    if (reply == null) {
+      leaveUnlessCurrent();
+    } else {
+      send(reply.setRequest(frame.getRequest()).setNode(gateway.self));
     }
   }
 
@@ -182,7 +180,7 @@ final class DeviceSession implements Link.Listener, Room.Tenant {
 
   @Override
   public void received(Link from, Frame frame) {
-    if (!sentOn && mayEndRestore()) {
+    if (!sentOn && frame.hasRevocations() && mayEndRestore()) {
       hearAdministrator(frame);
       return;
     } else if (sentOn || leaveUnlessCurrent() || revocations.isAnswered(frame.getRevocations())) {
@@ -471,7 +469,7 @@ final class DeviceSession implements Link.Listener, Room.Tenant {
   }
 
   private void transmit(Frame frame) {
-    if (!shutOut && (mayEndRestore() || !leaveUnlessCurrent())) {
+    if (!leaveUnlessCurrent()) {
       gateway.allowance(account).spend(RequestCost.ofBytes(frame), loop.nowMillis());
       pulses.spoke();
       room.grew(this, frame.getSerializedSize());

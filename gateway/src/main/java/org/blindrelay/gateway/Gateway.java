@@ -77,7 +77,10 @@ public final class Gateway {
     this.reception = new Reception(loop, nodes::isCaughtUp);
     this.revocations =
         new RevocationService(
-            self, environment, maps, known,
+            self,
+            environment,
+            maps,
+            known,
             verifier,
             (node, frame) -> nodes.send(node, nodes.stamp(frame).build()),
             this::dismissRevoked);

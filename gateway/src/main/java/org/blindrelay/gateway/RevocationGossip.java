@@ -4,11 +4,11 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Deque;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.HashSet;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -24,7 +24,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Compares this node's revocation list with other nodes': with all of them when a device brings an
- * entry, with a few for its {@link RevocationLease}, and with any whose frames show a different list. It runs on the gateway's loop.
+ * entry, with a few for its {@link RevocationLease}, and with any whose frames show a different
+ * list. It runs on the gateway's loop.
  */
 final class RevocationGossip {
   private static final int MAX_NODES_AT_ONCE = 64;
@@ -45,7 +46,7 @@ final class RevocationGossip {
   private final BiPredicate<Integer, Frame.Builder> send;
   private final Calls calls = new Calls();
   private final List<Tour> tours = new ArrayList<>();
-  
+
   private volatile long mayCompareAt = Long.MIN_VALUE;
 
   /** {@code send} says whether the node seems to be there. */
@@ -123,7 +124,9 @@ final class RevocationGossip {
     return new ArrayList<>(all.filter(node -> node != self && !map.isGone(node)).boxed().toList());
   }
 
-  private void visit(Collection<Integer> nodes, List<RevocationEntry> news, Consumer<Replies> done) { Tour tour = new Tour(new ArrayDeque<>(nodes), news, done);
+  private void visit(
+      Collection<Integer> nodes, List<RevocationEntry> news, Consumer<Replies> done) {
+    Tour tour = new Tour(new ArrayDeque<>(nodes), news, done);
     tours.add(tour);
     tour.advance();
   }
@@ -136,7 +139,7 @@ final class RevocationGossip {
     private final Map<Integer, Calls.Group> running = new LinkedHashMap<>();
     private Loop.@Nullable Timer silence;
     private final Map<Integer, Frame> replied = new LinkedHashMap<>();
-private long repliedAt = loop.nowMillis();
+    private long repliedAt = loop.nowMillis();
 
     Tour(Deque<Integer> waiting, List<RevocationEntry> news, Consumer<Replies> done) {
       this.waiting = waiting;
@@ -194,9 +197,9 @@ private long repliedAt = loop.nowMillis();
       if (group != null) {
         group.forget();
         if (last != null) {
- replied.put(node, last);
- repliedAt = loop.nowMillis();
-}
+          replied.put(node, last);
+          repliedAt = loop.nowMillis();
+        }
         advance();
       }
     }

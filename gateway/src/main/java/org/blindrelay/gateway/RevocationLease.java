@@ -1,7 +1,6 @@
 package org.blindrelay.gateway;
 
 import java.util.ArrayList;
-
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -148,7 +147,7 @@ final class RevocationLease {
   private boolean settles(Frame last) {
     return last.hasRevocations()
         ? RevocationWire.isSame(known.list(), last.getRevocations())
-            : last.getRefusal().getReason() == Refusal.Reason.MALFORMED;
+        : last.getRefusal().getReason() == Refusal.Reason.MALFORMED;
   }
 
   private void judge() {

@@ -1,11 +1,8 @@
 package org.blindrelay.gateway;
 
-import org.jspecify.annotations.Nullable;
-import org.blindrelay.host.NodeEnvironment;
-import org.blindrelay.host.NodeEvents;
-import java.util.Queue;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Queue;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
@@ -16,6 +13,8 @@ import org.blindrelay.format.PublicKey;
 import org.blindrelay.format.Verifier;
 import org.blindrelay.host.KnownRevocations;
 import org.blindrelay.host.Maps;
+import org.blindrelay.host.NodeEnvironment;
+import org.blindrelay.host.NodeEvents;
 import org.blindrelay.reconcile.Loop;
 import org.blindrelay.reconcile.RevocationSync;
 import org.blindrelay.reconcile.RevocationWire;
@@ -23,6 +22,7 @@ import org.blindrelay.reconcile.Wire;
 import org.blindrelay.wire.Frame;
 import org.blindrelay.wire.Refusal;
 import org.blindrelay.wire.Revocations;
+import org.jspecify.annotations.Nullable;
 
 /** Takes and hands out entries of the revocation list, on the gateway's loop. */
 public final class RevocationService implements RevocationSync.Holder {
@@ -45,13 +45,14 @@ public final class RevocationService implements RevocationSync.Holder {
 
   RevocationService(
       int self,
-      NodeEnvironment environment, Maps maps,
+      NodeEnvironment environment,
+      Maps maps,
       KnownRevocations known,
       Verifier verifier,
       BiPredicate<Integer, Frame.Builder> send,
       Runnable changed) {
     this.loop = environment.gateway();
-this.events = environment.events();
+    this.events = environment.events();
     this.known = known;
     this.verifier = verifier;
     this.changed = changed;
@@ -159,7 +160,8 @@ this.events = environment.events();
   /** Takes such a reply. Its request's number is the time at which the news was sent. */
   public void tookNews(int node, Frame reply) {
     if (reply.getRevocationsHash() == known.shortHash()) {
-      lease.answered(node, reply.getRequest(), reply.getKnownRevocations().getDoubt(), reply.getMapVersion());
+      lease.answered(
+          node, reply.getRequest(), reply.getKnownRevocations().getDoubt(), reply.getMapVersion());
     }
   }
 

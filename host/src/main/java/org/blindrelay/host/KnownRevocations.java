@@ -1,6 +1,7 @@
 package org.blindrelay.host;
 
 import static org.blindrelay.store.Engine.Table.PRIVATE;
+
 import java.util.ArrayList;
 import java.util.List;
 import org.blindrelay.access.Organization;
@@ -25,7 +26,7 @@ public final class KnownRevocations {
   private final Engine engine;
   private final NodeEnvironment environment;
   private final RevocationCopy copy;
- private final List<RevocationEntry> fromCopy;
+  private final List<RevocationEntry> fromCopy;
   private volatile RevocationList list;
   private volatile Doubt doubt;
   private volatile long currentUntil = Long.MIN_VALUE;

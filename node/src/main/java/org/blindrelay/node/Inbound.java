@@ -106,13 +106,19 @@ final class Inbound implements Link.Listener {
     } else if (!map.isGone(node) && frame.hasRevocations()) {
       Consumer<Frame.Builder> reply =
           out ->
-              link.send(out.setRequest(frame.getRequest()).setSession(frame.getSession()).setMapVersion(maps.current().version()).build());
+              link.send(
+                  out.setRequest(frame.getRequest())
+                      .setSession(frame.getSession())
+                      .setMapVersion(maps.current().version())
+                      .build());
       gatewayLoop.execute(() -> revocations.serveNode(frame.getRevocations(), reply));
     } else if (!map.isGone(node)) {
       revocations.heard(node, frame.getRevocationsHash());
       neighbours.news.heard(node, frame.getMapVersion());
       gateway.overhear(node, frame);
-      shards.dispatch(frame, reply -> sendUnlessBehind(link, frame.hasNews() ? revocations.vouch(reply) : reply));
+      shards.dispatch(
+          frame,
+          reply -> sendUnlessBehind(link, frame.hasNews() ? revocations.vouch(reply) : reply));
     } else if (frame.hasInspect() && frame.getInspect().getSpace().isEmpty()) {
       shards.dispatch(frame, link::send);
     } else {

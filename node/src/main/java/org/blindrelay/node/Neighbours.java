@@ -64,7 +64,8 @@ final class Neighbours implements Nodes {
     this.random = environment.random();
     this.scout = new Scout(new Search(), loop, environment.dialer(), SCOUT_EVERY_MILLIS);
     this.pulls = new PullWindows(loop, this::stamp, peers::send);
-    this.batches = new NewsBatches(loop, (node, frame) -> ask(node, frame.setRequest(loop.nowMillis())));
+    this.batches =
+        new NewsBatches(loop, (node, frame) -> ask(node, frame.setRequest(loop.nowMillis())));
   }
 
   private final class Search implements Scout.Seeker {
@@ -85,8 +86,8 @@ final class Neighbours implements Nodes {
   }
 
   void start() {
- shards.revocations.start();
- maps.start(
+    shards.revocations.start();
+    maps.start(
         () -> {
           started = true;
           seat(maps.current());

@@ -32,7 +32,8 @@ public final class Node {
   public Node(NodeConfig config, Engine unmarked, Mark mark, NodeEnvironment environment) {
     MarkedEngine engine = new MarkedEngine(unmarked, mark, environment.random().nextLong());
     this.maps = new Maps(engine, config.map(), environment);
-    KnownRevocations revocations = new KnownRevocations(engine, engine.isIntact(), config.organization(), environment);
+    KnownRevocations revocations =
+        new KnownRevocations(engine, engine.isIntact(), config.organization(), environment);
     this.config = config;
     this.environment = environment;
     this.shards = new Shards(config, environment, maps, revocations);

@@ -34,12 +34,12 @@ final class CutoffMarks implements Dates {
   }
 
   @Override
- public long early() {
+  public long early() {
     return Math.min(positionOf(term), positionOf(undated)) - 1;
   }
 
   @Override
- public Age ageOf(Hash item) {
+  public Age ageOf(Hash item) {
     long position = space.position(item);
     if (position >= positionOf(term)) {
       return Age.LATE;

@@ -1,6 +1,5 @@
 package org.blindrelay.replica;
 
-import org.blindrelay.replica.Dates.Age;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -9,7 +8,6 @@ import org.blindrelay.access.RevocationList;
 import org.blindrelay.access.Role;
 import org.blindrelay.format.Bundle;
 import org.blindrelay.format.BundleHeader;
-import org.blindrelay.format.Domain;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.Item;
 import org.blindrelay.format.PublicKey;
@@ -18,7 +16,7 @@ import org.blindrelay.host.KnownRevocations;
 import org.blindrelay.reconcile.Holdings;
 import org.blindrelay.reconcile.Refused;
 import org.blindrelay.reconcile.Wire;
-import org.blindrelay.store.Cursor;
+import org.blindrelay.replica.Dates.Age;
 import org.blindrelay.store.LogEntry;
 import org.blindrelay.store.SpaceStore;
 import org.blindrelay.wire.Cutoff;
@@ -46,11 +44,13 @@ final class Cutoffs {
   Cutoffs(Replica replica) {
     this.replica = replica;
     this.holdings = replica.holdings;
- this.redating = new Redating(replica, this);
+    this.redating = new Redating(replica, this);
     this.revocations = replica.shard.host.revocations();
   }
 
-  /** A replica that may have lost its disk cannot tell when an item came, and notes that instead. */
+  /**
+   * A replica that may have lost its disk cannot tell when an item came, and notes that instead.
+   */
   void added(Item item) {
     RevocationList list = revocations.list();
     PublicKey author = authorOf(item);
@@ -95,13 +95,15 @@ final class Cutoffs {
         || list.revocationsOf(device).stream().noneMatch(each -> each.issuer().equals(asker))) {
       holdings.requireMember(space.id(), asker);
     }
-    Dates marks = revoked ? marks(space, device) : Dates.around(space, Wire.hash(request.getRecord()));
+    Dates marks =
+        revoked ? marks(space, device) : Dates.around(space, Wire.hash(request.getRecord()));
     if (!request.getDisputed().isEmpty()) {
       List<Hash> missed = Wire.hashes(request.getDisputed());
       missed.removeIf(id -> space.knows(id) && marks.ageOf(id) != Age.LATE);
       return Frame.newBuilder().setCutoff(Cutoff.newBuilder().setMissed(Wire.bytes(missed)));
     }
-    long from = Math.max(request.getAfter(), Math.min(known(space, device, request), marks.early()));
+    long from =
+        Math.max(request.getAfter(), Math.min(known(space, device, request), marks.early()));
     Cutoff.Builder page = scan(space, device, marks, from);
     return Frame.newBuilder().setCutoff(page.addAllIncarnations(replica.incarnations()));
   }
@@ -133,7 +135,7 @@ final class Cutoffs {
   }
 
   /** One page of the log. */
- Cutoff.Builder scan(SpaceStore space, PublicKey device, Dates marks, long from) {
+  Cutoff.Builder scan(SpaceStore space, PublicKey device, Dates marks, long from) {
     List<Hash> late = new ArrayList<>();
     List<Hash> undated = new ArrayList<>();
     List<Hash> records = new ArrayList<>();
@@ -155,7 +157,7 @@ final class Cutoffs {
       PublicKey author =
           header != null ? header.context().author() : authorOf(Item.parseStored(space.id(), body));
       Age age = device.equals(author) ? marks.ageOf(entry.id()) : null;
- if (age == Age.UNDATED) {
+      if (age == Age.UNDATED) {
         undated.add(entry.id());
       }
       if (age == Age.LATE) {

@@ -99,7 +99,8 @@ final class Redating {
       Cutoff.Builder page = Cutoff.newBuilder();
       try {
         if (!isRemoved()) {
-          page = cutoffs.scan(space(), subject.device, marks(), Math.max(position, marks().early()));
+          page =
+              cutoffs.scan(space(), subject.device, marks(), Math.max(position, marks().early()));
         }
       } catch (Refused e) {
         // An item is damaged on all three, so nobody can date what follows it.
@@ -156,7 +157,9 @@ final class Redating {
         Set<Hash> notEarly = new HashSet<>(Wire.hashes(reply.getCutoff().getLate()));
         late.addAll(notEarly);
         notEarly.addAll(Wire.hashes(reply.getCutoff().getMissed()));
-        undated.stream().filter(id -> !notEarly.contains(id)).forEach(id -> marks().date(id, Age.EARLY));
+        undated.stream()
+            .filter(id -> !notEarly.contains(id))
+            .forEach(id -> marks().date(id, Age.EARLY));
         undated.retainAll(notEarly);
       }
       ask(peer + 1);

@@ -1,6 +1,7 @@
 package org.blindrelay.server;
 
 import static java.util.stream.Collectors.joining;
+
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Base64;

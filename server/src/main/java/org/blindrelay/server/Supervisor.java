@@ -1,6 +1,5 @@
 package org.blindrelay.server;
 
-import org.blindrelay.host.RevocationCopy;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
@@ -11,6 +10,7 @@ import org.blindrelay.format.ClusterMap;
 import org.blindrelay.host.Measure;
 import org.blindrelay.host.NodeConfig;
 import org.blindrelay.host.NodeEvents;
+import org.blindrelay.host.RevocationCopy;
 import org.blindrelay.node.Node;
 import org.blindrelay.reconcile.Dialer;
 import org.blindrelay.reconcile.Link;

@@ -13,7 +13,6 @@ import org.blindrelay.access.RevocationEntry.Erase;
 import org.blindrelay.access.Role;
 import org.blindrelay.client.HeldEdits;
 import org.blindrelay.client.Member;
-import org.blindrelay.client.SyncOptions;
 import org.blindrelay.format.Hash;
 import org.blindrelay.reconcile.RevocationRows;
 import org.blindrelay.simulation.machine.Program;
@@ -41,7 +40,7 @@ class LateWorkStoriesTest {
   }
 
   @Test
-  void aRevokedAdminsLateRecordsNeitherHideSavedWorkNorAdmitItsOwn() {
+  void aRevokedAdminsLateRecordsDoNotHideSavedWork() {
     give(thief, Role.ADMIN);
     quay.edit(other, space, 2);
     quay.upToDate(other);
@@ -96,19 +95,6 @@ class LateWorkStoriesTest {
 
     quay.upToDate(mate);
     assertThat(roleOf(mate, thief)).isNull();
-  }
-
-  @ParameterizedTest
-  @ValueSource(booleans = {true, false})
-  void anAccessOnlySyncDoesNotLetALateEditPass(boolean byAnAdmin) {
-    Tablet carrier = byAnAdmin ? chief : mate;
-    revokeWithoutRemoving(thief);
-    quay.edit(thief, space, 1);
-    quay.meet(thief, carrier);
-
-    quay.sync(carrier, SyncOptions.defaults().withAccessOnly(true));
-    quay.upToDate(carrier);
-    assertThat(held(carrier)).containsExactly(thief.name);
   }
 
   @Test

@@ -155,7 +155,8 @@ class RevocationStoriesTest {
   @Test
   void itIsNotAckedWhileTwoReplicasOfAPartitionAreOutOfReach() {
     revokeAnna();
-    quay.loses = (from, frame) -> touches(from, replicas().get(0)) || touches(from, replicas().get(1));
+    quay.loses =
+        (from, frame) -> touches(from, replicas().get(0)) || touches(from, replicas().get(1));
     quay.sync(quay.admin);
     assertThat(Quay.core(quay.admin).<Boolean>with(parts -> parts.standing().hasUnsent())).isTrue();
   }
@@ -185,7 +186,10 @@ class RevocationStoriesTest {
     Hash space = crewed();
     Server deaf = replicas().get(0);
     revokeAnna();
-    BiPredicate<Socket, Frame> unheard = (from, frame) -> touches(from, deaf) && (isGossip(from, frame) || quay.world.tabletOf(from.program()) != null);
+    BiPredicate<Socket, Frame> unheard =
+        (from, frame) ->
+            touches(from, deaf)
+                && (isGossip(from, frame) || quay.world.tabletOf(from.program()) != null);
     quay.loses = unheard.or((from, frame) -> frame.hasLocate());
     quay.sync(quay.admin);
     quay.edit(quay.anna, space, 1);

@@ -1,13 +1,12 @@
 package org.blindrelay.simulation;
 
-import org.blindrelay.client.SyncResult;
-import java.time.Duration;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.blindrelay.simulation.Quay.core;
 import static org.blindrelay.simulation.machine.Scheduler.MILLI;
 import static org.blindrelay.simulation.machine.Scheduler.SECOND;
 
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -15,6 +14,7 @@ import org.blindrelay.access.RevocationEntry.Erase;
 import org.blindrelay.access.Role;
 import org.blindrelay.client.DocumentStatus;
 import org.blindrelay.client.SyncOptions;
+import org.blindrelay.client.SyncResult;
 import org.blindrelay.client.internal.Core;
 import org.blindrelay.client.internal.Freeing;
 import org.blindrelay.format.Hash;
@@ -202,7 +202,8 @@ class SavedStoriesTest {
     quay.attach(quay.anna, space, 100);
     // The third serves alone only for a few seconds.
     List<SyncResult> results = new ArrayList<>();
-    Uplink.sync(quay.anna.run(), SyncOptions.defaults().withTimeout(Duration.ofSeconds(2)), results::add);
+    Uplink.sync(
+        quay.anna.run(), SyncOptions.defaults().withTimeout(Duration.ofSeconds(2)), results::add);
     quay.scheduler.await(5 * SECOND, () -> !results.isEmpty());
     assertThat(results.get(0).upToDate()).isFalse();
     quay.edit(quay.ben, bensOwn, 1);

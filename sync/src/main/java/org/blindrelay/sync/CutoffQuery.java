@@ -1,6 +1,5 @@
 package org.blindrelay.sync;
 
-import org.blindrelay.wire.Refusal;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashMap;
@@ -17,12 +16,13 @@ import org.blindrelay.store.Store;
 import org.blindrelay.wire.Cutoff;
 import org.blindrelay.wire.Frame;
 import org.blindrelay.wire.Locate;
+import org.blindrelay.wire.Refusal;
 
 /**
- * Asks a space's replicas what a device wrote before and after it was revoked, suspended or demoted, for its
- * removal, and for members to hold what came late until then. Whatever any replica of a quorum had
- * in time is kept, so all that was acked is. A replica that lacks an item has no say in it. Nor has
- * one that cannot date it, and all that are within reach are then heard.
+ * Asks a space's replicas what a device wrote before and after it was revoked, suspended or
+ * demoted, for its removal, and for members to hold what came late until then. Whatever any replica
+ * of a quorum had in time is kept, so all that was acked is. A replica that lacks an item has no
+ * say in it. Nor has one that cannot date it, and all that are within reach are then heard.
  */
 final class CutoffQuery {
   private static final int MAX_DISPUTED = 4096;
@@ -58,10 +58,7 @@ final class CutoffQuery {
     this.done = done;
     this.isMember = round.host.following().isMember(due.space());
     this.isBehind =
-        !readAll
-            || !isMember
-            || round.host.following().coverage().isBehind(due.space())
-            || !round.host.outbox().bundlesToBeSent(due.space()).isEmpty();
+        !readAll || !isMember || round.host.following().coverage().isBehind(due.space());
     this.store = round.host.holdings().store();
     this.quorums = round.quorums(due.space());
   }

@@ -312,7 +312,9 @@ public final class LiveSync {
       Verified verified = holdings.verifier().verify(space, push.getItem().toByteArray());
       item = verified.item();
       FormatException.check(
-          item instanceof Bundle bundle && host.following().isMember(space) && !host.removals().isInQuestion(space, bundle.context().author()),
+          item instanceof Bundle bundle
+              && host.following().isMember(space)
+              && !host.removals().isInQuestion(space, bundle.context().author()),
           "only a sync takes this item");
       holdings.add(verified, new Batch());
     } catch (FormatException e) {

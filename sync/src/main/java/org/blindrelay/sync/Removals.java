@@ -1,10 +1,10 @@
 package org.blindrelay.sync;
 
-import org.jspecify.annotations.Nullable;
 import java.util.Collection;
 import java.util.List;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.PublicKey;
+import org.jspecify.annotations.Nullable;
 
 /** What revocations, suspensions and demotions leave for this device to do, once it is in port. */
 public interface Removals {

@@ -1,9 +1,9 @@
 package org.blindrelay.sync;
 
-import java.util.function.Predicate;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.blindrelay.access.RevocationEntry;
 import org.blindrelay.format.Hash;
 import org.blindrelay.reconcile.RevocationSync;
@@ -98,7 +98,8 @@ final class RevocationRound {
     }
     if (!read.isEmpty() && store.unacked().isEmpty()) {
       store.level();
-      mayAsk = each -> read.contains(each.space()) || !round.host.following().isMember(each.space());
+      mayAsk =
+          each -> read.contains(each.space()) || !round.host.following().isMember(each.space());
       due = removals.due();
       due.removeIf(mayAsk.negate());
     }

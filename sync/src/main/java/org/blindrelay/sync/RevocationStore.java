@@ -155,8 +155,8 @@ public final class RevocationStore implements RevocationSync.Holder {
     if (!entries.isEmpty()) {
       RevocationList grown = list().with(entries);
       entries.forEach(entry -> put(batch, RECENT, entry.id()));
- engine.write(RevocationRows.put(batch, entries));
- entries.forEach(entry -> recent.add(entry.id()));
+      engine.write(RevocationRows.put(batch, entries));
+      entries.forEach(entry -> recent.add(entry.id()));
       list = grown;
     }
   }

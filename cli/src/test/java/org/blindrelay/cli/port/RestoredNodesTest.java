@@ -1,8 +1,5 @@
 package org.blindrelay.cli.port;
 
-import org.blindrelay.server.Disk;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.blindrelay.cli.port.Port.sync;
 
@@ -16,10 +13,13 @@ import org.blindrelay.client.Document;
 import org.blindrelay.client.DocumentStatus;
 import org.blindrelay.server.Backups;
 import org.blindrelay.server.ClusterLayout;
+import org.blindrelay.server.Disk;
 import org.blindrelay.server.LocalCluster;
 import org.blindrelay.server.Operator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Old backups cannot pass for a cluster that has gone on elsewhere. */
 class RestoredNodesTest {
@@ -83,6 +83,7 @@ class RestoredNodesTest {
         if (!foldersSurvive) {
           assertThat(lost.sync(Port.SYNC.withTimeout(TIME_TO_VOTE)).problems())
               .anyMatch(each -> each.contains("until an administrator has synced"));
+          port.admin.space("ship").document("log").put("{}");
           sync(port.admin);
         }
         assertThat(lost.sync(Port.SYNC).problems()).anyMatch(each -> each.contains("revoked"));

@@ -216,7 +216,8 @@ class RevocationRecoveryTest {
     Courier.deliver(dir.resolve("post"), port.cluster.clusterJson(), dir.resolve("signed"), null);
     sync(office);
 
-    assertThatThrownBy(() -> office.fetch("aurora", "saved", SYNC)).hasMessageContaining("follow it");
+    assertThatThrownBy(() -> office.fetch("aurora", "saved", SYNC))
+        .hasMessageContaining("follow it");
     office.space("aurora").follow();
     office.fetch("aurora", "saved", SYNC);
     assertThat(office.space("aurora").document("saved").exists()).isTrue();

@@ -236,7 +236,9 @@ final class DocumentFetch {
             Topic topic = source.address.topic();
             Slice slice = Slice.ofStored(space, bundle.id(), bundle.encoded(), topic);
             boolean held = source.isHeld(slice);
-            if (held && (!source.isAccessSettled() || source.shared.keyring().hasOpenCase(space, bundle.context().author()))) {
+            if (held
+                && (!source.isAccessSettled()
+                    || source.shared.keyring().hasOpenCase(space, bundle.context().author()))) {
               throw new NeedsSync("only the history tells which of a former member's edits stand");
             }
             tail.add(source.keys, slice.changes(), held);

@@ -145,7 +145,9 @@ public final class Core implements LoopHost {
     DeviceKeys recovery = Identity.keysOf(root);
     Credential credential =
         Credential.OF_RECOVERY_KEY.issue(root.signer(), recovery.id(), identity.id(), true);
-    Founding founding = Founding.of("directory", identity, credential, recovery, List.of(), device -> false, random);
+    Founding founding =
+        Founding.of(
+            "directory", identity, credential, recovery, List.of(), device -> false, random);
     Organization organization = new Organization(name, recovery, founding.record().id());
     workspace = new Workspace(engine, identity, organization, random, bundleLimit);
     Batch batch = identity.putSelf(new Batch());

@@ -1,6 +1,5 @@
 package org.blindrelay.client.internal;
 
-import org.blindrelay.sync.Outbox;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
@@ -19,6 +18,7 @@ import org.blindrelay.format.Topic;
 import org.blindrelay.reconcile.Holdings;
 import org.blindrelay.secrets.ContentKey;
 import org.blindrelay.sync.Coverage;
+import org.blindrelay.sync.Outbox;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,8 +43,8 @@ public final class DeviceKeyring implements Keyring {
 
   DeviceKeyring(
       Holdings holdings,
- Outbox outbox,
- PublicKey self,
+      Outbox outbox,
+      PublicKey self,
       EpochKeys keys,
       Recorder recorder,
       Coverage coverage,

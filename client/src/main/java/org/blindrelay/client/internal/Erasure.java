@@ -1,7 +1,5 @@
 package org.blindrelay.client.internal;
 
-import org.blindrelay.access.Role;
-import org.blindrelay.format.Statement;
 import static org.blindrelay.store.Engine.Table.PRIVATE;
 
 import java.util.ArrayList;
@@ -11,6 +9,7 @@ import org.blindrelay.access.Action;
 import org.blindrelay.access.RevocationEntry;
 import org.blindrelay.access.RevocationEntry.Erase;
 import org.blindrelay.access.Rights;
+import org.blindrelay.access.Role;
 import org.blindrelay.access.SpaceAccess;
 import org.blindrelay.client.documents.BacklogSalvage;
 import org.blindrelay.client.documents.SpaceReader;
@@ -19,6 +18,7 @@ import org.blindrelay.format.Decoder;
 import org.blindrelay.format.Encoder;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.PublicKey;
+import org.blindrelay.format.Statement;
 import org.blindrelay.store.Batch;
 import org.blindrelay.store.Engine;
 

@@ -1,10 +1,9 @@
 package org.blindrelay.client.internal;
 
-import org.blindrelay.format.PublicKey;
-import java.util.function.Predicate;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.function.Predicate;
 import org.blindrelay.access.AccessRecord;
 import org.blindrelay.access.Action;
 import org.blindrelay.access.Credential;
@@ -13,6 +12,7 @@ import org.blindrelay.access.Role;
 import org.blindrelay.access.Wraps;
 import org.blindrelay.format.Encoder;
 import org.blindrelay.format.Hash;
+import org.blindrelay.format.PublicKey;
 import org.blindrelay.format.Statement;
 import org.blindrelay.secrets.ContentKey;
 
@@ -27,7 +27,7 @@ record Founding(Statement record, Wraps wraps) {
       Credential credential,
       DeviceKeys recovery,
       List<Grantee> others,
- Predicate<PublicKey> getsNoKey,
+      Predicate<PublicKey> getsNoKey,
       Random random) {
     List<Grantee> all = new ArrayList<>(others);
     all.add(new Grantee(founder.name(), founder.keys(), Role.ADMIN));

@@ -1,7 +1,5 @@
 package org.blindrelay.client.internal;
 
-import org.blindrelay.sync.Outbox;
-import org.blindrelay.format.Item;
 import static java.util.Objects.requireNonNull;
 import static org.blindrelay.store.Engine.Table.PRIVATE;
 
@@ -26,12 +24,14 @@ import org.blindrelay.format.Decoder;
 import org.blindrelay.format.Domain;
 import org.blindrelay.format.Encoder;
 import org.blindrelay.format.Hash;
+import org.blindrelay.format.Item;
 import org.blindrelay.format.LruMap;
 import org.blindrelay.format.PublicKey;
 import org.blindrelay.reconcile.Holdings;
 import org.blindrelay.store.Batch;
 import org.blindrelay.store.Engine;
 import org.blindrelay.store.SpaceStore;
+import org.blindrelay.sync.Outbox;
 
 /**
  * Which bundles are held: a function of the items in the store, but for the {@link OpenCases}.
@@ -41,7 +41,8 @@ import org.blindrelay.store.SpaceStore;
  * are traced once and then remembered.
  *
  * <p>While none of the bundles that a removal names is here, the store is merely behind: those that
- * it has come before them, and the removal holds only those that a shipmate has brought since, which may be a fork. Nor does it hold any before a named bundle whose past is damaged here.
+ * it has come before them, and the removal holds only those that a shipmate has brought since,
+ * which may be a fork. Nor does it hold any before a named bundle whose past is damaged here.
  */
 final class Holds {
   private static final int MAX_CACHED_SPACES = 256;
@@ -64,18 +65,18 @@ final class Holds {
       Set<Hash> admitted,
       Map<Hash, Long> untraced,
       Set<Hash> carried,
- OpenCases cases,
- boolean hasUnsettled) {}
+      OpenCases cases,
+      boolean hasUnsettled) {}
 
   final LateBundles late;
   private final Trust trust;
   private final Holdings holdings;
- private final Outbox outbox;
+  private final Outbox outbox;
   private final Engine engine;
   private final Map<Hash, View> views = new LruMap<>(MAX_CACHED_SPACES);
 
   Holds(Holdings holdings, Outbox outbox, Trust trust) {
- this.outbox = outbox;
+    this.outbox = outbox;
     this.trust = trust;
     this.late = new LateBundles(holdings, trust, views::remove);
     this.holdings = holdings;
@@ -161,7 +162,7 @@ final class Holds {
     if (suspension != null
         && suspension.removal().action() instanceof Action.Remove failed
         && failed.device().equals(context.author())) {
-      
+
       removals.add(suspension.removal());
     }
     return removals.stream().anyMatch(removal -> !keeps(access.space(), removal.id(), bundle));
@@ -170,7 +171,11 @@ final class Holds {
   private boolean holds(SpaceAccess access, Hash removal, Hash bundle) {
     Long limit = view(access).untraced.get(removal);
     long position = limit == null ? 0 : holdings.store().space(access.space()).position(bundle);
-    boolean mayBeKept = limit != null && position != 0 && position <= limit && !view(access).carried.contains(bundle);
+    boolean mayBeKept =
+        limit != null
+            && position != 0
+            && position <= limit
+            && !view(access).carried.contains(bundle);
     return !mayBeKept && !keeps(access.space(), removal, bundle);
   }
 
@@ -239,7 +244,13 @@ final class Holds {
   }
 
   private View compute(SpaceAccess access, SpaceStore store) {
-    OpenCases cases = new OpenCases(access, store, trust, late, (position, author) -> carriedSince(store, position, author));
+    OpenCases cases =
+        new OpenCases(
+            access,
+            store,
+            trust,
+            late,
+            (position, author) -> carriedSince(store, position, author));
     Rights rights = cases.rights();
     Set<Hash> carried = new HashSet<>();
     Set<Hash> inEffect = new TreeSet<>();
@@ -258,10 +269,12 @@ final class Holds {
         if (!remove.kept().isEmpty() && remove.kept().stream().noneMatch(store::knows)) {
           untraced.put(record.id(), Long.MAX_VALUE);
           awaited.add(record.id());
- carried.addAll(carriedSince(store, store.position(record.id()), remove.device()));
- }
-      } else if (record.action() instanceof Action.Admit admit && rights.stands(record.id())
- && cases.of(record.author()).stream().noneMatch(open -> cases.mayBeLate(open, record.id()))) {
+          carried.addAll(carriedSince(store, store.position(record.id()), remove.device()));
+        }
+      } else if (record.action() instanceof Action.Admit admit
+          && rights.stands(record.id())
+          && cases.of(record.author()).stream()
+              .noneMatch(open -> cases.mayBeLate(open, record.id()))) {
         inEffect.add(record.id());
         admitted.addAll(admit.bundles());
       }
@@ -287,7 +300,9 @@ final class Holds {
         digest(inEffect, awaited),
         digest(inEffect, Set.of()),
         admitted,
-        untraced, carried, cases,
+        untraced,
+        carried,
+        cases,
         !untraced.isEmpty() || !rights.suspended().isEmpty());
   }
 

@@ -14,7 +14,6 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import org.blindrelay.access.SpaceAccess;
-
 import org.blindrelay.format.Bundle;
 import org.blindrelay.format.BundleHeader;
 import org.blindrelay.format.Hash;
@@ -42,11 +41,13 @@ final class KeptBundles {
   }
 
   /**
-   * All of a device's bundles but the late ones, readable here or not. If this device lacks the space's bundles, or has some that the replicas may lack, their heads are named.
+   * All of a device's bundles but the late ones, readable here or not. If this device lacks the
+   * space's bundles, or could not read it, the replicas' heads are named.
    */
   List<Hash> before(PublicKey device, Collection<Hash> late, Collection<Hash> replicasHeads) {
     if (!workspace.coverage.isBehind(store.id())
- && workspace.holdings.access(store.id()).isMember(workspace.identity.id()) && workspace.outbox.bundlesToBeSent(store.id()).isEmpty() && replicasHeads.stream().allMatch(store::knows)) {
+        && workspace.holdings.access(store.id()).isMember(workspace.identity.id())
+        && replicasHeads.stream().allMatch(store::knows)) {
       return requireNonNull(of(List.of(device), late).get(device));
     }
     List<Hash> listed = new ArrayList<>(replicasHeads);
@@ -60,7 +61,7 @@ final class KeptBundles {
   Map<PublicKey, List<Hash>> of(Collection<PublicKey> devices) {
     SpaceAccess access = workspace.holdings.access(store.id());
     Set<Hash> leftOut = new KeyGaps(workspace, access).hopelessBundles(devices);
-    
+
     devices.forEach(device -> leaveOutUndated(device, leftOut));
     return of(devices, leftOut);
   }

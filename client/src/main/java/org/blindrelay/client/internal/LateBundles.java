@@ -1,6 +1,5 @@
 package org.blindrelay.client.internal;
 
-import org.blindrelay.format.Statement;
 import static org.blindrelay.store.Engine.Table.PRIVATE;
 
 import java.util.BitSet;
@@ -14,6 +13,7 @@ import org.blindrelay.format.Encoder;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.Item;
 import org.blindrelay.format.PublicKey;
+import org.blindrelay.format.Statement;
 import org.blindrelay.reconcile.Holdings;
 import org.blindrelay.store.Batch;
 import org.blindrelay.store.Engine;
@@ -53,9 +53,9 @@ final class LateBundles {
     long position = holdings.store().space(item.space()).position(item.id());
     if (position < known.firstUndated) {
       save(item.space(), open, new Dating(position, known.late));
- } else if (open.kind() == OpenCase.Kind.SUSPENDED) {
- changed.accept(item.space());
- }
+    } else if (open.kind() == OpenCase.Kind.SUSPENDED) {
+      changed.accept(item.space());
+    }
   }
 
   Dating of(Hash space, OpenCase open) {
@@ -108,11 +108,8 @@ final class LateBundles {
     return engine.get(PRIVATE, key(space, open)) != null;
   }
 
-  /**
-   * Takes the replicas' word. It says nothing of the items at unsaved positions, nor of unsent
-   * bundles, which are undated even if they came before this device had heard.
-   */
-  void dated(Hash space, OpenCase open, Collection<Hash> late, BitSet unsaved, Set<Hash> unsent) {
+  /** Takes the replicas' word. It says nothing of the items at these positions. */
+  void dated(Hash space, OpenCase open, Collection<Hash> late, BitSet unsaved) {
     Dating known = of(space, open);
     Set<Hash> all = new TreeSet<>(known.late);
     all.addAll(late);
@@ -120,7 +117,7 @@ final class LateBundles {
     long firstUndated =
         unsaved.stream()
             .asLongStream()
-            .filter(at -> at >= known.firstUndated || unsent.contains(store.entry(at).id()))
+            .filter(at -> at >= known.firstUndated)
             .filter(at -> open.device().equals(authorOf(holdings.item(space, at))))
             .filter(at -> !all.contains(store.entry(at).id()))
             .findFirst()

@@ -103,8 +103,8 @@ public final class Membership {
         || !state.closesDemotions()
         || workspace.coverage.isBehind(space)
         || workspace.holdings.isAccessDamaged(space)
- || !workspace.trust.unremoved(access()).isEmpty()
- || !new KeyGaps(workspace, access()).needed().isEmpty()) {
+        || !workspace.trust.unremoved(access()).isEmpty()
+        || !new KeyGaps(workspace, access()).needed().isEmpty()) {
       return false;
     }
     List<Grantee> demoted = Grantee.sorted(Demotions.dueHere(workspace, access()));
@@ -127,7 +127,10 @@ public final class Membership {
         closed.keySet(),
         (device, kept) ->
             Action.Remove.closing(
-                device, kept, requireNonNull(late.get(device)), requireNonNull(closed.get(device))));
+                device,
+                kept,
+                requireNonNull(late.get(device)),
+                requireNonNull(closed.get(device))));
     recordGrants(demoted);
     workspace.recorder.rotate(space);
     return true;
@@ -228,7 +231,8 @@ public final class Membership {
   }
 
   /** Removes a revoked device, so that of all its items just the late ones lose effect. */
-  void removeRevoked(Hash authority, PublicKey device, Collection<Hash> late, Collection<Hash> replicasHeads) {
+  void removeRevoked(
+      Hash authority, PublicKey device, Collection<Hash> late, Collection<Hash> replicasHeads) {
     List<Hash> kept = new KeptBundles(workspace, space).before(device, late, replicasHeads);
     Set<Hash> overruled = new LinkedHashSet<>(late);
     overruled.removeIf(id -> !access().has(id));
@@ -249,7 +253,8 @@ public final class Membership {
                       (RevocationEntry entry) -> !entry.issuer().equals(workspace.identity.id()))
                   .thenComparing(entry -> entry.encoded().length))
           .ifPresent(
-              entry -> removals.add(Action.Remove.ofRevoked(device, kept, listed, entry.encoded())));
+              entry ->
+                  removals.add(Action.Remove.ofRevoked(device, kept, listed, entry.encoded())));
     }
     removals.forEach(
         each -> workspace.recorder.record(space, authority, each, Wrapping.NONE, new Batch()));

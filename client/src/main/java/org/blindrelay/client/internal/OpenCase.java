@@ -1,14 +1,13 @@
 package org.blindrelay.client.internal;
 
-import org.blindrelay.access.AccessRecord;
 import java.util.ArrayList;
 import java.util.List;
+import org.blindrelay.access.AccessRecord;
 import org.blindrelay.access.Action;
 import org.blindrelay.access.Rights;
 import org.blindrelay.access.Role;
 import org.blindrelay.access.SpaceAccess;
 import org.blindrelay.access.Suspension;
-
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.PublicKey;
 import org.jspecify.annotations.Nullable;
@@ -66,7 +65,9 @@ record OpenCase(Kind kind, PublicKey device, @Nullable Hash record) {
 
   /** Whether it can take the effect from the device's bundles, and not only from its records. */
   boolean concernsBundles(SpaceAccess access) {
-    return kind != Kind.DEMOTED || record == null || !access.record(record).gives(device, Role.WRITER);
+    return kind != Kind.DEMOTED
+        || record == null
+        || !access.record(record).gives(device, Role.WRITER);
   }
 
   /** The bundles that a failed removal of the device would have kept. */

@@ -1,7 +1,7 @@
 package org.blindrelay.client.internal;
 
-import org.blindrelay.format.Encoder;
 import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -11,10 +11,11 @@ import java.util.Map;
 import java.util.Set;
 import org.blindrelay.access.Rights;
 import org.blindrelay.access.SpaceAccess;
+import org.blindrelay.client.internal.LateBundles.Dating;
+import org.blindrelay.format.Encoder;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.PublicKey;
 import org.blindrelay.store.SpaceStore;
-import org.blindrelay.client.internal.LateBundles.Dating;
 
 /**
  * A space's {@link OpenCase open cases} at one moment, with what is known of each, and the rights
@@ -88,9 +89,9 @@ final class OpenCases {
   }
 
   /**
-   * Whether an item is late, or is to be taken for that until it is dated. All of a revoked device's
-   * are, and those of a suspended one that a shipmate has brought. One that was only fetched has no
-   * position.
+   * Whether an item is late, or is to be taken for that until it is dated. All of a revoked
+   * device's are, and those of a suspended one that a shipmate has brought. One that was only
+   * fetched has no position.
    */
   boolean mayBeLate(OpenCase open, Hash item) {
     long position = store.position(item);

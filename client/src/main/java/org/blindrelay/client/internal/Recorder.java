@@ -136,7 +136,8 @@ final class Recorder {
   }
 
   Hash record(Hash space, Action action, Wraps wraps, Batch alsoWrite) {
-    return record(space, authority(holdings.access(space), action.requires()), action, wraps, alsoWrite);
+    return record(
+        space, authority(holdings.access(space), action.requires()), action, wraps, alsoWrite);
   }
 
   /** The same under a given grant, which need not be in effect. */

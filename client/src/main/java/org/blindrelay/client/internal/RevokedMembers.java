@@ -1,32 +1,33 @@
 package org.blindrelay.client.internal;
 
-import java.util.HashSet;
-import java.util.TreeSet;
-import org.blindrelay.access.Suspension;
-import org.blindrelay.access.Action;
-import org.jspecify.annotations.Nullable;
 import static java.util.stream.Collectors.toList;
 import static org.blindrelay.store.Engine.Table.PRIVATE;
 
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.TreeSet;
 import org.blindrelay.access.AccessRecord;
+import org.blindrelay.access.Action;
 import org.blindrelay.access.RevocationList;
 import org.blindrelay.access.Rights;
 import org.blindrelay.access.Role;
 import org.blindrelay.access.SpaceAccess;
+import org.blindrelay.access.Suspension;
 import org.blindrelay.format.Decoder;
 import org.blindrelay.format.Encoder;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.PublicKey;
 import org.blindrelay.store.Batch;
 import org.blindrelay.sync.Removals;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps track of the revoked devices that are still in this one's spaces, and of the spaces that have {@link Suspects} or other {@link OpenCases}.
+ * Keeps track of the revoked devices that are still in this one's spaces, and of the spaces that
+ * have {@link Suspects} or other {@link OpenCases}.
  */
 final class RevokedMembers implements Removals {
   private final Workspace workspace;
@@ -155,7 +156,9 @@ final class RevokedMembers implements Removals {
   @Override
   public boolean isRipe(Due due) {
     return !workspace.holdings.isAccessDamaged(due.space())
-        && late().isRipe(due.space(), caseOf(due), workspace.outbox.saved().unsavedPositions(due.space()));
+        && late()
+            .isRipe(
+                due.space(), caseOf(due), workspace.outbox.saved().unsavedPositions(due.space()));
   }
 
   private OpenCase caseOf(Due due) {
@@ -163,8 +166,10 @@ final class RevokedMembers implements Removals {
     if (record == null) {
       return OpenCase.revoked(due.device());
     }
-    boolean fails = workspace.holdings.access(due.space()).record(record).action() instanceof Action.Remove;
-    return new OpenCase(fails ? OpenCase.Kind.SUSPENDED : OpenCase.Kind.DEMOTED, due.device(), record);
+    boolean fails =
+        workspace.holdings.access(due.space()).record(record).action() instanceof Action.Remove;
+    return new OpenCase(
+        fails ? OpenCase.Kind.SUSPENDED : OpenCase.Kind.DEMOTED, due.device(), record);
   }
 
   private LateBundles late() {
@@ -189,7 +194,7 @@ final class RevokedMembers implements Removals {
   }
 
   private List<byte[]> rows() {
-    
+
     workspace.spaces.catchUp();
     return Rows.REVOKED_MEMBERS.values(workspace.engine);
   }
@@ -210,7 +215,7 @@ final class RevokedMembers implements Removals {
     // A removal is for good, so it must not leave out work that is merely unconfirmed here.
     BitSet unsaved =
         authority != null ? new BitSet() : workspace.outbox.saved().unsavedPositions(due.space());
-    late().dated(due.space(), caseOf(due), late, unsaved, workspace.outbox.bundlesToBeSent(due.space()));
+    late().dated(due.space(), caseOf(due), late, unsaved);
     if (authority != null) {
       workspace.membership(due.space()).removeRevoked(authority, due.device(), late, heads);
     }

@@ -159,7 +159,7 @@ public final class Revoker {
       return made;
     }
     standingRecords(notes, device).forEach(record -> made.add(record.id()));
- directory.notesBy(device).forEach(note -> made.add(note.id()));
+    directory.notesBy(device).forEach(note -> made.add(note.id()));
     for (DirectoryEntry entry : directory.enteredBy(device)) {
       made.add(list().enrolmentOf(entry.keys().id()));
       if (entry.appointment() != null) {

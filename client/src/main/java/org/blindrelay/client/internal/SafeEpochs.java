@@ -1,12 +1,12 @@
 package org.blindrelay.client.internal;
 
-import org.blindrelay.access.RevocationList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
 import org.blindrelay.access.AccessRecord;
 import org.blindrelay.access.Action;
+import org.blindrelay.access.RevocationList;
 import org.blindrelay.access.SpaceAccess;
 import org.blindrelay.format.Decoder;
 import org.blindrelay.format.Encoder;
@@ -45,7 +45,8 @@ final class SafeEpochs {
   byte[] toSeal(List<ContentKey> earlier) {
     Encoder out = new Encoder().raw(ContentKey.join(earlier));
     ListMark own = ownList();
-    return (own.entries == 0 ? out : out.id(own.hash).fixed(own.entries, COUNT_BYTES).id(own.ids)).toBytes();
+    return (own.entries == 0 ? out : out.id(own.hash).fixed(own.entries, COUNT_BYTES).id(own.ids))
+        .toBytes();
   }
 
   /**

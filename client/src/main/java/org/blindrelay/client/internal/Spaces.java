@@ -61,7 +61,7 @@ public final class Spaces {
             credential,
             workspace.organization.recovery(),
             workspace.directory.administrators(),
- workspace.trust::withholdsKeysFrom,
+            workspace.trust::withholdsKeysFrom,
             workspace.random);
     Hash space = workspace.recorder.publish(founding.record(), founding.wraps(), new Batch());
     return requireNonNull(current(space));

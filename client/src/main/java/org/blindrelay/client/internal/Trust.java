@@ -51,7 +51,8 @@ final class Trust {
   /** The other devices that are revoked, and that no effective removal keeps out of a space. */
   Set<PublicKey> unremoved(SpaceAccess access) {
     Set<PublicKey> unremoved = new TreeSet<>();
-    for (PublicKey device : list().entries().isEmpty() ? Set.<PublicKey>of() : access.rights().everGranted()) {
+    for (PublicKey device :
+        list().entries().isEmpty() ? Set.<PublicKey>of() : access.rights().everGranted()) {
       if (isRevokedOther(device)
           && (access.isMember(device) || access.rights().suspension(device) != null)) {
         unremoved.add(device);

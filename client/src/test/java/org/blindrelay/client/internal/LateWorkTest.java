@@ -1,13 +1,14 @@
 package org.blindrelay.client.internal;
 
-import org.blindrelay.store.Batch;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import org.blindrelay.access.Action;
 import org.blindrelay.access.Role;
 import org.blindrelay.format.Bundle;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.Item;
+import org.blindrelay.store.Batch;
 import org.blindrelay.sync.Removals;
 import org.junit.jupiter.api.Test;
 
@@ -138,6 +139,21 @@ class LateWorkTest {
     assertThat(office.fields(mate)).isEmpty();
     office.carry(admin, mate);
     assertThat(office.fields(mate)).containsExactly("kept");
+  }
+
+  @Test
+  void aRevokedAdminCannotAdmitItsOwnLateWork() {
+    Core thief = office.member("thief", Role.ADMIN);
+    Office.revoke(admin, "thief");
+    Office.inform(admin, mate);
+    office.write(thief, "forged");
+    List<Item> items = Office.items(thief, space);
+    Action admit = new Action.Admit(List.of(items.get(items.size() - 1).id()));
+    thief.with(parts -> parts.recorder.record(space, admit, Wrapping.NONE, new Batch()));
+
+    office.carry(thief, mate);
+
+    assertThat(office.fields(mate)).isEmpty();
   }
 
   private Hash write(String field) {

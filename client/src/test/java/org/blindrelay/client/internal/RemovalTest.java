@@ -1,7 +1,5 @@
 package org.blindrelay.client.internal;
 
-import org.blindrelay.format.Statement;
-import org.blindrelay.access.AccessRecord;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -10,6 +8,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
+import org.blindrelay.access.AccessRecord;
 import org.blindrelay.access.Action;
 import org.blindrelay.access.DeviceKeys;
 import org.blindrelay.access.Role;
@@ -18,6 +17,7 @@ import org.blindrelay.client.HeldEdits;
 import org.blindrelay.format.Bundle;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.Item;
+import org.blindrelay.format.Statement;
 import org.blindrelay.secrets.ContentKey;
 import org.blindrelay.store.Batch;
 import org.blindrelay.store.Engine.Table;

@@ -1,6 +1,5 @@
 package org.blindrelay.client.internal;
 
-import org.blindrelay.sync.RevocationStore;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -18,6 +17,7 @@ import org.blindrelay.format.Hash;
 import org.blindrelay.format.PublicKey;
 import org.blindrelay.secrets.ContentKey;
 import org.blindrelay.store.Batch;
+import org.blindrelay.sync.RevocationStore;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
