@@ -9,6 +9,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Random;
 import org.blindrelay.format.BlindrelayException;
+import org.blindrelay.store.Batch;
+import org.blindrelay.store.Engine;
+import org.blindrelay.store.ForwardingEngine;
+import org.blindrelay.store.StoreException;
+import org.blindrelay.store.sqlite.SqliteEngine;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -50,6 +55,62 @@ class FailedReadTest {
     try (Device tablet = open()) {
       assertThatThrownBy(() -> look(tablet)).hasMessageContaining("sync to fetch it");
       assertThat(tablet.core().holdings().store().damageCount()).isEqualTo(CHUNKS);
+    }
+  }
+
+  @Test
+  void aDiskWithNoByteLeftIsStillReadAndClosed() throws IOException {
+    bringTheFileBack();
+    Platform full =
+        new Platform() {
+          @Override
+          public Engine openStore(Path file, boolean fsync) {
+            return new ForwardingEngine(SqliteEngine.open(file, fsync)) {
+              @Override
+              public boolean hasRoom() {
+                return false;
+              }
+
+              @Override
+              public void sync() {
+                rollback();
+                throw new StoreException("the disk is full");
+              }
+
+              private boolean written;
+
+              @Override
+              public void write(Batch batch) {
+                written = true;
+                super.write(batch);
+              }
+
+              @Override
+              public void rollback() {
+                written = false;
+                super.rollback();
+              }
+
+              @Override
+              public void close() {
+                try {
+                  if (written) {
+                    sync();
+                  }
+                } finally {
+                  super.close();
+                }
+              }
+            };
+          }
+
+          @Override
+          public long elapsedMillis() {
+            return 0;
+          }
+        };
+    try (Device tablet = Device.open(dir.resolve("tablet"), KEY, OPTIONS.withPlatform(full))) {
+      assertThat(tablet.space("aurora").documents()).containsExactly("hull");
     }
   }
 

@@ -18,10 +18,12 @@ import org.blindrelay.client.SyncResult;
 import org.blindrelay.client.internal.Core;
 import org.blindrelay.client.internal.Freeing;
 import org.blindrelay.format.Hash;
+import org.blindrelay.format.Notice;
 import org.blindrelay.format.Verified;
 import org.blindrelay.simulation.check.Edits;
 import org.blindrelay.store.Batch;
 import org.blindrelay.store.MemoryEngine;
+import org.blindrelay.store.SpaceStore;
 import org.blindrelay.sync.FileOutput;
 import org.blindrelay.sync.FileReceipts;
 import org.blindrelay.wire.Frame;
@@ -141,6 +143,35 @@ class SavedStoriesTest {
 
     assertThat(status(quay.anna)).isEqualTo(DocumentStatus.SAVED);
     assertThat(anna.status().unackedChanges()).isEqualTo(1);
+  }
+
+  @Test
+  void ackedWorkThatNoSyncWillCoverIsLeftOutOfFiles() {
+    for (Tablet tablet : List.of(quay.anna, quay.ben)) {
+      quay.edit(tablet, space, 1);
+    }
+    ben.run(() -> ben.keyring().setFollowed(space, false));
+    List.of(quay.anna, quay.ben, quay.admin).forEach(quay::upToDate);
+    core(quay.admin).remove(space, quay.anna.name);
+    List.of(quay.admin, quay.anna, quay.anna).forEach(quay::upToDate);
+
+    assertThat(changesInFile(anna)).isZero();
+    assertThat(changesInFile(ben)).isZero();
+  }
+
+  @Test
+  void aDamagedNoticeKeepsNoWorkFromAShipmate() {
+    quay.edit(quay.anna, space, 1);
+    Hash inbox = Notice.inboxOf(quay.anna.id);
+    anna.run(
+        () -> {
+          SpaceStore notices = anna.holdings().store().space(inbox);
+          notices.log(0, 10).forEach(entry -> notices.markDamaged(entry.id()));
+          anna.holdings().reload();
+        });
+    quay.meet(quay.anna, quay.ben);
+
+    assertThat(ben.status().unackedChanges()).isEqualTo(1);
   }
 
   @Test

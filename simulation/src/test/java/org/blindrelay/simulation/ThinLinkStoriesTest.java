@@ -199,6 +199,26 @@ class ThinLinkStoriesTest {
     assertThat(core(quay.anna).outbox().saved().awaitsCluster(space)).isFalse();
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {700, 4400})
+  void anySyncEndsWhileAShipmateKeepsUploadingLargePhotos(int roundTripMillis) {
+    setRoundTrip(roundTripMillis * MILLI);
+    quay.world.network.place(quay.ben.run().program.host(), MILLI);
+    int[] photos = {0};
+    quay.loses =
+        (from, frame) -> {
+          if (sends(quay.anna, from) && frame.hasRead() && photos[0]++ < 15) {
+            quay.ben.run().act(run -> uploadPhoto(1_000_000));
+            quay.scheduler.after(300 * MILLI, () -> from.transmit(frame));
+            return true;
+          }
+          return false;
+        };
+
+    assertThat(quay.syncPatiently(quay.anna).currentAsOf()).isNotNull();
+    assertThat(photos[0]).isLessThan(10);
+  }
+
   private void uploadPhoto(int bytes) {
     quay.attach(quay.ben, space, bytes);
     Uplink.sync(quay.ben.run(), SyncOptions.defaults(), result -> {});

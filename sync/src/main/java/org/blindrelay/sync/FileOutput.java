@@ -76,6 +76,14 @@ public final class FileOutput {
   /** Each space's items, in the order to write them. */
   private Map<Hash, List<Hash>> select(List<Hash> whole) {
     List<Entry> entries = host.outbox().saved().uncovered();
+    // No sync covers these, so they would be in every file from now on.
+    Set<Hash> followed = host.following().spaces();
+    followed.removeIf(space -> !host.following().coverage().isFollowed(space));
+    entries.removeIf(
+        entry ->
+            entry.state() == Outbox.State.ACKED
+                && entry.kind() == Outbox.Kind.BUNDLE
+                && !followed.contains(entry.space()));
     entries.sort(Comparator.comparing(Entry::kind));
     Map<Hash, Set<Long>> positions = new LinkedHashMap<>();
     for (Entry entry : entries) {

@@ -63,11 +63,31 @@ public final class Following {
         listed.add(space);
       }
     }
+    if (hasDamagedNotice(holdings, self)) {
+      holdings.store().spaces().stream().filter(this::isMember).forEach(listed::add);
+    }
     return listed;
   }
 
+  /** All the spaces that a device can have read from the cluster. */
+  static Set<Hash> everGranted(Holdings holdings, PublicKey device) {
+    Set<Hash> granted = new LinkedHashSet<>();
+    inbox(holdings, device).forEach(notice -> granted.add(notice.grantedSpace()));
+    if (hasDamagedNotice(holdings, device)) {
+      holdings.store().spaces().stream()
+          .filter(space -> !holdings.access(space).rights().allGrants(device).isEmpty())
+          .forEach(granted::add);
+    }
+    return granted;
+  }
+
+  /** Only then do the stored spaces have to speak for themselves. */
+  private static boolean hasDamagedNotice(Holdings holdings, PublicKey device) {
+    return !holdings.store().space(Notice.inboxOf(device)).damage(1).isEmpty();
+  }
+
   /** A device's notices, newest first. */
-  static List<Notice> inbox(Holdings holdings, PublicKey device) {
+  private static List<Notice> inbox(Holdings holdings, PublicKey device) {
     Hash inbox = Notice.inboxOf(device);
     List<Notice> notices = new ArrayList<>();
     for (long position = holdings.store().space(inbox).end().position(); position > 0; position--) {

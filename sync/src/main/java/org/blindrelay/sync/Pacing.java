@@ -28,9 +28,11 @@ final class Pacing {
 
   private static final int QUICK_HANDSHAKE_MILLIS = 500;
   private static final int MAX_NEW_LINKS = 4;
+  private static final int MAX_RELEASED_ROUNDS = 3;
 
   private boolean hadQuickHandshake;
   private int newLinks;
+  private int releasedRounds;
   private int failedRounds;
   private int lateRoundsAtCap;
   private int spacesRead;
@@ -48,6 +50,16 @@ final class Pacing {
     long lease = MIN_LEASE_MILLIS + LEASE_ROUND_TRIPS * round.roundTripMillis;
     lease += (long) LEASE_MILLIS_PER_SPACE * spaces;
     return (int) Math.min(Vouching.LEASE_CAP_MILLIS, doubled(lease, lateRounds));
+  }
+
+  /** Counts a round that would have been the last, had it not given up its leases. */
+  void fetchedTooMuch() {
+    releasedRounds++;
+  }
+
+  /** Whether others keep saving so much that no round would ever be the last otherwise. */
+  boolean keepsLeases() {
+    return releasedRounds >= MAX_RELEASED_ROUNDS;
   }
 
   /** Whether a lease that was asked for this long ago must still stand at every replica. */

@@ -115,7 +115,8 @@ final class Pass implements Download.Events {
   @Override
   public void fetching(long bytes) {
     fetchedBytes += bytes;
-    if (fetchedBytes > (upload.isFast() ? FAST_LEASED_FETCH_BYTES : SLOW_LEASED_FETCH_BYTES)) {
+    if (fetchedBytes > (upload.isFast() ? FAST_LEASED_FETCH_BYTES : SLOW_LEASED_FETCH_BYTES)
+        && !rounds.pacing.keepsLeases()) {
       release();
     }
   }
@@ -174,6 +175,9 @@ final class Pass implements Download.Events {
       acks.retireConfirmed(topic == null);
       tryToComplete();
     } else {
+      if (!leased && leaseMillis > 0 && settled && complete) {
+        rounds.pacing.fetchedTooMuch();
+      }
       release();
       round.tally.makeDurable();
       List<String> problems = settled ? lastingDamage() : List.of();

@@ -73,6 +73,7 @@ public final class PeerSync implements Link.Listener {
   private final Loop loop;
   private final Events events;
   private final Tally tally;
+  private final boolean accessOnly;
   private final Deadline deadline;
   private final Calls calls = new Calls();
   private final Calls.Group requests = calls.group(this::send);
@@ -101,6 +102,7 @@ public final class PeerSync implements Link.Listener {
     this.holdings = host.holdings();
     this.loop = loop;
     this.events = events;
+    this.accessOnly = options.accessOnly();
     this.tally = new Tally(new Arrivals(host), options.listener());
     this.deadline =
         new Deadline(
@@ -271,7 +273,7 @@ public final class PeerSync implements Link.Listener {
       } else if (space != null) {
         pulling = true;
         // Only access records are taken until they show that this device belongs in the space.
-        pull(from, space, host.following().wantsDocuments(space) ? null : Topic.ACCESS);
+        pull(from, space, wantsDocuments(space) ? null : Topic.ACCESS);
         return;
       }
       offered.remove();
@@ -281,6 +283,10 @@ public final class PeerSync implements Link.Listener {
         finish();
       }
     }
+  }
+
+  private boolean wantsDocuments(Hash space) {
+    return !accessOnly && host.following().wantsDocuments(space);
   }
 
   private void pull(PublicKey from, Hash space, @Nullable Topic topic) {
@@ -300,7 +306,7 @@ public final class PeerSync implements Link.Listener {
               && !partial.contains(space)) {
             host.following().coverage().readFromShipmate(space);
           }
-          if (topic != null && host.following().wantsDocuments(space)) {
+          if (topic != null && wantsDocuments(space)) {
             pull(from, space, null);
           } else {
             loop.execute(() -> pullNext(from));

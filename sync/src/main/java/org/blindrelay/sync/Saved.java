@@ -145,7 +145,7 @@ public final class Saved {
   Set<Hash> spacesEverGranted() {
     if (grantedAtVersion != holdings.accessVersion()) {
       granted.clear();
-      Following.inbox(holdings, self).forEach(notice -> granted.add(notice.grantedSpace()));
+      granted.addAll(Following.everGranted(holdings, self));
       grantedAtVersion = holdings.accessVersion();
     }
     return new LinkedHashSet<>(granted);

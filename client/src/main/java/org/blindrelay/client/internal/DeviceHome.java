@@ -244,8 +244,16 @@ public final class DeviceHome implements AutoCloseable {
 
   @Override
   public void close() {
-    try (lock) {
-      engine.close();
+    try (lock;
+        engine) {
+      try {
+        engine.sync();
+      } catch (StoreException e) {
+        if (engine.hasRoom()) {
+          throw e;
+        }
+        engine.rollback(); // Each call has made its own writes durable. The rest can be recomputed.
+      }
     }
   }
 }
