@@ -14,11 +14,25 @@ A node asks one outside its partitions for the map. The founders' old map names 
 It does now. `Farewells` gives each departed node two live ones, which call at its address every 2 s and, if its old certificate answers, introduce themselves with the whole map. That is the way in which a new node
 already introduces itself, so nothing is new on the wire. A restarted replica waits 4 s for old leases, so the call nearly always comes before its vote. The node then exits, as any that has left.
 
+## A second fix: empty disks
+
+A node with an empty store voted at once, and vouched for restored ones. Three that had lost their disks told a tablet "up to date" of nothing.
+
+- A node's folder now has a file, `started`, from when it first had a store. If that is there and the store is not, the node is treated as restored: it votes only once another node
+  vouches for it, or after `backup confirm`.
+- A fresh copy of a node's keys has no such file, and cannot be told from a node of a new cluster. It is a *novice*: it votes, but vouches for nobody until it has met a node that was not restored.
+  So it no longer lets two backups pass for the cluster.
+
+I first let novices vouch only once *all* whom they asked were unrestored. Then a new cluster that lost one disk in its first seconds would have had nobody to vouch, so I dropped that before running it.
+
+The cost is one more command after all stores are lost, and up to three calls by each node at its first start. The test is
+`RestoredClusterTest.nodesThatLostTheirStoresVouchForNobodyAndWaitForTheOperator`. SEEN
+
 ## What is left
 
 - Three old disks that nobody can reach see the same frames whether the cluster lives or has burnt; that entry has the argument. Only a word from outside could settle it, and asking for one whenever no disk can be proved
   would stop the cluster after every power cut of three nodes.
-- Three *empty* disks do not wait for leases, and so may answer until the next call. A node with over eight departed ones to call takes longer to come round.
+- Two or three never-started copies of the founders' folders are a new cluster, as far as they can tell, until the next call. A node with over eight departed ones to call takes longer to come round.
 
 ## Cost
 

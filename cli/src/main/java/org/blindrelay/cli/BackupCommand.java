@@ -1,5 +1,6 @@
 package org.blindrelay.cli;
 
+import org.blindrelay.server.Confirmation;
 import java.nio.file.Path;
 import java.util.List;
 import org.blindrelay.server.Backups;
@@ -81,11 +82,21 @@ final class BackupCommand {
       })
   void confirm(
       @Option(names = "--dir", required = true, paramLabel = "D", description = NODE_HELP)
-          Path dir) {
+          Path dir,
+      @Option(
+              names = "--operator-key",
+              paramLabel = "FILE",
+              description =
+                  "Needed if keys were rotated since the backups. Default: D/../operator.key.")
+          @Nullable Path key) {
+    String done = "This node may vote, and will vouch for the other restored nodes.";
     Output.note(
-        Backups.confirm(new NodeDirectory(dir))
-            ? "This node may vote, and will vouch for the other restored nodes."
-            : "This node was not waiting for that.");
+        switch (new Confirmation(new NodeDirectory(dir)).give(key)) {
+          case NEEDLESS -> "This node was not waiting for that, or another vouches for it.";
+          case SIGNED -> done;
+          case UNSIGNED ->
+              done + " If keys were rotated since the backups, run this with --operator-key too.";
+        });
   }
 
   private static void warnOfDamage(Backups backups) {

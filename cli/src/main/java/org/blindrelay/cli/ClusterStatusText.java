@@ -68,6 +68,7 @@ final class ClusterStatusText {
         status.voters().stream()
             .filter(node -> !status.node(node).answers() && !status.node(node).standing().isGone())
             .filter(node -> status.node(node).state() != State.INCOMPATIBLE)
+            .filter(node -> status.node(node).state() != State.OTHER_KEYS)
             .toList();
     if (!status.canChangeMap() && !away.isEmpty()) {
       lines.add(

@@ -18,13 +18,16 @@ import org.jspecify.annotations.Nullable;
  *
  * @param cluster the operator's key, which names the cluster
  * @param seeds lasting addresses, such as a DNS name, at which some node of the cluster listens
+ * @param generation the version with which the cluster last came back from backups, or zero. No
+ *     move leads from an earlier version to that one, in which every entry is new.
  */
 public record ClusterMap(
     PublicKey cluster,
     long version,
     List<Node> nodes,
     List<Partition> partitions,
-    List<String> seeds) {
+    List<String> seeds,
+    long generation) {
   public static final int REPLICAS = 3;
   public static final int MAX_PARTITIONS = 1 << 16;
   public static final long MAX_VERSION = 1L << 36;
@@ -78,6 +81,11 @@ public record ClusterMap(
       String signature = FixedBytes.hex(operator.sign(digest(number, serial)));
       return new Node(
           address, zone, key, tlsPin, new Endorsement(serial, signature), state, changed);
+    }
+
+    /** Returns this entry as a version of the map changes it. */
+    public Node stamped(State now, long version) {
+      return new Node(address, zone, key, tlsPin, endorsement, now, version);
     }
 
     /** The endorsement's serial, or zero. */
@@ -144,8 +152,19 @@ public record ClusterMap(
     this(cluster, 1, nodes, partitions, List.of());
   }
 
+  /** The map of a cluster that was never restored. */
+  public ClusterMap(
+      PublicKey cluster,
+      long version,
+      List<Node> nodes,
+      List<Partition> partitions,
+      List<String> seeds) {
+    this(cluster, version, nodes, partitions, seeds, 0);
+  }
+
   public ClusterMap {
     check(version >= 1 && version <= MAX_VERSION, "a cluster map's version is out of range");
+    check(generation >= 0 && generation <= version, "a cluster map's generation is out of range");
     check(
         !partitions.isEmpty() && partitions.size() <= MAX_PARTITIONS,
         "a cluster map needs from 1 to 65,536 partitions");
@@ -183,6 +202,11 @@ public record ClusterMap(
 
   public boolean isGone(int node) {
     return nodes.get(node).state.isGone();
+  }
+
+  /** The serial of a node that is added now. It is above any from before the last restore. */
+  public long firstSerial() {
+    return generation + 1;
   }
 
   /** Starts the next version. */

@@ -19,8 +19,10 @@ import org.jspecify.annotations.Nullable;
  * update ends with the hash of the whole, so one that meets a map of another history is refused.
  */
 public final class MapCodec {
-  private static final int WHOLE = 0;
+  /** The bits of the first byte. */
   private static final int UPDATE = 1;
+
+  private static final int HAS_GENERATION = 2;
   private static final List<State> STATES =
       List.of(State.ACTIVE, State.DRAINING, State.LOST, State.RETIRED);
 
@@ -34,29 +36,34 @@ public final class MapCodec {
     return apply(null, encoded);
   }
 
-  /** What the holder of an older version lacks. Version 0 lacks everything. */
+  /** What the holder of an older version lacks. One from before its generation lacks everything. */
   public static byte[] update(ClusterMap map, long since) {
-    return write(new Encoder().u8(since <= 0 ? WHOLE : UPDATE), map, since)
+    boolean whole = since <= 0 || since < map.generation();
+    int kind = (whole ? 0 : UPDATE) | (map.generation() == 0 ? 0 : HAS_GENERATION);
+    return write(new Encoder().u8(kind), map, whole ? 0 : since)
         .id(digest(map))
         .toBytes();
   }
 
   /** Whether an update needs no older map. */
   public static boolean isWhole(byte[] update) {
-    return update.length > 0 && update[0] == WHOLE;
+    return update.length > 0 && (update[0] & UPDATE) == 0;
   }
 
   /** Returns the map that an update describes, or throws {@link FormatException}. */
   public static ClusterMap apply(@Nullable ClusterMap older, byte[] update) {
     Decoder in = new Decoder(update);
-    ClusterMap base = in.varint(UPDATE) == WHOLE ? null : older;
+    int kind = in.varint(UPDATE | HAS_GENERATION);
+    ClusterMap base = (kind & UPDATE) == 0 ? null : older;
     PublicKey cluster = in.publicKey();
     long version = in.varint();
     List<Node> nodes = read(in, base == null ? List.of() : base.nodes(), MapCodec::node);
     List<Partition> partitions =
         read(in, base == null ? List.of() : base.partitions(), MapCodec::partition);
     List<String> seeds = read(in, List.of(), Decoder::string);
-    ClusterMap map = new ClusterMap(cluster, version, nodes, partitions, seeds);
+    long generation = kind < HAS_GENERATION ? 0 : in.varint();
+    check(kind < HAS_GENERATION || generation != 0, "a cluster map's generation is zero");
+    ClusterMap map = new ClusterMap(cluster, version, nodes, partitions, seeds, generation);
     check(in.hash().equals(digest(map)), "the update does not continue this cluster map");
     in.finish();
     return map;
@@ -71,7 +78,7 @@ public final class MapCodec {
     write(out, map.nodes(), node -> node.changed() > since, MapCodec::node);
     write(out, map.partitions(), partition -> partition.epoch() > since, MapCodec::partition);
     write(out, map.seeds(), seed -> true, Encoder::string);
-    return out;
+    return map.generation() == 0 ? out : out.varint(map.generation());
   }
 
   /** Writes some entries of a list, each after its number plus one, and then a zero. */

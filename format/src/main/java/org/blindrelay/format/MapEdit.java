@@ -38,16 +38,16 @@ public final class MapEdit {
   public MapEdit putNode(int number, Node entry) {
     check(number >= 0 && number <= nodes.size(), "node numbers are given out in order");
     if (number == nodes.size()) {
-      nodes.add(stamped(entry, State.ACTIVE));
+      nodes.add(entry.stamped(State.ACTIVE, version));
     } else {
-      nodes.set(number, stamped(entry, present(number).state()));
+      nodes.set(number, entry.stamped(present(number).state(), version));
     }
     return this;
   }
 
   /** Declaring a node lost also starts a new epoch of each partition that it is a member of. */
   public MapEdit setState(int number, State state) {
-    nodes.set(number, stamped(present(number), state));
+    nodes.set(number, present(number).stamped(state, version));
     if (state == State.LOST) {
       partitions.replaceAll(
           old ->
@@ -92,7 +92,7 @@ public final class MapEdit {
 
   public ClusterMap build() {
     ClusterMap next =
-        new ClusterMap(base.cluster(), version, List.copyOf(nodes), List.copyOf(partitions), seeds);
+        new ClusterMap(base.cluster(), version, List.copyOf(nodes), List.copyOf(partitions), seeds, base.generation());
     base.checkVouchesFor(next);
     check(
         nodes.size() == base.nodes().size() || MapCodec.encode(next).length <= MAX_BYTES_TO_GROW,
@@ -104,10 +104,5 @@ public final class MapEdit {
     check(number >= 0 && number < nodes.size(), "there is no node " + number);
     check(!nodes.get(number).state().isGone(), "node " + number + " has left the cluster");
     return nodes.get(number);
-  }
-
-  private Node stamped(Node node, State state) {
-    return new Node(
-        node.address(), node.zone(), node.key(), node.tlsPin(), node.endorsement(), state, version);
   }
 }

@@ -67,6 +67,19 @@ class ClusterMapTest {
   }
 
   @Test
+  void aMapFromBeforeAGenerationIsReplacedWholeWhateverItHolds() {
+    ClusterMap lost = founded.edit().putNode(4, node().endorsed(operator, 4, 1)).build();
+    ClusterMap restored =
+        new ClusterMap(founded.cluster(), 90, founded.nodes(), founded.partitions(), List.of(), 90);
+    ClusterMap later = restored.edit().startMove(0, 0, 3).build();
+
+    assertThat(later.generation()).isEqualTo(90);
+    assertThat(MapCodec.apply(lost, MapCodec.update(later, lost.version()))).isEqualTo(later);
+    assertThat(MapCodec.update(later, 90)).hasSizeLessThan(100);
+    assertThat(MapCodec.apply(restored, MapCodec.update(later, 90))).isEqualTo(later);
+  }
+
+  @Test
   void anUpdateIsAsLargeAsWhatChangedAndLeadsFromAnyLaterVersionToo() {
     List<ClusterMap> versions = new ArrayList<>(List.of(founded));
     versions.add(founded.edit().putNode(4, node().endorsed(operator, 4, 1)).build());

@@ -58,6 +58,7 @@ final class DeviceSession implements Link.Listener, Room.Tenant {
   private final ReadAhead reading;
   private final Relay relay;
   private final Map<ByteString, Integer> pushed = new LruMap<>(REMEMBERED_PUSHES);
+  private final String release;
   private final Pulses pulses;
   private final Wait wait;
   private final Replies replies = new Replies(this::transmit);
@@ -86,6 +87,7 @@ final class DeviceSession implements Link.Listener, Room.Tenant {
     this.revocations = gateway.revocations;
     this.gateway = gateway;
     this.mapVersion = Math.max(1, hello.getMapVersion());
+    this.release = hello.getHello().getRelease();
     this.loop = gateway.loop;
     this.device = device;
     this.account = account;
@@ -409,7 +411,7 @@ final class DeviceSession implements Link.Listener, Room.Tenant {
   }
 
   private void sendMap(long since) {
-    Frame.Builder update = gateway.maps.update(since);
+    Frame.Builder update = gateway.maps.update(since, release);
     mapVersion = update.getMapVersion();
     send(update);
   }

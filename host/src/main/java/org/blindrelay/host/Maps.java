@@ -1,5 +1,6 @@
 package org.blindrelay.host;
 
+import org.blindrelay.format.Build;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.protobuf.ByteString;
@@ -82,6 +83,8 @@ public final class Maps {
   public void adopt(ClusterMap map, Consumer<ClusterMap> adopted) {
     if (isNewer(map, newest)) {
       newest.checkVouchesFor(map);
+      FormatException.check(
+          map.nodes().size() >= newest.nodes().size(), "the map has yet to take in later nodes");
       newest = map;
       store(map, () -> publish(map, adopted));
     }
@@ -101,6 +104,19 @@ public final class Maps {
             new Span(Math.min(since, map.version()), map.version()),
             span -> Wire.bytes(MapCodec.update(map, span.since)));
     return Frame.newBuilder().setMapUpdate(update).setMapVersion(map.version());
+  }
+
+  /** The same for a device of this release. Those before 0.3.0 cannot read a generation. */
+  public Frame.Builder update(long since, String release) {
+    ClusterMap map = current;
+    if (map.generation() == 0 || !Build.claimed(release).matches("0\\.[12]\\..*")) {
+      return update(since);
+    }
+    ClusterMap plain =
+        new ClusterMap(map.cluster(), map.version(), map.nodes(), map.partitions(), map.seeds());
+    return Frame.newBuilder()
+        .setMapUpdate(Wire.bytes(MapCodec.encode(plain)))
+        .setMapVersion(map.version());
   }
 
   private static boolean isNewer(ClusterMap one, ClusterMap other) {

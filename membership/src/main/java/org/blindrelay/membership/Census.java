@@ -21,6 +21,7 @@ public final class Census {
   private final Map<Integer, List<Integer>> unreachable = new HashMap<>();
   private final Set<Integer> restored = new HashSet<>();
   private final Set<Integer> incompatible = new HashSet<>();
+  private final Set<Integer> otherKeys = new HashSet<>();
 
   public void heard(int node, List<PartitionReport> report) {
     Map<Integer, PartitionReport> byPartition = new HashMap<>();
@@ -30,11 +31,24 @@ public final class Census {
   }
 
   public void setRestored(int node, boolean awaitsVouching) {
-    if (awaitsVouching) {
-      restored.add(node);
+    set(restored, node, awaitsVouching);
+  }
+
+  private static void set(Set<Integer> nodes, int node, boolean member) {
+    if (member) {
+      nodes.add(node);
     } else {
-      restored.remove(node);
+      nodes.remove(node);
     }
+  }
+
+  public void setOtherKeys(int node, boolean showsAnotherCertificate) {
+    set(otherKeys, node, showsAnotherCertificate);
+  }
+
+  /** Whether something answers at the node's address, with a certificate that the map lacks. */
+  public boolean hasOtherKeys(int node) {
+    return otherKeys.contains(node);
   }
 
   /** Whether the node answers that it came from a backup, and nobody has vouched for it yet. */
@@ -68,11 +82,7 @@ public final class Census {
   }
 
   public void setIncompatible(int node, boolean speaksAnotherProtocol) {
-    if (speaksAnotherProtocol) {
-      incompatible.add(node);
-    } else {
-      incompatible.remove(node);
-    }
+    set(incompatible, node, speaksAnotherProtocol);
   }
 
   /** Whether the node runs, and yet does not answer, since its protocol is another. */

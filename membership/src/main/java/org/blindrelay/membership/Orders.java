@@ -113,9 +113,9 @@ public final class Orders {
       if (known.isSameHostAs(node)) {
         return;
       }
-      // A new node's serial is 1 and a changed one's is higher, so two additions never collide.
+      // A changed node's serial is above a new one's, so two additions never collide.
       check(
-          node.serial() > Math.max(1, known.serial()),
+          node.serial() > Math.max(map.firstSerial(), known.serial()),
           "node " + number + " has changed meanwhile; run the command again");
       check(known.zone().equals(node.zone()), "a node cannot change its zone; replace it");
     }

@@ -66,6 +66,7 @@ public record Trouble(
     private final List<Integer> behind = new ArrayList<>();
     private final List<Integer> restored = new ArrayList<>();
     private final List<Integer> incompatible = new ArrayList<>();
+    private final List<Integer> otherKeys = new ArrayList<>();
     private final List<Integer> full = new ArrayList<>();
     private final List<Integer> cutOff = new ArrayList<>();
     private final List<Integer> stuck = new ArrayList<>();
@@ -90,6 +91,8 @@ public record Trouble(
           restored.add(node);
         } else if (!map.isGone(node) && census.isIncompatible(node)) {
           incompatible.add(node);
+        } else if (!map.isGone(node) && census.hasOtherKeys(node)) {
+          otherKeys.add(node);
         } else {
           (map.isGone(node) ? lost : census.answers(node) ? behind : silent).add(node);
         }
@@ -117,10 +120,18 @@ public record Trouble(
                 + ", keeping the data. Nothing is lost",
             "");
       }
+      if (!otherKeys.isEmpty()) {
+        return of(
+            "another certificate than the map's answers for " + name(otherKeys),
+            "for a node that was restored from before a rotation, run 'blindrelay backup confirm"
+                + " --operator-key FILE' on its host. If it is not the node that answers, start"
+                + " the node at that address, or replace it",
+            "");
+      }
       if (!restored.isEmpty()) {
         return of(
             name(restored)
-                + " came from a backup, and no node that did not has vouched for the map",
+                + " came from a backup or lost its store, and no other node has vouched for the map",
             "start any node that was not restored. Only if the whole cluster was lost, run"
                 + " 'blindrelay backup confirm' on one restored node's host",
             "");

@@ -17,6 +17,9 @@ public interface Link {
           + Build.VERSION
           + " and the other another protocol; upgrade the older to the same version";
 
+  /** In the reason for a close, if the other side's certificate was not the pinned one. */
+  String OTHER_CERTIFICATE = "its certificate is not the one in the cluster map";
+
   /** Hears about one link, one call at a time, on any thread. It must not block for long. */
   interface Listener {
     /**

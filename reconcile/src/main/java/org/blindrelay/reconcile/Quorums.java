@@ -45,6 +45,11 @@ public final class Quorums {
     return placement.epoch();
   }
 
+  /** No move leads here from an epoch before this one. */
+  public long generation() {
+    return map.generation();
+  }
+
   /** The nodes, by slot. */
   public List<Integer> members() {
     return members;

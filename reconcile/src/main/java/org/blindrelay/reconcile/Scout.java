@@ -60,6 +60,11 @@ public final class Scout implements Link.Listener {
     return timer != null;
   }
 
+  /** Whether every address has been asked, and has answered or hung up. */
+  public boolean isResting() {
+    return addresses.isEmpty() && links.isEmpty();
+  }
+
   public void start() {
     if (timer == null) {
       dialNext();
@@ -120,11 +125,18 @@ public final class Scout implements Link.Listener {
       return; // Somebody else has the address now.
     }
     int node = presentNode(map, tlsPin);
-    if (node >= 0 && !(node < known.nodes().size() && known.isGone(node))) {
+    if (node >= 0 && !hasLeft(node, known, map)) {
       seeker.found(map, node);
     } else if (!directed && map.nodes().stream().anyMatch(one -> one.tlsPin().equals(tlsPin))) {
       followDirections(map);
     }
+  }
+
+  /** Only the operator can bring such a node back, by endorsing it anew after a restore. */
+  private static boolean hasLeft(int node, ClusterMap known, ClusterMap its) {
+    return node < known.nodes().size()
+        && known.isGone(node)
+        && its.nodes().get(node).serial() <= known.nodes().get(node).serial();
   }
 
   /** A node that has left is not believed, but it knows where to ask. Once for each pass. */

@@ -44,6 +44,9 @@ final class Replica {
   /** Set while the store is one that began empty or came from a backup, and has not voted since. */
   private static final String UNPROVEN = "unproven";
 
+  /** The map's generation in which it last voted, unless that is the first. */
+  private static final String GENERATION = "generation";
+
   private static final int TIDY_MILLIS = 1000;
 
   final Shard shard;
@@ -81,14 +84,21 @@ final class Replica {
     this.scrub = new Scrub(holdings, shard.host.events());
     this.cutoffs = new Cutoffs(this);
     List<Integer> peers = quorums.peersOf(slot);
-    this.incarnations =
+    Incarnations saved =
         new Incarnations(quorums.placement(), slot, peers, process, store.meta(INCARNATIONS));
-    this.resumed = continuesFrom(store.meta(VOTED));
+    this.resumed = continuesFrom(store.meta(VOTED), saved.own());
+    boolean restored = !resumed && shard.host.events().cameFromBackup();
+    // Peers that have since begun empty count from one, and would take a backup's numbers for
+    // those of their successors.
+    this.incarnations =
+        restored ? new Incarnations(quorums.placement(), slot, peers, process, null) : saved;
     this.unproven =
         !resumed
             && (store.meta(INCARNATIONS) == null
                 || Arrays.equals(store.meta(UNPROVEN), new byte[] {1})
-                || shard.host.events().cameFromBackup());
+                || restored
+                || (quorums.generation() > 0
+                    && !Arrays.equals(store.meta(GENERATION), generationNote())));
     if (resumed) {
       incarnations.resume();
     }
@@ -127,7 +137,7 @@ final class Replica {
    */
   boolean carryOn(Quorums next) {
     int nextSlot = next.members().indexOf(shard.host.config().self());
-    if (!voting || !keepsVote(slot, nextSlot)) {
+    if (!voting || !keepsVote(slot, nextSlot) || next.generation() > quorums.epoch()) {
       return false;
     }
     inheritance.clear();
@@ -155,7 +165,7 @@ final class Replica {
   }
 
   /** Whether the process that left this note would still vote, had it only been paused. */
-  private boolean continuesFrom(byte @Nullable [] votedNote) {
+  private boolean continuesFrom(byte @Nullable [] votedNote, long incarnation) {
     if (votedNote == null || votedNote.length == 0) {
       return false;
     }
@@ -163,7 +173,8 @@ final class Replica {
     long lineage = note.varint();
     long epoch = note.varint();
     return lineage == shard.host.engine().lineage()
-        && note.varint() == incarnations.own()
+        && note.varint() == incarnation
+        && epoch >= quorums.generation()
         && (epoch == quorums.epoch()
             || (epoch < quorums.epoch()
                 && note.remaining() > 0
@@ -178,6 +189,10 @@ final class Replica {
   private void noteUnproven(boolean is) {
     byte[] note = {(byte) (is ? 1 : 0)};
     shard.disk.write(holdings.store().putMeta(new Batch(), UNPROVEN, note));
+  }
+
+  private byte[] generationNote() {
+    return new Encoder().varint(quorums.generation()).toBytes();
   }
 
   Quorums quorums() {
@@ -378,6 +393,9 @@ final class Replica {
     if (voting) {
       if (unproven) {
         noteUnproven(false);
+      }
+      if (unproven && quorums.generation() > 0) {
+        shard.disk.write(holdings.store().putMeta(new Batch(), GENERATION, generationNote()));
       }
       noteVoted(votedNote());
       announcer.start();

@@ -29,7 +29,7 @@ import org.blindrelay.replica.PartitionReport.Phase;
  *
  * <p>A store that is restored or began empty may lack what only a former replica still has, and so
  * may its peers'. Unless they all vote, it first takes in what every other node holds of the
- * partition.
+ * partition. So does any store in a new generation of the map, which no move has led to.
  */
 final class Startup {
   private final Replica replica;
@@ -73,7 +73,8 @@ final class Startup {
       return replica.shard.host.engine().oldLeaseMillis();
     }
     // The first incarnation has no earlier process, so no leases to wait out.
-    return replica.incarnations.own() == 1 ? 0 : Vouching.LEASE_CAP_MILLIS;
+    boolean first = replica.incarnations.own() == 1 && replica.quorums().generation() == 0;
+    return first ? 0 : Vouching.LEASE_CAP_MILLIS;
   }
 
   /** What is damaged here is left to the followers, as it is after a pause. */

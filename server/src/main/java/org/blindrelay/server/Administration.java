@@ -1,5 +1,6 @@
 package org.blindrelay.server;
 
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -74,7 +75,7 @@ public final class Administration {
               .findFirst()
               .orElse(known.size() + order.getPutCount());
       if (number >= known.size()) {
-        order.addPut(operator.endorse(number, directory(number).createOnce(host), 1));
+        order.addPut(operator.endorse(number, unused(number).createOnce(host), firstSerial()));
       }
       numbers.add(number);
     }
@@ -90,9 +91,9 @@ public final class Administration {
   }
 
   /** Whether an earlier run of the same command got that far. */
-  private static boolean wasAdded(ClusterMap.Node node, Host host) {
+  private boolean wasAdded(ClusterMap.Node node, Host host) {
     return node.state() == ClusterMap.State.ACTIVE
-        && node.serial() == 1
+        && node.serial() == firstSerial()
         && node.address().equals(host.address())
         && node.zone().equals(host.zone());
   }
@@ -130,7 +131,9 @@ public final class Administration {
   public void lose(List<Integer> nodes, boolean acceptLoss) {
     ClusterStatus status = operator.status();
     for (int node : nodes) {
-      if (status.node(node).state() != LocalCluster.State.DOWN) {
+      Member member = status.node(node);
+      if (member.state() != LocalCluster.State.DOWN
+          && (member.state() != LocalCluster.State.OTHER_KEYS || member.pid() != 0)) {
         throw new BlindrelayException(
             "node " + node + " still runs; use 'cluster remove', or stop it for good first");
       }
@@ -155,13 +158,18 @@ public final class Administration {
     if (old.state().isGone()) {
       throw new BlindrelayException("node " + node + " has left the cluster; choose another");
     }
+    ClusterMap.Node fresh = withNewKeys(operator, node);
+    long serial = Math.max(firstSerial(), old.serial()) + 1;
+    operator.order(Order.newBuilder().addPut(operator.endorse(node, fresh, serial)));
+    await(status -> status.node(node).state() == LocalCluster.State.SERVING);
+  }
+
+  static ClusterMap.Node withNewKeys(Operator operator, int node) {
+    ClusterMap.Node old = operator.charter().map().nodes().get(node);
     Keys keys = operator.makeKeys(node);
     PublicKey key = PublicKey.fromBytes(keys.getKey().toByteArray());
     Hash pin = Wire.hash(keys.getTlsPin());
-    ClusterMap.Node fresh = new ClusterMap.Node(old.address(), old.zone(), key, pin);
-    long serial = Math.max(1, old.serial()) + 1;
-    operator.order(Order.newBuilder().addPut(operator.endorse(node, fresh, serial)));
-    await(status -> status.node(node).state() == LocalCluster.State.SERVING);
+    return new ClusterMap.Node(old.address(), old.zone(), key, pin);
   }
 
   /** Gives an order, on the newest charter that can be found. */
@@ -265,7 +273,18 @@ public final class Administration {
     return line.toString();
   }
 
-  private NodeDirectory directory(int node) {
-    return ClusterLayout.node(operator.dir(), node);
+  private long firstSerial() {
+    return operator.charter().map().firstSerial();
+  }
+
+  /** The folder for a new node. */
+  private NodeDirectory unused(int number) {
+    NodeDirectory node = ClusterLayout.node(operator.dir(), number);
+    if (Files.exists(node.path().resolve(NodeDirectory.MAP_FILE))) {
+      throw new BlindrelayException(
+          (node.path() + " belongs to a node from before the cluster was restored; start that")
+              + " node if it has a backup, or else move the folder away");
+    }
+    return node;
   }
 }

@@ -105,18 +105,6 @@ public final class Backups {
     return exclusively(() -> Disk.locked(node.lock(), "the node", () -> restoreInto(node, backup)));
   }
 
-  /**
-   * Says that the whole cluster was restored, so that no node is left to vouch for this one. It may
-   * be running or not, and will vouch for the others. Returns whether it was waiting for that.
-   */
-  public static boolean confirm(NodeDirectory node) {
-    ServerMain.config(node);
-    RestoreMark mark = new RestoreMark(node);
-    boolean waiting = mark.isSet();
-    mark.clear();
-    return waiting;
-  }
-
   private Backup restoreInto(NodeDirectory node, Backup backup) {
     if (Disk.tree(node.data()).size() > 1) {
       throw new BlindrelayException(node.data() + " is not empty; move it away first");

@@ -22,6 +22,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class CharterFile {
   static final String NAME = "membership.json";
+
+  /** What 'backup confirm' leaves for a node, which may be writing the other file just then. */
+  private static final String CONFIRMED = "confirmed.json";
+
   private static final Gson GSON = JsonFiles.gson().create();
 
   private record Text(
@@ -35,8 +39,19 @@ final class CharterFile {
   private CharterFile() {}
 
   static Charter read(Path dir) {
-    Path file = dir.resolve(NAME);
-    String remedy = "; copy " + NAME + " from any node of the cluster";
+    Charter decided = read(dir, NAME);
+    Charter confirmed = Files.exists(dir.resolve(CONFIRMED)) ? read(dir, CONFIRMED) : decided;
+    return confirmed.version() > decided.version() ? confirmed : decided;
+  }
+
+  /** When the operator last confirmed a restore here, or zero. */
+  static long confirmedAt(Path dir) {
+    return dir.resolve(CONFIRMED).toFile().lastModified();
+  }
+
+  private static Charter read(Path dir, String name) {
+    Path file = dir.resolve(name);
+    String remedy = "; copy " + NAME + " from any node of the cluster to that name";
     if (!Files.exists(file)) {
       ClusterMap map = ClusterMapJson.parse(Disk.read(dir.resolve(NodeDirectory.MAP_FILE)));
       if (map.version() > 1) {
@@ -61,6 +76,14 @@ final class CharterFile {
 
   /** Returns after fsync. */
   static void write(Path dir, Charter charter) {
+    write(dir, NAME, charter);
+  }
+
+  static void writeConfirmed(Path dir, Charter charter) {
+    write(dir, CONFIRMED, charter);
+  }
+
+  private static void write(Path dir, String name, Charter charter) {
     JsonElement map = JsonParser.parseString(ClusterMapJson.print(charter.map()));
     Text text =
         new Text(
@@ -70,7 +93,7 @@ final class CharterFile {
             charter.absent(),
             charter.departures(),
             map);
-    Disk.write(dir.resolve(NAME), GSON.toJson(text) + "\n");
+    Disk.write(dir.resolve(name), GSON.toJson(text) + "\n");
   }
 
   /** Also writes the map for devices to pin. */

@@ -115,6 +115,8 @@ public record ClusterStatus(
         state = voting[node] == held[node] ? State.SERVING : State.CATCHING_UP;
       } else if (census.isIncompatible(node)) {
         state = State.INCOMPATIBLE;
+      } else if (census.hasOtherKeys(node) && !map.isGone(node)) {
+        state = State.OTHER_KEYS;
       }
       ready += condition.getSeatValue() >= Condition.Seat.READY_VALUE ? 1 : 0;
       members.add(

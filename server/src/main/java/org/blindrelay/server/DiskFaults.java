@@ -6,10 +6,11 @@ import java.util.List;
 
 /** Empties a node's disk, or takes it back in time. The node must be down. */
 record DiskFaults(NodeDirectory node) {
-  /** Deletes its data, and what it holds as a voter. */
+  /** Deletes its data, what it holds as a voter, and the sign that it ever had a store. */
   void wipe() {
     Disk.deleteTree(node.data());
     Disk.deleteTree(node.consensus());
+    Disk.deleteTree(node.started());
   }
 
   void backUp() {

@@ -77,6 +77,8 @@ public final class LocalCluster {
     SILENT,
     /** It shows its certificate, but does not speak this version's protocol. */
     INCOMPATIBLE,
+    /** What answers at its address has a certificate that the operator has not endorsed for it. */
+    OTHER_KEYS,
     CATCHING_UP,
     /** It counts toward the quorums of all its partitions. */
     SERVING
@@ -202,9 +204,9 @@ public final class LocalCluster {
   /** Starts the nodes that are down, and returns once all have caught up. */
   public void up() {
     List<Integer> nodes = present();
-    if (nodes.stream().allMatch(node -> new RestoreMark(directory(node)).isSet())) {
+    if (nodes.stream().allMatch(node -> new RestoreMark(directory(node)).isDue())) {
       throw new BlindrelayException(
-          "every node came from a backup, so none can vouch for the others. If the whole cluster"
+          "every node came from a backup or lost its store, so none can vouch for the others. If the whole cluster"
               + (" was lost, run 'blindrelay backup confirm --dir "
                   + directory(nodes.get(0)).path())
               + "' first");
@@ -278,7 +280,7 @@ public final class LocalCluster {
     SlowDisk.set(directory(node), slow);
   }
 
-  /** Kills a node and deletes its data, and what it holds as a voter. It stays down. */
+  /** Kills a node and deletes all that it has written. It stays down. */
   public void wipe(int node) {
     kill(node);
     new DiskFaults(directory(node)).wipe();

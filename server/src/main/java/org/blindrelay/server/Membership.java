@@ -1,5 +1,8 @@
 package org.blindrelay.server;
 
+import org.blindrelay.format.FormatException;
+import org.blindrelay.membership.Generation;
+import java.time.Instant;
 import java.io.File;
 import java.security.SecureRandom;
 import java.util.List;
@@ -43,6 +46,7 @@ final class Membership implements Steward.Host, AutoCloseable {
   private final Hindrances hindrances = new Hindrances();
   private volatile boolean outdated;
   private volatile @Nullable Run run;
+  private volatile long confirmedAt;
   private boolean closed;
 
   Membership(
@@ -55,12 +59,12 @@ final class Membership implements Steward.Host, AutoCloseable {
     this.config = config;
     this.dialer = dialer;
     this.supervisor = supervisor;
-    this.knowledge = new Knowledge(charter, this::keep);
+    this.knowledge = new Knowledge(charter, this::keep, this::meet);
     this.mark = new RestoreMark(directory);
     if (mark.isSet()) {
       Log.warn(
-          "this node came from a backup, and votes only once a node that did not vouches for its"
-              + " map. If the whole cluster was lost, run 'blindrelay backup confirm'");
+          "this node came from a backup or lost its store, and votes only once another vouches for"
+              + " its map. If the whole cluster was lost, run 'blindrelay backup confirm'");
     }
   }
 
@@ -85,6 +89,23 @@ final class Membership implements Steward.Host, AutoCloseable {
           }
           return now == null ? OpenLinks.REFUSER : now.links.track(now.steward.accept());
         });
+  }
+
+  private void takeConfirmed() {
+    long written = CharterFile.confirmedAt(directory.path());
+    if (written != confirmedAt) {
+      confirmedAt = written;
+      try {
+        knowledge.learn(CharterFile.read(directory.path()));
+      } catch (FormatException e) {
+        Log.error("cannot take the confirmed map (" + e.getMessage() + "); confirm again");
+      }
+    }
+  }
+
+  private Charter meet(Charter newer) {
+    supervisor.node().map(Node::map).ifPresent(knowledge::learn);
+    return Generation.meet(knowledge.map(), newer, config.self(), Instant.now());
   }
 
   private void keep(Charter charter) {
@@ -128,6 +149,7 @@ final class Membership implements Steward.Host, AutoCloseable {
 
   @Override
   public boolean isServing() {
+    takeConfirmed();
     supervisor.node().map(Node::map).ifPresent(knowledge::learn);
     List<PartitionReport> reports = supervisor.node().map(Node::report).orElse(List.of());
     boolean serving =
@@ -146,7 +168,21 @@ final class Membership implements Steward.Host, AutoCloseable {
 
   @Override
   public boolean isRestored() {
-    return mark.isSet();
+    if (mark.isSet()) {
+      return true;
+    }
+    takeConfirmed();
+    return false;
+  }
+
+  @Override
+  public boolean isNovice() {
+    return mark.isNovice();
+  }
+
+  @Override
+  public void settledIn() {
+    mark.settledIn();
   }
 
   @Override

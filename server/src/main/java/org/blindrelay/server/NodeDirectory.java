@@ -1,5 +1,7 @@
 package org.blindrelay.server;
 
+import java.util.Set;
+import java.util.List;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 
 import com.google.gson.Gson;
@@ -47,6 +49,27 @@ public record NodeDirectory(Path path) {
 
   Path lock() {
     return path.resolve("lock");
+  }
+
+  /** Holds the node's number, from when it first had a store. */
+  Path started() {
+    return path.resolve("started");
+  }
+
+  /** Whether {@link #data} is missing or empty. */
+  boolean hasNoStore() {
+    String[] names = data().toFile().list();
+    return names == null ? Files.notExists(data()) : Set.of("lost+found").containsAll(List.of(names));
+  }
+
+  /** The number of the entry that has this node's key, or -1. */
+  int numberIn(ClusterMap map) {
+    return map.nodes().stream().map(ClusterMap.Node::key).toList().indexOf(signer().publicKey());
+  }
+
+  /** The node's entry for a map in which it has this one, but for its keys. */
+  ClusterMap.Node withOwnKeys(ClusterMap.Node entry) {
+    return new ClusterMap.Node(entry.address(), entry.zone(), signer().publicKey(), tls().pin());
   }
 
   NodeSettings settings() {

@@ -6,9 +6,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.ClusterMap;
 import org.blindrelay.format.FixedBytes;
@@ -21,8 +18,6 @@ import org.blindrelay.membership.Trouble;
 import org.blindrelay.membership.link.Caller;
 import org.blindrelay.membership.link.Knowledge;
 import org.blindrelay.membership.steward.Watch;
-import org.blindrelay.reconcile.Loop;
-import org.blindrelay.transport.TlsDialer;
 import org.blindrelay.wire.control.Keys;
 import org.blindrelay.wire.control.Note;
 import org.blindrelay.wire.control.Order;
@@ -32,17 +27,13 @@ import org.blindrelay.wire.control.Order;
  * directory up to date with every newer charter that it hears of. For one thread; calls block.
  */
 public final class Operator implements AutoCloseable {
-  private static final long CALL_MILLIS = 3000;
   private static final Duration ORDER_LIMIT = Duration.ofSeconds(60);
   private static final Duration ORDER_PAUSE = Duration.ofMillis(100);
 
   private final Path dir;
   private final Signer signer;
   private final Knowledge knowledge;
-  private final CompletableFuture<Void> failed = new CompletableFuture<>();
-  private final Loops loops;
-  private final Loop loop;
-  private final Caller calls;
+  private final Enquiries nodes;
   private Census census = new Census();
 
   /** Takes the key from the directory. */
@@ -55,20 +46,18 @@ public final class Operator implements AutoCloseable {
     this.dir = Disk.attempt("find", dir, dir::toRealPath);
     this.signer = readKey(keyFile);
     this.knowledge = new Knowledge(CharterFile.read(dir), next -> keep(dir, next));
-    this.loops = new Loops(failed::completeExceptionally);
-    this.loop = loops.add("operator");
-    this.calls = new Caller(loop, new TlsDialer(null), Caller.OPERATOR, signer, knowledge);
+    this.nodes = new Enquiries(Caller.OPERATOR, signer, knowledge);
   }
 
   /** Another operator of the same directory may have got further. */
-  private static synchronized void keep(Path dir, Charter charter) {
+  static synchronized void keep(Path dir, Charter charter) {
     if (CharterFile.read(dir).version() < charter.version()) {
       ClusterLayout.complete(dir, charter);
       CharterFile.publish(dir, charter);
     }
   }
 
-  private static Signer readKey(Path file) {
+  static Signer readKey(Path file) {
     if (!Files.exists(file)) {
       throw new BlindrelayException(
           "this needs the operator's key, and there is no " + file + "; give --operator-key FILE");
@@ -91,41 +80,15 @@ public final class Operator implements AutoCloseable {
 
   /** Asks every node, again if that brings new nodes or keys to light. */
   public ClusterStatus status() {
-    while (true) {
-      ClusterMap asked = charter().map();
-      CompletableFuture<Void> answered = new CompletableFuture<>();
-      List<Watch> watch = new ArrayList<>();
-      Runnable check =
-          () -> {
-            if (watch.get(0).isIdle()) {
-              answered.complete(null);
-            }
-          };
-      watch.add(new Watch(loop, calls, knowledge, check));
-      loop.execute(watch.get(0)::survey);
-      loop.execute(check);
-      await(answered);
-      watch.get(0).replies().values().forEach(Operator::requireAccepted);
-      if (hasSameHosts(asked, charter().map())) {
-        census = watch.get(0).census();
-        return ClusterStatus.of(dir, charter(), watch.get(0));
-      }
-    }
+    Watch watch = nodes.survey();
+    watch.replies().values().forEach(Operator::requireAccepted);
+    census = watch.census();
+    return ClusterStatus.of(dir, charter(), watch);
   }
 
   /** What the nodes said to the last call of {@link #status}. */
   Census census() {
     return census;
-  }
-
-  private static boolean hasSameHosts(ClusterMap before, ClusterMap after) {
-    List<ClusterMap.Node> nodes = after.nodes();
-    for (int node = 0; node < before.nodes().size(); node++) {
-      if (!before.nodes().get(node).isSameHostAs(nodes.get(node))) {
-        return false;
-      }
-    }
-    return nodes.size() == before.nodes().size();
   }
 
   /** Returns once the voters have decided it. If they cannot, it may still take effect later. */
@@ -135,7 +98,7 @@ public final class Operator implements AutoCloseable {
     Note.Builder request = Note.newBuilder().setOrder(order);
     Map<Integer, Note> replies;
     do {
-      replies = ask(charter().voters(), request);
+      replies = nodes.ask(charter().voters(), request);
       replies.values().forEach(Operator::requireAccepted);
       if (replies.values().stream().anyMatch(Note::getDone)) {
         return;
@@ -152,7 +115,7 @@ public final class Operator implements AutoCloseable {
 
   /** Has a node make new keys. They never leave it, and it takes them up once the map has them. */
   Keys makeKeys(int node) {
-    Note reply = ask(List.of(node), Note.newBuilder().setMakeKeys(true)).values().iterator().next();
+    Note reply = nodes.ask(List.of(node), Note.newBuilder().setMakeKeys(true)).values().iterator().next();
     requireAccepted(reply);
     if (!reply.hasKeys()) {
       throw new BlindrelayException(reply.getFailure() + "; start it, and run this again");
@@ -162,32 +125,11 @@ public final class Operator implements AutoCloseable {
 
   /** Shows a node the newest charter, if it can be reached. */
   void tell(int node) {
-    ask(List.of(node), Note.newBuilder().setSurvey(true));
+    nodes.tell(node);
   }
 
   Order.Entry endorse(int number, ClusterMap.Node node, long serial) {
     return Orders.entry(number, node.endorsed(signer, number, serial));
-  }
-
-  private Map<Integer, Note> ask(List<Integer> nodes, Note.Builder request) {
-    Map<Integer, Note> replies = new TreeMap<>();
-    CompletableFuture<Void> answered = new CompletableFuture<>();
-    for (int node : nodes) {
-      Consumer<Note> collect =
-          reply -> {
-            replies.put(node, reply);
-            if (replies.size() == nodes.size()) {
-              answered.complete(null);
-            }
-          };
-      loop.execute(() -> calls.call(node, request, CALL_MILLIS, collect));
-    }
-    await(answered);
-    return replies;
-  }
-
-  private void await(CompletableFuture<Void> future) {
-    Polling.result(CompletableFuture.anyOf(future, failed));
   }
 
   private static void requireAccepted(Note reply) {
@@ -198,7 +140,6 @@ public final class Operator implements AutoCloseable {
 
   @Override
   public void close() {
-    loops.stop();
-    calls.close();
+    nodes.close();
   }
 }

@@ -4,7 +4,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 
 /**
- * A file that says that a node came from a backup, and that nobody has vouched for its map since.
+ * A file that says that a node came from a backup or lost its store, and that nobody has vouched for its map since.
  * While it is there the node votes in nothing. It lies outside the store, since the node's keys and
  * map are as old as the backup too.
  */
@@ -14,11 +14,56 @@ record RestoreMark(NodeDirectory node) {
   }
 
   void set() {
-    Disk.write(file(), "This node was restored from a backup. See docs/backup.md.\n");
+    Disk.write(file(), "This node was restored from a backup, or lost its store. See docs/backup.md.\n");
   }
 
   boolean isSet() {
     return Files.exists(file());
+  }
+
+  /** Whether it is set, or will be when the node starts. */
+  boolean isDue() {
+    return isSet() || (node.hasNoStore() && Files.exists(node.started()));
+  }
+
+  /** Call it before the store is opened, which makes an empty one if there is none. */
+  void beforeStart() {
+    if (isDue()) {
+      set();
+    } else if (node.hasNoStore() && !isUnproven()) {
+      Disk.write(novice(), "This node began empty, and has yet to meet the cluster.\n");
+    }
+  }
+
+  /** From now on, a missing store is a lost one. */
+  void storeOpened(int number) {
+    if (!Files.exists(node.started())) {
+      Disk.write(node.started(), number + "\n");
+    }
+  }
+
+  boolean isNovice() {
+    return Files.exists(novice());
+  }
+
+  void settledIn() {
+    delete(novice());
+  }
+
+  private Path novice() {
+    return node.path().resolve("novice");
+  }
+
+  /** The operator vouches for the map, and accepts a store that is lost. */
+  void confirm() {
+    if (isDue()) {
+      set();
+      if (node.hasNoStore()) {
+        delete(node.started());
+      }
+    }
+    clear();
+    settledIn();
   }
 
   /** The map is vouched for. The store stays {@link #isUnproven unproven}. */

@@ -73,13 +73,14 @@ public final class ServerMain {
     }
   }
 
-  /** Returns whether the node stopped because its entry in the map has changed. */
+  /** Returns whether the node stopped because its entry has changed, or its store has gone. */
   private static boolean run(NodeDirectory directory, Charter charter, NodeConfig config) {
     Path path = directory.path();
     CompletableFuture<Void> stopped = new CompletableFuture<>();
     try (FileChannel unusedLock = directory.tryLock().orElseThrow(() -> inUse(path));
         MarkFile mark = MarkFile.open(directory, config.signer().publicKey());
         Network network = new Network()) {
+      new RestoreMark(directory).beforeStart();
       Dialer dialer = dialer(network);
       Supervisor supervisor =
           new Supervisor(
@@ -88,7 +89,7 @@ public final class ServerMain {
       try (Membership membership = new Membership(directory, charter, config, dialer, supervisor)) {
         serve(directory, config, supervisor, membership, network);
         Log.line("stopped");
-        return membership.isOutdated();
+        return membership.isOutdated() || supervisor.hasLostStore();
       }
     } catch (IOException e) {
       throw new UncheckedIOException(e);
@@ -136,7 +137,7 @@ public final class ServerMain {
   private static NodeConfig config(NodeDirectory directory, ClusterMap map) {
     Signer signer = directory.signer();
     Path path = directory.path();
-    int self = map.nodes().stream().map(ClusterMap.Node::key).toList().indexOf(signer.publicKey());
+    int self = directory.numberIn(map);
     if (self < 0) {
       throw notInMap(directory);
     }
@@ -181,8 +182,8 @@ public final class ServerMain {
     return new BlindrelayException("a node already runs in " + path + "; stop it first");
   }
 
-  private static BlindrelayException notInMap(NodeDirectory directory) {
+  static BlindrelayException notInMap(NodeDirectory directory) {
     return new BlindrelayException(
-        "the keys in " + directory.path() + " are not in its map; copy the right files");
+        "the keys in " + directory.path() + " are not in its map; copy the right files. If it was restored from before a rotation, run 'backup confirm' for it, with --operator-key");
   }
 }

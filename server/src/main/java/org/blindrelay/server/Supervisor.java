@@ -50,6 +50,8 @@ final class Supervisor implements Runnable, NodeEvents {
   private volatile boolean leaving;
   private volatile boolean stopping;
   private volatile boolean superseded;
+  private volatile boolean storeLost;
+  private boolean hadStore;
 
   Supervisor(
       NodeConfig config,
@@ -105,10 +107,19 @@ final class Supervisor implements Runnable, NodeEvents {
       pause = System.nanoTime() - start > HEALTHY_NANOS ? FIRST_PAUSE_MILLIS : pause;
       Polling.until(Duration.ofMillis(pause), () -> stopping);
       pause = Math.min(MAX_PAUSE_MILLIS, 2 * pause);
+      if (!stopping && hadStore && directory.hasNoStore()) {
+        storeLost = true;
+        stop();
+      }
     }
     if (superseded) {
       throw SupersededException.record(directory);
     }
+  }
+
+  /** Whether it stopped because its store has gone, so that the node must start all over. */
+  boolean hasLostStore() {
+    return storeLost;
   }
 
   /** Sends devices on to other gateways, lets running syncs end, and then stops. */
@@ -195,6 +206,8 @@ final class Supervisor implements Runnable, NodeEvents {
     interruption = ended;
     try (RocksEngine engine = RocksEngine.open(directory.data());
         Chores unusedChores = new Chores(engine, directory)) {
+      hadStore = true;
+      new RestoreMark(directory).storeOpened(config.self());
       reportLoss(engine.lostRows());
       NodeRun run =
           new NodeRun(

@@ -45,6 +45,7 @@ final class Server implements Durability.Replica {
   private Memory memory;
   private boolean recovering;
   private boolean dead;
+  private boolean restored;
 
   /** The newest version of the map when it last lost a disk. */
   private long versionAtLoss;
@@ -247,6 +248,12 @@ final class Server implements Durability.Replica {
     use(disk);
   }
 
+  /** As {@link #replaceDisk}, and its processes know from then on that it came from a backup. */
+  void restore(Disk backup, long restartAt) {
+    replaceDisk(backup, restartAt);
+    restored = true;
+  }
+
   /** Kills the process, and starts the next at once. */
   void restartNow() {
     current.exit();
@@ -409,6 +416,11 @@ final class Server implements Durability.Replica {
       } else if (amount > 0 && what == Measure.SCRUB_FINDS) {
         world.note("scrub finds damage", Server.this);
       }
+    }
+
+    @Override
+    public boolean cameFromBackup() {
+      return restored;
     }
 
     @Override

@@ -333,6 +333,55 @@ class MoveStoriesTest {
   }
 
   @Test
+  void noReplicaCarriesItsVoteIntoANewGenerationOrResumesInOne() {
+    Server late = world.servers.get(addNode());
+    quay.scheduler.sleep(SECOND);
+    late.kill(quay.scheduler.now() + 30 * SECOND);
+    Engine engine = late.disk().open(new Program(quay.scheduler, "bench", 1));
+    Notice only = new Notice(Signer.generate(new Random(1)).publicKey(), space, Hash.ZERO);
+    new Store(engine, 0).space(only.space()).add(new Verifier().verify(only), new Batch());
+    engine.sync();
+    List<Server> replicas = List.copyOf(world.servers.subList(0, 3));
+    int held = replicas.get(0).disk().bodies().size();
+
+    replicas.get(2).kill(quay.scheduler.now() + SECOND);
+    ClusterMap old = world.map;
+    long next = old.version() + 1;
+    List<ClusterMap.Partition> placed = List.of(new ClusterMap.Partition(next, List.of(0, 1, 2)));
+    world.decided(new ClusterMap(old.cluster(), next, old.nodes(), placed, old.seeds(), next));
+    world.servers.forEach(Server::configure);
+    replicas.subList(0, 2).forEach(one -> one.adopt(world.map));
+
+    quay.scheduler.sleep(20 * SECOND);
+    assertThat(replicas)
+        .flatMap(Server::report)
+        .extracting(PartitionReport::waitsFor)
+        .containsExactly(List.of(3), List.of(3), List.of(3));
+    await(() -> replicas.stream().allMatch(one -> one.disk().bodies().size() == held + 1));
+    quay.upToDate(quay.anna);
+    assertThat(Quay.core(quay.anna).map()).isEqualTo(world.map);
+  }
+
+  @Test
+  void aBackupSupersedesNoPeerThatHasSinceBegunEmpty() {
+    sail(Scenario.Host.FORGETFUL);
+    for (Server server : world.servers) {
+      server.loseMark();
+      server.kill(quay.scheduler.now());
+      quay.scheduler.sleep(10 * SECOND);
+    }
+    var backup = world.servers.get(0).disk().backUp();
+    world.servers.forEach(one -> one.replaceDisk(world.newDisk(), quay.scheduler.now()));
+    quay.scheduler.sleep(10 * SECOND);
+
+    world.servers.get(0).restore(backup, quay.scheduler.now());
+    quay.scheduler.sleep(10 * SECOND);
+
+    assertThat(world.counts).doesNotContainKey("server exit when superseded");
+    assertThat(world.servers).allMatch(one -> one.disk().bodies().equals(backup.bodies()));
+  }
+
+  @Test
   void aLeaverKeepsItsCopyUntilTheReplicasHoldAllOfIt() {
     Server leaver = world.servers.get(2);
     quay.loses = (from, frame) -> frame.hasHandover();

@@ -21,6 +21,7 @@ public final class ClusterMapJson {
   private record MapText(
       String cluster,
       @Nullable Long version,
+      @Nullable Long generation,
       List<NodeText> nodes,
       List<PartitionText> partitions,
       @Nullable List<String> seeds) {}
@@ -45,6 +46,7 @@ public final class ClusterMapJson {
         new MapText(
             map.cluster().toString(),
             map.version(),
+            map.generation() == 0 ? null : map.generation(),
             new ArrayList<>(),
             new ArrayList<>(),
             map.seeds().isEmpty() ? null : map.seeds());
@@ -88,7 +90,7 @@ public final class ClusterMapJson {
       seeds.forEach(seed -> Addresses.parse(present(seed, "seed")));
       PublicKey cluster = PublicKey.fromHex(present(text.cluster, "cluster"));
       return new ClusterMap(
-          cluster, text.version == null ? 1 : text.version, nodes, partitions, seeds);
+          cluster, text.version == null ? 1 : text.version, nodes, partitions, seeds, text.generation == null ? 0 : text.generation);
     } catch (JsonParseException e) {
       throw refusal("it is not JSON of that shape", e);
     } catch (BlindrelayException e) {

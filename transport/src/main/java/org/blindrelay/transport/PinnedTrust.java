@@ -1,5 +1,6 @@
 package org.blindrelay.transport;
 
+import org.blindrelay.reconcile.Link;
 import java.net.Socket;
 import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
@@ -29,8 +30,8 @@ public final class PinnedTrust extends X509ExtendedTrustManager {
     Hash seen = TlsIdentity.pinOf(chain[0]);
     if (pin != null && !seen.equals(pin)) {
       throw new CertificateException(
-          "its certificate is not the one in the cluster map; something else answers at that"
-              + " address, such as a login page or another cluster");
+          Link.OTHER_CERTIFICATE
+              + "; something else answers at that address, such as a login page or another cluster");
     }
     pin = seen;
   }

@@ -1,5 +1,6 @@
 package org.blindrelay.cli.port;
 
+import org.blindrelay.server.Confirmation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.blindrelay.cli.port.Port.sync;
@@ -287,7 +288,7 @@ class OperationsTest {
     }
     assertThatThrownBy(port.cluster::up).hasMessageContaining("backup confirm");
     IntStream.range(0, 3).forEach(port.cluster::start);
-    assertThat(Backups.confirm(node(1))).isTrue();
+    assertThat(new Confirmation(node(1)).give(null)).isEqualTo(Confirmation.Outcome.SIGNED);
     port.cluster.up();
 
     Device newcomer = port.writer("all");

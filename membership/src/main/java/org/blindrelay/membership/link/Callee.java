@@ -31,6 +31,11 @@ public final class Callee implements Link.Listener {
 
     /** Someone unknown claims to have a newer charter, which might name them. */
     void mayBeBehind();
+
+    /** A restored node does not: the operator's folder may have the map of a lost cluster. */
+    default boolean learnsFromOperator() {
+      return true;
+    }
   }
 
   private final Loop loop;
@@ -107,7 +112,9 @@ public final class Callee implements Link.Listener {
       turnAway(link, note.getVersion(), "the caller's key is no longer in the map");
       return;
     }
-    knowledge.learnFrom(note);
+    if (caller != Caller.OPERATOR || service.learnsFromOperator()) {
+      knowledge.learnFrom(note);
+    }
     service.serve(
         caller,
         note,

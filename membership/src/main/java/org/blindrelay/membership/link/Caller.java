@@ -53,7 +53,12 @@ public final class Caller implements Calls {
 
   @Override
   public void call(int node, Note.Builder request, long timeoutMillis, Consumer<Note> reply) {
-    ClusterMap.Node entry = knowledge.map().nodes().get(node);
+    List<ClusterMap.Node> nodes = knowledge.map().nodes();
+    if (node >= nodes.size()) {
+      loop.execute(() -> reply.accept(Calls.failure("the restored cluster lacks it").build()));
+      return;
+    }
+    ClusterMap.Node entry = nodes.get(node);
     Line line = lines.get(node);
     if (line == null || !line.entry.isSameHostAs(entry)) {
       if (line != null) {

@@ -1,5 +1,6 @@
 package org.blindrelay.membership.link;
 
+import java.util.function.UnaryOperator;
 import java.util.function.Consumer;
 import org.blindrelay.format.ClusterMap;
 import org.blindrelay.format.FormatException;
@@ -12,11 +13,18 @@ import org.blindrelay.wire.control.Note;
  */
 public final class Knowledge {
   private final Consumer<Charter> keep;
+  private final UnaryOperator<Charter> meet;
   private volatile Charter charter;
   private volatile ClusterMap map;
 
   /** Takes what makes a newer charter durable. */
   public Knowledge(Charter charter, Consumer<Charter> keep) {
+    this(charter, keep, newer -> newer);
+  }
+
+  /** Also takes what a newer charter is turned into before it is checked. */
+  public Knowledge(Charter charter, Consumer<Charter> keep, UnaryOperator<Charter> meet) {
+    this.meet = meet;
     this.charter = charter;
     this.map = charter.map();
     this.keep = keep;
@@ -36,8 +44,9 @@ public final class Knowledge {
     map = newer.version() > map.version() ? newer : map;
   }
 
-  public void learn(Charter decided) {
-    if (decided.version() > charter.version()) {
+  public void learn(Charter newer) {
+    if (newer.version() > charter.version()) {
+      Charter decided = meet.apply(newer);
       charter.map().checkVouchesFor(decided.map());
       keep.accept(decided);
       learn(decided.map());

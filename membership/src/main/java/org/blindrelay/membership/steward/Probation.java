@@ -12,9 +12,13 @@ import org.blindrelay.wire.control.Note;
  * A restored node's search for one that vouches for its map. Nodes that were restored together
  * agree on their old map, though the cluster may have gone on without them. Any other node of the
  * map refuses a caller that has left, and otherwise leaves it with a charter as new as its own.
+ *
+ * <p>A <em>novice</em>, whose folder never had a store, may be the bare keys of one more such node.
+ * It votes, but vouches for nobody until it has met a node that was not restored.
  */
 final class Probation {
   private static final long ASK_EVERY_MILLIS = 500;
+  private static final long NOVICE_ASKS_EVERY_MILLIS = 2000;
   private static final long ANSWER_MILLIS = 5000;
   private static final int ASKED_AT_ONCE = 3;
 
@@ -42,7 +46,7 @@ final class Probation {
     if (!host.isRestored()) {
       pass();
     }
-    if (over) {
+    if (over && !host.isNovice()) {
       return;
     }
     ClusterMap map = world.knowledge().map();
@@ -54,7 +58,7 @@ final class Probation {
     for (int node : others.subList(0, Math.min(ASKED_AT_ONCE, others.size()))) {
       world.calls().call(node, Note.newBuilder().setSurvey(true), ANSWER_MILLIS, this::heard);
     }
-    world.loop().after(ASK_EVERY_MILLIS, this::ask);
+    world.loop().after(over ? NOVICE_ASKS_EVERY_MILLIS : ASK_EVERY_MILLIS, this::ask);
   }
 
   private void heard(Note reply) {
@@ -63,7 +67,10 @@ final class Probation {
         && !reply.getCondition().getRestored()
         && reply.getVersion() <= known.version()
         && !known.isGone(self)) {
-      pass();
+      host.settledIn();
+      if (!reply.getCondition().getNovice()) {
+        pass();
+      }
     }
   }
 

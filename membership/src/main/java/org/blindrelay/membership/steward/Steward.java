@@ -36,8 +36,14 @@ public final class Steward implements Callee.Service {
     /** Makes the keys that the node will take up once the map names them. */
     Keys makeKeys();
 
-    /** Whether the node came from a backup, and nobody has vouched for its map since. */
+    /** Whether the node came from a backup or lost its store, and nobody has vouched for it. */
     boolean isRestored();
+
+    /** Whether the node has never had a store before, and so may be an old one's bare keys. */
+    boolean isNovice();
+
+    /** It has met the cluster, and may vouch for others. */
+    void settledIn();
 
     /** A restored node may vote from now on, under this version of the map or a later one. */
     void vouchedFor(long version);
@@ -100,13 +106,18 @@ public final class Steward implements Callee.Service {
   }
 
   @Override
+  public boolean learnsFromOperator() {
+    return probation.isOver();
+  }
+
+  @Override
   public void serve(int caller, Note request, Consumer<Note.Builder> reply) {
     charterChanged();
     boolean operator = caller == Caller.OPERATOR;
     if (request.hasSurvey()) {
       Condition.Seat seat = deliberation == null ? Condition.Seat.NONE : deliberation.seat();
       Condition.Builder condition = host.condition(operator).setRestored(!probation.isOver());
-      reply.accept(Note.newBuilder().setCondition(condition.setSeat(seat)));
+      reply.accept(Note.newBuilder().setCondition(condition.setSeat(seat).setNovice(host.isNovice())));
     } else if (!operator && (request.hasOrder() || request.hasMakeKeys())) {
       reply.accept(Note.newBuilder().setRefusal("that needs the operator's key"));
     } else if (request.hasMakeKeys()) {

@@ -96,6 +96,7 @@ public final class Watch {
     asking.remove(node);
     replies.put(node, reply);
     census.setIncompatible(node, reply.getFailure().contains(Link.OTHER_PROTOCOL));
+    census.setOtherKeys(node, reply.getFailure().contains(Link.OTHER_CERTIFICATE));
     if (reply.getCondition().getStoreOpen()) {
       census.heard(node, reply.getCondition().getSharesList().stream().map(Watch::read).toList());
       census.setRestored(node, reply.getCondition().getRestored());

@@ -1,0 +1,146 @@
+package org.blindrelay.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Predicate;
+import org.blindrelay.format.ClusterMap;
+import org.blindrelay.server.ClusterLayout.Host;
+import org.blindrelay.server.ClusterStatus.Member;
+import org.blindrelay.server.LocalCluster.State;
+import org.blindrelay.wire.control.Order;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Real nodes that have lost their stores or gone back to backups, and the operator's folders. */
+class RestoredClusterTest {
+  private static final Duration PATIENCE = Duration.ofSeconds(2 * Heard.PATIENCE_SECONDS);
+  private static final List<Integer> FOUNDERS = List.of(0, 1, 2);
+
+  @TempDir Path dir;
+  @TempDir Path elsewhere;
+  private final int basePort = LocalCluster.freeBasePort(5);
+  private LocalCluster cluster;
+
+  @BeforeEach
+  void start() {
+    LocalCluster.Options options = LocalCluster.Options.defaults().withOwned(true);
+    cluster = LocalCluster.create(dir, 3, basePort, LocalClusterTest.ORGANIZATION, options);
+    cluster.up();
+  }
+
+  @AfterEach
+  void down() {
+    cluster.down();
+  }
+
+  private NodeDirectory node(int number) {
+    return ClusterLayout.node(dir, number);
+  }
+
+  private Backups backups(int node) {
+    return new Backups(elsewhere.resolve("backups-" + node));
+  }
+
+  private void restore(int node) {
+    Disk.deleteTree(node(node).path());
+    backups(node).restore(node(node), null);
+  }
+
+  /** A copy of the cluster's folder as it is now, without the nodes' folders. */
+  private Path copyOfFolder(String name) {
+    Path copy = elsewhere.resolve(name);
+    Disk.write(copy.resolve("operator.key"), Disk.read(dir.resolve("operator.key")));
+    CharterFile.publish(copy, CharterFile.read(dir));
+    return copy;
+  }
+
+  private static ClusterStatus await(Path folder, Predicate<ClusterStatus> wanted) {
+    try (Operator operator = new Operator(folder)) {
+      Polling.until(PATIENCE, () -> wanted.test(operator.status()));
+      ClusterStatus status = operator.status();
+      assertThat(status).matches(wanted);
+      return status;
+    }
+  }
+
+  @Test
+  void noMapOfTheLostClusterDisturbsTheRestoredOneAndALaterNodeStillJoinsIt() {
+    FOUNDERS.forEach(node -> backups(node).create(node(node), 1, 0));
+    try (Operator operator = new Operator(dir)) {
+      Administration admin = new Administration(operator, line -> {}, PATIENCE);
+      String address = "127.0.0.1:" + (basePort + 3);
+      admin.add(List.of(new Host(address, address, "")), List.of());
+      admin.drain(List.of(3));
+      cluster.refresh();
+      cluster.start(3);
+    }
+    backups(3).create(node(3), 1, 0);
+    cluster.down();
+    List.of(0, 1, 2, 3).forEach(this::restore);
+    Path laptop = copyOfFolder("laptop");
+
+    FOUNDERS.forEach(cluster::start);
+    await(laptop, status -> status.waiting() > 0 && status.node(0).answers());
+    assertThat(new Confirmation(node(1)).give(null)).isEqualTo(Confirmation.Outcome.SIGNED);
+    await(laptop, status -> status.serving() == 3 && status.nodes().size() == 3);
+
+    cluster.start(3);
+    await(laptop, status -> status.serving() == 4);
+    try (Operator operator = new Operator(laptop)) {
+      operator.order(Order.newBuilder().setReplaceAfterSeconds(700));
+      assertThat(operator.status().replaceAfterSeconds()).isEqualTo(700);
+    }
+  }
+
+  @Test
+  void anyFolderFindsTheNodesAfterARotationAndOnceTheirEarlierKeysAreEndorsed() {
+    FOUNDERS.forEach(node -> backups(node).create(node(node), 1, 0));
+    Path laptop = copyOfFolder("laptop");
+    try (Operator operator = new Operator(dir)) {
+      Order.Builder order = Order.newBuilder();
+      for (int node : FOUNDERS) {
+        order.addPut(operator.endorse(node, Administration.withNewKeys(operator, node), 2));
+      }
+      operator.order(order);
+    }
+    await(laptop, status -> status.mapVersion() == 2 && status.node(0).answers());
+
+    cluster.down();
+    FOUNDERS.forEach(this::restore);
+    Disk.deleteTree(dir.resolve("operator.key"));
+    assertThat(new Confirmation(node(0)).give(null)).isEqualTo(Confirmation.Outcome.UNSIGNED);
+    FOUNDERS.forEach(cluster::start);
+    ClusterStatus strange = await(laptop, status -> status.node(2).state() == State.OTHER_KEYS);
+    assertThat(strange.troubles()).allMatch(each -> each.remedy().contains("--operator-key"));
+
+    new Confirmation(node(0)).give(laptop.resolve("operator.key"));
+    await(laptop, status -> status.serving() == 3);
+  }
+
+  @Test
+  void nodesThatLostTheirStoresVouchForNobodyAndWaitForTheOperator() {
+    backups(0).create(node(0), 1, 0);
+    ClusterMap founded = cluster.map();
+    cluster.down();
+    restore(0);
+    Disk.deleteTree(node(1).data());
+    Disk.deleteTree(node(2).data());
+    assertThatThrownBy(cluster::up).hasMessageContaining("backup confirm");
+    cluster.wipe(2); // All that it has now are its keys.
+
+    FOUNDERS.forEach(cluster::start);
+    ClusterStatus status = await(dir, now -> now.node(2).state() == State.SERVING);
+
+    assertThat(status.nodes().subList(0, 2)).extracting(Member::voting).containsOnly(0);
+    assertThat(status.waiting()).isEqualTo(founded.partitions().size());
+    assertThat(status.troubles()).allMatch(each -> each.remedy().contains("backup confirm"));
+    new Confirmation(node(1)).give(null);
+    await(dir, now -> now.serving() == 3 && now.mapVersion() > 1);
+  }
+}
