@@ -1,6 +1,6 @@
 # A bad sector failed backups unseen, and a damaged index loops
 
-Status: partly fixed. A node with a damaged index still waits for its operator.
+Status: fixed.
 
 The docs admitted both, and the tester of known bugs wrote a script for each. Both showed their bug again for me.
 
@@ -15,6 +15,14 @@ Test: `BackupsTest.aBackupOfARottenIndexFailsAndTheNodeShowsThatUntilOneSucceeds
 
 ## A damaged index
 
-It was proposed that a node set its store aside after a few failed openings, and rebuild. I did not build that. An empty node votes once it has copied its peers, so this is safe only while they are whole, and a
+It was proposed that a node set its store aside after a few failed openings, and rebuild. The first fix did not build that. An empty node votes once it has copied its peers, so this is safe only while they are whole, and a
 node that cannot open its store cannot tell. Three nodes on shared storage that fails for a minute, or one restored node beside two empty ones, would each throw away what may be the last copy, and then
-answer "up to date". It belongs with the voters, who already replace a silent node if there is a spare. Until then the node logs the remedy, the alerts fire, and nothing is lost.
+answer "up to date".
+
+A later fix does build it, since the node *can* tell: it asks (`Rebuilding`). After every third such failure, with its store closed, it surveys the others. If both other replicas of each of its partitions vote,
+one of them has whatever was acked. It then reads the whole index, to rule out a passing fault, asks once more, and moves the store to `data.damaged/`. Two damaged nodes cannot both see the other vote, and a node
+that has lost its store now [waits to be vouched for](bug-k4-former-replicas-vouch.md), so the cases above keep their stores and wait.
+
+Nothing is deleted, so it needs room for a second store. Without that, or if an earlier damaged store is still there, the node logs what to do and waits as before: a disk that fails twice needs a person.
+
+Test: `RestoredClusterTest.aDamagedStoreIsSetAsideAndRebuiltButOnlyOnceBothPeersVote`. SEEN

@@ -1,6 +1,5 @@
 package org.blindrelay.server;
 
-import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.util.Objects.requireNonNull;
 
 import java.nio.file.Files;
@@ -40,7 +39,7 @@ public final class Backups {
   /** Backs up a node, running or not, and then deletes all but the newest {@code keep} backups. */
   public Backup create(NodeDirectory node, int keep, long bytesPerSecond) {
     String name = nameOf(node);
-    if (!Files.exists(node.data().resolve("CURRENT"))) {
+    if (!node.store().exists()) {
       throw new BlindrelayException(node.data() + " holds no store; start the node first");
     }
     if (dir.toAbsolutePath().normalize().startsWith(node.path().toAbsolutePath().normalize())) {
@@ -70,7 +69,7 @@ public final class Backups {
 
   /** The ids of the backups that lack a file of their index, or cannot read one. */
   public List<Integer> damaged() {
-    return exclusively(stores::damaged);
+    return reading(stores::damaged);
   }
 
   /** The others, oldest first. */
@@ -78,7 +77,7 @@ public final class Backups {
     if (!files.exist()) {
       throw new BlindrelayException(dir + " holds no backups; check the directory's name");
     }
-    return exclusively(() -> stores.list().stream().map(Backups::describe).toList());
+    return reading(() -> stores.list().stream().map(Backups::describe).toList());
   }
 
   /**
@@ -102,20 +101,22 @@ public final class Backups {
             .orElseThrow(
                 () -> new BlindrelayException(dir + " has no such backup; see 'backup list'"));
     Disk.createFolder(node.path());
-    return exclusively(() -> Disk.locked(node.lock(), "the node", () -> restoreInto(node, backup)));
+    return reading(() -> Disk.locked(node.lock(), "the node", () -> restoreInto(node, backup)));
   }
 
   private Backup restoreInto(NodeDirectory node, Backup backup) {
-    if (Disk.tree(node.data()).size() > 1) {
+    StoreFolder store = node.store();
+    store.clearPartial();
+    if (!store.isEmpty()) {
       throw new BlindrelayException(node.data() + " is not empty; move it away first");
     }
     if (Files.exists(node.path().resolve(NodeDirectory.IDENTITY_FILE))) {
       requireSame(backup.of, nameOf(node));
     }
-    Path partial = node.path().resolve("data.partial");
+    Path partial = store.partial();
     Map<String, String> saved = files.read();
-    Disk.deleteTree(partial);
     try {
+      Disk.createFolder(partial);
       stores.restore(backup.id, partial);
       Disk.sync(partial);
       new RestoreMark(node).set();
@@ -124,10 +125,9 @@ public final class Backups {
           .sorted(Comparator.comparing(NodeDirectory.IDENTITY_FILE::equals))
           .filter(name -> !Files.exists(node.path().resolve(name)))
           .forEach(name -> Disk.write(node.path().resolve(name), requireNonNull(saved.get(name))));
-      Disk.attempt("replace", node.data(), () -> Files.move(partial, node.data(), ATOMIC_MOVE));
-      Disk.sync(node.path());
+      store.moveIn();
     } finally {
-      Disk.deleteTree(partial);
+      store.clearPartial();
     }
     return backup;
   }
@@ -160,6 +160,11 @@ public final class Backups {
 
   private static Backup describe(RocksBackups.Backup backup) {
     return new Backup(backup.id(), backup.time(), backup.bytes(), backup.label());
+  }
+
+  /** It writes nothing here, so the disk may be read-only. */
+  private <T> T reading(Supplier<T> work) {
+    return Disk.shared(dir.resolve("lock"), "another backup command", work);
   }
 
   private <T> T exclusively(Supplier<T> work) {

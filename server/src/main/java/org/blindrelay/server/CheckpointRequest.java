@@ -1,5 +1,6 @@
 package org.blindrelay.server;
 
+import static java.util.Objects.requireNonNull;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -17,9 +18,13 @@ record CheckpointRequest(NodeDirectory node) {
   /** The node may be busy compacting its store. */
   private static final Duration LIMIT = Duration.ofHours(1);
 
-  /** Not the folder that version 0.1 used, which would back it up without its segments. */
   Path checkpoint() {
-    return node.path().resolve("data.checkpoint");
+    return node.store().checkpoint();
+  }
+
+  /** Why the node made none. */
+  private Path failure() {
+    return node.path().resolve("checkpoint.failure");
   }
 
   private Path file() {
@@ -29,12 +34,13 @@ record CheckpointRequest(NodeDirectory node) {
   /** Returns once the checkpoint exists. Makes it here if the node does not run. */
   void make() {
     Disk.deleteTree(checkpoint());
+    Disk.deleteTree(failure());
     Disk.write(file(), "");
     boolean served = Polling.until(LIMIT, this::isServed);
     withdraw();
     if (!served || !Files.exists(checkpoint())) {
       throw new BlindrelayException(
-          "the node in " + node.path() + " made no checkpoint of its store; see its log");
+          "the node in " + node.path() + " made no checkpoint of its store" + (Files.exists(failure()) ? ": " + Disk.read(failure()) : "; see its log"));
     }
   }
 
@@ -61,7 +67,12 @@ record CheckpointRequest(NodeDirectory node) {
     if (file().toFile().exists()) {
       try {
         Disk.deleteTree(checkpoint());
+        Disk.createFolder(requireNonNull(checkpoint().toAbsolutePath().getParent()));
         engine.checkpoint(checkpoint());
+      } catch (BlindrelayException e) {
+        Disk.deleteTree(checkpoint());
+        Disk.write(failure(), String.valueOf(e.getMessage()));
+        throw e;
       } finally {
         withdraw();
       }

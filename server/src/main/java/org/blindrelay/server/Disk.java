@@ -69,13 +69,18 @@ public final class Disk {
 
   /** Takes a file's lock, if it is free. Closing the result releases it. */
   static Optional<FileChannel> tryLock(Path file) {
+    return tryLock(file, false);
+  }
+
+  private static Optional<FileChannel> tryLock(Path file, boolean shared) {
     return Disk.attempt(
         "lock",
         file,
         () -> {
-          FileChannel channel = FileChannel.open(file, CREATE, WRITE);
+          FileChannel channel =
+ shared ? FileChannel.open(file) : FileChannel.open(file, CREATE, WRITE);
           try {
-            if (channel.tryLock() != null) {
+            if (channel.tryLock(0, Long.MAX_VALUE, shared) != null) {
               return Optional.of(channel);
             }
           } catch (OverlappingFileLockException ignored) {
@@ -88,13 +93,22 @@ public final class Disk {
 
   /** Works under a file's lock, or says who has it. */
   static <T> T locked(Path file, String holder, Supplier<T> work) {
+    return locked(file, false, holder, work);
+  }
+
+  /** The same for a reader, which needs no right to write. A missing file has had no writer. */
+  static <T> T shared(Path file, String holder, Supplier<T> work) {
+    return Files.notExists(file) ? work.get() : locked(file, true, holder, work);
+  }
+
+  private static <T> T locked(Path file, boolean shared, String holder, Supplier<T> work) {
     String busy = holder + " is running in " + file.getParent() + "; let it end, or stop it";
     return attempt(
         "unlock",
         file,
         () -> {
           try (FileChannel unused =
-              tryLock(file).orElseThrow(() -> new BlindrelayException(busy))) {
+              tryLock(file, shared).orElseThrow(() -> new BlindrelayException(busy))) {
             return work.get();
           }
         });

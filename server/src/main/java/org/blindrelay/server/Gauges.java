@@ -5,7 +5,6 @@ import java.io.File;
 import java.lang.management.GarbageCollectorMXBean;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
-import java.util.Arrays;
 import java.util.List;
 import org.blindrelay.format.Build;
 import org.blindrelay.replica.Health;
@@ -40,19 +39,13 @@ final class Gauges {
 
   static void ofDisk(Exposition out, Path data) {
     File folder = data.toFile();
-    out.gauge("blindrelay_store_bytes", "The size of the store's files.", bytesOf(folder));
+    out.gauge("blindrelay_store_bytes", "The size of the store's files.", new StoreFolder(data).bytes());
     out.gauge(
         "blindrelay_backup_failed",
         "1 if the last backup of this node failed.",
         new BackupMark(data.resolve("..").normalize()).isSet() ? 1 : 0);
     out.gauge("blindrelay_disk_free_bytes", "Room on the store's disk.", folder.getUsableSpace());
     out.gauge("blindrelay_disk_size_bytes", "The size of that disk.", folder.getTotalSpace());
-  }
-
-  /** A file that has just been deleted counts as empty. */
-  private static long bytesOf(File file) {
-    File[] inside = file.listFiles();
-    return inside == null ? file.length() : Arrays.stream(inside).mapToLong(Gauges::bytesOf).sum();
   }
 
   static void ofProcess(Exposition out) {

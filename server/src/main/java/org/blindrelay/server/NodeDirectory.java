@@ -1,7 +1,5 @@
 package org.blindrelay.server;
 
-import java.util.Set;
-import java.util.List;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 
 import com.google.gson.Gson;
@@ -56,10 +54,8 @@ public record NodeDirectory(Path path) {
     return path.resolve("started");
   }
 
-  /** Whether {@link #data} is missing or empty. */
-  boolean hasNoStore() {
-    String[] names = data().toFile().list();
-    return names == null ? Files.notExists(data()) : Set.of("lost+found").containsAll(List.of(names));
+  StoreFolder store() {
+    return new StoreFolder(data());
   }
 
   /** The number of the entry that has this node's key, or -1. */

@@ -23,14 +23,14 @@ record RestoreMark(NodeDirectory node) {
 
   /** Whether it is set, or will be when the node starts. */
   boolean isDue() {
-    return isSet() || (node.hasNoStore() && Files.exists(node.started()));
+    return isSet() || (node.store().isEmpty() && Files.exists(node.started()));
   }
 
   /** Call it before the store is opened, which makes an empty one if there is none. */
   void beforeStart() {
     if (isDue()) {
       set();
-    } else if (node.hasNoStore() && !isUnproven()) {
+    } else if (node.store().isEmpty() && !isUnproven()) {
       Disk.write(novice(), "This node began empty, and has yet to meet the cluster.\n");
     }
   }
@@ -58,7 +58,7 @@ record RestoreMark(NodeDirectory node) {
   void confirm() {
     if (isDue()) {
       set();
-      if (node.hasNoStore()) {
+      if (node.store().isEmpty()) {
         delete(node.started());
       }
     }

@@ -91,6 +91,7 @@ final class Supervisor implements Runnable, NodeEvents {
   /** Returns after {@link #stop}, with the store closed. */
   @Override
   public void run() {
+    Rebuilding rebuilding = new Rebuilding(directory, config);
     long pause = FIRST_PAUSE_MILLIS;
     while (!stopping) {
       long start = System.nanoTime();
@@ -107,7 +108,7 @@ final class Supervisor implements Runnable, NodeEvents {
       pause = System.nanoTime() - start > HEALTHY_NANOS ? FIRST_PAUSE_MILLIS : pause;
       Polling.until(Duration.ofMillis(pause), () -> stopping);
       pause = Math.min(MAX_PAUSE_MILLIS, 2 * pause);
-      if (!stopping && hadStore && directory.hasNoStore()) {
+      if (!stopping && (rebuilding.after(failure) || (hadStore && directory.store().isEmpty()))) {
         storeLost = true;
         stop();
       }

@@ -1,5 +1,9 @@
 package org.blindrelay.server;
 
+import org.junit.jupiter.api.extension.ExtensionContext;
+import org.junit.jupiter.api.extension.AnnotatedElementContext;
+import org.junit.jupiter.api.io.TempDirFactory;
+import java.nio.channels.FileChannel;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -45,6 +49,51 @@ class BackupsTest {
     backups.restore(target, null);
 
     assertThat(target.data().resolve("segments/leftover")).doesNotExist();
+  }
+
+  @Test
+  void aStoreOnAnotherDiskIsBackedUpAndRestoredThere(
+      @TempDir(factory = InMemory.class) Path disk) throws IOException {
+    Files.createSymbolicLink(node.data(), disk);
+    backUp(7);
+    assertThatThrownBy(() -> backups.restore(node, null)).hasMessageContaining("not empty");
+    node.store().moveOut();
+    // A restore that was killed while it moved its files into place.
+    Disk.write(node.store().partial().resolve("moving"), "");
+    Disk.write(node.data().resolve("000001.sst"), "of another backup");
+
+    backups.restore(node, null);
+
+    assertThat(node.data()).isSymbolicLink();
+    assertThat(disk.resolve("000001.sst")).doesNotExist();
+    assertThat(node.store().damaged().resolve("CURRENT")).exists();
+    try (RocksEngine engine = RocksEngine.open(node.data())) {
+      assertThat(engine.get(Table.BODIES, new byte[] {0})).hasSize(5000);
+    }
+  }
+
+  /** Another file system than that of the other folders, on Linux. */
+  static final class InMemory implements TempDirFactory {
+    @Override
+    public Path createTempDirectory(AnnotatedElementContext element, ExtensionContext test)
+        throws IOException {
+      return Files.createTempDirectory(Path.of("/dev/shm"), "store");
+    }
+  }
+
+  @Test
+  void listingAndRestoringWriteNothingAmongTheBackups() throws IOException {
+    backUp(7);
+    try (FileChannel unusedWriter = Disk.tryLock(folder.resolve("lock")).orElseThrow()) {
+      assertThatThrownBy(backups::list).hasMessageContaining("another backup command");
+    }
+    Files.delete(folder.resolve("lock"));
+    List<Path> before = Disk.tree(folder);
+
+    assertThat(backups.list()).hasSize(1);
+    assertThat(restoredRows(null)).isEqualTo(1);
+
+    assertThat(Disk.tree(folder)).containsExactlyInAnyOrderElementsOf(before);
   }
 
   @Test

@@ -1,5 +1,7 @@
 package org.blindrelay.server;
 
+import java.nio.file.Files;
+import java.io.IOException;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -121,6 +123,29 @@ class RestoredClusterTest {
 
     new Confirmation(node(0)).give(laptop.resolve("operator.key"));
     await(laptop, status -> status.serving() == 3);
+  }
+
+  @Test
+  void aDamagedStoreIsSetAsideAndRebuiltButOnlyOnceBothPeersVote() throws IOException {
+    backups(0).create(node(0), 1, 0); // That writes the index to its files.
+    cluster.stop(0);
+    cluster.stop(1);
+    for (Path file : Disk.tree(node(0).data())) {
+      if (file.toString().endsWith(".sst")) {
+        byte[] bytes = Files.readAllBytes(file);
+        bytes[10] ^= 1;
+        Files.write(file, bytes);
+      }
+    }
+
+    cluster.start(0);
+    assertThat(Polling.until(PATIENCE, () -> Disk.read(node(0).log()).contains("until node 1")))
+        .isTrue();
+    assertThat(node(0).store().damaged()).doesNotExist();
+    cluster.start(1);
+
+    await(dir, status -> status.serving() == 3);
+    assertThat(node(0).store().damaged().resolve("CURRENT")).exists();
   }
 
   @Test

@@ -108,6 +108,23 @@ public final class RocksEngine implements Engine {
             DiskFile::new, absolute.toFile()::getUsableSpace, SEGMENT_BYTES, RETRY_MILLIS));
   }
 
+  /** Whether a store failed because its index is damaged, or seemed to be. */
+  public static boolean blamesIndex(@Nullable Throwable failure) {
+    return failure instanceof StoreException
+        && failure.getCause() instanceof RocksDBException cause
+        && isDamage(cause);
+  }
+
+  /** Opens a store, and reads all of its index to see whether that is damaged. */
+  public static boolean hasDamagedIndex(Path dir) {
+    try (RocksEngine engine = open(dir)) {
+      engine.attempt(engine.index::verify);
+      return false;
+    } catch (StoreException e) {
+      return blamesIndex(e);
+    }
+  }
+
   private <T extends Closeable> T own(T part) {
     opened.push(part);
     return part;
@@ -311,7 +328,7 @@ public final class RocksEngine implements Engine {
   private StoreException failure(Exception e) {
     String advice =
         isDamage(e)
-            ? "stop the node, move that directory away and start it again to rebuild from its peers"
+            ? "if that goes on, the node sets it aside to rebuild from its peers"
             : "check that its disk has room and that no other process has it open";
     String cause = e instanceof RocksDBException ? e.getMessage() : e.toString();
     return new StoreException("cannot use the store " + dir + " (" + cause + "); " + advice, e);

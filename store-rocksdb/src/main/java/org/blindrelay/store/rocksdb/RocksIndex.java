@@ -225,6 +225,11 @@ final class RocksIndex implements Closeable {
     }
   }
 
+  /** Reads all its tables. */
+  void verify() throws RocksDBException {
+    db.verifyChecksum();
+  }
+
   void checkpoint(Path to) throws RocksDBException {
     try (Checkpoint checkpoint = Checkpoint.create(db)) {
       checkpoint.createCheckpoint(to.toString());

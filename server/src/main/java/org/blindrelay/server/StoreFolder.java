@@ -1,0 +1,125 @@
+package org.blindrelay.server;
+
+import static java.util.Objects.requireNonNull;
+import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
+import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
+
+import java.io.File;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/**
+ * A node's {@code data/}, and the other stores that come from it or take its place. They need its
+ * file system, for hard links and renaming. So they lie beside it, or inside if it is a link or a
+ * mount.
+ */
+record StoreFolder(Path path) {
+  private static final String INSIDE = "aside";
+  private static final Set<String> NOT_THE_STORES = Set.of(INSIDE, "lost+found");
+
+  /** Without this file, the others are not opened as a store. */
+  private static final String KEYSTONE = "CURRENT";
+
+  /** Not the folder that version 0.1 used, which would back it up without its segments. */
+  Path checkpoint() {
+    return aside("checkpoint");
+  }
+
+  /** Where a restore makes its store. */
+  Path partial() {
+    return aside("partial");
+  }
+
+  Path damaged() {
+    return aside("damaged");
+  }
+
+  private Path aside(String name) {
+    return isApart() ? path.resolve(INSIDE).resolve(name) : path.resolveSibling("data." + name);
+  }
+
+  private boolean isApart() {
+    return Files.isSymbolicLink(path)
+        || (Files.exists(path)
+            && Disk.attempt(
+                "find",
+                path,
+                () -> !Files.getFileStore(path).equals(Files.getFileStore(path.resolve("..")))));
+  }
+
+  /** Not if it cannot be read, or is a link to a disk that is absent. */
+  boolean isEmpty() {
+    String[] names = path.toFile().list();
+    return names == null
+        ? Files.notExists(path, NOFOLLOW_LINKS)
+        : NOT_THE_STORES.containsAll(List.of(names));
+  }
+
+  /** The size of the store's files. One that has just been deleted counts as empty. */
+  long bytes() {
+    return entries(path).map(Path::toFile).mapToLong(StoreFolder::bytesOf).sum();
+  }
+
+  private static long bytesOf(File file) {
+    File[] inside = file.listFiles();
+    return inside == null
+        ? file.length()
+        : Arrays.stream(inside).mapToLong(StoreFolder::bytesOf).sum();
+  }
+
+  /** Deletes what an interrupted restore has left, even if it had begun to move in. */
+  void clearPartial() {
+    if (isApart() && Files.exists(partial().resolve("moving")) && !exists()) {
+      entries(path).forEach(Disk::deleteTree);
+    }
+    Disk.deleteTree(partial());
+  }
+
+  boolean exists() {
+    return Files.exists(path.resolve(KEYSTONE));
+  }
+
+  /** Makes {@link #partial} the store, which must be empty. */
+  void moveIn() {
+    if (isApart()) {
+      List<Path> entries = entries(partial()).toList();
+      Disk.write(partial().resolve("moving"), "");
+      entries.forEach(entry -> move(entry, path.resolve(entry.getFileName())));
+    } else {
+      move(partial(), path);
+    }
+  }
+
+  /** Makes the store {@link #damaged}, and leaves none. */
+  void moveOut() {
+    Path target = damaged();
+    if (isApart()) {
+      Disk.createFolder(target);
+      entries(path).sorted(keystoneLast().reversed()).forEach(entry -> move(entry, target.resolve(entry.getFileName())));
+    } else {
+      move(path, target);
+    }
+  }
+
+  private static Stream<Path> entries(Path folder) {
+    String[] names = folder.toFile().list();
+    return Arrays.stream(names == null ? new String[0] : names)
+        .filter(name -> !NOT_THE_STORES.contains(name))
+        .map(folder::resolve)
+        .sorted(keystoneLast());
+  }
+
+  private static Comparator<Path> keystoneLast() {
+    return Comparator.comparing(file -> file.endsWith(KEYSTONE));
+  }
+
+  private static void move(Path from, Path to) {
+    Disk.attempt("replace", to, () -> Files.move(from, to, ATOMIC_MOVE));
+    Disk.sync(requireNonNull(to.toAbsolutePath().getParent()));
+  }
+}
