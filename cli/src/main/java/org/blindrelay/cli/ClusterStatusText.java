@@ -75,6 +75,14 @@ final class ClusterStatusText {
           ("Syncs go on where partitions have two replicas. Start " + Trouble.name(away))
               + ", or name the dead in 'cluster lost'.");
     }
+    for (Member node : status.nodes()) {
+      if (status.movesLeft() == 0 && node.copies() > node.partitions()) {
+        lines.add(
+            ("Node " + node.node() + " still hands over copies. If that lasts, upgrade any replica")
+                + " of an earlier release, or see its log: it keeps what it cannot read. Mend its"
+                + " disk, or give that up by stopping and removing it.");
+      }
+    }
     if (status.troubles().isEmpty()) {
       lines.add("Every partition has three voting replicas.");
     }

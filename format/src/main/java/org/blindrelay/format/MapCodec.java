@@ -105,7 +105,8 @@ public final class MapCodec {
     return list;
   }
 
-  private static void node(Encoder out, Node node) {
+  /** Writes one node's entry. */
+  public static void node(Encoder out, Node node) {
     out.string(node.address()).string(node.zone()).id(node.key()).id(node.tlsPin());
     Endorsement endorsement = node.endorsement();
     out.u8(endorsement == null ? 0 : 1);
@@ -115,7 +116,7 @@ public final class MapCodec {
     out.u8(STATES.indexOf(node.state())).varint(node.changed());
   }
 
-  private static Node node(Decoder in) {
+  public static Node node(Decoder in) {
     return new Node(
         in.string(),
         in.string(),

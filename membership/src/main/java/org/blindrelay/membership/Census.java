@@ -122,6 +122,11 @@ public final class Census {
     return reports.getOrDefault(node, Map.of()).size();
   }
 
+  /** Whether it has copies, and can still hand them over and drop them. */
+  public boolean handsOver(int node) {
+    return holds(node) > 0 && hindrance(node) != Hindrance.STUCK;
+  }
+
   /** Whether the node counts in a partition's quorums, or will once it has heard of this map. */
   public boolean votes(int node, int partition, ClusterMap map) {
     PartitionReport report = report(node, partition);

@@ -87,7 +87,7 @@ public record Charter(
   /** What every node of a cluster derives from the map that the cluster was made with. */
   public static Charter founding(ClusterMap map) {
     check(map.version() == 1, "this map has changed since its cluster was made");
-    List<Integer> voters = VoterChoice.among(map, List.of(), node -> true);
+    List<Integer> voters = VoterChoice.among(map, List.of(), node -> true, node -> false);
     return new Charter(map, voters, 1, DEFAULT_REPLACE_AFTER_SECONDS, List.of());
   }
 

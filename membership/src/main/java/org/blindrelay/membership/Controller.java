@@ -1,5 +1,6 @@
 package org.blindrelay.membership;
 
+import java.util.function.IntPredicate;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -30,6 +31,9 @@ public final class Controller {
 
   /** A joint epoch needs more nodes than a plain one, so it is called off soon if one is silent. */
   static final long ABORT_AFTER_MILLIS = 3000;
+
+  /** The same while the newcomer only waits out the leases, with time to report its vote. */
+  private static final long SETTLE_MILLIS = 8000;
 
   private static final int MIN_ABSENT_LIMIT = 2;
   private static final int NODES_PER_ABSENT = 10;
@@ -108,7 +112,11 @@ public final class Controller {
   }
 
   private static @Nullable Charter voters(Charter charter, Census census) {
-    List<Integer> voters = VoterChoice.among(charter.map(), charter.voters(), census::answers);
+    // With a newcomer in its seat, the nodes whose death stalls a move could not call that off.
+    int[] loads = charter.loads();
+    IntPredicate lingers = node -> loads[node] > 0 && census.answers(node) && !census.isHindered(node);
+    List<Integer> voters =
+        VoterChoice.among(charter.map(), charter.voters(), census::answers, lingers);
     if (voters.equals(charter.voters())) {
       return null;
     }
@@ -129,7 +137,7 @@ public final class Controller {
       Integer successor = departure.successor();
       boolean empty =
           census.answers(node)
-              ? census.holds(node) == 0
+              ? !census.handsOver(node)
               : census.silentMillis(node, nowMillis) >= ABORT_AFTER_MILLIS;
       if (empty
           && charter.loads()[node] == 0
@@ -155,7 +163,7 @@ public final class Controller {
       Move move = partition.move();
       if (move == null) {
         resting.add(number);
-      } else if (isHopeless(map, partition, move, census, nowMillis)) {
+      } else if (isHopeless(map, number, move, census, nowMillis)) {
         edit.abortMove(number);
         changed = true;
       } else if (isCopied(map, number, move, census)) {
@@ -220,12 +228,20 @@ public final class Controller {
     return report != null && report.allowsFinish(move.to(), map);
   }
 
+  /** A newcomer that has its copy needs the stayers no more, and stands in for one once it votes. */
   private static boolean isHopeless(
-      ClusterMap map, Partition partition, Move move, Census census, long nowMillis) {
+      ClusterMap map, int number, Move move, Census census, long nowMillis) {
+    Partition partition = map.partitions().get(number);
+    PartitionReport report = census.report(move.to(), number);
+    boolean settling =
+        report != null
+            && report.epoch() == partition.epoch()
+            && report.phase() == PartitionReport.Phase.SETTLING;
+    long patience = settling ? SETTLE_MILLIS : ABORT_AFTER_MILLIS;
     return map.nodes().get(move.to()).state() != State.ACTIVE
-        || partition.next().stream()
-            .anyMatch(
-                n -> !map.isGone(n) && census.silentMillis(n, nowMillis) >= ABORT_AFTER_MILLIS);
+        || (!isCopied(map, number, move, census)
+            && partition.next().stream()
+                .anyMatch(n -> !map.isGone(n) && census.silentMillis(n, nowMillis) >= patience));
   }
 
   /** The two that stay must be caught up, so that the newcomer copies all that was acked. */

@@ -11,18 +11,21 @@ import org.blindrelay.format.ClusterMap;
  *
  * <p>An acked change is on two of three replicas. So one replica can be given up safely only while
  * both others vote: one that does not may come back with an empty or old disk, and nobody can tell.
+ * Where none votes, as after a restore, any other node may hold more than they do.
  */
 public final class Endangered {
   private final SortedSet<Integer> silent = new TreeSet<>();
   private final SortedSet<Integer> behind = new TreeSet<>();
   private int losingTwo;
   private int leftInDoubt;
+  private int mayInherit;
 
   public Endangered(ClusterMap map, Census census, List<Integer> lost) {
     for (int number = 0; number < map.partitions().size(); number++) {
       int partition = number;
       List<Integer> replicas = map.partitions().get(partition).replicas();
       if (replicas.stream().noneMatch(node -> lost.contains(node) && !map.isGone(node))) {
+        mayInherit += mayNeedAnyOf(lost, map, census, partition) ? 1 : 0;
         continue;
       }
       List<Integer> left =
@@ -38,6 +41,20 @@ public final class Endangered {
     }
   }
 
+  private static boolean mayNeedAnyOf(
+      List<Integer> outsiders, ClusterMap map, Census census, int partition) {
+    List<Integer> present = outsiders.stream().filter(node -> !map.isGone(node)).toList();
+    ClusterMap.Partition placement = map.partitions().get(partition);
+    boolean awaited =
+        placement.replicas().stream()
+            .map(node -> census.report(node, partition))
+            .anyMatch(
+                report -> report != null && report.waitsFor().stream().anyMatch(present::contains));
+    boolean noneVotes =
+        placement.replicas().stream().noneMatch(node -> census.votes(node, partition, map));
+    return awaited || (noneVotes && placement.epoch() > 1 && !present.isEmpty());
+  }
+
   /** Why acked changes could be lost, in words. Empty if none can. */
   public List<String> reasons() {
     List<String> reasons = new ArrayList<>();
@@ -45,6 +62,11 @@ public final class Endangered {
       reasons.add(
           (losingTwo + " partitions would lose two replicas or more, and with them any change")
               + " that only those had acked");
+    }
+    if (mayInherit > 0) {
+      reasons.add(
+          ("in " + mayInherit + " partitions the replicas may be empty or restored, and the node")
+              + " that you give up may hold more than they do");
     }
     List<String> doubts = new ArrayList<>();
     if (!silent.isEmpty()) {

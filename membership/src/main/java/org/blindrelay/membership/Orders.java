@@ -56,7 +56,13 @@ public final class Orders {
     for (int node : order.getRetireList()) {
       setState(map, edit, node, State.RETIRED, retirable(charter, node));
     }
-    order.getDrainList().forEach(node -> setState(map, edit, node, State.DRAINING));
+    for (int node : order.getDrainList()) {
+      // The same order may have been decided already, and its node retired at once.
+      boolean departs = order.getDepartList().stream().anyMatch(each -> each.getNode() == node);
+      if (!departs || state(map, node) != State.RETIRED) {
+        setState(map, edit, node, State.DRAINING);
+      }
+    }
     order.getResumeList().forEach(node -> setState(map, edit, node, State.ACTIVE));
     for (List<Integer> named :
         List.of(

@@ -18,10 +18,12 @@ final class VoterChoice {
   /**
    * Keeps the present voters while all are active and no more could be had. Otherwise it chooses
    * among the nodes that answer, the present voters first, unless too few do.
+   *
+   * @param lingers whether a voter that is draining still counts as active
    */
-  static List<Integer> among(ClusterMap map, List<Integer> present, IntPredicate answers) {
+  static List<Integer> among(ClusterMap map, List<Integer> present, IntPredicate answers, IntPredicate lingers) {
     int[] zone = Planner.zones(map.nodes().stream().map(ClusterMap.Node::zone).toList());
-    IntPredicate active = node -> map.nodes().get(node).state() == ClusterMap.State.ACTIVE;
+    IntPredicate active = node -> map.nodes().get(node).state() == ClusterMap.State.ACTIVE || (present.contains(node) && !map.isGone(node) && lingers.test(node));
     Set<Integer> zones = new HashSet<>();
     List<Integer> found = new ArrayList<>();
     IntStream.concat(present.stream().mapToInt(node -> node), IntStream.range(0, zone.length))

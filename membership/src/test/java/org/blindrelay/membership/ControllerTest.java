@@ -24,6 +24,7 @@ class ControllerTest {
   private final Census census = new Census();
   private final Set<Integer> silent = new HashSet<>();
   private final Set<Integer> copying = new HashSet<>();
+  private final Set<Integer> settling = new HashSet<>();
   private Charter charter = Maps.ring(6, 120);
   private long now;
 
@@ -48,6 +49,88 @@ class ControllerTest {
     silent.add(6);
     pass(Controller.ABORT_AFTER_MILLIS);
     assertThat(charter.loads()[6]).isZero();
+  }
+
+  @Test
+  void aMoveWhoseCopyIsMadeOutlastsASilentStayerButNotForLong() {
+    settling.add(6);
+    order(add(6));
+    settle();
+    List<ClusterMap.Partition> begun = charter.map().partitions();
+    silent.add(3);
+    assertThat(stayers()).contains(3);
+    pass(Controller.ABORT_AFTER_MILLIS + 4000);
+    assertThat(charter.map().partitions()).isEqualTo(begun);
+
+    Charter waiting = charter;
+    pass(4000);
+    assertThat(stayers()).doesNotContain(3);
+
+    charter = waiting;
+    settling.clear();
+    survey(6);
+    settle();
+    assertThat(charter.map().partitions())
+        .anyMatch(p -> p.move() == null && p.replicas().containsAll(List.of(3, 6)));
+  }
+
+  @Test
+  void aVoterThatLeavesKeepsItsSeatWhileItIsAReplica() {
+    charter = Maps.ring(3, 12);
+    copying.add(3);
+    order(add(3).addDrain(2));
+    settle();
+    assertThat(moving()).isPositive();
+    assertThat(charter.voters()).containsExactly(0, 1, 2);
+
+    copying.clear();
+    settle();
+    assertThat(charter.voters()).containsExactly(0, 1, 3);
+  }
+
+  @Test
+  void givingUpANodeThatRestoredReplicasWaitForIsARiskThoughItIsNoReplica() {
+    order(Order.newBuilder().addDrain(2));
+    settle();
+    silent.add(2);
+    settle();
+    assertThat(new Endangered(charter.map(), census, List.of(2)).reasons()).isEmpty();
+
+    for (int node : List.of(0, 1, 3, 4, 5)) {
+      census.heard(
+          node,
+          IntStream.range(0, 120)
+              .mapToObj(p -> new PartitionReport(p, charter.version(), Phase.COPYING, List.of(2)))
+              .toList());
+    }
+
+    assertThat(new Endangered(charter.map(), census, List.of(2)).reasons()).hasSize(1);
+    assertThat(Trouble.find(charter, census))
+        .isNotEmpty()
+        .allMatch(trouble -> trouble.remedy().contains("--accept-data-loss"));
+  }
+
+  @Test
+  void anOrderToRemoveANodeThatHasJustLeftIsDone() {
+    Order.Builder remove =
+        Order.newBuilder().addDrain(2).addDepart(new Charter.Departure(2, null).toWire());
+    order(remove);
+    settle();
+    assertThat(Orders.apply(charter, remove.build(), census)).isSameAs(charter);
+    refuses(Order.newBuilder().addDrain(2), "has left for good");
+  }
+
+  @Test
+  void aNodeWhoseDiskHangsIsRetiredThoughItCannotDropItsCopies() {
+    order(Order.newBuilder().addDrain(2));
+    settle();
+    order(Order.newBuilder().addDrain(2).addDepart(new Charter.Departure(2, null).toWire()));
+    census.heard(2, List.of(new PartitionReport(0, 1, Phase.VOTING, List.of())));
+    assertThat(controller.next(charter, census, now)).isNull();
+
+    census.setHindrance(2, Hindrance.STUCK);
+
+    assertThat(controller.next(charter, census, now)).matches(next -> next.map().isGone(2));
   }
 
   @Test
@@ -240,6 +323,7 @@ class ControllerTest {
   private void survey(int node) {
     List<PartitionReport> reports = new ArrayList<>();
     Phase phase = copying.contains(node) ? Phase.COPYING : Phase.VOTING;
+    phase = settling.contains(node) ? Phase.SETTLING : phase;
     for (int p = 0; p < charter.map().partitions().size(); p++) {
       ClusterMap.Partition partition = charter.map().partitions().get(p);
       if (partition.members().contains(node)) {

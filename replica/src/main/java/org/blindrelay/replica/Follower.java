@@ -41,6 +41,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Follower {
   static final int RETRY_MILLIS = 250;
+  private static final int FULL_RETRY_MILLIS = 10_000;
   private static final int TIMEOUT_MILLIS = 2000;
   private static final int REPAIR_EVERY_MILLIS = 3500;
   static final int MAX_REPAIRS = 1024;
@@ -312,7 +313,7 @@ final class Follower {
           }
           if (!complete) {
             turn++;
-            pollAfter(RETRY_MILLIS);
+            pollOnceThereIsRoom(loop.nowMillis() + FULL_RETRY_MILLIS);
           } else if (--pullsLeft == 0) {
             pageDone(asked, reply);
           }
@@ -470,6 +471,20 @@ final class Follower {
     ReplicaHeader header = ReplicaHeader.newBuilder().setBackground(background).build();
     return replica.shard.calls.group(
         request -> replica.sendToPeer(node, request.setReplica(header)));
+  }
+
+  /** What a full disk is sent is thrown away, so it seldom asks. */
+  private void pollOnceThereIsRoom(long latest) {
+    cancelTimer();
+    Runnable check =
+        () -> {
+          if (store.engine().hasRoom() || loop.nowMillis() >= latest) {
+            poll();
+          } else {
+            pollOnceThereIsRoom(latest);
+          }
+        };
+    timer = loop.after(RETRY_MILLIS, check);
   }
 
   private void pollAfter(long millis) {

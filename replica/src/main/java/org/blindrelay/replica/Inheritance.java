@@ -45,8 +45,12 @@ final class Inheritance {
       boolean taken = hasRead(node);
       if (taken || !replica.shard.disk.hasRoom()) {
         ReplicaHeader.Builder own = header.toBuilder().setSlot(replica.slot());
-        reply.accept(
-            Frame.newBuilder().setReplica(own).setHandover(Handover.newBuilder().setFull(!taken)));
+        boolean lacking = taken && replica.holdings.store().damageCount() > 0;
+        Handover.Builder answer = Handover.newBuilder().setFull(!taken).setLacking(lacking);
+        reply.accept(Frame.newBuilder().setReplica(own).setHandover(answer));
+        if (lacking) {
+          forget(node); // If it offers again, it may be able to read more.
+        }
       }
     }
   }

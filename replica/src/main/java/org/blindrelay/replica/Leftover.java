@@ -1,5 +1,7 @@
 package org.blindrelay.replica;
 
+import org.blindrelay.store.SpaceStore;
+import java.util.function.BooleanSupplier;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -15,6 +17,9 @@ import org.blindrelay.wire.ReplicaHeader;
  * This node's copy of a partition that it has left, for one epoch. It gains nothing, and may be
  * erased once all three replicas vote and have taken in all that it holds. After a plain move they
  * have it already. After a restore, or beside damage, it may be the only copy.
+ *
+ * <p>What it fails to read, it may read later. So it keeps such a copy until a replica lacks
+ * nothing.
  *
  * <p>One replica whose disk is full is excused, or full nodes could wait for each other's room.
  */
@@ -33,6 +38,9 @@ final class Leftover {
 
   private final Set<Integer> full = new HashSet<>();
   private Runnable handedOver = () -> {};
+  private BooleanSupplier wanted = () -> false;
+  private boolean anyWhole;
+  private boolean warned;
   private boolean stopped;
 
   Leftover(Shard shard, int partition, Quorums quorums, long process) {
@@ -58,9 +66,17 @@ final class Leftover {
     return quorums.epoch();
   }
 
-  /** Offers the copy until every replica has taken it, and then says so. */
-  void offer(Runnable done) {
+  /** Offers the copy until every replica has taken it, and says so once it is no longer wanted. */
+  void offer(BooleanSupplier stillWanted, Runnable done) {
+    wanted = stillWanted;
     handedOver = done;
+    offer();
+  }
+
+  private void offer() {
+    if (!stopped) {
+      endIfTaken();
+    }
     if (!stopped) {
       for (int node : quorums.placement().replicas()) {
         if (awaited.contains(node) && node != shard.host.config().self()) {
@@ -69,7 +85,7 @@ final class Leftover {
           shard.disk.whenDurable(() -> shard.host.sendToPeer().accept(node, offer));
         }
       }
-      shard.loop.after(OFFER_EVERY_MILLIS, () -> offer(done));
+      shard.loop.after(OFFER_EVERY_MILLIS, this::offer);
     }
   }
 
@@ -98,10 +114,40 @@ final class Leftover {
         full.add(node);
       } else {
         awaited.remove(node);
+        anyWhole |= !frame.getHandover().getLacking();
       }
-      if (awaited.size() <= 1 && full.containsAll(awaited)) {
-        handedOver.run();
+      endIfTaken();
+    }
+  }
+
+  private void endIfTaken() {
+    if (awaited.size() > 1 || !full.containsAll(awaited) || wanted.getAsBoolean()) {
+      return;
+    }
+    if (anyWhole || !hasUnreadable()) {
+      handedOver.run();
+      return;
+    }
+    awaited.addAll(quorums.placement().replicas());
+    if (!warned) {
+      warned = true;
+      String what = "partition " + partition + " is kept, since it cannot all be read and may be";
+      shard.host.events().log(what + " the only copy; mend the disk, or stop this node to give up");
+    }
+  }
+
+  /** Whether something is marked damaged that was once stored here, and not only heard of. */
+  private boolean hasUnreadable() {
+    Store store = holdings.store();
+    for (Store.Damage damage : store.damage(Integer.MAX_VALUE)) {
+      SpaceStore space = store.space(damage.space());
+      long position = space.position(damage.id());
+      if (position == 0
+          ? space.partChildren(damage.id()) != null
+          : space.entry(position).bytes() > 0) {
+        return true;
       }
     }
+    return false;
   }
 }

@@ -177,6 +177,9 @@ final class PullQueue {
     }
 
     void start() {
+      if (!job.starting.getAsBoolean()) {
+        hasRoomFor(0); // Before any body is asked for.
+      }
       if (pull.outcome() == null) {
         job.start.accept(pull);
         loop.after(CHECK_MILLIS, this::check);

@@ -1,5 +1,6 @@
 package org.blindrelay.replica;
 
+import java.util.HashMap;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -26,11 +27,14 @@ import org.jspecify.annotations.Nullable;
  * partition is used again, also across a restart.
  */
 final class Seats {
+  private static final int KEEP_CALLED_OFF_MILLIS = 60_000;
+
   private final Shard shard;
   private final Set<Integer> partitions = new TreeSet<>();
   private final Map<Integer, Replica> replicas = new TreeMap<>();
   private final Map<Integer, Leftover> leftovers = new TreeMap<>();
   private final Set<Integer> erasing = new HashSet<>();
+  private final Map<Integer, Long> calledOffAt = new HashMap<>();
   private ClusterMap map;
   private long incarnationsMade;
 
@@ -78,6 +82,9 @@ final class Seats {
       }
       old.stop();
       replicas.remove(partition);
+      if (!member && old.slot() == Quorums.NEWCOMER) {
+        calledOffAt.put(partition, shard.loop.nowMillis());
+      }
     }
     Leftover left = leftovers.get(partition);
     if (left != null && left.epoch() != quorums.epoch()) {
@@ -87,7 +94,7 @@ final class Seats {
     if (!member && !erasing.contains(partition) && !leftovers.containsKey(partition)) {
       Leftover copy = new Leftover(shard, partition, quorums, newProcess(partition));
       leftovers.put(partition, copy);
-      copy.offer(() -> erase(partition));
+      copy.offer(() -> mayComeAgain(partition), () -> erase(partition));
     }
     if (member && !erasing.contains(partition)) {
       Replica replica = new Replica(shard, partition, quorums, newProcess(partition));
@@ -97,6 +104,14 @@ final class Seats {
       Phase phase = member ? Phase.ANNOUNCING : Phase.LEAVING;
       shard.report(new PartitionReport(partition, quorums.epoch(), phase, List.of()));
     }
+  }
+
+  /** A move that was called off is soon tried again, and then goes on from what was copied. */
+  private boolean mayComeAgain(int partition) {
+    Long since = calledOffAt.get(partition);
+    return since != null
+        && shard.loop.nowMillis() - since < KEEP_CALLED_OFF_MILLIS
+        && map.nodes().get(shard.host.config().self()).state() == ClusterMap.State.ACTIVE;
   }
 
   private long newProcess(int partition) {

@@ -204,10 +204,10 @@ public final class Shards {
       } else if (frame.hasRelease()) {
         concerned(frame.getRelease()).forEach(shard -> shard.offer(frame, unused -> {}));
       } else if (frame.hasInspect() && frame.getInspect().getSpace().isEmpty()) {
-        reply.accept(Frame.newBuilder().setNodeStatus(standing.status()));
+        reply.accept(Frame.newBuilder().setNodeStatus(standing.status(frame.getInspect().getVotesInList())));
       } else if (frame.hasInspect()) {
         owner(Shard.spaceOf(frame))
-            .offer(frame, found -> reply.accept(found.mergeNodeStatus(standing.status())));
+            .offer(frame, found -> reply.accept(found.mergeNodeStatus(standing.status(List.of()))));
       } else {
         check(frame.hasPut() || Responder.serves(frame), "a node does not take this frame");
         owner(Shard.spaceOf(frame)).offer(frame, reply);

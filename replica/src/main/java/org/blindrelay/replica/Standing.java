@@ -78,11 +78,12 @@ public final class Standing {
     return List.copyOf(reports.values());
   }
 
-  synchronized NodeStatus status() {
+  synchronized NodeStatus status(List<Integer> asked) {
     return NodeStatus.newBuilder()
         .setPartitions(seats.size())
         .setVoting((int) seats.stream().filter(this::votesIn).count())
         .setBehind(!behind.isEmpty())
+        .addAllVotesIn(asked.stream().filter(this::votesIn).toList())
         .build();
   }
 

@@ -232,7 +232,7 @@ public final class Administration {
                 ("partitions of " + Trouble.name(left) + " have nowhere to go; ")
                     + "add a node in a zone that their other replicas are not in");
           }
-          return left.isEmpty() && nodes.stream().allMatch(node -> status.node(node).copies() == 0);
+          return left.isEmpty() && nodes.stream().noneMatch(operator.census()::handsOver);
         });
   }
 
@@ -253,7 +253,7 @@ public final class Administration {
     }
   }
 
-  private static String describe(ClusterStatus status) {
+  private String describe(ClusterStatus status) {
     StringBuilder line = new StringBuilder();
     line.append("moves: %d left, %d running".formatted(status.movesLeft(), status.movesRunning()));
     List<Integer> silent =
@@ -263,6 +263,16 @@ public final class Administration {
             .toList();
     if (!silent.isEmpty()) {
       line.append("; no answer from ").append(Trouble.name(silent));
+    }
+    List<Integer> keeping =
+        status.nodes().stream()
+            .filter(node -> node.standing() == ClusterMap.State.DRAINING && node.partitions() == 0)
+            .map(Member::node)
+            .filter(operator.census()::handsOver)
+            .toList();
+    if (status.movesLeft() == 0 && !keeping.isEmpty()) {
+      line.append("; handing over the copies on ").append(Trouble.name(keeping));
+      line.append(", see 'cluster status'");
     }
     if (status.waiting() > 0) {
       line.append("; %d partitions wait, see 'cluster status'".formatted(status.waiting()));

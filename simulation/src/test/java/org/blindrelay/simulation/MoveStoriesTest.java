@@ -1,5 +1,9 @@
 package org.blindrelay.simulation;
 
+import org.blindrelay.wire.Inspect;
+import org.blindrelay.client.Loss;
+import com.google.protobuf.ByteString;
+import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.blindrelay.simulation.machine.Scheduler.MILLI;
 import static org.blindrelay.simulation.machine.Scheduler.SECOND;
@@ -379,6 +383,111 @@ class MoveStoriesTest {
 
     assertThat(world.counts).doesNotContainKey("server exit when superseded");
     assertThat(world.servers).allMatch(one -> one.disk().bodies().equals(backup.bodies()));
+  }
+
+  @Test
+  void aNewcomerKeepsWhatItHasCopiedForAWhileIfItsMoveIsCalledOff() {
+    int node = addNode();
+    decide(edit -> edit.startMove(0, 2, node));
+    Set<ByteString> copied = world.servers.get(node).disk().bodies();
+    await(() -> copied.equals(world.servers.get(0).disk().bodies()));
+    int held = copied.size();
+
+    decide(edit -> edit.abortMove(0));
+
+    quay.scheduler.sleep(30 * SECOND);
+    assertThat(copied).hasSize(held);
+    await(copied::isEmpty);
+  }
+
+  @Test
+  void aLeaverKeepsWhatItFailsToReadAndNobodyElseHas() {
+    Server leaver = world.servers.get(2);
+    leaver.kill(quay.scheduler.now() + SECOND);
+    Engine engine = leaver.disk().open(new Program(quay.scheduler, "bench", 1));
+    Notice only = new Notice(Signer.generate(new Random(1)).publicKey(), space, Hash.ZERO);
+    new Store(engine, 0).space(only.space()).add(new Verifier().verify(only), new Batch());
+    engine.sync();
+    ByteString body = ByteString.copyFrom(only.encoded());
+    leaver.disk().rot(body, Disk.Rot.FAILS_CHECKSUM);
+    replace(2);
+
+    quay.scheduler.sleep(20 * SECOND);
+    assertThat(leaver.disk().bodies()).contains(body);
+
+    leaver.disk().recover(body);
+    await(() -> leaver.disk().bodies().isEmpty());
+    await(() -> world.replicasOf(space).stream().allMatch(one -> one.disk().holdsIntact(body)));
+  }
+
+  @Test
+  void aProofOfLossComesWithTheKeysThatSignedItThoughAllHaveChanged() {
+    sail(Scenario.Host.FORGETFUL);
+    Runnable restore = quay.backUp();
+    quay.edit(quay.anna, space, 1);
+    quay.upToDate(quay.anna);
+    ClusterMap then = world.map;
+    restore.run();
+    for (Server server : world.servers) {
+      int node = server.node();
+      Signer key = Signer.generate(quay.scheduler.random);
+      world.nodeKeys.set(node, key);
+      ClusterMap.Node entry = world.newEntry(node, key).endorsed(world.operator, node, 2);
+      world.decided(world.map.edit().putNode(node, entry).build());
+    }
+    for (Server server : world.servers) {
+      server.configure();
+      server.kill(quay.scheduler.now());
+    }
+    quay.scheduler.sleep(10 * SECOND);
+
+    Loss loss = quay.upToDate(quay.anna).losses().get(0);
+
+    assertThat(Quay.core(quay.anna).map()).isEqualTo(world.map);
+    assertThat(loss.signers()).hasSize(2).containsOnlyKeys(loss.receipts().keySet());
+    loss.signers().forEach((node, entry) -> assertThat(entry).isEqualTo(then.nodes().get(node)));
+  }
+
+  @Test
+  void aFullNodeAsksForNoBodiesUntilItHasRoom() {
+    Server full = world.servers.get(0);
+    full.disk().fullUntil(quay.scheduler.now() + 30 * SECOND);
+    List<Frame> asked = new ArrayList<>();
+    quay.loses =
+        (from, frame) -> {
+          if (from.program().equals(full.program())
+              && frame.hasReplica()
+              && (frame.hasList() || frame.hasGet())) {
+            asked.add(frame);
+          }
+          return false;
+        };
+    quay.edit(quay.ben, space, 2);
+    quay.upToDate(quay.ben);
+
+    quay.scheduler.sleep(15 * SECOND);
+
+    assertThat(asked).isEmpty();
+    await(() -> full.disk().bodies().equals(world.servers.get(1).disk().bodies()));
+  }
+
+  @Test
+  void aLeaverOfTheLastReleaseIsToldWhereANodeVotes() {
+    List<Frame> answers = new ArrayList<>();
+    Inspect question = Inspect.newBuilder().addVotesIn(0).addVotesIn(7).build();
+    world.network.tap(
+        (from, frame) -> {
+          if (frame.hasNodeStatus()) {
+            answers.add(frame);
+          }
+          return frame.hasNews()
+              ? List.of(frame, Frame.newBuilder().setInspect(question).build())
+              : List.of(frame);
+        });
+
+    await(() -> !answers.isEmpty());
+
+    assertThat(answers.get(0).getNodeStatus().getVotesInList()).containsExactly(0);
   }
 
   @Test

@@ -229,7 +229,7 @@ final class Acks {
   Entry lost(Entry entry) {
     Map<Integer, Receipt> receipts = Receipts.of(engine(), entry.id());
     if (!receipts.isEmpty()) {
-      losses.add(new LostItem(entry.space(), entry.id(), receipts));
+      noteLoss(entry.space(), entry.id(), receipts);
     }
     boolean suspect =
         !receipts.isEmpty()
@@ -247,6 +247,10 @@ final class Acks {
     return unsaved;
   }
 
+  private void noteLoss(Hash space, Hash item, Map<Integer, Receipt> receipts) {
+    losses.add(new LostItem(space, item, receipts, NodeKeys.signers(engine(), host.map(), receipts)));
+  }
+
   /** A quorum lacks a bundle that this device saw saved, and has freed. */
   void lostAfterFreeing(Hash space, Hash bundle) {
     if (!reportedOfFreed.add(bundle)) {
@@ -255,7 +259,7 @@ final class Acks {
     Receipts.putLossOfFreed(engine(), space);
     Map<Integer, Receipt> receipts = Receipts.of(engine(), bundle);
     if (!receipts.isEmpty()) {
-      losses.add(new LostItem(space, bundle, receipts));
+      noteLoss(space, bundle, receipts);
     }
     if (warnedSpaces.add(space)) {
       warn(

@@ -1,5 +1,6 @@
 package org.blindrelay.sync;
 
+import org.blindrelay.store.Batch;
 import static java.util.stream.Collectors.toList;
 
 import java.util.ArrayList;
@@ -39,6 +40,7 @@ public final class FileReceipts {
     ClusterMap known = host.map();
     ClusterMap map = known;
     boolean skipped = false;
+    Batch keys = new Batch();
     Map<Hash, ReceiptCount> counts = new HashMap<>();
     List<ReceiptCount.Ack> found = new ArrayList<>();
     try (Frames reader = file.get()) {
@@ -48,6 +50,7 @@ public final class FileReceipts {
           ClusterMap carried = MapCodec.decode(frame.getMapUpdate().toByteArray());
           known.checkVouchesFor(carried, number -> isOutdated(known, carried, number));
           map = carried;
+          NodeKeys.keep(keys, carried, known);
           counts.clear();
         } else if (isOutdated(known, map, node)) {
           skipped = true;
@@ -65,9 +68,9 @@ public final class FileReceipts {
     }
     if (skipped && !awaited.isEmpty()) {
       problems.add(
-          "some receipts are from a node that has left the cluster or changed its key; sync instead");
+          "some receipts are from a node that has left the cluster or changed its key; sync, or have the file delivered again");
     }
-    long changes = host.transact(() -> ack(found));
+    long changes = host.transact(() -> ack(found, keys));
     return new FileOutcome(changes, List.copyOf(problems));
   }
 
@@ -79,8 +82,11 @@ public final class FileReceipts {
             || carried.nodes().get(node).serial() < known.nodes().get(node).serial());
   }
 
-  private long ack(List<ReceiptCount.Ack> found) {
+  private long ack(List<ReceiptCount.Ack> found, Batch keys) {
     Engine engine = host.holdings().store().engine();
+    if (!found.isEmpty() && !keys.writes().isEmpty()) {
+      engine.write(keys);
+    }
     SyncObserver nobody = new SyncObserver() {};
     Tally tally = new Tally(new Arrivals(host), nobody);
     Acks acks = new Acks(host, tally, nobody);

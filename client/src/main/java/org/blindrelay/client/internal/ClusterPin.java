@@ -1,5 +1,6 @@
 package org.blindrelay.client.internal;
 
+import org.blindrelay.sync.NodeKeys;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.ClusterMap;
 import org.blindrelay.store.Batch;
@@ -34,6 +35,11 @@ final class ClusterPin {
   /** Pins a cluster in one write with the batch. If the text is no map, nothing is written. */
   void pin(String clusterJson, Batch batch) {
     ClusterMap parsed = ClusterMapJson.parse(clusterJson);
+    try {
+      NodeKeys.keep(batch, map(), parsed);
+    } catch (BlindrelayException ignored) {
+      // None is pinned, or this is to replace one that cannot be read.
+    }
     engine.write(Identity.putCluster(batch, clusterJson));
     map = parsed;
   }
@@ -59,7 +65,7 @@ final class ClusterPin {
 
   void adopt(ClusterMap other) {
     if (!other.equals(map())) {
-      engine.write(Identity.putCluster(new Batch(), ClusterMapJson.print(other)));
+      engine.write(Identity.putCluster(NodeKeys.keep(new Batch(), map(), other), ClusterMapJson.print(other)));
       map = other;
     }
   }

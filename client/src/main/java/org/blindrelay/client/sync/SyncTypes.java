@@ -39,7 +39,7 @@ public final class SyncTypes {
         outcome.problems(),
         outcome.warnings(),
         outcome.losses().stream()
-            .map(lost -> new Loss(lost.space(), lost.item(), lost.receipts()))
+            .map(lost -> new Loss(lost.space(), lost.item(), lost.receipts(), lost.signers()))
             .collect(toList()),
         List.of());
   }

@@ -1,0 +1,19 @@
+# K15: a rebooted node waits for a dead peer
+
+Status: no fix. It is a wait, and loses nothing.
+
+The project's own record had it; the script, by the tester of known bugs, showed it again for me.
+
+Node 2 is dead, and node 1 reboots. Take a change that only nodes 1 and 2 acked. If node 1's disk is whole it has that change, and if the disk went back it has not. Node 0 never saw it, so all that the two can show each other is the same in both cases. To vote
+is right in the first, and a false "up to date" in the second.
+
+I looked for something that tells them apart.
+
+| Idea | Why not |
+| --- | --- |
+| A note of a clean shutdown on the disk | A copy of that disk has the note too. |
+| At a clean stop, leave the last fsync's name with node 0 | The node may run again while node 0 is away, ack with node 2, and then be rolled back to that stop. |
+| Tell node 0 before each ack that goes without it | Then it is no ack without node 0. |
+| A counter in hardware, or five replicas | Either would do, and neither is in the product. |
+
+So only the operator can know. `cluster status` names the two nodes, and gives the command, `cluster lost --accept-data-loss`, which loses nothing if the disk is whole.

@@ -1,0 +1,15 @@
+# K49: a dead stayer stopped a moving partition
+
+Status: partly fixed. While a majority of the voters is down too, the status is: no fix.
+
+The project's own record had it, and the tester of open bugs wrote the script. A node is replaced in a cluster of three; one stayer and the newcomer die. Two of the three old replicas run, and no sync ends. It showed that again for me.
+
+**Cause.** In a joint epoch a quorum needs both stayers, or one with the leaver and the newcomer. So the move must be called off, by the voters. But their first step had been to give the leaver's seat to the newcomer, so the
+two dead nodes were two voters of three.
+
+**Fix.** A voter that drains keeps its seat while it answers and is still a replica of anything. In a cluster of three, any two old replicas are then a majority of the voters, and call the move off after 3 s.
+
+**What is left.** The leaver and one stayer cannot ack by themselves. They cannot tell the other two being dead from the move having finished without them, with the newcomer and the other stayer acking in the next epoch. Only the voters can say which. Copying
+before the joint epoch would shorten it to the 4 s of the leases, but some moment must remain in which old quorums have ended and the map has not yet said so.
+
+**Test.** `ControllerTest.aVoterThatLeavesKeepsItsSeatWhileItIsAReplica`. I saw it fail without the fix.
