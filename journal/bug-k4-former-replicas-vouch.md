@@ -26,7 +26,7 @@ A node with an empty store voted at once, and vouched for restored ones. Three t
 I first let novices vouch only once *all* whom they asked were unrestored. Then a new cluster that lost one disk in its first seconds would have had nobody to vouch, so I dropped that before running it.
 
 The cost is one more command after all stores are lost, and up to three calls by each node at its first start. The test is
-`RestoredClusterTest.nodesThatLostTheirStoresVouchForNobodyAndWaitForTheOperator`. SEEN
+`RestoredClusterTest.nodesThatLostTheirStoresVouchForNobodyAndWaitForTheOperator`. I saw it fail with the fix taken out.
 
 ## What is left
 

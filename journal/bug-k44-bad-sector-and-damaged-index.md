@@ -25,4 +25,4 @@ that has lost its store now [waits to be vouched for](bug-k4-former-replicas-vou
 
 Nothing is deleted, so it needs room for a second store. Without that, or if an earlier damaged store is still there, the node logs what to do and waits as before: a disk that fails twice needs a person.
 
-Test: `RestoredClusterTest.aDamagedStoreIsSetAsideAndRebuiltButOnlyOnceBothPeersVote`. SEEN
+Test: `RestoredClusterTest.aDamagedStoreIsSetAsideAndRebuiltButOnlyOnceBothPeersVote`. I saw it fail with the fix taken out.

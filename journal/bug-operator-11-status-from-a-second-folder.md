@@ -12,4 +12,4 @@ its own, `other keys`, with its own remedy and no advice to give up data.
 
 **Cost.** Status on a cluster that is wholly down dials each address once more, and waits up to 3 s longer if those are silent.
 
-**Test.** `RestoredClusterTest.anyFolderFindsTheNodesAfterARotationAndOnceTheirEarlierKeysAreEndorsed`. SEEN
+**Test.** `RestoredClusterTest.anyFolderFindsTheNodesAfterARotationAndOnceTheirEarlierKeysAreEndorsed`. I saw it fail with the fix taken out.

@@ -31,4 +31,4 @@ replicas start afresh once more, for about 5 s. The map of a restored cluster ha
 A cluster that had already split under 0.2.0 does not mend by itself.
 
 **Tests.** `RestoredClusterTest` (real nodes), `GenerationTest` (nodes with backups of random ages meet in random order),
-`MoveStoriesTest.noReplicaCarriesItsVoteIntoANewGenerationOrResumesInOne`, `ClusterMapTest`. SEEN
+`MoveStoriesTest.noReplicaCarriesItsVoteIntoANewGenerationOrResumesInOne`, `ClusterMapTest`. I saw each fail with its part of the fix taken out.

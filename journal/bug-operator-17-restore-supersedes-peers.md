@@ -13,4 +13,4 @@ The three empty nodes also should not have served in the first place. They now w
 
 **Cost.** None seen.
 
-**Test.** `MoveStoriesTest.aBackupSupersedesNoPeerThatHasSinceBegunEmpty`. SEEN
+**Test.** `MoveStoriesTest.aBackupSupersedesNoPeerThatHasSinceBegunEmpty`. I saw it fail with the fix taken out.

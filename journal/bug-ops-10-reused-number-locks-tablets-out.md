@@ -9,4 +9,4 @@ serial, 1. A tablet that knew the first took it for a key that nobody had endors
 [generation](bug-operator-16-restored-cluster-splits-over-its-map.md), and so above any of the lost cluster. I did not take it from the clock at each `add`: two additions at once are told
 apart from a change of key by their both having the lowest serial. `cluster add` also refuses a folder that the forgotten node left behind, whose keys it would have used again.
 
-**Test.** `GenerationTest.aNumberThatIsGivenOutAgainCountsForMoreThanInTheLostClusterAndOnlyOnce`.
+**Test.** `GenerationTest.aNumberThatIsGivenOutAgainCountsForMoreThanInTheLostClusterAndOnlyOnce`. I saw it fail with the fix taken out.

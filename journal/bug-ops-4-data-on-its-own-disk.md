@@ -10,4 +10,4 @@ and did not look through a link to see whether a store was there.
 **Fix.** `StoreFolder` decides where such folders lie: beside `data/` as before, so that a running node of 0.2.0 can still be backed up, or in `data/aside/` if that is a link or a mount. There a restore cannot rename one folder, so it moves the
 files in with `CURRENT` last, without which no store opens, and the next restore clears up after one that was killed meanwhile. A checkpoint that fails is deleted, and the node's reason reaches the command.
 
-**Test.** `BackupsTest.aStoreOnAnotherDiskIsBackedUpAndRestoredThere`, with a link into shared memory. SEEN
+**Test.** `BackupsTest.aStoreOnAnotherDiskIsBackedUpAndRestoredThere`, with a link into shared memory. I saw it fail with the fix taken out.

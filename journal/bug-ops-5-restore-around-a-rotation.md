@@ -14,4 +14,4 @@ and to endorse whatever answers at an address would hand the cluster to anyone o
 
 The key stays optional, since it may have burnt too. Without it, status shows such nodes as `other keys` and names the command. Nodes that are known to be lost are not endorsed again.
 
-**Tests.** `RestoredClusterTest.anyFolderFindsTheNodesAfterARotationAndOnceTheirEarlierKeysAreEndorsed`, `GenerationTest.onlyTheOperatorBringsBackKeysThatWereRotated`.
+**Tests.** `RestoredClusterTest.anyFolderFindsTheNodesAfterARotationAndOnceTheirEarlierKeysAreEndorsed`, `GenerationTest.onlyTheOperatorBringsBackKeysThatWereRotated`. I saw the first fail with the confirmation and the search taken out.

@@ -9,4 +9,4 @@ newer of two maps, and the restored nodes then waited for six nodes that no long
 nodes. Before `backup confirm` that is not yet so, and status is just what one runs then; so a node that waits to be vouched for learns nothing from the operator.
 If the folder's map says that all the restored nodes have left, the command [looks for them](bug-operator-11-status-from-a-second-folder.md).
 
-**Test.** `RestoredClusterTest.noMapOfTheLostClusterDisturbsTheRestoredOneAndALaterNodeStillJoinsIt`, which runs status both before and after the confirmation.
+**Test.** `RestoredClusterTest.noMapOfTheLostClusterDisturbsTheRestoredOneAndALaterNodeStillJoinsIt`, which runs status both before and after the confirmation. I saw it fail with the fix taken out.

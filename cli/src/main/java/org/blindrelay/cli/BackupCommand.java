@@ -1,10 +1,10 @@
 package org.blindrelay.cli;
 
-import org.blindrelay.server.Confirmation;
 import java.nio.file.Path;
 import java.util.List;
 import org.blindrelay.server.Backups;
 import org.blindrelay.server.Backups.Backup;
+import org.blindrelay.server.Confirmation;
 import org.blindrelay.server.NodeDirectory;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -81,8 +81,7 @@ final class BackupCommand {
         "Run it for any one restored node, and only if no node of the cluster is left anywhere."
       })
   void confirm(
-      @Option(names = "--dir", required = true, paramLabel = "D", description = NODE_HELP)
-          Path dir,
+      @Option(names = "--dir", required = true, paramLabel = "D", description = NODE_HELP) Path dir,
       @Option(
               names = "--operator-key",
               paramLabel = "FILE",

@@ -40,9 +40,7 @@ public final class MapCodec {
   public static byte[] update(ClusterMap map, long since) {
     boolean whole = since <= 0 || since < map.generation();
     int kind = (whole ? 0 : UPDATE) | (map.generation() == 0 ? 0 : HAS_GENERATION);
-    return write(new Encoder().u8(kind), map, whole ? 0 : since)
-        .id(digest(map))
-        .toBytes();
+    return write(new Encoder().u8(kind), map, whole ? 0 : since).id(digest(map)).toBytes();
   }
 
   /** Whether an update needs no older map. */

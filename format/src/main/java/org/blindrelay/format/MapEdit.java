@@ -92,7 +92,13 @@ public final class MapEdit {
 
   public ClusterMap build() {
     ClusterMap next =
-        new ClusterMap(base.cluster(), version, List.copyOf(nodes), List.copyOf(partitions), seeds, base.generation());
+        new ClusterMap(
+            base.cluster(),
+            version,
+            List.copyOf(nodes),
+            List.copyOf(partitions),
+            seeds,
+            base.generation());
     base.checkVouchesFor(next);
     check(
         nodes.size() == base.nodes().size() || MapCodec.encode(next).length <= MAX_BYTES_TO_GROW,

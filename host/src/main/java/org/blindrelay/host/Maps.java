@@ -1,12 +1,12 @@
 package org.blindrelay.host;
 
-import org.blindrelay.format.Build;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.protobuf.ByteString;
 import java.util.Collections;
 import java.util.Map;
 import java.util.function.Consumer;
+import org.blindrelay.format.Build;
 import org.blindrelay.format.ClusterMap;
 import org.blindrelay.format.FormatException;
 import org.blindrelay.format.Invariant;

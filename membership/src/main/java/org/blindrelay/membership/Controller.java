@@ -1,10 +1,10 @@
 package org.blindrelay.membership;
 
-import java.util.function.IntPredicate;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.blindrelay.format.ClusterMap;
 import org.blindrelay.format.ClusterMap.Move;
@@ -114,7 +114,8 @@ public final class Controller {
   private static @Nullable Charter voters(Charter charter, Census census) {
     // With a newcomer in its seat, the nodes whose death stalls a move could not call that off.
     int[] loads = charter.loads();
-    IntPredicate lingers = node -> loads[node] > 0 && census.answers(node) && !census.isHindered(node);
+    IntPredicate lingers =
+        node -> loads[node] > 0 && census.answers(node) && !census.isHindered(node);
     List<Integer> voters =
         VoterChoice.among(charter.map(), charter.voters(), census::answers, lingers);
     if (voters.equals(charter.voters())) {
@@ -228,7 +229,9 @@ public final class Controller {
     return report != null && report.allowsFinish(move.to(), map);
   }
 
-  /** A newcomer that has its copy needs the stayers no more, and stands in for one once it votes. */
+  /**
+   * A newcomer that has its copy needs the stayers no more, and stands in for one once it votes.
+   */
   private static boolean isHopeless(
       ClusterMap map, int number, Move move, Census census, long nowMillis) {
     Partition partition = map.partitions().get(number);

@@ -161,7 +161,9 @@ public record Trouble(
         return of(
             ("no answer from " + name(nodes) + ", which may hold more than the restored or empty ")
                 + name(behind),
-            "start " + name(nodes) + ", from its backup if it has one. A node that is gone for good must be declared lost, which takes --accept-data-loss",
+            "start "
+                + name(nodes)
+                + ", from its backup if it has one. A node that is gone for good must be declared lost, which takes --accept-data-loss",
             lose(silentOutsiders));
       }
       if (!silent.isEmpty()) {

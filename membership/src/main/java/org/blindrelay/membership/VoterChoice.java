@@ -21,9 +21,13 @@ final class VoterChoice {
    *
    * @param lingers whether a voter that is draining still counts as active
    */
-  static List<Integer> among(ClusterMap map, List<Integer> present, IntPredicate answers, IntPredicate lingers) {
+  static List<Integer> among(
+      ClusterMap map, List<Integer> present, IntPredicate answers, IntPredicate lingers) {
     int[] zone = Planner.zones(map.nodes().stream().map(ClusterMap.Node::zone).toList());
-    IntPredicate active = node -> map.nodes().get(node).state() == ClusterMap.State.ACTIVE || (present.contains(node) && !map.isGone(node) && lingers.test(node));
+    IntPredicate active =
+        node ->
+            map.nodes().get(node).state() == ClusterMap.State.ACTIVE
+                || (present.contains(node) && !map.isGone(node) && lingers.test(node));
     Set<Integer> zones = new HashSet<>();
     List<Integer> found = new ArrayList<>();
     IntStream.concat(present.stream().mapToInt(node -> node), IntStream.range(0, zone.length))

@@ -1,13 +1,13 @@
 package org.blindrelay.replica;
 
-import org.blindrelay.store.SpaceStore;
-import java.util.function.BooleanSupplier;
 import java.util.HashSet;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.blindrelay.reconcile.Holdings;
 import org.blindrelay.reconcile.Quorums;
 import org.blindrelay.reconcile.Responder;
+import org.blindrelay.store.SpaceStore;
 import org.blindrelay.store.Store;
 import org.blindrelay.wire.Frame;
 import org.blindrelay.wire.Handover;

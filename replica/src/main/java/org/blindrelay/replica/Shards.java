@@ -204,7 +204,8 @@ public final class Shards {
       } else if (frame.hasRelease()) {
         concerned(frame.getRelease()).forEach(shard -> shard.offer(frame, unused -> {}));
       } else if (frame.hasInspect() && frame.getInspect().getSpace().isEmpty()) {
-        reply.accept(Frame.newBuilder().setNodeStatus(standing.status(frame.getInspect().getVotesInList())));
+        reply.accept(
+            Frame.newBuilder().setNodeStatus(standing.status(frame.getInspect().getVotesInList())));
       } else if (frame.hasInspect()) {
         owner(Shard.spaceOf(frame))
             .offer(frame, found -> reply.accept(found.mergeNodeStatus(standing.status(List.of()))));

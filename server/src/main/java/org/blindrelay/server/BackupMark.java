@@ -4,7 +4,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.function.Supplier;
 
-/** A file in a node's directory that says that its last backup failed, so that its metrics can. */
+/** Files in a node's directory that say how its backups went, so that its metrics can. */
 record BackupMark(Path nodeDirectory) {
   private Path file() {
     return nodeDirectory.resolve("backup.failed");
@@ -12,6 +12,15 @@ record BackupMark(Path nodeDirectory) {
 
   boolean isSet() {
     return Files.exists(file());
+  }
+
+  private Path success() {
+    return nodeDirectory.resolve("backup.made");
+  }
+
+  /** When a backup last succeeded, in Unix time, or zero. This shows one that is killed, too. */
+  long lastSuccessSeconds() {
+    return success().toFile().lastModified() / 1000;
   }
 
   /** Makes a backup, and notes how that ended. */
@@ -27,6 +36,7 @@ record BackupMark(Path nodeDirectory) {
       }
       throw e;
     }
+    Disk.write(success(), "");
     Disk.attempt("delete", file(), () -> Files.deleteIfExists(file()));
     return made;
   }

@@ -9,6 +9,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.host.NodeConfig;
 import org.blindrelay.store.rocksdb.RocksBackups;
@@ -39,6 +40,10 @@ public final class Backups {
   /** Backs up a node, running or not, and then deletes all but the newest {@code keep} backups. */
   public Backup create(NodeDirectory node, int keep, long bytesPerSecond) {
     String name = nameOf(node);
+    return new BackupMark(node.path()).around(() -> create(node, name, keep, bytesPerSecond));
+  }
+
+  private Backup create(NodeDirectory node, String name, int keep, long bytesPerSecond) {
     if (!node.store().exists()) {
       throw new BlindrelayException(node.data() + " holds no store; start the node first");
     }
@@ -53,13 +58,9 @@ public final class Backups {
           stores.list().forEach(earlier -> requireSame(earlier.label(), name));
           CheckpointRequest request = new CheckpointRequest(node);
           try {
-            return new BackupMark(node.path())
-                .around(
-                    () -> {
-                      request.make();
-                      files.copyFrom(node.path());
-                      return describe(stores.add(request.checkpoint(), name, keep, bytesPerSecond));
-                    });
+            request.make();
+            files.copyFrom(node.path());
+            return describe(stores.add(request.checkpoint(), name, keep, bytesPerSecond));
           } finally {
             Disk.deleteTree(request.checkpoint());
           }
@@ -135,7 +136,7 @@ public final class Backups {
   /** Old backups are cleared away by the names of their folders, so those must be its own. */
   private void requireOwnFolder() {
     for (String name :
-        List.of("node", "meta", "private", "shared", "shared_checksum", "segments")) {
+        Stream.concat(Stream.of("node", "segments"), RocksBackups.FOLDERS.stream()).toList()) {
       Path folder = dir.resolve(name);
       if (!files.exist() && !Files.exists(dir.resolve("lock")) && Disk.tree(folder).size() > 1) {
         throw new BlindrelayException(

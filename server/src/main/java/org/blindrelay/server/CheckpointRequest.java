@@ -1,6 +1,7 @@
 package org.blindrelay.server;
 
 import static java.util.Objects.requireNonNull;
+
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -40,7 +41,10 @@ record CheckpointRequest(NodeDirectory node) {
     withdraw();
     if (!served || !Files.exists(checkpoint())) {
       throw new BlindrelayException(
-          "the node in " + node.path() + " made no checkpoint of its store" + (Files.exists(failure()) ? ": " + Disk.read(failure()) : "; see its log"));
+          "the node in "
+              + node.path()
+              + " made no checkpoint of its store"
+              + (Files.exists(failure()) ? ": " + Disk.read(failure()) : "; see its log"));
     }
   }
 
@@ -53,7 +57,7 @@ record CheckpointRequest(NodeDirectory node) {
 
   private void serveHere(FileChannel lock) {
     try (lock;
-        RocksEngine engine = RocksEngine.open(node.data())) {
+        RocksEngine engine = RocksEngine.openToCopy(node.data())) {
       serve(engine);
     } catch (IOException e) {
       throw new BlindrelayException("cannot unlock " + node.path() + " (" + e + ")", e);

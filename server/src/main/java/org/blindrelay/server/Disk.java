@@ -78,7 +78,7 @@ public final class Disk {
         file,
         () -> {
           FileChannel channel =
- shared ? FileChannel.open(file) : FileChannel.open(file, CREATE, WRITE);
+              shared ? FileChannel.open(file) : FileChannel.open(file, CREATE, WRITE);
           try {
             if (channel.tryLock(0, Long.MAX_VALUE, shared) != null) {
               return Optional.of(channel);

@@ -39,11 +39,17 @@ final class Gauges {
 
   static void ofDisk(Exposition out, Path data) {
     File folder = data.toFile();
-    out.gauge("blindrelay_store_bytes", "The size of the store's files.", new StoreFolder(data).bytes());
+    out.gauge(
+        "blindrelay_store_bytes", "The size of the store's files.", new StoreFolder(data).bytes());
+    BackupMark backups = new BackupMark(data.resolve("..").normalize());
     out.gauge(
         "blindrelay_backup_failed",
         "1 if the last backup of this node failed.",
-        new BackupMark(data.resolve("..").normalize()).isSet() ? 1 : 0);
+        backups.isSet() ? 1 : 0);
+    out.gauge(
+        "blindrelay_backup_success_time_seconds",
+        "When a backup of this node last succeeded, in Unix time, or 0.",
+        backups.lastSuccessSeconds());
     out.gauge("blindrelay_disk_free_bytes", "Room on the store's disk.", folder.getUsableSpace());
     out.gauge("blindrelay_disk_size_bytes", "The size of that disk.", folder.getTotalSpace());
   }

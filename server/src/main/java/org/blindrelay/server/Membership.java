@@ -1,18 +1,18 @@
 package org.blindrelay.server;
 
-import org.blindrelay.format.FormatException;
-import org.blindrelay.membership.Generation;
-import java.time.Instant;
 import java.io.File;
 import java.security.SecureRandom;
+import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.Build;
 import org.blindrelay.format.ClusterMap;
+import org.blindrelay.format.FormatException;
 import org.blindrelay.host.NodeConfig;
 import org.blindrelay.membership.Charter;
+import org.blindrelay.membership.Generation;
 import org.blindrelay.membership.consensus.Voter;
 import org.blindrelay.membership.link.Caller;
 import org.blindrelay.membership.link.Knowledge;

@@ -115,7 +115,8 @@ public final class Operator implements AutoCloseable {
 
   /** Has a node make new keys. They never leave it, and it takes them up once the map has them. */
   Keys makeKeys(int node) {
-    Note reply = nodes.ask(List.of(node), Note.newBuilder().setMakeKeys(true)).values().iterator().next();
+    Note reply =
+        nodes.ask(List.of(node), Note.newBuilder().setMakeKeys(true)).values().iterator().next();
     requireAccepted(reply);
     if (!reply.hasKeys()) {
       throw new BlindrelayException(reply.getFailure() + "; start it, and run this again");

@@ -4,9 +4,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 
 /**
- * A file that says that a node came from a backup or lost its store, and that nobody has vouched for its map since.
- * While it is there the node votes in nothing. It lies outside the store, since the node's keys and
- * map are as old as the backup too.
+ * A file that says that a node came from a backup or lost its store, and that nobody has vouched
+ * for its map since. While it is there the node votes in nothing. It lies outside the store, since
+ * the node's keys and map are as old as the backup too.
  */
 record RestoreMark(NodeDirectory node) {
   private Path file() {
@@ -14,7 +14,8 @@ record RestoreMark(NodeDirectory node) {
   }
 
   void set() {
-    Disk.write(file(), "This node was restored from a backup, or lost its store. See docs/backup.md.\n");
+    Disk.write(
+        file(), "This node was restored from a backup, or lost its store. See docs/backup.md.\n");
   }
 
   boolean isSet() {

@@ -184,6 +184,8 @@ public final class ServerMain {
 
   static BlindrelayException notInMap(NodeDirectory directory) {
     return new BlindrelayException(
-        "the keys in " + directory.path() + " are not in its map; copy the right files. If it was restored from before a rotation, run 'backup confirm' for it, with --operator-key");
+        "the keys in "
+            + directory.path()
+            + " are not in its map; copy the right files. If it was restored from before a rotation, run 'backup confirm' for it, with --operator-key");
   }
 }

@@ -1,8 +1,8 @@
 package org.blindrelay.server;
 
-import static java.util.Objects.requireNonNull;
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
+import static java.util.Objects.requireNonNull;
 
 import java.io.File;
 import java.nio.file.Files;
@@ -100,7 +100,9 @@ record StoreFolder(Path path) {
     Path target = damaged();
     if (isApart()) {
       Disk.createFolder(target);
-      entries(path).sorted(keystoneLast().reversed()).forEach(entry -> move(entry, target.resolve(entry.getFileName())));
+      entries(path)
+          .sorted(keystoneLast().reversed())
+          .forEach(entry -> move(entry, target.resolve(entry.getFileName())));
     } else {
       move(path, target);
     }

@@ -1,13 +1,10 @@
 package org.blindrelay.server;
 
-import org.junit.jupiter.api.extension.ExtensionContext;
-import org.junit.jupiter.api.extension.AnnotatedElementContext;
-import org.junit.jupiter.api.io.TempDirFactory;
-import java.nio.channels.FileChannel;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -18,7 +15,10 @@ import org.blindrelay.store.rocksdb.RocksEngine;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.AnnotatedElementContext;
+import org.junit.jupiter.api.extension.ExtensionContext;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.io.TempDirFactory;
 
 /** A restore gives exactly the backup that was asked for, or refuses. No node runs here. */
 class BackupsTest {
@@ -52,8 +52,8 @@ class BackupsTest {
   }
 
   @Test
-  void aStoreOnAnotherDiskIsBackedUpAndRestoredThere(
-      @TempDir(factory = InMemory.class) Path disk) throws IOException {
+  void aStoreOnAnotherDiskIsBackedUpAndRestoredThere(@TempDir(factory = InMemory.class) Path disk)
+      throws IOException {
     Files.createSymbolicLink(node.data(), disk);
     backUp(7);
     assertThatThrownBy(() -> backups.restore(node, null)).hasMessageContaining("not empty");
@@ -137,6 +137,20 @@ class BackupsTest {
     Files.write(table, sound);
     backUp(2);
     assertThat(new BackupMark(node.path()).isSet()).isFalse();
+  }
+
+  @Test
+  void aBackupThatFailsBeforeItCopiesShowsTooAndSoDoesTheLastSuccess() {
+    BackupMark mark = new BackupMark(node.path());
+    assertThat(mark.lastSuccessSeconds()).isZero();
+    backUp(1);
+    assertThat(mark.lastSuccessSeconds()).isPositive();
+    Disk.deleteTree(folder);
+    Disk.write(folder, "no folder");
+
+    assertThatThrownBy(() -> backups.create(node, 1, 0)).hasMessageContaining("cannot");
+
+    assertThat(mark.isSet()).isTrue();
   }
 
   @Test

@@ -1,20 +1,19 @@
 package org.blindrelay.simulation;
 
-import org.blindrelay.wire.Inspect;
-import org.blindrelay.client.Loss;
-import com.google.protobuf.ByteString;
-import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.blindrelay.simulation.machine.Scheduler.MILLI;
 import static org.blindrelay.simulation.machine.Scheduler.SECOND;
 
+import com.google.protobuf.ByteString;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import org.blindrelay.client.Loss;
 import org.blindrelay.client.SyncOptions;
 import org.blindrelay.client.SyncResult;
 import org.blindrelay.format.ClusterMap;
@@ -34,6 +33,7 @@ import org.blindrelay.store.Engine;
 import org.blindrelay.store.Store;
 import org.blindrelay.transport.ClusterMapJson;
 import org.blindrelay.wire.Frame;
+import org.blindrelay.wire.Inspect;
 import org.blindrelay.wire.Read;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;

@@ -248,7 +248,8 @@ final class Acks {
   }
 
   private void noteLoss(Hash space, Hash item, Map<Integer, Receipt> receipts) {
-    losses.add(new LostItem(space, item, receipts, NodeKeys.signers(engine(), host.map(), receipts)));
+    losses.add(
+        new LostItem(space, item, receipts, NodeKeys.signers(engine(), host.map(), receipts)));
   }
 
   /** A quorum lacks a bundle that this device saw saved, and has freed. */

@@ -1,6 +1,5 @@
 package org.blindrelay.sync;
 
-import org.blindrelay.store.Batch;
 import static java.util.stream.Collectors.toList;
 
 import java.util.ArrayList;
@@ -16,6 +15,7 @@ import org.blindrelay.format.Hash;
 import org.blindrelay.format.MapCodec;
 import org.blindrelay.reconcile.ReceiptCount;
 import org.blindrelay.reconcile.Wire;
+import org.blindrelay.store.Batch;
 import org.blindrelay.store.Engine;
 import org.blindrelay.sync.Outbox.Entry;
 import org.blindrelay.sync.Outbox.State;

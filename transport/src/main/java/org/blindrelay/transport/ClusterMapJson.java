@@ -90,7 +90,12 @@ public final class ClusterMapJson {
       seeds.forEach(seed -> Addresses.parse(present(seed, "seed")));
       PublicKey cluster = PublicKey.fromHex(present(text.cluster, "cluster"));
       return new ClusterMap(
-          cluster, text.version == null ? 1 : text.version, nodes, partitions, seeds, text.generation == null ? 0 : text.generation);
+          cluster,
+          text.version == null ? 1 : text.version,
+          nodes,
+          partitions,
+          seeds,
+          text.generation == null ? 0 : text.generation);
     } catch (JsonParseException e) {
       throw refusal("it is not JSON of that shape", e);
     } catch (BlindrelayException e) {

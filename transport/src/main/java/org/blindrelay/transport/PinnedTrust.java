@@ -1,6 +1,5 @@
 package org.blindrelay.transport;
 
-import org.blindrelay.reconcile.Link;
 import java.net.Socket;
 import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
@@ -8,6 +7,7 @@ import java.util.Objects;
 import javax.net.ssl.SSLEngine;
 import javax.net.ssl.X509ExtendedTrustManager;
 import org.blindrelay.format.Hash;
+import org.blindrelay.reconcile.Link;
 import org.jspecify.annotations.Nullable;
 
 /**

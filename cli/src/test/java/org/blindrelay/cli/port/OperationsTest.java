@@ -1,6 +1,5 @@
 package org.blindrelay.cli.port;
 
-import org.blindrelay.server.Confirmation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.blindrelay.cli.port.Port.sync;
@@ -28,6 +27,7 @@ import org.blindrelay.client.SyncResult;
 import org.blindrelay.format.Build;
 import org.blindrelay.format.Hash;
 import org.blindrelay.server.Backups;
+import org.blindrelay.server.Confirmation;
 import org.blindrelay.server.Disk;
 import org.blindrelay.server.NodeDirectory;
 import org.blindrelay.transport.Addresses;

@@ -1,10 +1,10 @@
 package org.blindrelay.client.internal;
 
-import org.blindrelay.sync.NodeKeys;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.ClusterMap;
 import org.blindrelay.store.Batch;
 import org.blindrelay.store.Engine;
+import org.blindrelay.sync.NodeKeys;
 import org.blindrelay.transport.ClusterMapJson;
 import org.jspecify.annotations.Nullable;
 
@@ -65,7 +65,9 @@ final class ClusterPin {
 
   void adopt(ClusterMap other) {
     if (!other.equals(map())) {
-      engine.write(Identity.putCluster(NodeKeys.keep(new Batch(), map(), other), ClusterMapJson.print(other)));
+      engine.write(
+          Identity.putCluster(
+              NodeKeys.keep(new Batch(), map(), other), ClusterMapJson.print(other)));
       map = other;
     }
   }

@@ -1,7 +1,7 @@
 package org.blindrelay.membership.link;
 
-import java.util.function.UnaryOperator;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import org.blindrelay.format.ClusterMap;
 import org.blindrelay.format.FormatException;
 import org.blindrelay.membership.Charter;

@@ -117,7 +117,8 @@ public final class Steward implements Callee.Service {
     if (request.hasSurvey()) {
       Condition.Seat seat = deliberation == null ? Condition.Seat.NONE : deliberation.seat();
       Condition.Builder condition = host.condition(operator).setRestored(!probation.isOver());
-      reply.accept(Note.newBuilder().setCondition(condition.setSeat(seat).setNovice(host.isNovice())));
+      reply.accept(
+          Note.newBuilder().setCondition(condition.setSeat(seat).setNovice(host.isNovice())));
     } else if (!operator && (request.hasOrder() || request.hasMakeKeys())) {
       reply.accept(Note.newBuilder().setRefusal("that needs the operator's key"));
     } else if (request.hasMakeKeys()) {

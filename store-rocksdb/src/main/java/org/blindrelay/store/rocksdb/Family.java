@@ -1,6 +1,12 @@
 package org.blindrelay.store.rocksdb;
 
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import org.rocksdb.Options;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
 
 /** RocksDB's column families. */
 enum Family {
@@ -19,6 +25,16 @@ enum Family {
 
   Family(String stored) {
     this.stored = stored;
+  }
+
+  /** Those that a store has. One of an earlier release has fewer. */
+  static List<Family> in(Path store) throws RocksDBException {
+    try (Options options = new Options()) {
+      List<byte[]> names = RocksDB.listColumnFamilies(options, store.toString());
+      return Arrays.stream(values())
+          .filter(family -> names.stream().anyMatch(n -> Arrays.equals(n, family.storedName())))
+          .toList();
+    }
   }
 
   byte[] storedName() {

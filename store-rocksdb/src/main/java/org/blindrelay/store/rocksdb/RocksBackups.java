@@ -1,12 +1,14 @@
 package org.blindrelay.store.rocksdb;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.store.StoreException;
 import org.rocksdb.BackupEngine;
@@ -14,7 +16,6 @@ import org.rocksdb.BackupEngineOptions;
 import org.rocksdb.BackupInfo;
 import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.Env;
-import org.rocksdb.Options;
 import org.rocksdb.RestoreOptions;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
@@ -38,10 +39,20 @@ public final class RocksBackups {
   /** In a backup's metadata, it parts the label from the name of the list of segments. */
   private static final String SEPARATOR = "\n";
 
+  /** Those in which RocksDB keeps its part. */
+  public static final List<String> FOLDERS =
+      List.of("meta", "private", "shared", "shared_checksum");
+
   private final Path dir;
+  private final Predicate<Path> isWritable;
   private final SegmentBackups segments;
 
   public RocksBackups(Path dir) {
+    this(dir, Files::isWritable);
+  }
+
+  RocksBackups(Path dir, Predicate<Path> isWritable) {
+    this.isWritable = isWritable;
     this.dir = dir.toAbsolutePath();
     this.segments = new SegmentBackups(this.dir.resolve(Segment.FOLDER));
   }
@@ -71,7 +82,7 @@ public final class RocksBackups {
                   RocksDB.openReadOnly(
                       settings.database(),
                       checkpoint.toString(),
-                      settings.families(familiesIn(checkpoint)),
+                      settings.families(Family.in(checkpoint)),
                       families)) {
             try {
               requireSound(db);
@@ -98,19 +109,6 @@ public final class RocksBackups {
           ("no backup was made, since the node's own index cannot be read (" + e.getMessage())
               + "); check its disk, and rebuild the node from its peers",
           e);
-    }
-  }
-
-  /** A node that has yet to be restarted after an upgrade has fewer. */
-  private static List<Family> familiesIn(Path store) throws RocksDBException {
-    try (Options options = new Options()) {
-      List<byte[]> names = RocksDB.listColumnFamilies(options, store.toString());
-      return Arrays.stream(Family.values())
-          .filter(
-              family ->
-                  family != Family.GUARD
-                      || names.stream().anyMatch(name -> Arrays.equals(name, family.storedName())))
-          .toList();
     }
   }
 
@@ -189,15 +187,40 @@ public final class RocksBackups {
   }
 
   private <T> T open(String verb, long bytesPerSecond, Work<T> work) {
-    try (BackupEngineOptions options =
-            new BackupEngineOptions(dir.toString()).setBackupRateLimit(bytesPerSecond);
-        BackupEngine engine = BackupEngine.open(Env.getDefault(), options)) {
-      return work.run(engine);
+    try {
+      return isWritable.test(dir) ? openAt(dir, bytesPerSecond, work) : openByLinks(work);
     } catch (RocksDBException | IOException e) {
       throw new StoreException(
           ("cannot " + verb + " the backups in " + dir + " (" + e.getMessage() + "); ")
               + "check both disks for room and permissions, or choose another backup",
           e);
+    }
+  }
+
+  private static <T> T openAt(Path folder, long bytesPerSecond, Work<T> work)
+      throws RocksDBException, IOException {
+    try (BackupEngineOptions options =
+            new BackupEngineOptions(folder.toString()).setBackupRateLimit(bytesPerSecond);
+        BackupEngine engine = BackupEngine.open(Env.getDefault(), options)) {
+      return work.run(engine);
+    }
+  }
+
+  /** RocksDB's binding insists on a folder that it may write to, even to read. */
+  private <T> T openByLinks(Work<T> work) throws RocksDBException, IOException {
+    Path links = Files.createTempDirectory("blindrelay-backups");
+    try {
+      for (String name : FOLDERS) {
+        if (Files.exists(dir.resolve(name))) {
+          Files.createSymbolicLink(links.resolve(name), dir.resolve(name));
+        }
+      }
+      return openAt(links, 0, work);
+    } finally {
+      for (String name : FOLDERS) {
+        Files.deleteIfExists(links.resolve(name));
+      }
+      Files.delete(links);
     }
   }
 }

@@ -59,6 +59,10 @@ public final class RocksEngine implements Engine {
   private volatile boolean unusable;
 
   RocksEngine(Path dir, Surroundings surroundings) {
+    this(dir, surroundings, true);
+  }
+
+  private RocksEngine(Path dir, Surroundings surroundings, boolean upgrade) {
     this.dir = dir;
     this.segmentBytes = surroundings.segmentBytes;
     try {
@@ -68,7 +72,7 @@ public final class RocksEngine implements Engine {
     }
     room = new DiskRoom(dir.toFile(), RESERVE_BYTES);
     try {
-      index = own(new RocksIndex(dir));
+      index = own(new RocksIndex(dir, upgrade));
       Segments segments = own(new Segments(dir, surroundings.disk));
       SyncMark mark = own(new SyncMark(segments.folder));
       LogPosition indexed = index.position();
@@ -101,11 +105,21 @@ public final class RocksEngine implements Engine {
 
   /** Opens the directory, or creates it. */
   public static RocksEngine open(Path dir) {
+    return open(dir, true);
+  }
+
+  /** Opens a store only to make a checkpoint, and leaves it fit for the release that wrote it. */
+  public static RocksEngine openToCopy(Path dir) {
+    return open(dir, false);
+  }
+
+  private static RocksEngine open(Path dir, boolean upgrade) {
     Path absolute = dir.toAbsolutePath();
     return new RocksEngine(
         absolute,
         new Surroundings(
-            DiskFile::new, absolute.toFile()::getUsableSpace, SEGMENT_BYTES, RETRY_MILLIS));
+            DiskFile::new, absolute.toFile()::getUsableSpace, SEGMENT_BYTES, RETRY_MILLIS),
+        upgrade);
   }
 
   /** Whether a store failed because its index is damaged, or seemed to be. */

@@ -14,6 +14,7 @@ import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.store.Engine;
 import org.blindrelay.store.NativeLibraries;
 import org.jspecify.annotations.Nullable;
@@ -84,21 +85,28 @@ final class RocksIndex implements Closeable {
     }
   }
 
-  /** Locks the directory. */
-  RocksIndex(Path dir) throws RocksDBException, IOException {
+  /** Locks the directory. Unless it is to upgrade the store, that stays open to release 0.2. */
+  RocksIndex(Path dir, boolean upgrade) throws RocksDBException, IOException {
+    List<Family> wanted;
     try {
       requireIndexOrNothing(dir);
+      wanted = upgrade ? List.of(Family.values()) : Family.in(dir);
+      if (!wanted.contains(Family.POSITION)) {
+        throw new BlindrelayException(
+            ("opening " + dir + " would shut out release 0.1, which made it; back it up with")
+                + " that release, or start the node with this one first");
+      }
       db =
           RocksDB.open(
               settings.recovering(dir).setListeners(List.of(settings.own(new LogFirst()))),
               dir.toString(),
-              settings.families(List.of(Family.values())),
+              settings.families(wanted),
               families);
-    } catch (RocksDBException | IOException e) {
+    } catch (RocksDBException | IOException | BlindrelayException e) {
       settings.close();
       throw e;
     }
-    for (Family family : Family.values()) {
+    for (Family family : wanted) {
       ColumnFamilyHandle handle = families.get(byFamily.size());
       byFamily.put(family, new Opened(handle, handle.getID()));
     }
@@ -111,8 +119,11 @@ final class RocksIndex implements Closeable {
    * then fit onto it, and pass for the whole store.
    */
   private static void requireIndexOrNothing(Path dir) throws RocksDBException, IOException {
-    if (Files.notExists(dir.resolve("CURRENT"))) {
-      try (Stream<Path> files = Files.walk(dir, 2)) {
+    for (Path folder : List.of(dir, dir.resolve(Segment.FOLDER))) {
+      if (!Files.notExists(dir.resolve("CURRENT")) || Files.notExists(folder)) {
+        return;
+      }
+      try (Stream<Path> files = Files.list(folder)) {
         if (files.map(Path::toString).anyMatch(DATA_FILE.asPredicate())) {
           String cause = "it has data, but the file CURRENT of its index is gone";
           throw new RocksDBException(cause, new Status(Status.Code.Corruption, null, cause));

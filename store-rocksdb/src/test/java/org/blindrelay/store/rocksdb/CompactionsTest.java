@@ -19,7 +19,7 @@ class CompactionsTest {
   @BeforeEach
   void open(@TempDir Path dir) throws Exception {
     RocksIndex.loadLibrary();
-    index = new RocksIndex(dir);
+    index = new RocksIndex(dir, true);
     compactions = new Compactions(index, () -> written);
   }
 

@@ -20,6 +20,7 @@ import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -32,6 +33,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.rocksdb.ColumnFamilyHandle;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
 
 /** Backups, and the room of logged rows and deleted bodies. */
 class RocksUpkeepTest {
@@ -91,6 +95,67 @@ class RocksUpkeepTest {
       assertThat(room("backups")).isEqualTo(5);
       assertThat(restored(5)).isEqualTo(range(25, 30));
     }
+  }
+
+  @Test
+  void backupsAreReadFromAFolderThatMayNotBeWrittenTo() throws IOException {
+    try (RocksEngine engine = open()) {
+      put(engine, 0, 10);
+      backUp(engine);
+    }
+    RocksBackups readOnly = new RocksBackups(dir.resolve("backups"), folder -> false);
+
+    assertThat(readOnly.list()).isEqualTo(backups().list()).hasSize(1);
+    readOnly.restore(1, dir.resolve("copy"));
+
+    try (RocksEngine engine = RocksEngine.open(dir.resolve("copy"))) {
+      assertThat(bodies(engine)).isEqualTo(range(0, 10));
+    }
+    assertThat(restored(1)).isEqualTo(range(0, 10));
+  }
+
+  @Test
+  void copyingAStoreOfTheLastReleaseShutsThatOutOfNeither() throws RocksDBException {
+    Path data = dir.resolve("data");
+    try (RocksEngine engine = open()) {
+      put(engine, 0, 10);
+    }
+    List<ColumnFamilyHandle> handles = new ArrayList<>();
+    try (RocksSettings settings = new RocksSettings();
+        RocksDB db =
+            RocksDB.open(
+                settings.database(),
+                data.toString(),
+                settings.families(Family.in(data)),
+                handles)) {
+      db.dropColumnFamily(handles.get(handles.size() - 1));
+      handles.forEach(ColumnFamilyHandle::close);
+    }
+
+    try (RocksEngine engine = RocksEngine.openToCopy(data)) {
+      engine.checkpoint(dir.resolve("copy"));
+    }
+
+    assertThat(Family.in(data))
+        .isEqualTo(Family.in(dir.resolve("copy")))
+        .doesNotContain(Family.GUARD);
+    try (RocksEngine engine = RocksEngine.open(dir.resolve("copy"))) {
+      assertThat(bodies(engine)).isEqualTo(range(0, 10));
+    }
+  }
+
+  @Test
+  void onlyAStoresOwnFilesCountAsDataWithoutAnIndexAlsoBehindALink() throws IOException {
+    Path other = dir.resolve("disk");
+    Files.writeString(Files.createDirectories(other.resolve("lost+found")).resolve("1.sst"), "");
+    Files.createSymbolicLink(dir.resolve("data"), other);
+    try (RocksEngine engine = open()) {
+      put(engine, 0, 10);
+    }
+
+    Files.delete(other.resolve("CURRENT"));
+
+    assertThatThrownBy(this::open).hasMessageContaining("CURRENT");
   }
 
   @Test
