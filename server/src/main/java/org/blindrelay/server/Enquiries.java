@@ -109,7 +109,7 @@ final class Enquiries implements AutoCloseable {
   }
 
   private boolean isResting(Scout scout) {
-    return await(CompletableFuture.supplyAsync(scout::isResting, loop::execute));
+    return await(CompletableFuture.supplyAsync(scout::isResting, loop));
   }
 
   /** Leaves a node and this side with the newer of their charters, if it can be reached. */

@@ -51,7 +51,7 @@ final class Rebuilding {
       return false;
     }
     Log.error(
-        ("the store's index is damaged, so the node rebuilds from its peers. Check the disk, and")
+        "the store's index is damaged, so the node rebuilds from its peers. Check the disk, and"
             + (" delete " + store.damaged() + " once the node serves"));
     return true;
   }
