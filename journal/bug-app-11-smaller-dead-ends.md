@@ -33,4 +33,4 @@ An undo writes the values that return as its own, so the card says "by" the undo
 the true author. It is a matter of how undos are stored, and I did not try it.
 `known-bugs/shown/app-11-undone-choice-names-the-wrong-author.py` shows it.
 
-Tests: `DeadEndsTest`, in Chromium. I saw the other ten fail without the fixes.
+Tests: `DeadEndsTest`, in Chromium. I saw the ten others that I wrote for it fail without the fixes.

@@ -9,7 +9,7 @@ whoever listened there.
 
 The app also listens on `app/socket`, a Unix socket in its private folder, and the manual calls through that. No other user can
 take it, and a dead one refuses the connection. The JDK's HTTP server cannot listen on such a socket, so `UnixDoor` relays to the
-port inside the process. That costs two threads for each connection. A device's folder must be on a disk that allows sockets.
+port inside the process. That costs two threads for each connection. On a disk that allows no sockets the app runs without one, and its status says so.
 
 I looked for a way to protect unchanged scripts, by making `header` vanish with the process. A watching child process is too late by
 some milliseconds, and dies with a power cut. A link into `/proc/PID/fd` exists only on Linux, and after a reboot may lead to

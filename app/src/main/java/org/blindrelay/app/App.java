@@ -63,11 +63,21 @@ public final class App implements AutoCloseable {
     server.start(
         new Pages(List.of(Pages.APP), options.parents(), formerPorts.origins()), api.routes());
     try {
-      door = new UnixDoor(folder.socket(), server);
+      door = openDoor(notices);
       folder.announce(server);
     } catch (RuntimeException e) {
       close();
       throw e;
+    }
+  }
+
+  /** The page needs no socket, so a disk that allows none must not stop it. */
+  private @Nullable UnixDoor openDoor(List<String> notices) {
+    try {
+      return new UnixDoor(folder.socket(), server);
+    } catch (BlindrelayException e) {
+      notices.add("scripts cannot call the app through its socket: " + e.getMessage());
+      return null;
     }
   }
 

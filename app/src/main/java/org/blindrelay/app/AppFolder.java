@@ -56,7 +56,9 @@ public final class AppFolder {
     try {
       Files.deleteIfExists(dir.resolve("header"));
       Files.deleteIfExists(openingPage());
-      Files.deleteIfExists(socket());
+      if (!Files.isDirectory(socket())) {
+        Files.deleteIfExists(socket());
+      }
     } catch (IOException e) {
       throw unusable(e);
     }

@@ -83,6 +83,23 @@ class DeadEndsTest extends OpenSurvey {
   }
 
   @Test
+  void aPhotoThatIsRemovedWhileTheAppIsDownGoesAtOnce() {
+    ship.theirs(SURVEY).attach("old.raw", new byte[1]);
+    ship.meet();
+    browser.press("old.raw");
+    ship.stop();
+    eventually(
+        () -> {
+          browser.press("Remove from report");
+          assertThat(browser.driver.findElements(By.cssSelector("dialog[open]"))).isEmpty();
+        });
+    assertThat(browser.driver.findElements(By.cssSelector(".photo"))).isEmpty();
+    ship.serve();
+    typeAndAwait();
+    assertThat(ship.ours(SURVEY).attachments()).isEmpty();
+  }
+
+  @Test
   void aFindingThatGoesWhileItIsTypedInIsToldOf() {
     browser.field("/findings/1/text").sendKeys(" at frame 12");
     eventually(() -> assertThat(stored("/findings/1/text")).endsWith("12"));

@@ -72,6 +72,14 @@ class EveryCallTest {
   }
 
   @Test
+  void theAppRunsWhereItCanHaveNoSocketAndSaysSo() throws IOException {
+    ship.stop();
+    Files.createDirectories(ship.folder.resolve("socket/in-the-way"));
+    ship.serve();
+    assertThat(ship.caller().get("/v1/status").get("notices").toString()).contains("its socket");
+  }
+
+  @Test
   void aLackOfMemoryIsAnsweredAndAChunkedBodyIsBounded(@TempDir Path dir) {
     Routes routes = new Routes();
     routes.add("PUT", "/v1/small", call -> call.body(3).readAllBytes());

@@ -123,7 +123,10 @@ public final class Device implements AutoCloseable {
         (engine, random) -> Core.recover(engine, random, options.bundleLimit, kit));
   }
 
-  /** Opens a device. The time this takes does not depend on what it holds. */
+  /**
+   * Opens a device. It reads no document, unless it has to finish a freeing or a change of
+   * passphrase that was cut off, or to mend damage.
+   */
   public static Device open(Path home, Unlock unlock, DeviceOptions options) {
     return start(home, unlock, options, false, opening(options));
   }

@@ -35,7 +35,8 @@ public record SyncResult(
     List<String> leftOut) {
 
   /**
-   * Whether every change that the device held at the start is acked, and every change in its spaces
+   * Whether every change that the device held at the start is saved, none that it has sealed since
+   * waits for an ack, and every change in its spaces
    * that was acked before {@link #asOf} is verified and on its disk, but for what is {@link
    * #leftOut}.
    */

@@ -42,7 +42,12 @@ public final class UnixDoor implements AutoCloseable {
     try {
       Files.deleteIfExists(path);
       listener = ServerSocketChannel.open(StandardProtocolFamily.UNIX);
-      bind(path);
+      try {
+        bind(path);
+      } catch (IOException e) {
+        listener.close();
+        throw e;
+      }
     } catch (IOException e) {
       throw new BlindrelayException(
           "cannot listen on "

@@ -4,6 +4,7 @@ import { call, path } from './api.js';
 
 const INDEXES = {
   'app-words': { text: ['', '-/findings/*/id', '-$name'] },
+  // It leaves something out and takes nothing, so it has only the names.
   'app-names': { text: ['-/'] },
   'app-date': { field: '/date' },
 };
