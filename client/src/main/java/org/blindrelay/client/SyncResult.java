@@ -36,9 +36,8 @@ public record SyncResult(
 
   /**
    * Whether every change that the device held at the start is saved, none that it has sealed since
-   * waits for an ack, and every change in its spaces
-   * that was acked before {@link #asOf} is verified and on its disk, but for what is {@link
-   * #leftOut}.
+   * waits for an ack, and every change in its spaces that was acked before {@link #asOf} is
+   * verified and on its disk, but for what is {@link #leftOut}.
    */
   public boolean upToDate() {
     return asOf != null;

@@ -9,6 +9,7 @@ import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.blindrelay.format.Hash;
 import org.blindrelay.merge.TooLargeException;
@@ -75,6 +76,29 @@ class TinyHeapTest {
         }
       } catch (TooLargeException e) {
         System.out.println("too large");
+      }
+    }
+  }
+
+  @Test
+  void aHistoryOfMoreBundlesThanTheHeapCanTrackIsListed() throws Exception {
+    DeviceOptions singly = OPTIONS.withBundleLimit(1);
+    try (Device device = Device.createOrganization(dir.resolve("home"), KEY, "Tidewater", singly)) {
+      Document log = device.createSpace("s").document("log");
+      for (int i = 0; i < 27_000; i++) {
+        log.put("{\"hours\": " + i + "}");
+      }
+      device.core().seal();
+    }
+    assertThat(run(Listing.class)).containsExactly("27000");
+  }
+
+  static final class Listing {
+    public static void main(String[] args) {
+      try (Device device = Device.open(Path.of("home"), KEY, OPTIONS)) {
+        AtomicInteger count = new AtomicInteger();
+        device.space("s").document("log").history(revision -> count.incrementAndGet());
+        System.out.println(count);
       }
     }
   }

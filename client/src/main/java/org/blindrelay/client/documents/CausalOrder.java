@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.Queue;
+import java.util.function.BiFunction;
 import java.util.function.Supplier;
 import org.blindrelay.format.Hash;
 import org.blindrelay.merge.Change;
@@ -17,10 +18,10 @@ import org.jspecify.annotations.Nullable;
  * those that may come next, the least id. A change comes once, and is held only if every copy is.
  *
  * <p>It keeps only the start of each run of changes that follow one another, so a long history need
- * not be in memory.
+ * not be in memory. Those of bundles go to a file once they have had their share of the heap.
  */
-final class CausalOrder {
-  private static final int RUN_BYTES = 200;
+final class CausalOrder implements AutoCloseable {
+  static final int RUN_BYTES = 200;
   private static final int DEPENDENCY_BYTES = 120;
 
   /** What is left of one run of a batch. */
@@ -30,33 +31,66 @@ final class CausalOrder {
     Hash nextId;
     int lacking;
 
-    Run(Supplier<List<Change>> batch, int next, Change first) {
+    Run(Supplier<List<Change>> batch, int next, Hash nextId, int lacking) {
       this.batch = batch;
       this.next = next;
-      this.nextId = first.id();
-      this.lacking = first.dependencies().size();
+      this.nextId = nextId;
+      this.lacking = lacking;
     }
   }
 
   private final Map<Hash, List<Run>> followers = new HashMap<>();
   private final Queue<Run> ready = new PriorityQueue<>(Comparator.comparing(run -> run.nextId));
+  private final BiFunction<Hash, Boolean, List<Change>> bundles;
+  private final long roomBytes;
+  private @Nullable WaitingRuns overflow;
   private long bytes;
 
-  /** Adds some changes, which the supplier gives again when their turn comes. */
-  void add(List<Change> changes, Supplier<List<Change>> again) {
+  /** For changes that are in memory anyway. It need not be closed. */
+  CausalOrder() {
+    this((bundle, held) -> List.of(), Long.MAX_VALUE);
+  }
+
+  /** {@code bundles} gives a bundle's changes again, held or not, when their turn comes. */
+  CausalOrder(BiFunction<Hash, Boolean, List<Change>> bundles, long roomBytes) {
+    this.bundles = bundles;
+    this.roomBytes = roomBytes;
+  }
+
+  /** Adds some changes, and keeps them. */
+  void add(List<Change> changes) {
     for (int i = 0; i < changes.size(); i++) {
       if (!continuesRun(changes, i)) {
-        Change first = changes.get(i);
-        Run run = new Run(again, i, first);
-        for (Hash dependency : first.dependencies()) {
-          followers.computeIfAbsent(dependency, unused -> new ArrayList<>(1)).add(run);
-        }
-        if (run.lacking == 0) {
-          ready.add(run);
-        }
-        bytes += RUN_BYTES + (long) DEPENDENCY_BYTES * run.lacking;
+        addRun(() -> changes, i, changes.get(i));
       }
     }
+  }
+
+  void addBundle(Hash bundle, boolean held, List<Change> changes) {
+    Supplier<List<Change>> again = () -> bundles.apply(bundle, held);
+    for (int i = 0; i < changes.size(); i++) {
+      Change first = changes.get(i);
+      if (continuesRun(changes, i)) {
+        continue;
+      }
+      if (bytes < roomBytes || first.dependencies().isEmpty()) {
+        addRun(again, i, first);
+      } else {
+        overflow = overflow == null ? new WaitingRuns() : overflow;
+        overflow.add(new WaitingRuns.Start(bundle, held, i, first.id()), first.dependencies());
+      }
+    }
+  }
+
+  private void addRun(Supplier<List<Change>> batch, int index, Change first) {
+    Run run = new Run(batch, index, first.id(), first.dependencies().size());
+    for (Hash dependency : first.dependencies()) {
+      followers.computeIfAbsent(dependency, unused -> new ArrayList<>(1)).add(run);
+    }
+    if (run.lacking == 0) {
+      ready.add(run);
+    }
+    bytes += RUN_BYTES + (long) DEPENDENCY_BYTES * run.lacking;
     History.checkSize(bytes);
   }
 
@@ -83,7 +117,21 @@ final class CausalOrder {
         }
       }
     }
+    if (change != null && overflow != null) {
+      for (WaitingRuns.Start start : overflow.release(change.id())) {
+        Supplier<List<Change>> again = () -> bundles.apply(start.bundle(), start.held());
+        ready.add(new Run(again, start.index(), start.id(), 0));
+      }
+      History.checkSize((long) RUN_BYTES * ready.size());
+    }
     return change;
+  }
+
+  @Override
+  public void close() {
+    if (overflow != null) {
+      overflow.close();
+    }
   }
 
   private static boolean continuesRun(List<Change> changes, int index) {

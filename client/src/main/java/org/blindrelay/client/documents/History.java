@@ -97,7 +97,7 @@ final class History {
   List<Change> inOrder() {
     List<Change> all = all();
     CausalOrder order = new CausalOrder();
-    order.add(all, () -> all);
+    order.add(all);
     List<Change> ordered = new ArrayList<>();
     for (Change next = order.next(); next != null; next = order.next()) {
       ordered.add(next);

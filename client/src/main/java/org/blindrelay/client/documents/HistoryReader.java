@@ -9,28 +9,41 @@ import org.blindrelay.merge.Footprint;
 
 /**
  * Reads a document's changes in order, some at a time, as they were when it was made. Its memory
- * follows the number of bundles, not of changes. Each call needs the lock.
+ * follows only how many were made side by side. Each call but {@link #close} needs the lock.
  */
-final class HistoryReader {
+final class HistoryReader implements AutoCloseable {
   private static final int CHANGES_AT_ONCE = 1024;
 
   private final DocumentSource source;
-  private final CausalOrder order = new CausalOrder();
+  private final CausalOrder order = new CausalOrder(this::changesOf, Footprint.LIMIT / 2);
   private final SizedCache<Hash, List<Change>> decrypted = new SizedCache<>(Footprint.LIMIT / 2);
 
   HistoryReader(DocumentSource source) {
     this.source = source;
+    try {
+      addAll();
+    } catch (RuntimeException e) {
+      close();
+      throw e;
+    }
+  }
+
+  private void addAll() {
     source.visit(
         0,
         (bundle, slice) -> {
           if (slice != null && source.keys.key(slice.epoch()) != null) {
             boolean held = source.isHeld(slice);
-            order.add(keep(slice, held), () -> changesOf(bundle, held));
+            order.addBundle(bundle, held, keep(slice, held));
           }
           return true;
         });
-    List<Change> unsealed = source.keys.decryptKnown(source.unsealed(), false);
-    order.add(unsealed, () -> unsealed);
+    order.add(source.keys.decryptKnown(source.unsealed(), false));
+  }
+
+  @Override
+  public void close() {
+    order.close();
   }
 
   /** The next changes, or none at the end. */

@@ -341,10 +341,11 @@ final class StoredDocument implements Document {
 
   @Override
   public void history(Consumer<Revision> reader) {
-    HistoryReader changes = locked(() -> new HistoryReader(withHistory()));
-    Supplier<List<Revision>> next = () -> History.revisions(changes.next(), this::nameOf);
-    for (List<Revision> some = locked(next); !some.isEmpty(); some = locked(next)) {
-      some.forEach(reader);
+    try (HistoryReader changes = locked(() -> new HistoryReader(withHistory()))) {
+      Supplier<List<Revision>> next = () -> History.revisions(changes.next(), this::nameOf);
+      for (List<Revision> some = locked(next); !some.isEmpty(); some = locked(next)) {
+        some.forEach(reader);
+      }
     }
   }
 

@@ -6,11 +6,10 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.ByteBuffer;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.UUID;
+import org.blindrelay.client.documents.ScratchFile;
 import org.blindrelay.format.Encoder;
 import org.jspecify.annotations.Nullable;
 
@@ -81,9 +80,7 @@ final class SeenNames implements Closeable {
 
   private RandomAccessFile withRoom() throws IOException {
     if (file == null) {
-      Path path = Files.createTempFile("blindrelay", ".names");
-      file = new RandomAccessFile(path.toFile(), "rw");
-      Files.delete(path); // So that it goes with the process, however that ends.
+      file = ScratchFile.open();
     }
     if (room == 0) {
       lastTableSlots = Math.max(FIRST_TABLE_SLOTS, 4 * lastTableSlots);
