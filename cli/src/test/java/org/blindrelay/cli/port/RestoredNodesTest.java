@@ -13,6 +13,7 @@ import org.blindrelay.client.Document;
 import org.blindrelay.client.DocumentStatus;
 import org.blindrelay.server.Backups;
 import org.blindrelay.server.ClusterLayout;
+import org.blindrelay.server.Confirmation;
 import org.blindrelay.server.Disk;
 import org.blindrelay.server.LocalCluster;
 import org.blindrelay.server.Operator;
@@ -76,7 +77,7 @@ class RestoredNodesTest {
         Disk.deleteTree(ClusterLayout.node(real, node).data());
         new Backups(dir.resolve("backups-" + node)).restore(ClusterLayout.node(real, node), null);
       }
-      Backups.confirm(ClusterLayout.node(folder, 0));
+      new Confirmation(ClusterLayout.node(folder, 0)).give(null);
       LocalCluster restored = foldersSurvive ? port.cluster : ghosts;
       try {
         restored.up();
