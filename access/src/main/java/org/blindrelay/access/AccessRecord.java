@@ -149,7 +149,11 @@ public final class AccessRecord {
     return mayWrapTo(device) ? Wraps.route(device, parts, wrapRoot) : List.of();
   }
 
-  List<Hash> needs() {
+  public boolean hasSheets() {
+ return !parts.isEmpty();
+ }
+
+ List<Hash> needs() {
     return needs;
   }
 

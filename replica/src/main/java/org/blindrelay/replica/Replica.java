@@ -54,6 +54,7 @@ final class Replica {
   final Incarnations incarnations;
   final Scrub scrub;
   final Cutoffs cutoffs;
+  final Sheets sheets;
   final Inheritance inheritance = new Inheritance(this);
   final int partition;
   private final long process;
@@ -83,6 +84,7 @@ final class Replica {
     this.holdings = new Holdings(store, config.organization(), shard.host.verifier());
     this.scrub = new Scrub(holdings, shard.host.events());
     this.cutoffs = new Cutoffs(this);
+ this.sheets = new Sheets(holdings);
     List<Integer> peers = quorums.peersOf(slot);
     Incarnations saved =
         new Incarnations(quorums.placement(), slot, peers, process, store.meta(INCARNATIONS));

@@ -93,7 +93,10 @@ final class Writes {
     }
     stored.addAllIncarnations(replica.incarnations());
     stored.setMissingItems(reported(missingItems)).setMissingParts(reported(missingParts));
-    Shard shard = replica.shard;
+    if (!held.isEmpty() && isOrWasMember()) {
+      stored.setEpochsWithoutSheets(Wire.bytes(replica.sheets.epochsWithout(space)));
+    }
+ Shard shard = replica.shard;
     Hash id = space.id();
     shard.reservations.tell(id);
     boolean together = refused == null && !held.isEmpty() && shard.leases.isClear(id, lastPosition);

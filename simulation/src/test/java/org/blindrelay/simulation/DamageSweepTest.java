@@ -201,6 +201,41 @@ class DamageSweepTest {
     }
   }
 
+  @Test
+  void soCanOneUnderAKeyWhoseRecordACarrierPutBackWithoutItsSheets() {
+    Quay quay = new Quay(Scenario.Host.FORGETFUL, TABLETS, 20 * MILLI);
+    Hash space = quay.found();
+    grantToAll(quay, space);
+    List<Tablet> readers = new ArrayList<>(quay.world.tablets.subList(3, TABLETS));
+    readers.sort(Comparator.comparing(tablet -> tablet.id));
+    Tablet carrier = readers.remove(1);
+    List.of(quay.admin, quay.anna, carrier).forEach(quay::upToDate);
+    quay.scheduler.sleep(4 * SECOND);
+    Runnable restore = quay.backUp();
+    core(quay.admin).remove(space, quay.ben.name);
+    List.of(quay.admin, quay.anna).forEach(quay::upToDate);
+    for (Item record : Quay.inOrder(quay.anna, space)) {
+      core(carrier).run(() -> core(carrier).outbox().publish(record, new Batch()));
+    }
+    restore.run();
+    quay.sync(carrier);
+    Tablet writer = quay.anna;
+    quay.edit(writer, space, 1);
+
+    // The edit is not saved for as long as the new sheets do not get through.
+    quay.loses = (from, frame) -> Quay.sends(writer, from) && frame.getPut().getPartsCount() > 0;
+    quay.sync(writer);
+    assertThat(core(writer).status().unackedChanges()).isPositive();
+    quay.loses = (from, frame) -> false;
+    quay.upToDate(writer);
+
+    JsonObject report = document(writer, space, "report").read();
+    for (Tablet reader : List.of(readers.get(0), readers.get(readers.size() - 1))) {
+      quay.upToDate(reader);
+      assertThat(document(reader, space, "report").read()).isEqualTo(report);
+    }
+  }
+
   private static void grantToAll(Quay quay, Hash space) {
     Map<String, Role> crew = new LinkedHashMap<>();
     quay.world.tablets.stream().skip(1).forEach(tablet -> crew.put(tablet.name, Role.WRITER));

@@ -89,6 +89,11 @@ final class SpaceUpload {
   private boolean leftOut;
 
   private boolean withheld;
+
+  /** Whether a replica lacks sheets of some key, so that bundles count only after the records. */
+  private boolean recordsCountFirst;
+
+  private final List<Runnable> putOff = new ArrayList<>();
   private boolean finished;
 
   SpaceUpload(Upload upload, List<Entry> entries, boolean inbox) {
@@ -312,7 +317,12 @@ final class SpaceUpload {
     } else if (reply.hasRefusal()) {
       refused(node, reply.getRefusal());
     } else if (reply.hasStored() || receipt.hasStored()) {
-      onStored.accept(reply.hasStored() ? reply.getStored() : receipt.getStored());
+      Stored stored = reply.hasStored() ? reply.getStored() : receipt.getStored();
+      if (replacesSheetsOf(Wire.hashes(stored.getEpochsWithoutSheets()))) {
+        finish(false);
+      } else {
+        onStored.accept(stored);
+      }
     }
     if (!finished && Wire.hashes(receipt.getIds()).stream().anyMatch(unacked::containsKey)) {
       receipt(node, receipt.toBuilder().clearStored().build());
@@ -435,6 +445,16 @@ final class SpaceUpload {
     return any;
   }
 
+  /** The same for epochs whose records a replica has got from another device. */
+  private boolean replacesSheetsOf(List<Hash> epochs) {
+    recordsCountFirst |= !epochs.isEmpty();
+    boolean any = false;
+    for (Hash epoch : epochs) {
+      any |= round.host.replaceSheets(space, epoch);
+    }
+    return any;
+  }
+
   private void settled() {
     if (offering && offers.isEmpty() && open.isEmpty()) {
       offering = false;
@@ -466,7 +486,12 @@ final class SpaceUpload {
     for (ReceiptCount.Ack ack : acks) {
       List<Entry> entries = new ArrayList<>();
       ack.items().forEach(id -> entries.add(unacked.remove(id)));
-      upload.acks.acked(entries, ack.receipts());
+      putOff.add(() -> upload.acks.acked(entries, ack.receipts()));
+    }
+    if (!recordsCountFirst
+        || unacked.values().stream().noneMatch(entry -> entry.kind() == Outbox.Kind.ACCESS)) {
+      putOff.forEach(Runnable::run);
+      putOff.clear();
     }
     if (unacked.isEmpty() && leftOut) {
       giveUp();
