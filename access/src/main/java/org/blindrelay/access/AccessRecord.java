@@ -150,10 +150,10 @@ public final class AccessRecord {
   }
 
   public boolean hasSheets() {
- return !parts.isEmpty();
- }
+    return !parts.isEmpty();
+  }
 
- List<Hash> needs() {
+  List<Hash> needs() {
     return needs;
   }
 

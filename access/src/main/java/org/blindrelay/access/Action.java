@@ -155,6 +155,9 @@ public sealed interface Action {
   /** Gives effect to held bundles. */
   record Admit(List<Hash> bundles) implements Action {}
 
-  /** Shares entries of the organization's directory, under the key of its one epoch. */
+  /**
+   * Shares entries of the organization's directory, under the key of its one epoch. In any other
+   * space it names, unsealed, the bundles that a demotion's author had seen.
+   */
   record Note(List<Hash> epochs, byte[] sealedEntries) implements Action {}
 }

@@ -161,6 +161,13 @@ class RightsPropertyTest {
         history.act(history.any(history.powers), target);
       }
       assertThat(history.roles().keySet()).as("seed %d", seed).noneMatch(gang::contains);
+
+      // A revocation is public, so the gang can cite that of the remover.
+      Power power = history.any(history.powers);
+      Action citing =
+          Action.Remove.ofRevoked(scene.id("boss"), List.of(), List.of(), scene.revocation("boss"));
+      scene.sign(power.device, power.grant, citing, power.grant);
+      assertThat(history.roles().keySet()).as("seed %d", seed).noneMatch(gang::contains);
     }
   }
 }

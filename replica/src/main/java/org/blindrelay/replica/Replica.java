@@ -84,7 +84,7 @@ final class Replica {
     this.holdings = new Holdings(store, config.organization(), shard.host.verifier());
     this.scrub = new Scrub(holdings, shard.host.events());
     this.cutoffs = new Cutoffs(this);
- this.sheets = new Sheets(holdings);
+    this.sheets = new Sheets(holdings);
     List<Integer> peers = quorums.peersOf(slot);
     Incarnations saved =
         new Incarnations(quorums.placement(), slot, peers, process, store.meta(INCARNATIONS));

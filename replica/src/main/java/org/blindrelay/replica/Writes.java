@@ -96,7 +96,7 @@ final class Writes {
     if (!held.isEmpty() && isOrWasMember()) {
       stored.setEpochsWithoutSheets(Wire.bytes(replica.sheets.epochsWithout(space)));
     }
- Shard shard = replica.shard;
+    Shard shard = replica.shard;
     Hash id = space.id();
     shard.reservations.tell(id);
     boolean together = refused == null && !held.isEmpty() && shard.leases.isClear(id, lastPosition);

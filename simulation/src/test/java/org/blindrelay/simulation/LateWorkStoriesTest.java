@@ -139,6 +139,19 @@ class LateWorkStoriesTest {
   }
 
   @Test
+  void aDemotionKeepsUnsavedWorkThatItsAuthorHadSeen() {
+    quay.edit(thief, space, 3);
+    quay.meet(thief, admin);
+    core(admin).grant(space, Map.of(thief.name, Role.READER));
+    quay.meet(admin, mate);
+
+    for (Tablet tablet : List.of(mate, other, chief, admin)) {
+      quay.upToDate(tablet);
+      assertThat(held(tablet)).isEmpty();
+    }
+  }
+
+  @Test
   void aThiefsRevocationThatTheHostPassesOffAsTimelyIsLateWhereTheTheftWasKnown() {
     core(admin).with(parts -> parts.administration().promote(thief.name));
     syncAll();

@@ -1,22 +1,84 @@
 package org.blindrelay.client.internal;
 
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
+import java.util.function.Predicate;
 import org.blindrelay.access.AccessRecord;
+import org.blindrelay.access.Action;
 import org.blindrelay.access.DeviceKeys;
 import org.blindrelay.access.Rights;
 import org.blindrelay.access.Role;
 import org.blindrelay.access.SpaceAccess;
+import org.blindrelay.format.Decoder;
+import org.blindrelay.format.Encoder;
+import org.blindrelay.format.FormatException;
+import org.blindrelay.format.Hash;
 import org.blindrelay.format.PublicKey;
+import org.blindrelay.store.Batch;
+import org.blindrelay.store.SpaceStore;
 
 /**
- * Finds the demotions that this device must close, as any admin does at its next complete sync.
+ * Records what a demotion keeps, and finds those that this device must close, as any admin does at
+ * its next complete sync.
  *
- * <p>A demotion starts as a grant of the lower role, which holds nothing. Once that is saved and
- * the space has been read, a removal ends the higher grant, and so keeps all that was saved before.
+ * <p>A demotion starts as a grant of the lower role, which holds only what reaches the cluster
+ * later and its author had not seen. Once that is saved and the space has been read, a removal ends
+ * the higher grant, and so keeps all that was saved before.
  */
 final class Demotions {
   private Demotions() {}
+
+  /**
+   * Names the unsaved bundles of devices that were just demoted, since an upload brings those after
+   * the grant. It is a note, which earlier releases store and pass over.
+   */
+  static void noteSeen(Workspace workspace, SpaceAccess access, List<PublicKey> demoted) {
+    Hash space = access.space();
+    if (demoted.isEmpty() || space.equals(workspace.organization.directory())) {
+      return;
+    }
+    SpaceStore store = workspace.holdings.store().space(space);
+    BitSet unsaved = workspace.outbox.saved().unsavedPositions(space);
+    Predicate<Hash> isUnsaved =
+        id -> !id.equals(space) && unsaved.get(Math.toIntExact(store.position(id)));
+    new KeptBundles(workspace, space)
+        .of(demoted)
+        .forEach(
+            (device, kept) -> {
+              List<AccessRecord> grants = access.rights().allGrants(device);
+              if (kept.stream().anyMatch(isUnsaved)) {
+                byte[] seen =
+                    subject(grants.get(grants.size() - 1).id(), device).ids(kept).toBytes();
+                Action note = new Action.Note(List.of(space), seen);
+                workspace.recorder.record(space, note, Wrapping.NONE, new Batch());
+              }
+            });
+  }
+
+  /** The bundles that the author of a demotion has named as seen. */
+  static List<Hash> seen(SpaceAccess access, AccessRecord grant, PublicKey device) {
+    byte[] subject = subject(grant.id(), device).toBytes();
+    List<Hash> seen = new ArrayList<>();
+    for (AccessRecord record : access.records()) {
+      if (record.action() instanceof Action.Note note && record.author().equals(grant.author())) {
+        try {
+          Decoder in = new Decoder(note.sealedEntries());
+          if (Arrays.equals(in.raw(subject.length), subject)) {
+            seen.addAll(in.hashes());
+          }
+        } catch (FormatException e) {
+          // It is some other note.
+        }
+      }
+    }
+    return seen;
+  }
+
+  private static Encoder subject(Hash grant, PublicKey device) {
+    return new Encoder().id(grant).id(device);
+  }
 
   /** Each demoted device with its lower role. */
   static List<Grantee> dueHere(Workspace workspace, SpaceAccess access) {

@@ -285,6 +285,7 @@ final class Holds {
     awaited.addAll(carried);
     for (OpenCase open : cases.all()) {
       for (Hash head : open.kept(access)) {
+        inEffect.add(head);
         if (!trace(store, requireNonNull(open.record()), head)) {
           awaited.add(head);
         }

@@ -71,7 +71,7 @@ public final class Membership {
     grant(grantees);
   }
 
-  /** A lower role holds nothing until {@link #closeDemotions}. A stranger is one no more. */
+  /** A lower role is closed later, by {@link #closeDemotions}. A stranger is one no more. */
   void grant(List<Grantee> wanted) {
     SpaceAccess access = access();
     List<Grantee> grantees = Grantee.sorted(wanted);
@@ -90,6 +90,7 @@ public final class Membership {
     }
     requireRemovable(demoted);
     recordGrants(grantees);
+    Demotions.noteSeen(workspace, access(), demoted);
   }
 
   /**

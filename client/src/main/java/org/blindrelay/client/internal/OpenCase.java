@@ -70,12 +70,13 @@ record OpenCase(Kind kind, PublicKey device, @Nullable Hash record) {
         || !access.record(record).gives(device, Role.WRITER);
   }
 
-  /** The bundles that a failed removal of the device would have kept. */
+  /** The bundles that the decision's author had seen, which are never late. */
   List<Hash> kept(SpaceAccess access) {
-    return record != null
-            && access.record(record).action() instanceof Action.Remove failed
-            && failed.device().equals(device)
-        ? failed.kept()
-        : List.of();
+    if (record == null) {
+      return List.of();
+    } else if (access.record(record).action() instanceof Action.Remove failed) {
+      return failed.device().equals(device) ? failed.kept() : List.of();
+    }
+    return Demotions.seen(access, access.record(record), device);
   }
 }
