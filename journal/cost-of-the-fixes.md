@@ -14,3 +14,16 @@ nothing else. Its host was shared. No run had a violation.
 
 The runs differ more with the host's load than with the commit. Only the second sync's median p99, 357 ms against 310, lies outside the old range. So no cost is shown here, and one
 of a tenth could hide. This workload has no revocation, no restore and no upgraded store, where the larger costs lie; each bug's file names its own.
+
+## A device's mirrored index
+
+The first six steps of `timing/run 200000`, three times at ac9f765e and three times at a1682332, alternately, on the same machine. These are medians, in ms.
+
+| | Before | With the mirror |
+| --- | --- | --- |
+| A sync that uploads all | 2,289 | 2,071 |
+| A sync that downloads all | 1,901 | 1,952 |
+| The first `doc list` | 2,501 | 2,878 |
+| `store.db` of the device that downloaded | 2.2 MB | 3.0 MB |
+
+Each time lies inside the old runs' range, so only the size is shown to differ. Its bundles are large; many small ones have more index for each change.
