@@ -28,6 +28,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** One bit of a real store's private row is flipped, and the device is salvaged. */
 class SalvageTest {
@@ -285,6 +287,20 @@ class SalvageTest {
     assertThat(Device.salvage(killed, KEY, OPTIONS).notes())
         .anyMatch(note -> note.contains("back at an earlier moment"));
     assertThat(Device.salvage(killed, KEY, OPTIONS).notes()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"Ve", "Vu"})
+  void anUnsentRevocationOutlivesEitherOfItsRows(String row) {
+    admin.organization().revoke("tablet", false);
+    admin.close();
+    Path office = dir.resolve("admin");
+    rot(office, keys(office).stream().filter(key -> key.startsWith(row)).findFirst().orElseThrow());
+
+    Device.salvage(office, KEY, OPTIONS);
+
+    admin = Device.open(office, KEY, OPTIONS);
+    assertThat(admin.core().revocations().unacked()).hasSize(1);
   }
 
   @Test

@@ -10,6 +10,7 @@ import org.blindrelay.access.RevocationList;
 import org.blindrelay.format.Encoder;
 import org.blindrelay.store.Batch;
 import org.blindrelay.store.Engine;
+import org.blindrelay.store.Keys;
 
 /** The revocation list on a node's or a device's disk: one row for each entry, in no partition. */
 public final class RevocationRows {
@@ -22,6 +23,10 @@ public final class RevocationRows {
     engine.scan(
         PRIVATE, PREFIX, (key, value) -> entries.add(new RevocationEntry(organization, value)));
     return new RevocationList(organization).with(entries);
+  }
+
+  public static boolean isOne(byte[] key) {
+    return Keys.startsWith(key, PREFIX);
   }
 
   public static Batch put(Batch batch, List<RevocationEntry> entries) {

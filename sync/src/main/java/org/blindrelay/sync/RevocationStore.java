@@ -3,6 +3,7 @@ package org.blindrelay.sync;
 import static org.blindrelay.store.Engine.Table.PRIVATE;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -18,6 +19,7 @@ import org.blindrelay.reconcile.RevocationSync;
 import org.blindrelay.reconcile.RevocationWire;
 import org.blindrelay.store.Batch;
 import org.blindrelay.store.Engine;
+import org.blindrelay.store.Keys;
 import org.blindrelay.wire.Refusal;
 import org.blindrelay.wire.Revocations;
 import org.jspecify.annotations.Nullable;
@@ -90,7 +92,10 @@ public final class RevocationStore implements RevocationSync.Holder {
   /** Stores and queues entries that this device has made or checked. */
   public void queue(List<RevocationEntry> entries) {
     Batch batch = new Batch();
-    entries.forEach(entry -> put(batch, UNACKED, entry.id()));
+    for (RevocationEntry entry : entries) {
+      byte[] copy = new Encoder().id(entry.id()).raw(entry.encoded()).toBytes();
+      batch.put(PRIVATE, key(UNACKED, entry.id()), copy);
+    }
     add(entries, batch);
     entries.forEach(entry -> unacked.add(entry.id()));
   }
@@ -159,6 +164,30 @@ public final class RevocationStore implements RevocationSync.Holder {
       entries.forEach(entry -> recent.add(entry.id()));
       list = grown;
     }
+  }
+
+  /**
+   * If an unreadable row is one of the list's, writes it again: a mark from its key, and an entry
+   * that has no ack from the copy in its mark. Returns false if such an entry is lost.
+   */
+  public static boolean mend(byte[] key, Engine engine, Batch batch) {
+    if (key[0] != UNACKED[0] || key.length != UNACKED.length + Hash.BYTES) {
+      return true;
+    }
+    Hash id = new Decoder(key, UNACKED.length, Hash.BYTES).hash();
+    if (!RevocationRows.isOne(key)) {
+      batch.put(PRIVATE, key, id.toBytes());
+      return true;
+    }
+    byte[] mark = key(UNACKED, id);
+    byte[] copy = engine.getUnlessDamaged(PRIVATE, mark);
+    if (copy != null && copy.length > Hash.BYTES) {
+      batch.put(PRIVATE, key, Arrays.copyOfRange(copy, Hash.BYTES, copy.length));
+      return true;
+    }
+    List<byte[]> marks = new ArrayList<>();
+    engine.scanKeys(PRIVATE, mark, Keys.successor(mark), marks::add);
+    return marks.isEmpty();
   }
 
   private static void put(Batch batch, byte[] prefix, Hash id) {

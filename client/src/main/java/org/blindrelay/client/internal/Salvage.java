@@ -25,6 +25,7 @@ import org.blindrelay.store.ForwardingEngine;
 import org.blindrelay.store.Keys;
 import org.blindrelay.store.StoreException;
 import org.blindrelay.sync.Coverage;
+import org.blindrelay.sync.RevocationStore;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -150,7 +151,9 @@ public final class Salvage {
       return;
     }
     Coverage.mend(key, batch.delete(PRIVATE, key));
-    if (Rows.KEPT.isKindOf(key)) {
+    if (!RevocationStore.mend(key, engine, batch)) {
+      notes.accept("a revocation since the last sync is lost; repeat it");
+    } else if (Rows.KEPT.isKindOf(key)) {
       batch.put(PRIVATE, key, EMPTY);
     } else if (Keys.startsWith(key, SpaceReader.indexesKey().toBytes())) {
       notes.accept("a space's list of indexes is lost; declare them again");

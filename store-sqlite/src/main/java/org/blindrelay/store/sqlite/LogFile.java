@@ -7,7 +7,9 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.blindrelay.store.StoreException;
 
 /**
@@ -35,6 +37,11 @@ public final class LogFile {
   /** Whether a commit that was fsynced lies past {@link #soundBytes}. */
   private boolean cutShort;
 
+  private boolean hasBadFrame;
+
+  /** Where each page's last frame lies, or -1 if that is bad. */
+  private final Map<Integer, Long> lastFrames = new HashMap<>();
+
   private LogFile(Path store) throws IOException {
     if (of(store).length() < HEADER_BYTES + FRAME_BYTES || store.toFile().length() == 0) {
       return;
@@ -46,6 +53,10 @@ public final class LogFile {
       int pageBytes = firstPage.getChar(FILE_PAGE_BYTES);
       if (pageBytes >= MIN_PAGE_BYTES && Integer.bitCount(pageBytes) == 1) {
         readFrames(log, pageBytes);
+        if (hasBadFrame && !stamps.isEmpty() && isCheckpointed(file, log, pageBytes)) {
+          cutShort = true; // Its sound start would put old pages over newer ones.
+          soundBytes = 0;
+        }
       }
     }
   }
@@ -143,6 +154,10 @@ public final class LogFile {
       boolean follows = isOurs && sum == frame.getLong(FRAME_SUM);
       sum = frame.getLong(FRAME_SUM);
       sound &= follows;
+      if (isOurs) {
+        hasBadFrame |= !follows;
+        lastFrames.put(frame.getInt(0), follows ? at : -1);
+      }
       if (sound && frame.getInt(0) == 1) {
         uncommitted.add(frame.getInt(FRAME_BYTES + LogStamps.OFFSET));
       }
@@ -155,6 +170,21 @@ public final class LogFile {
         buildsOnCommit = commits || (follows && buildsOnCommit);
       }
     }
+  }
+
+  /** Whether the file already has every page as the log leaves it. */
+  private boolean isCheckpointed(RandomAccessFile file, RandomAccessFile log, int pageBytes)
+      throws IOException {
+    for (Map.Entry<Integer, Long> last : lastFrames.entrySet()) {
+      long place = (last.getKey() - 1L) * pageBytes;
+      if (last.getValue() >= 0
+          && (place + pageBytes > file.length()
+              || !read(file, place, pageBytes)
+                  .equals(read(log, last.getValue() + FRAME_BYTES, pageBytes)))) {
+        return false;
+      }
+    }
+    return stamps.stream().anyMatch(stamp -> LogStamps.name(stamp) == LogStamps.name(fileStamp));
   }
 
   /** SQLite's checksum: two words, of which the first is the high half. */

@@ -132,6 +132,31 @@ class LogFileTest {
   }
 
   @Test
+  void rotInALogThatWasCheckpointedCostsNothingAndReplaysNoOldPages() throws IOException {
+    try (Engine engine = open()) {
+      for (int i = 0; i < 4; i++) {
+        count(engine, 10);
+      }
+      long firstCommits = LogFile.of(dir.resolve("store")).length();
+      count(engine, 10);
+      count(engine, 10);
+      count(engine, SqliteSchema.LOG_BYTES);
+      for (long spot :
+          List.of(firstCommits + 1000, LogFile.of(dir.resolve("store")).length() - 9)) {
+        Path rotten = copy();
+        try (RandomAccessFile log = new RandomAccessFile(LogFile.of(rotten), "rw")) {
+          log.seek(spot);
+          log.write(0x55);
+        }
+
+        assertRefused(rotten, "device salvage");
+        LogFile.giveUpDamagedEnd(rotten);
+        assertThat(countIn(rotten)).isEqualTo(7);
+      }
+    }
+  }
+
+  @Test
   void rotIsReportedAnywhereButInTheLastCommitWhichAPowerCutMayTear() throws IOException {
     try (Engine engine = open()) {
       count(engine, 10);
