@@ -72,7 +72,12 @@ final class BlindEdits {
     return held != null && edit != change && HeldRun.anyHas(held, change, history);
   }
 
-  boolean wasHeld(int change, History history) {
+  /** Whether a change's author had another, and not held. */
+boolean had(int edit, int change, History history) {
+  return history.saw(edit, change) && !missed(edit, change, history);
+}
+
+boolean wasHeld(int change, History history) {
     return HeldRun.anyHas(runs, change, history);
   }
 

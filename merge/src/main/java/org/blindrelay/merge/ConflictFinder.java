@@ -104,11 +104,17 @@ final class ConflictFinder {
       sites.add(site.path());
       places.addAll(List.of(cover.place(), site.path()));
     }
-    Recall recall = past == null ? null : state.recall(places, past);
+    LiftedVeils veils = past == null ? new LiftedVeils() : state.veils(history, past);
+for (Path place : veils.places(history)) {
+  Path site = Site.of(place, state.value).path();
+  sites.add(site);
+  places.add(site);
+}
+Recall recall = past == null ? null : state.recall(places, past);
     suspects.forEach(suspect -> examine(suspect, recall));
     if (recall != null) {
       covers.forEach((cover, site) -> examine(cover, site, state.blind, recall));
-      sites.forEach(place -> unseen.at(place, recall).forEach(this::examine));
+      sites.forEach(place -> unseen.at(place, recall, veils).forEach(this::examine));
     }
     Attachments.contested(state).forEach(this::examine);
     if (past != null) {

@@ -36,10 +36,15 @@ final class Intended {
   private final @Nullable Predicate<Operation> concerns;
   private final Map<Integer, List<Step>> steps = new HashMap<>();
   private long stepBytes;
-  private final Translation translation;
+  
+/** What was held for the author of the newest change. */
+private List<HeldRun> missed = List.of();
+
+private final Translation translation;
   private final BuiltOn builtOn = new BuiltOn();
   private final List<BuiltOn.Write> spared;
   final Twins twins = new Twins();
+final LiftedVeils veils = new LiftedVeils();
   private final Withdrawals withdrawals = new Withdrawals();
   private final Set<Withdrawal> contested;
   private final BitSet cancelled = new BitSet();
@@ -99,6 +104,8 @@ final class Intended {
     now = history.start.get();
     wanted = history.start.get();
     covered = now.changeCount();
+wanted.state().veils = veils;
+wanted.state().keepsVeils = true;
     translation = new Translation(now, wanted, twins, this::applyToWanted);
     Set<Hash> held = history.cancelledWith(undone);
     for (Change change : history.changes) {
@@ -162,7 +169,8 @@ final class Intended {
     }
     List<Operation> operations = OperationReader.readNewest(change.plaintext(), graph);
     Set<String> seen = SeenMark.read(operations);
-    if (seen != null && !change.held() && !isCancelled(real.node)) {
+    missed = seen == null ? List.of() : HeldRun.parse(seen);
+if (seen != null && !change.held() && !isCancelled(real.node)) {
       wanted.state().blind.add(seen);
     }
     if (concerns != null && marked == null) {
@@ -220,14 +228,25 @@ final class Intended {
       Context author = context;
       builtOn.standing(operation, copies, edit -> showed(edit, author));
     }
-    if (kind.editsText() && here.path.equals(operation.path()) && !isAffected(here.path)) {
+    if (Recall.isClearing(operation)) {
+  noteVeils(new Step(operation.at(here.path), node, context.held), context);
+}
+if (kind.editsText() && here.path.equals(operation.path()) && !isAffected(here.path)) {
       applyToWanted(operation, context); // Even what it erases tells whether texts clash.
     } else if (!removesItem(operation) || noteRemoval(operation, context)) {
       translation.apply(operation, here, context);
     }
   }
 
-  /** Whether the author of a change had this edit, and not undone. */
+  private void noteVeils(Step clear, Context author) {
+  if (clear.held()) {
+    veils.lift(clear, missed);
+  } else {
+    veils.follow(clear, veil -> showed(veil, author) && !HeldRun.anyHas(missed, veil, author.history));
+  }
+}
+
+/** Whether the author of a change had this edit, and not undone. */
   private boolean showed(int edit, Context author) {
     return author.saw(edit)
         && switches.getOrDefault(edit, List.of()).stream().filter(author::saw).count() % 2 == 0;

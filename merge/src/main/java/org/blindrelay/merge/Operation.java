@@ -74,7 +74,11 @@ record Operation(Kind kind, Path path, Place place, long subject, Value value, l
     return new Operation(kind, path, place, subject, other, id);
   }
 
-  /** Whether it only says something about its change. */
+  Operation at(Path other) {
+return new Operation(kind, other, place, subject, value, id);
+}
+
+/** Whether it only says something about its change. */
   boolean isMark() {
     return UndoMark.is(this)
         || SeenMark.is(this)

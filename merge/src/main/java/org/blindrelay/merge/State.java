@@ -29,6 +29,11 @@ final class State {
   private @Nullable Discrepancies discrepancies;
   private long discrepancyBytes;
 
+/** Null until they are read, unless the {@link Intended} document keeps them itself. */
+@Nullable LiftedVeils veils;
+
+boolean keepsVeils;
+
   /** Whether operations on the value are passed over. */
   boolean isOutline;
 
@@ -94,7 +99,10 @@ final class State {
         if (!isOutline) {
           descend(value, operation, context);
         }
-        if (recall != null && !context.isTrial()) {
+        if (veils != null && !keepsVeils && !context.isTrial() && veils.concerns(operation, context)) {
+veils = null;
+}
+if (recall != null && !context.isTrial()) {
           recall.follow(operation, context);
           recall = recall.isTooLarge() ? null : recall;
         }
@@ -112,7 +120,15 @@ final class State {
     return recall;
   }
 
-  /** Null unless it is crossed. They are kept until the next change. */
+  /** They are kept for next time. */
+LiftedVeils veils(History history, Steps past) {
+  if (veils == null) {
+    veils = crossings.hasHeld() ? LiftedVeils.read(history, past) : new LiftedVeils();
+  }
+  return veils;
+}
+
+/** Null unless it is crossed. They are kept until the next change. */
   @Nullable Discrepancies discrepancies(History history, Past past) {
     if (!crossings.isCrossed()) {
       discrepancies = null;
@@ -126,7 +142,7 @@ final class State {
   long recallFootprint() {
     return blind.recallFootprint()
         + (discrepancies == null ? 0 : discrepancyBytes)
-        + reopened.recallFootprint()
+        + reopened.recallFootprint() + (veils == null ? 0 : veils.footprint())
         + (recall == null ? 0 : recall.footprint());
   }
 

@@ -55,16 +55,16 @@ final class UnseenEdits {
   }
 
   /** The outcomes that are lacking at or below a place, in the same order on every device. */
-  List<Version> at(Path place, Recall recall) {
+  List<Version> at(Path place, Recall recall, LiftedVeils veils) {
     List<Step> steps = new ArrayList<>(recall.at(place));
     steps.sort((a, b) -> history.compare(a.node(), b.node()));
-    List<Edit> lacking = standing(steps);
+    List<Edit> lacking = standing(steps, new Replacements(place, steps, veils, state.blind, history));
     lacking.removeIf(this::isOffered);
     List<Version> versions = new ArrayList<>();
     while (!lacking.isEmpty()) {
       Edit last = lacking.get(lacking.size() - 1);
       Path target = last.step.target();
-      Site site = Site.of(target, state.value);
+      Site site = Site.of(last.standing.place(), state.value);
       Version version = rebuild(site, last, lacking, steps);
       if (version != null) {
         versions.add(version);
@@ -85,17 +85,17 @@ final class UnseenEdits {
    *
    * @param characters of typing, the ranges that nobody has erased, as first and last ids
    */
-  private record Edit(Step step, List<long[]> characters) {}
+  private record Edit(Step step, List<long[]> characters, Replacements.Standing standing) {}
 
   /** The edits that nobody who had them has replaced. */
-  private List<Edit> standing(List<Step> steps) {
+  private List<Edit> standing(List<Step> steps, Replacements replacements) {
     Map<Path, List<Step>> texts = new HashMap<>();
     for (Step step : steps) {
       if (step.operation().kind().editsText()) {
         texts.computeIfAbsent(step.target(), unused -> new ArrayList<>()).add(step);
       }
     }
-    Map<Path, List<Step>> later = new HashMap<>();
+    
     List<Edit> edits = new ArrayList<>();
     for (int i = steps.size() - 1; i >= 0; i--) {
       Step step = steps.get(i);
@@ -103,36 +103,18 @@ final class UnseenEdits {
       if (step.held()) {
         continue;
       }
-      if (kind == Kind.TYPE && !isReplaced(step, later)) {
-        edits.add(new Edit(step, characters(step, requireNonNull(texts.get(step.target())))));
-      } else if ((kind == Kind.SET || kind == Kind.INSERT || kind == Kind.INCREMENT)
-          && !isReplaced(step, later)) {
-        edits.add(new Edit(step, List.of()));
-      }
-      if (Recall.isClearing(step.operation()) || kind == Kind.KEEP) {
-        later.computeIfAbsent(step.target(), unused -> new ArrayList<>()).add(step);
-      }
-    }
+boolean adds = kind == Kind.TYPE || kind == Kind.SET || kind == Kind.INSERT || kind == Kind.INCREMENT;
+Replacements.Standing standing = adds ? replacements.unlessReplaced(step) : null;
+if (standing != null && kind == Kind.TYPE) {
+  edits.add(new Edit(step, characters(step, requireNonNull(texts.get(step.target()))), standing));
+} else if (standing != null) {
+  edits.add(new Edit(step, List.of(), standing));
+}
+replacements.add(step);
+}
     edits.removeIf(edit -> edit.step.operation().kind() == Kind.TYPE && edit.characters.isEmpty());
     Collections.reverse(edits);
     return edits;
-  }
-
-  private boolean isReplaced(Step step, Map<Path, List<Step>> later) {
-    Operation operation = step.operation();
-    Path target = step.target();
-    boolean endsAtKeep =
-        (operation.kind() == Kind.SET || operation.kind() == Kind.INSERT)
-            && operation.value().type() != ValueType.STRING;
-    for (Path path = target; path.length > 0; path = path.prefix(path.length - 1)) {
-      for (Step other : later.getOrDefault(path, List.of())) {
-        if ((other.operation().kind() != Kind.KEEP || (endsAtKeep && path.length == target.length))
-            && had(other, step)) {
-          return true;
-        }
-      }
-    }
-    return false;
   }
 
   private List<long[]> characters(Step typing, List<Step> text) {
@@ -181,7 +163,7 @@ final class UnseenEdits {
   }
 
   private boolean had(int node, int other) {
-    return history.saw(node, other) && !state.blind.missed(node, other, history);
+    return state.blind.had(node, other, history);
   }
 
   private boolean isOffered(Edit edit) {
@@ -288,7 +270,7 @@ final class UnseenEdits {
             .mapToInt(Step::node)
             .findFirst()
             .orElse(-1);
-    if (remover >= 0) {
+    if (remover >= 0 && !edit.standing.isVeiled()) {
       List<Step> known = Step.holding(version, step -> !had(remover, step.node()));
       Slot seen = Removed.replay(place, known, history);
       if (seen.isVisible() && Json.equal(seen.toJson(), slot.toJson())) {

@@ -53,24 +53,6 @@ final class Ledger {
     return letters;
   }
 
-  /** The letters that the outcomes of conflicts further up have at a place. */
-  static Set<Integer> offeredAt(String pointer, Device device) {
-    Set<Integer> letters = new HashSet<>();
-    for (Conflict conflict : device.conflicts()) {
-      if (pointer.startsWith(conflict.pointer() + "/")) {
-        for (Conflict.Value outcome : conflict.values()) {
-          JsonElement part = outcome.value();
-          for (String step : Pointer.tokens(pointer.substring(conflict.pointer().length()))) {
-            part =
-                part instanceof JsonObject map && map.has(step) ? map.get(step) : JsonNull.INSTANCE;
-          }
-          letters.addAll(letters(part));
-        }
-      }
-    }
-    return letters;
-  }
-
   /** A choice writes letters anew, which others may be replacing meanwhile. */
   void wrote(Device author, Hash change, String key, Set<Integer> letters) {
     for (int letter : letters) {

@@ -56,7 +56,8 @@ class NoEditIsLostTest {
   private Random random;
 
   static IntStream seeds() {
-    return IntStream.range(0, 150 * Integer.getInteger("merge.seeds", 1));
+    IntStream onceFailed = IntStream.of(5140);
+return IntStream.concat(IntStream.range(0, 150 * Integer.getInteger("merge.seeds", 1)), onceFailed);
   }
 
   @ParameterizedTest
@@ -159,10 +160,9 @@ class NoEditIsLostTest {
 
   private void write(Device device, RandomEdits.Edit edit) {
     String key = edit.pointer().substring(1, 2);
-    boolean clears = edit instanceof RandomEdits.Set || edit instanceof RandomEdits.Remove;
-    Set<Integer> beneath = clears ? Ledger.offeredAt(edit.pointer(), device) : Set.of();
+    
     Hash change = commit(device, key, edit, made -> RandomEdits.perform(edit, made));
-    ledger.replaced(change, beneath);
+    
     ledger.wrote(device, change, key, Ledger.letters(edit));
   }
 

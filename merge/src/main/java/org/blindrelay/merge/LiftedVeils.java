@@ -1,0 +1,116 @@
+package org.blindrelay.merge;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.IntPredicate;
+import org.blindrelay.merge.Recall.Step;
+
+/**
+ * The {@link Veil}s that are held or undone, and the writes that were made beneath them while they
+ * stood. Their conflicts are gone, and nothing in the state tells of the work that they hid.
+ */
+final class LiftedVeils {
+  private static final int ENTRY_BYTES = 384;
+
+  private record Write(int node, Path place) {}
+
+  private final Map<Path, List<Veil>> lifted = new HashMap<>();
+  private final Map<Write, List<Veil>> beneath = new HashMap<>();
+  private long bytes;
+
+  /** Finds the held ones. */
+  static LiftedVeils read(History history, Steps past) {
+    LiftedVeils veils = new LiftedVeils();
+    past.forEach(
+        Recall::isClearing,
+        change -> {
+          if (change.get(0).held()) {
+            List<HeldRun> missed = missedBy(change);
+            change.forEach(step -> veils.lift(step, missed));
+          }
+        });
+    if (!veils.lifted.isEmpty()) {
+      past.forEach(Recall::isClearing, change -> veils.follow(change, history));
+    }
+    return veils;
+  }
+
+  private static List<HeldRun> missedBy(List<Step> change) {
+    Set<String> mark = SeenMark.read(List.of(change.get(0).operation()));
+    return mark == null ? List.of() : HeldRun.parse(mark);
+  }
+
+  private void follow(List<Step> change, History history) {
+    int node = change.get(0).node();
+    List<HeldRun> missed = missedBy(change);
+    for (Step step : change) {
+      follow(step, veil -> history.saw(node, veil) && !HeldRun.anyHas(missed, veil, history));
+    }
+  }
+
+  /** Takes a step that is held or undone. */
+  void lift(Step step, List<HeldRun> missed) {
+    if (Veil.canBe(step, missed)) {
+      add(lifted, step.target(), new Veil(step, missed));
+    }
+  }
+
+  /**
+   * Takes a step that is neither, after the lifted ones in its past.
+   *
+   * @param stood whether a change was in effect for its author
+   */
+  void follow(Step step, IntPredicate stood) {
+    if (lifted.isEmpty() || !step.clears(step.target())) {
+      return;
+    }
+    for (int length = 1; length < step.target().length; length++) {
+      for (Veil veil : lifted.getOrDefault(step.target().prefix(length), List.of())) {
+        if (veil.step().node() != step.node() && stood.test(veil.step().node())) {
+          add(beneath, new Write(step.node(), step.target()), veil);
+        }
+      }
+    }
+  }
+
+  private <K> void add(Map<K, List<Veil>> map, K key, Veil veil) {
+    map.computeIfAbsent(key, unused -> new ArrayList<>(1)).add(veil);
+    bytes += ENTRY_BYTES;
+    Recall.checkSize(bytes);
+  }
+
+  /** Whether a new operation could change what was {@link #read}. */
+  boolean concerns(Operation operation, Context context) {
+    boolean concerns = context.held;
+    for (int length = 1; !concerns && length < operation.path().length; length++) {
+      concerns = lifted.containsKey(operation.path().prefix(length));
+    }
+    return concerns && Recall.isClearing(operation);
+  }
+
+  /** Those that stood over a write. */
+  List<Veil> over(Step write) {
+    return beneath.getOrDefault(new Write(write.node(), write.target()), List.of());
+  }
+
+  /** Where such writes were made, in the same order on every device. */
+  List<Path> places(History history) {
+    Map<Path, String> names = new HashMap<>();
+    beneath.keySet().forEach(at -> names.computeIfAbsent(at.place, p -> "" + p.digest(history)));
+    List<Path> places = new ArrayList<>(names.keySet());
+    places.sort(Comparator.comparing(names::get));
+    return places;
+  }
+
+  boolean isEmpty() {
+    return beneath.isEmpty();
+  }
+
+  long footprint() {
+    return bytes;
+  }
+}
