@@ -92,7 +92,8 @@ final class Correction {
     ValueType type = requireNonNull(slot.type());
     boolean isContainer = type == ValueType.MAP || type == ValueType.LIST || type == ValueType.TEXT;
     boolean fits = type == wanted.type() || (type == ValueType.TEXT && isString(wanted));
-    if (isContainer && fits && !rivals.hasStaleContent(slot, wanted)) {
+    boolean isMoot = Rivals.hidesEdits(slot) && intended.isMoot(here.path);
+if (isContainer && fits && !isMoot && !rivals.hasStaleContent(slot, wanted)) {
       if (rivals.hasStale(slot, wanted)) {
         editor.keep(now.path, slot);
       }
@@ -113,8 +114,7 @@ final class Correction {
         (type == ValueType.STRING && isString(wanted))
             ? TextCorrection.isCopy(slot, wanted, here)
             : (!isContainer && fits && same(slot, wanted));
-    if ((!isRight || rivals.differ(slot, wanted))
-        && rivals.prepare(Kind.SET, now.path, slot, wanted)) {
+    if (isMoot || ((!isRight || rivals.differ(slot, wanted)) && rivals.prepare(Kind.SET, now.path, slot, wanted))) {
       editor.set(now.path, shallow(wanted));
       fill(now, wanted, here);
     }

@@ -54,6 +54,11 @@ final LiftedVeils veils = new LiftedVeils();
 
   private final Set<Path> cleared = new HashSet<>();
 
+/** The places with {@link Twins} at or below them, and once asked for, those of conflicts. */
+private final Set<Path> twinned = new HashSet<>();
+
+private @Nullable Set<Path> disputed;
+
   /** For each reversal, the edits that it undoes or redoes. */
   private final Map<Integer, Set<Integer>> edits = new HashMap<>();
 
@@ -134,12 +139,33 @@ wanted.state().keepsVeils = true;
         || IntStream.range(1, place.length).mapToObj(place::prefix).anyMatch(cleared::contains);
   }
 
-  private void noteReach(Operation operation) {
+  /**
+ * Whether the wanted document has no conflict at or above a place, because what crossed there was
+ * only the same choice, made twice.
+ */
+boolean isMoot(Path place) {
+  if (covered > 0 || !twinned.contains(place)) {
+    return false;
+  }
+  if (disputed == null) {
+    disputed = new HashSet<>();
+    for (ConflictFinder.Finding found : IntendedConflicts.in(withSteps(IntendedConflicts.about(twinned)))) {
+      disputed.add(found.path());
+    }
+  }
+  return IntStream.rangeClosed(1, place.length).mapToObj(place::prefix).noneMatch(disputed::contains);
+}
+
+private void noteReach(Operation operation) {
     Path place = copies.at(operation.path()).path;
     if (Recall.isClearing(operation)) {
       cleared.add(place);
     }
-    while (place.length > 0 && reached.add(place)) {
+    addWithAllAbove(place, reached);
+}
+
+private static void addWithAllAbove(Path place, Set<Path> places) {
+while (place.length > 0 && places.add(place)) {
       place = place.prefix(place.length - 1);
     }
   }
@@ -185,6 +211,7 @@ if (seen != null && !change.held() && !isCancelled(real.node)) {
         noteCopies(operation, originals);
       } else if (operation.kind() == Kind.INSERT && paired.containsKey(operation.id())) {
         Path item = operation.path().item(operation.id());
+addWithAllAbove(copies.at(item).path, twinned);
         edit(
             new Operation(Kind.SET, item, Place.START, Ids.START, operation.value(), Ids.START),
             change.held());

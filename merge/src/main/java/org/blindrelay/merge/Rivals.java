@@ -162,7 +162,12 @@ final class Rivals {
     return losers;
   }
 
-  private static boolean hasLostEdits(Slot slot) {
+  /** Whether a write that shows hides others' edits of the old value. */
+static boolean hidesEdits(Slot slot) {
+  return !slot.writes().isEmpty() && (!slot.survivors().isEmpty() || hasLostEdits(slot));
+}
+
+private static boolean hasLostEdits(Slot slot) {
     List<Integer> editors = new ArrayList<>();
     slot.forEachLostEdit(slot.type(), editors::add);
     return !editors.isEmpty();

@@ -17,7 +17,7 @@ final class Stretch {
   /** A character at the place. An edit right after it settles the matter. */
   final long anchor;
 
-  /** For each concurrent edit, the last change here that built on it and on none of the others. */
+  /** For each concurrent edit, the last changes here that built on it and on none of the others. */
   final List<Integer> sides;
 
   private final List<Run> runs;
@@ -45,14 +45,20 @@ final class Stretch {
     this.runs = text.subList(from, to);
     this.history = history;
     this.sides = new ArrayList<>(edits);
-    for (int node : editsOf(runs)) {
+    List<Integer> latestFirst = editsOf(runs);
+    latestFirst.sort((a, b) -> history.compare(b, a));
+    for (int node : latestFirst) {
       int follows = 0;
       for (int i = 0; i < edits.size(); i++) {
         follows |= history.saw(node, edits.get(i)) ? 1 << i : 0;
       }
-      int side = Integer.numberOfTrailingZeros(follows);
-      if (Integer.bitCount(follows) == 1 && history.compare(node, sides.get(side)) > 0) {
-        sides.set(side, node);
+      if (Integer.bitCount(follows) == 1 && sides.stream().noneMatch(last -> history.saw(last, node))) {
+        int side = Integer.numberOfTrailingZeros(follows);
+        if (sides.get(side).equals(edits.get(side))) {
+          sides.set(side, node);
+        } else if (sides.size() < TextReview.MAX_SIDES) {
+          sides.add(node);
+        }
       }
     }
   }

@@ -25,13 +25,13 @@ import org.blindrelay.merge.Erasures.Piece;
  */
 final class TextReview {
   /** More concurrent edits of one place than this are not told apart. */
-  private static final int MAX_SIDES = 16;
+  static final int MAX_SIDES = 16;
 
   /** So many runs on each side of a place decide whether it has a clash. */
   private static final int REACH = 128;
 
-  /** So many edits after a clash, in the same word, leave it standing. */
-  private static final int MAX_ROUNDS = 64;
+  /** Of more clashes that followed each other in one word, the last so many are told apart. */
+private static final int MAX_CLASHES = 64;
 
   /** The whole text, with the words that clash as one author left them. */
   record Version(String text, int node) {}
@@ -132,19 +132,25 @@ final class TextReview {
     List<Integer> edits = Stretch.editsOf(place);
     Set<Integer> all = new HashSet<>(edits);
     place.forEach(run -> all.add(run.inserter()));
-    List<Integer> first = null;
-    // Back from the last edits, to the first that clash and that nobody has settled.
-    for (int round = 0; round < MAX_ROUNDS && from >= done && !edits.isEmpty(); round++) {
-      List<Integer> last = latest(edits);
-      List<Integer> sides = withSeparators(last, from, to);
-      if (sides.size() > 1 && stretch(from, to, sides, Set.of(), REACH, done).clashes()) {
-        first = sides;
-      }
-      if ((round == 0 && isChain(edits)) || last.stream().anyMatch(node -> settles(node, place))) {
-        break;
-      }
-      edits.removeAll(last);
-    }
+List<Integer> first = null;
+Rounds rounds = new Rounds(edits, history);
+Set<Integer> settlers = null;
+// Back from the last edits, to the first that clash and that nobody has settled.
+for (int found = 0; found < MAX_CLASHES && from >= done && rounds.hasNext(); ) {
+  List<Integer> last = rounds.next();
+  List<Integer> sides = withSeparators(last, from, to);
+  if (sides.size() > 1 && stretch(from, to, sides, Set.of(), REACH, done).clashes()) {
+    first = sides;
+    found++;
+  }
+  if (rounds.isChain()) {
+    break;
+  }
+  settlers = settlers == null ? settlers(place) : settlers;
+  if (last.stream().anyMatch(settlers::contains)) {
+    break;
+  }
+}
     if (first != null) {
       clashes.add(stretch(from, to, first, all, runs.size(), done));
     }
@@ -164,21 +170,18 @@ final class TextReview {
     return sides;
   }
 
-  private boolean isChain(List<Integer> latestFirst) {
-    return IntStream.range(1, latestFirst.size())
-        .allMatch(i -> history.saw(latestFirst.get(i - 1), latestFirst.get(i)));
+/** An edit in the making has no author yet, so only its touch counts. */
+private Set<Integer> settlers(List<Run> place) {
+  Set<Integer> settlers = new HashSet<>();
+  for (Run run : place) {
+    for (int node : run.erasers) {
+      if (run.inserter() == node || (node < history.size() && !history.ids.author(node).equals(history.ids.author(run.inserter())))) {
+        settlers.add(node);
+      }
+    }
   }
-
-  /** An edit in the making has no author yet, so only its touch counts. */
-  private boolean settles(int node, List<Run> place) {
-    return place.stream()
-        .filter(run -> Arrays.stream(run.erasers).anyMatch(eraser -> eraser == node))
-        .anyMatch(
-            run ->
-                run.inserter() == node
-                    || (node < history.size()
-                        && !history.ids.author(node).equals(history.ids.author(run.inserter()))));
-  }
+  return settlers;
+}
 
   /** Each write's own text, if several strings that were written at once have been spliced. */
   private void findJoined(List<Slot.Write> writes) {
@@ -222,27 +225,6 @@ final class TextReview {
       end++;
     }
     return new Stretch(runs, start, end, runs.get(from).id, last, edits, history);
-  }
-
-  /** Those of the changes that no other of them saw, latest first. */
-  private List<Integer> latest(List<Integer> nodes) {
-    List<Integer> latest = new ArrayList<>(2);
-    nodes.sort((a, b) -> history.compare(b, a));
-    for (int node : nodes) {
-      if (latest.size() < MAX_SIDES && !anySaw(latest, node)) {
-        latest.add(node);
-      }
-    }
-    return latest;
-  }
-
-  private boolean anySaw(List<Integer> nodes, int node) {
-    for (int later : nodes) {
-      if (history.saw(later, node)) {
-        return true;
-      }
-    }
-    return false;
   }
 
   private boolean areConcurrent(int a, int b) {

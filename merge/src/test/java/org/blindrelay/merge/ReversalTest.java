@@ -32,7 +32,7 @@ class ReversalTest {
 
   static IntStream seeds() {
     IntStream onceFailed =
-        IntStream.of(150, 321, 463, 931, 1062, 1432, 1438, 2561, 3300, 3513, 3957, 5497);
+        IntStream.of(150, 321, 463, 931, 1002, 1062, 1432, 1438, 2561, 3300, 3513, 3612, 3957, 5497);
     return IntStream.concat(
         IntStream.range(0, 150 * Integer.getInteger("merge.seeds", 1)), onceFailed);
   }
@@ -98,7 +98,7 @@ class ReversalTest {
     assertThat(device.conflicts()).isEmpty();
     for (Set<String> offered : offers) {
       flip(device, done, undone);
-      assertThat(offers(device.conflicts())).isEqualTo(offered);
+assertThat(offers(device.conflicts())).isEqualTo(offered);
     }
     offers.forEach(unused -> flip(device, undone, done));
     assertThat(device.conflicts()).isEmpty();
@@ -135,10 +135,10 @@ class ReversalTest {
     Intended intended = Intended.withSteps(device.history(), Set.of(), operation -> true);
     List<Conflict> wanted =
         IntendedConflicts.in(intended).stream().map(ConflictFinder.Finding::conflict).toList();
-    assertThat(offers(device.conflicts())).containsAll(offers(wanted));
+assertThat(offers(device.conflicts())).containsAll(offers(wanted));
   }
 
-  private void settle(Device device, Random random) {
+private void settle(Device device, Random random) {
     List<Conflict> conflicts = device.conflicts();
     Conflict conflict = conflicts.get(random.nextInt(conflicts.size()));
     int choice = random.nextInt(conflict.values().size());
