@@ -113,7 +113,12 @@ for (Path place : veils.places(history)) {
 Recall recall = past == null ? null : state.recall(places, past);
     suspects.forEach(suspect -> examine(suspect, recall));
     if (recall != null) {
-      covers.forEach((cover, site) -> examine(cover, site, state.blind, recall));
+      for (Suspect suspect : suspects) {
+  if (suspect instanceof AtSlot at && at.isGuessed()) {
+    examineGuess(at, state, recall);
+  }
+}
+covers.forEach((cover, site) -> examine(cover, site, state.blind, recall));
       sites.forEach(place -> unseen.at(place, recall, veils).forEach(this::examine));
     }
     Attachments.contested(state).forEach(this::examine);
@@ -228,7 +233,16 @@ Recall recall = past == null ? null : state.recall(places, past);
     }
   }
 
-  private void examine(Cover cover, Site site, BlindEdits blind, Recall recall) {
+  private void examineGuess(AtSlot row, State state, Recall recall) {
+  Map<Integer, JsonElement> versions = new GuessedRow(state.blind, history).versions(row.path(), row.slot().toJson(), recall.at(row.path()));
+  if (!versions.isEmpty()) {
+    List<Conflict.Value> values = new ArrayList<>();
+    versions.forEach((node, value) -> values.add(candidate(value, node)));
+    offer(new Site(row.path(), row.pointer(), -1, 0, row.slot()), history.latest(versions.keySet()), values);
+  }
+}
+
+private void examine(Cover cover, Site site, BlindEdits blind, Recall recall) {
     CoveredWork work = CoveredWork.find(cover, site, blind, recall, history);
     if (work != null) {
       List<Conflict.Value> values = new ArrayList<>();

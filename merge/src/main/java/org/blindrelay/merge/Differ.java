@@ -23,6 +23,9 @@ public final class Differ {
 
     void move(String list, int from, int to);
 
+/** As {@link GuessMark#add}. */
+void guess(String item);
+
     void splice(String pointer, int at, int delete, String insert);
   }
 
@@ -104,7 +107,8 @@ public final class Differ {
   }
 
   private void updateList(Location list, String pointer, JsonArray wanted) {
-    int[] oldIndexes = RowPairing.pair(list.toJson().getAsJsonArray(), wanted);
+    RowPairing pairing = RowPairing.of(list.toJson().getAsJsonArray(), wanted);
+int[] oldIndexes = pairing.oldIndexes();
     List<Location> had = new ArrayList<>();
     BitSet kept = new BitSet();
     for (int i = 0; i < list.length(); i++) {
@@ -144,6 +148,11 @@ public final class Differ {
         at = items.indexOf(item.path.item);
       }
       next = at + 1;
+if (pairing.isGuess(i) && listener == null) {
+  GuessMark.add(editor, item.path);
+} else if (pairing.isGuess(i) && listener != null) {
+  listener.guess(child(pointer, at));
+}
       update(item, child(pointer, at), wanted.get(i));
     }
   }

@@ -1,5 +1,6 @@
 package org.blindrelay.merge;
 
+import java.util.stream.IntStream;
 import java.util.Arrays;
 import java.util.function.IntConsumer;
 import org.blindrelay.format.Decoder;
@@ -47,7 +48,16 @@ final class Editors {
     return new Editors(all);
   }
 
-  boolean isEmpty() {
+  /** These and others, without any that one of them saw. */
+Editors with(Editors others, History history) {
+  int[] all = IntStream.concat(Arrays.stream(nodes), Arrays.stream(others.nodes)).distinct().toArray();
+  return new Editors(
+      Arrays.stream(all)
+          .filter(node -> Arrays.stream(all).noneMatch(n -> n != node && history.saw(n, node)))
+          .toArray());
+}
+
+boolean isEmpty() {
     return nodes.length == 0;
   }
 

@@ -1,5 +1,6 @@
 package org.blindrelay.merge;
 
+import java.util.Objects;
 import com.google.gson.JsonArray;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -16,8 +17,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * Decides which items of a saved list are items that the list had, changed or moved.
  *
- * <p>A wrong pair puts someone's concurrent edit on another row in silence, while a missed pair
- * only makes that edit a conflict. So rows that are in doubt stay unpaired.
+ * <p>A wrong pair puts someone's concurrent edit on another row, while a missed pair only makes
+ * that edit a conflict. So rows that are in doubt stay unpaired, and a pair that is merely likely
+ * {@linkplain #isGuess is a guess}.
  */
 final class RowPairing {
   static final int NEW = -1;
@@ -69,6 +71,7 @@ final class RowPairing {
 
   private final Group all;
   private final Columns columns;
+private final boolean isLabelled;
 
   /** Rows that two equally telling columns would pair differently. */
   private final Set<Row> disputed = new HashSet<>();
@@ -76,16 +79,29 @@ final class RowPairing {
   private RowPairing(List<Row> before, List<Row> after) {
     this.all = new Group(before, after);
     this.columns = new Columns(before, after);
+this.isLabelled = columns.areLabelled(before) && columns.areLabelled(after);
   }
 
-  /** For each item of the new list, its index in the old one, or {@link #NEW}. */
-  static int[] pair(JsonArray before, JsonArray after) {
+  static RowPairing of(JsonArray before, JsonArray after) {
     RowPairing pairing = new RowPairing(Row.of(before), Row.of(after));
     pairing.pairAll();
-    return pairing.oldIndexes();
-  }
+    return pairing; }
 
-  private int[] oldIndexes() {
+  /**
+ * Whether an item of the new list may be another row than its partner: a plain value of that is
+ * gone, and neither an id nor a label says that they are one.
+ */
+boolean isGuess(int index) {
+  Row row = all.after.get(index);
+  Row old = row.partner;
+  return old != null
+      && !(row.id != null && row.id.equals(old.id))
+      && !(isLabelled && Objects.equals(columns.labelsOf(old), columns.labelsOf(row)))
+      && old.fields.entrySet().stream().anyMatch(field -> !field.getValue().startsWith("[") && !field.getValue().equals(row.fields.get(field.getKey())));
+}
+
+/** For each item of the new list, its index in the old one, or {@link #NEW}. */
+int[] oldIndexes() {
     return all.after.stream()
         .mapToInt(row -> row.partner == null ? NEW : row.partner.index)
         .toArray();
@@ -98,7 +114,7 @@ final class RowPairing {
     }
     pairUnique(row -> row.id);
     pairUnique(row -> row.printed);
-    if (columns.areLabelled(all.before) && columns.areLabelled(all.after)) {
+    if (isLabelled) {
       pairUnique(columns::labelsOf);
     }
     pairByKeys();

@@ -1,5 +1,6 @@
 package org.blindrelay.merge;
 
+import java.util.BitSet;
 import static java.util.Objects.requireNonNull;
 import static org.blindrelay.format.FormatException.check;
 
@@ -30,6 +31,7 @@ final class SharedList implements Container {
     final long position;
     private boolean shown;
     private Editors editors = Editors.NONE;
+private Guesses guesses = Guesses.NONE;
 
     private Item(long id, long position, Slot slot, boolean shown) {
       this.id = id;
@@ -60,7 +62,10 @@ final class SharedList implements Container {
   /** The visible slots, for as long as the body is unread. */
   private final List<Slot> loaded = new ArrayList<>();
 
-  /** What the other slots take meanwhile. */
+  /** Whether one of those has a crossed guess. */
+private boolean loadedCrossedGuess;
+
+/** What the other slots take meanwhile. */
   private long hiddenBytes;
 
   /** By the id of a removed item, the edits inside it that none of its removals saw. */
@@ -81,7 +86,8 @@ final class SharedList implements Container {
       in.count(Footprint.ITEM);
       list.putLostEdits(in.id(in.root), Editors.read(in.root, in));
     }
-    list.body = in.detail(detail -> list.readBody(detail, in, hidden));
+    list.loadedCrossedGuess = in.root.varint(1) == 1;
+list.body = in.detail(detail -> list.readBody(detail, in, hidden));
     return list;
   }
 
@@ -92,11 +98,13 @@ final class SharedList implements Container {
       long id = detail.varint(1) == 0 ? position : in.id(detail);
       Item item = new Item(id, position, loaded.get(i), true);
       item.editors = Editors.read(detail, in);
+item.guesses = Guesses.read(detail, in);
       parts.add(item);
     }
     for (Slot slot : hidden) {
       Item item = new Item(in.id(detail), in.id(detail), slot, false);
       item.editors = Editors.read(detail, in);
+item.guesses = Guesses.read(detail, in);
       check(parts.sequence().contains(item.position), "a list item has no position");
       parts.add(item);
     }
@@ -123,9 +131,8 @@ final class SharedList implements Container {
               out.id(out.root, lost.getKey());
               lost.getValue().write(out.root, out.numbering);
             });
-    out.detail(
-        detail -> {
-          SequenceCodec.write(sequence(), detail, out.numbering);
+    out.root.varint(crossedGuesses().isEmpty() ? 0 : 1);
+out.detail( detail -> { SequenceCodec.write(sequence(), detail, out.numbering);
           for (Item item : items) {
             if (!item.shown) {
               out.id(detail, item.id);
@@ -136,6 +143,7 @@ final class SharedList implements Container {
               detail.varint(0);
             }
             item.editors.write(detail, out.numbering);
+item.guesses.write(detail, out.numbering);
           }
         });
   }
@@ -194,6 +202,7 @@ final class SharedList implements Container {
       remove(item, context);
       Item moved = new Item(item.id, position, item.slot, false);
       moved.editors = item.editors;
+moved.guesses = item.guesses;
       add(moved, context);
     }
   }
@@ -216,8 +225,10 @@ final class SharedList implements Container {
     }
     if (item != null) {
       Editors old = item.editors;
-      item.editors = old.with(context);
-      context.onUndo(() -> item.editors = old);
+      Guesses guesses = item.guesses;
+item.editors = old.with(context);
+item.guesses = guesses.with(operation, steps, old, context);
+context.onUndo(() -> { item.editors = old; item.guesses = guesses; });
     } else if (sequence().contains(id) && id != Ids.START) {
       setLostEdits(id, lostEdits.getOrDefault(id, Editors.NONE).with(context), context);
     }
@@ -286,7 +297,20 @@ final class SharedList implements Container {
     lostEdits.compute(id, (key, old) -> editors.isEmpty() ? null : editors);
   }
 
-  Map<Long, Editors> lostEdits() {
+  /** The indexes of the items whose {@link Guesses} are crossed. */
+BitSet crossedGuesses() {
+  BitSet indexes = new BitSet(0);
+  if (body.isRead() || loadedCrossedGuess) {
+    for (Item item : body.get().byId().values()) {
+      if (item.shown && item.guesses.isCrossed()) {
+        indexes.set(indexOf(item.id));
+      }
+    }
+  }
+  return indexes;
+}
+
+Map<Long, Editors> lostEdits() {
     return lostEdits;
   }
 
@@ -331,7 +355,7 @@ final class SharedList implements Container {
     }
     if (body.isRead()) {
       for (Item item : body.get().byId().values()) {
-        bytes += Footprint.ITEM + item.slot.footprint() + item.editors.footprint();
+        bytes += Footprint.ITEM + item.slot.footprint() + item.editors.footprint() + item.guesses.footprint();
       }
     }
     for (Editors editors : lostEdits.values()) {

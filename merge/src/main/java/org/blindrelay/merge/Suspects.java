@@ -1,5 +1,6 @@
 package org.blindrelay.merge;
 
+import java.util.BitSet;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -30,6 +31,7 @@ final class Suspects {
    * A key, which may show nothing, or a list item that shows.
    *
    * @param hidesSuspects whether there are any in a map or list that lost against another write
+   * @param isGuessed whether it may be a {@link GuessedRow}
    */
   record AtSlot(
       Path path,
@@ -37,11 +39,11 @@ final class Suspects {
       String pointer,
       Slot slot,
       @Nullable TextReview review,
-      boolean hidesSuspects)
+      boolean hidesSuspects, boolean isGuessed)
       implements Suspect {
     @Override
     public boolean needsHistory() {
-      return hidesSuspects || !editors.isEmpty();
+      return hidesSuspects || isGuessed || !editors.isEmpty();
     }
   }
 
@@ -66,10 +68,10 @@ final class Suspects {
   /** Paths are made only when needed, since a list item's id lies in a section. */
   private void visit(SharedMap map, String pointer, Supplier<Path> path) {
     map.forEachSlot(
-        (key, slot) -> visit(slot, Pointer.child(pointer, key), () -> path.get().key(key)));
+        (key, slot) -> visit(slot, Pointer.child(pointer, key), () -> path.get().key(key), false));
   }
 
-  private void visit(Slot slot, String pointer, Supplier<Path> path) {
+  private void visit(Slot slot, String pointer, Supplier<Path> path, boolean isGuessed) {
     ValueType type = slot.type();
     Set<Integer> editors = new TreeSet<>();
     slot.survivors().forEach(survivor -> survivor.forEachWriter(editors::add));
@@ -78,14 +80,14 @@ final class Suspects {
     if (review != null) {
       editors.addAll(review.stranded);
     }
-    if (hasRivals(slot) || !editors.isEmpty() || review != null) {
+    if (isGuessed || hasRivals(slot) || !editors.isEmpty() || review != null) {
       Suspects hidden = new Suspects(history);
       slot.writes().stream()
           .map(write -> write.value().type())
           .filter(rival -> rival != type)
           .distinct()
           .forEach(rival -> hidden.visitContent(slot, rival, pointer, path));
-      found.add(new AtSlot(path.get(), editors, pointer, slot, review, !hidden.found.isEmpty()));
+      found.add(new AtSlot(path.get(), editors, pointer, slot, review, !hidden.found.isEmpty(), isGuessed));
     }
     visitContent(slot, type, pointer, path);
   }
@@ -106,9 +108,10 @@ final class Suspects {
 
   private void visit(SharedList list, String pointer, Supplier<Path> path) {
     List<Slot> slots = new ArrayList<>(list.slots());
-    for (int i = 0; i < slots.size(); i++) {
+    BitSet guessed = list.crossedGuesses();
+for (int i = 0; i < slots.size(); i++) {
       int index = i;
-      visit(slots.get(i), pointer + "/" + i, () -> path.get().item(list.itemAt(index).id));
+      visit(slots.get(i), pointer + "/" + i, () -> path.get().item(list.itemAt(index).id), guessed.get(i));
     }
     List<Long> gone = new ArrayList<>(list.lostEdits().keySet());
     gone.sort(

@@ -1,5 +1,6 @@
 package org.blindrelay.client.lines;
 
+import org.blindrelay.merge.GuessMark;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.gson.JsonArray;
@@ -104,7 +105,12 @@ final class Pieces implements Differ.Listener {
   }
 
   @Override
-  public void splice(String pointer, int at, int delete, String insert) {
+public void guess(String item) {
+  add(edit -> GuessMark.add(edit, item), Long.BYTES, JsonNull.INSTANCE);
+}
+
+@Override
+public void splice(String pointer, int at, int delete, String insert) {
     int[] points = insert.codePoints().toArray();
     for (int from = 0; from == 0 || from < points.length; from += TEXT_CODE_POINTS) {
       int place = at + from;

@@ -1,0 +1,35 @@
+package org.blindrelay.merge;
+
+import org.blindrelay.merge.Operation.Kind;
+
+/**
+ * Says that a saved list's row was taken for an old one by its likeness alone, and may be another.
+ * It is the removal of a member of that row whose name starts with NUL.
+ */
+public final class GuessMark {
+  private static final String NAME = "\0guess";
+
+  private GuessMark() {}
+
+  /** Marks a list item. Call it before changing that. */
+  public static void add(Transaction transaction, String pointer) {
+    add(transaction.editor, transaction.editor.root().require(pointer).path);
+  }
+
+  static void add(Editor editor, Path item) {
+    editor.emit(Kind.REMOVE, item.key(NAME), Value.NULL);
+  }
+
+  static boolean is(Operation operation) {
+    Path path = operation.path();
+    return operation.kind() == Kind.REMOVE
+        && NAME.equals(path.key)
+        && path.length > 2
+        && path.prefix(path.length - 1).key == null;
+  }
+
+  /** Whether it marks the item that so many steps of its path lead to. */
+  static boolean isAt(Operation operation, int steps) {
+    return operation.path().length == steps + 1 && is(operation);
+  }
+}
