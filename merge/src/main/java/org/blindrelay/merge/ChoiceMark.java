@@ -5,8 +5,8 @@ import org.blindrelay.merge.Operation.Kind;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Says that a change settles a conflict with a value that has list items, so that {@link Twins} can
- * be told from two people's new items. Its first operation clears the conflict's place. Like an
+ * Says that a change settles a conflict with new list items or characters, so that {@link Twins} can
+ * be told from two people's own. Its first operation clears or splices the conflict's place. Like an
  * {@link UndoMark}, it is the removal of an attachment that cannot exist.
  */
 final class ChoiceMark {
@@ -22,17 +22,20 @@ final class ChoiceMark {
     return operation.kind() == Kind.DETACH && operation.path().equals(NAME);
   }
 
-  /** The place of the conflict that a change settles, or null if it has no mark. */
+  /**
+ * The place of the conflict that a change settles, or the root if it has only a {@link
+ * RestoreMark}, or null if it has neither.
+ */
   static @Nullable Path placeOf(List<Operation> change) {
-    for (Operation operation : change) {
-      if (is(operation)) {
+    boolean restores = false;
+for (Operation operation : change) {
+restores |= RestoreMark.is(operation);
+if (is(operation)) {
         return change.stream()
-            .filter(Recall::isClearing)
+            .filter(each -> Recall.isClearing(each) || each.kind().editsText())
             .map(Operation::path)
             .findFirst()
             .orElse(null);
-      }
-    }
-    return null;
+      } } return restores ? Path.ROOT : null;
   }
 }

@@ -114,9 +114,7 @@ Recall recall = past == null ? null : state.recall(places, past);
     suspects.forEach(suspect -> examine(suspect, recall));
     if (recall != null) {
       for (Suspect suspect : suspects) {
-  if (suspect instanceof AtSlot at && at.isGuessed()) {
-    examineGuess(at, state, recall);
-  }
+  if (suspect instanceof AtSlot at) { examineRow(at, state, recall); }
 }
 covers.forEach((cover, site) -> examine(cover, site, state.blind, recall));
       sites.forEach(place -> unseen.at(place, recall, veils).forEach(this::examine));
@@ -233,12 +231,17 @@ covers.forEach((cover, site) -> examine(cover, site, state.blind, recall));
     }
   }
 
-  private void examineGuess(AtSlot row, State state, Recall recall) {
-  Map<Integer, JsonElement> versions = new GuessedRow(state.blind, history).versions(row.path(), row.slot().toJson(), recall.at(row.path()));
+  private void examineRow(AtSlot row, State state, Recall recall) {
+  Site site = new Site(row.path(), row.pointer(), -1, 0, row.slot());
+  Map<Integer, JsonElement> versions = row.isGuessed() ? new GuessedRow(state.blind, history).versions(row.path(), row.slot().toJson(), recall.at(row.path())) : Map.of();
   if (!versions.isEmpty()) {
     List<Conflict.Value> values = new ArrayList<>();
     versions.forEach((node, value) -> values.add(candidate(value, node)));
-    offer(new Site(row.path(), row.pointer(), -1, 0, row.slot()), history.latest(versions.keySet()), values);
+    offer(site, history.latest(versions.keySet()), values);
+  }
+  if (row.isDoubled()) {
+    int inserter = Ids.node(row.path().item);
+    offer(site, inserter, List.of(removal(inserter)));
   }
 }
 

@@ -22,7 +22,10 @@ final class Context {
   /** What the change's {@link SeenMark} names, if it has one. */
   @Nullable Set<String> seenTags;
 
-  /** Whether it has had a {@link SettledMark} for the texts that it splices. */
+  /** That of the list items that it inserts. */
+Origin origin = Origin.NONE;
+
+/** Whether it has had a {@link SettledMark} for the texts that it splices. */
   boolean settlesTexts;
 
   private Context(History history, int node, boolean held, @Nullable List<Runnable> undo) {

@@ -30,6 +30,9 @@ import org.blindrelay.format.Hash;
 final class Crossings {
   private static final int CHOICE_BYTES = 192;
 
+/** The place of a change with a {@link RestoreMark}. */
+private static final String ANYWHERE = "";
+
   /** The reversals that did something or had other changes held, and that no other such saw. */
   private final List<Integer> latest = new ArrayList<>();
 
@@ -37,6 +40,7 @@ final class Crossings {
   private final Map<String, List<Integer>> choices = new TreeMap<>();
 
   private long choiceCount;
+
   private final IntList held = new IntList();
   private boolean isCrossed;
 
@@ -61,7 +65,7 @@ final class Crossings {
     }
     Path chosen = ChoiceMark.placeOf(operations);
     if (chosen != null) {
-      addChoice(UndoMark.tag(chosen.digest(change.history)), change);
+      addChoice(chosen.length == 0 ? ANYWHERE : UndoMark.tag(chosen.digest(change.history)), change);
     }
     UndoMark mark = UndoMark.read(operations);
     // An older mark names no held changes, but follows a SeenMark if there were any.
@@ -82,14 +86,29 @@ final class Crossings {
 
   private void addChoice(String place, Context change) {
     List<Integer> rivals = choices.computeIfAbsent(place, unused -> new ArrayList<>(1));
-    choiceCount -= rivals.size();
+    
+choiceCount -= rivals.size();
     rivals.removeIf(change::saw);
     rivals.add(change.node);
     choiceCount += rivals.size();
-    if (rivals.size() > 1) {
-      rivals.forEach(rival -> addLatest(rival, change.history));
-    }
-  }
+    List<Integer> crossed = new ArrayList<>();
+if (place.equals(ANYWHERE)) {
+  choices.values().forEach(crossed::addAll);
+} else {
+  crossed.addAll(rivals);
+  crossed.addAll(choices.getOrDefault(ANYWHERE, List.of()));
+}
+crossed.removeIf(change::saw);
+if (!crossed.isEmpty()) {
+  crossed.add(change.node);
+  crossed.forEach(rival -> addLatest(rival, change.history));
+}
+}
+
+/** Whether a change is the last marked choice at some place. */
+boolean isChoice(int node) {
+  return choices.values().stream().anyMatch(nodes -> nodes.contains(node));
+}
 
   private void addLatest(int node, History history) {
     if (latest.stream().noneMatch(other -> history.saw(other, node))) {

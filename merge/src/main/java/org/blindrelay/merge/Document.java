@@ -156,6 +156,7 @@ public final class Document {
       Context context = Context.ofNewest(history, change.held());
       List<Operation> operations = OperationReader.read(change.plaintext(), context.node, resolver);
       context.seenTags = SeenMark.read(operations);
+context.origin = Origin.of(operations);
       if (context.seenTags != null && !change.held()) {
         state.blind.add(context.seenTags);
       }
@@ -267,7 +268,13 @@ public final class Document {
     return state().crossings.isCrossed();
   }
 
-  /** The applied changes on which no other depends, in ascending order. */
+  /** Whether a head brings something back, so that a shipmate's same repair would cross it. */
+public boolean isRepair(Hash change) {
+  History.Head head = history.heads().get(change);
+  return head != null && state().crossings.isChoice(head.node());
+}
+
+/** The applied changes on which no other depends, in ascending order. */
   public List<Hash> heads() {
     checkSound();
     return new ArrayList<>(history.heads().keySet());

@@ -40,6 +40,8 @@ final class Intended {
 /** What was held for the author of the newest change. */
 private List<HeldRun> missed = List.of();
 
+private Origin origin = Origin.NONE;
+
 private final Translation translation;
   private final BuiltOn builtOn = new BuiltOn();
   private final List<BuiltOn.Write> spared;
@@ -47,6 +49,10 @@ private final Translation translation;
 final LiftedVeils veils = new LiftedVeils();
   private final Withdrawals withdrawals = new Withdrawals();
   private final Set<Withdrawal> contested;
+
+/** The undone edits that stay, since a {@link Rollback} has dealt with them. */
+private final Set<Hash> overtaken;
+
   private final BitSet cancelled = new BitSet();
 
   /** The places that a cancelled change acted at or below, and those that one cleared. */
@@ -85,12 +91,17 @@ private @Nullable Set<Path> disputed;
 
   private static Intended of(
       UndoHistory history, Set<Hash> undone, @Nullable Predicate<Operation> concerns) {
-    Intended intended = new Intended(history, undone, concerns, List.of(), Set.of());
+    Set<Hash> overtaken = new HashSet<>();
+Intended intended = new Intended(history, undone, concerns, overtaken, List.of(), Set.of());
+if (!overtaken.isEmpty()) {
+  intended = null;
+  intended = new Intended(history, undone, concerns, overtaken, List.of(), Set.of());
+}
     List<BuiltOn.Write> needed = intended.builtOn.neededIn(intended.wanted.state());
     Set<Withdrawal> crossed = intended.withdrawals.crossedIn(intended, intended.switches);
     if (!needed.isEmpty() || !crossed.isEmpty()) {
       intended = null; // A tablet has no room for both.
-      intended = new Intended(history, undone, concerns, needed, crossed);
+      intended = new Intended(history, undone, concerns, overtaken, needed, crossed);
     }
     return intended;
   }
@@ -99,8 +110,8 @@ private @Nullable Set<Path> disputed;
       UndoHistory history,
       Set<Hash> undone,
       @Nullable Predicate<Operation> concerns,
-      List<BuiltOn.Write> spared,
-      Set<Withdrawal> contested) {
+      Set<Hash> overtaken, List<BuiltOn.Write> spared, Set<Withdrawal> contested) {
+this.overtaken = overtaken;
     this.history = history;
     this.undone = undone;
     this.concerns = concerns;
@@ -113,6 +124,7 @@ wanted.state().veils = veils;
 wanted.state().keepsVeils = true;
     translation = new Translation(now, wanted, twins, this::applyToWanted);
     Set<Hash> held = history.cancelledWith(undone);
+held.removeAll(overtaken);
     for (Change change : history.changes) {
       Change bare = Change.of(change.id(), change.author(), change.dependencies(), new byte[0]);
       int node = now.changeCount();
@@ -177,6 +189,7 @@ while (place.length > 0 && places.add(place)) {
 
   private void applyToWanted(Operation operation, Context context) {
     translation.noteAdoption(operation, context);
+context.origin = origin;
     wanted.apply(operation, context);
     if (concerns != null) {
       Step step = new Step(operation, context.node, context.held);
@@ -199,7 +212,9 @@ while (place.length > 0 && places.add(place)) {
 if (seen != null && !change.held() && !isCancelled(real.node)) {
       wanted.state().blind.add(seen);
     }
-    if (concerns != null && marked == null) {
+    origin = Origin.of(operations);
+real.origin = origin;
+if (concerns != null && marked == null) {
       operations.removeIf(concerns.negate());
     }
     Map<Long, Long> paired = marked == null ? twins.pair(operations, copies, real) : Map.of();
@@ -207,7 +222,10 @@ if (seen != null && !change.held() && !isCancelled(real.node)) {
       if ((isCancelled(real.node) || !paired.isEmpty()) && operation.kind().isInValue()) {
         noteReach(operation);
       }
-      if (originals != null) {
+      if (RestoreMark.is(operation) && !real.held && !isCancelled(real.node)) {
+noteOvertaken(operation, real);
+}
+if (originals != null) {
         noteCopies(operation, originals);
       } else if (operation.kind() == Kind.INSERT && paired.containsKey(operation.id())) {
         Path item = operation.path().item(operation.id());
@@ -215,9 +233,7 @@ addWithAllAbove(copies.at(item).path, twinned);
         edit(
             new Operation(Kind.SET, item, Place.START, Ids.START, operation.value(), Ids.START),
             change.held());
-      } else {
-        edit(operation, change.held());
-      }
+      } else if (!isTypedTwice(operation, real)) { edit(operation, change.held()); }
       if (Recall.isClearing(operation) && !removesItem(operation) && !change.held()) {
         copies.at(operation.path()).overwritten(real.node);
       }
@@ -225,7 +241,36 @@ addWithAllAbove(copies.at(item).path, twinned);
     }
   }
 
-  /** With those of the parts before it. A part keeps its own for the change that follows. */
+  private boolean isTypedTwice(Operation operation, Context real) {
+  if (operation.kind() != Kind.TYPE || !twins.isChoice(real.node) || real.held || isCancelled(real.node)) {
+    return false;
+  }
+  Copies here = copies.at(operation.path());
+  Sequence text = Translation.sequence(now, operation.path(), Kind.TYPE);
+  if (text == null || !twins.pairTyping(operation, here, text, real)) {
+    return false;
+  }
+  noteReach(operation);
+  addWithAllAbove(here.path, twinned);
+  return true;
+}
+
+/** Going back has taken back the later edits, so undoing those too must bring no second copy. */
+private void noteOvertaken(Operation mark, Context rollback) {
+  List<Integer> version = new ArrayList<>();
+  RestoreMark.versionOf(mark).forEach(head -> version.add(now.history.ids.find(head, 0)));
+  if (version.isEmpty() || version.contains(ChangeIds.ABSENT) || !version.stream().allMatch(rollback::saw)) {
+    return;
+  }
+  for (int node = cancelled.nextSetBit(0); node >= 0; node = cancelled.nextSetBit(node + 1)) {
+    int edit = node;
+    if (!edits.containsKey(edit) && showed(edit, rollback) && !HeldRun.anyHas(missed, edit, now.history) && version.stream().noneMatch(head -> now.history.saw(head, edit))) {
+      overtaken.add(now.history.ids.id(edit));
+    }
+  }
+}
+
+/** With those of the parts before it. A part keeps its own for the change that follows. */
   private PrimitiveIterator.OfLong originals(Change change, UndoMark mark) {
     List<Operation> ranges = new ArrayList<>();
     change.dependencies().forEach(part -> ranges.addAll(parts.getOrDefault(part, List.of())));

@@ -84,7 +84,7 @@ return new Operation(kind, other, place, subject, value, id);
         || SeenMark.is(this)
         || SettledMark.is(this)
         || SettledMark.isForText(this)
-        || ChoiceMark.is(this) || GuessMark.is(this)
+        || ChoiceMark.is(this) || RestoreMark.is(this) || GuessMark.is(this)
         || WriteMark.is(this)
         || PieceMark.is(this);
   }

@@ -1,5 +1,10 @@
 package org.blindrelay.merge;
 
+import org.jspecify.annotations.Nullable;
+import com.google.gson.JsonElement;
+import java.util.function.UnaryOperator;
+import java.util.AbstractMap.SimpleEntry;
+import java.util.Map;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
@@ -24,6 +29,16 @@ public final class Resolution implements Consumer<Transaction> {
 
   @Override
   public void accept(Transaction transaction) {
+  begin(transaction, UnaryOperator.identity());
+}
+
+/**
+ * Settles it with the start of the chosen value, for later pieces of the edit to fill.
+ *
+ * @param start makes a value into as much of it as is written now
+ * @return where the value goes and all of it, or null if none is written whole
+ */
+public Map.@Nullable Entry<String, JsonElement> begin(Transaction transaction, UnaryOperator<JsonElement> start) {
     Editor editor = transaction.editor;
     Finding finding =
         ConflictFinder.find(editor.state(), editor.history(), past).stream()
@@ -43,27 +58,25 @@ public final class Resolution implements Consumer<Transaction> {
     Attachments.File covered = finding.file();
     if (covered != null) {
       editor.atomically(
-          () -> Attachments.settleCovered(editor, covered, !values.get(choice).removed()));
-      return;
-    }
+          () -> Attachments.settleCovered(editor, covered, !values.get(choice).removed())); return null; }
+Conflict.Value chosen = values.get(choice);
+@Nullable String[] pointer = {null};
     editor.atomically(
         () -> {
-          settle(editor, finding.conflict(), finding.path(), values.get(choice));
+          pointer[0] = settle(editor, finding.conflict(), finding.path(), chosen, start);
           if (editor.operations().stream().anyMatch(each -> each.kind() == Kind.INSERT)) {
-            ChoiceMark.add(editor);
-          }
-        });
-  }
+            ChoiceMark.add(editor); } });
+String written = pointer[0];
+return written == null ? null : new SimpleEntry<>(written, chosen.value());
+}
 
-  private static void settle(Editor editor, Conflict conflict, Path path, Conflict.Value chosen) {
+  private static @Nullable String settle(Editor editor, Conflict conflict, Path path, Conflict.Value chosen, UnaryOperator<JsonElement> start) {
     if (conflict.kind() == Conflict.Kind.ATTACHMENT) {
       String kept = chosen.value().isJsonArray() ? null : chosen.value().getAsString();
-      Attachments.settle(editor, String.valueOf(path.key), kept);
-      return;
+      Attachments.settle(editor, String.valueOf(path.key), kept); return null;
     }
     if (path.length == 0) {
-      editor.emit(chosen.removed() ? Kind.DELETE : Kind.UNDELETE, path, Value.NULL);
-      return;
+      editor.emit(chosen.removed() ? Kind.DELETE : Kind.UNDELETE, path, Value.NULL); return null;
     }
     if (conflict.kind() == Conflict.Kind.TEXT) {
       Location text = editor.root().require(conflict.pointer());
@@ -74,22 +87,33 @@ public final class Resolution implements Consumer<Transaction> {
           touchDisputed(editor, text, conflict);
         }
         settleText(editor, text, chosen.value().getAsString());
-        return;
+return null;
       }
     }
-    Location parent = editor.root().require(Pointer.parent(conflict.pointer()));
+    String list = Pointer.parent(conflict.pointer());
+Location parent = editor.root().require(list);
     if (conflict.index() >= 0) {
       // Removing it again, now that its edits have been seen, ends the conflict.
       editor.emit(Kind.REMOVE, path, Value.NULL);
-      if (!chosen.removed()) {
-        editor.insert(parent, conflict.index(), chosen.value());
-      }
-    } else if (chosen.removed()) {
-      editor.remove(parent, path);
-    } else {
-      editor.set(path, chosen.value());
+      return chosen.removed() ? null : Pointer.child(list, "" + bringBack(editor, parent, conflict, chosen.value(), start));
+} else if (chosen.removed()) { editor.remove(parent, path); return null; }
+editor.set(path, start.apply(chosen.value()));
+return conflict.pointer();
+}
+
+/** Returns its index. It replaces an unedited row with its id, as going back leaves one. */
+private static int bringBack(Editor editor, Location list, Conflict conflict, JsonElement row, UnaryOperator<JsonElement> start) {
+  String id = Row.of(row).id;
+  List<SharedList.Item> items = list.slot().list().shownItems();
+  for (int i = 0; i < items.size(); i++) {
+    if (items.get(i).origin.isRestored() && items.get(i).isUnedited() && Row.of(items.get(i).slot.toJson()).hasId(id)) {
+      editor.set(list.item(i).path, start.apply(row));
+      return i;
     }
   }
+  editor.insert(list, conflict.index(), start.apply(row));
+  return conflict.index();
+}
 
   /**
    * Splices by letters, not by words. That mostly only erases, so two devices that make the same
@@ -102,11 +126,14 @@ public final class Resolution implements Consumer<Transaction> {
       listed.clashes.forEach(clash -> editor.touch(text, clash.anchor));
     }
     int[] letters = wanted.codePoints().toArray();
+boolean hasTyped = false;
     for (Alignment.Gap gap : Alignment.gapsFromEnd(letters(shared.content()), letters(wanted))) {
       String typed = new String(letters, gap.newStart(), gap.newLength());
       editor.splice(text, gap.oldStart(), gap.oldLength(), typed);
-    }
-    settleClashes(editor, text);
+hasTyped |= !typed.isEmpty(); } settleClashes(editor, text);
+if (hasTyped) {
+ChoiceMark.add(editor);
+}
   }
 
   /** A reopened conflict has no clashes in the real text. They lie where its versions differ. */

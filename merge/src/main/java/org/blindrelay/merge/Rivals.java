@@ -96,7 +96,7 @@ final class Rivals {
         || !print(now, now.writes()).containsAll(print(wanted, scalarRivals(wanted)))) {
       return false;
     }
-    List<Integer> base = new ArrayList<>(List.of(wanted.winner().node()));
+    List<Integer> base = withInserters(List.of(wanted.winner().node()), path);
     List<Integer> spared = new ArrayList<>();
     int deepestRival = -1;
     for (Write write : now.writes()) {
@@ -126,17 +126,21 @@ final class Rivals {
         && fork(base, kind, path, wanted, wanted.winner());
   }
 
-  /** Returns false if the path leads through an item that the correction itself makes. */
-  private boolean fork(List<Integer> after, Kind kind, Path path, Slot wanted, Write write) {
-    List<Integer> base = new ArrayList<>(after);
+  /** With the changes that made the items on a path, which a write there must follow. */
+private static List<Integer> withInserters(List<Integer> nodes, Path path) {
+List<Integer> base = new ArrayList<>(nodes);
     for (int steps = 1; steps <= path.length; steps++) {
       if (path.prefix(steps).key == null) {
         base.add(Ids.node(path.prefix(steps).item));
       }
     }
-    if (base.contains(history.size())) {
-      return false;
-    }
+    return base;
+}
+
+/** Returns false if the path leads through an item that the correction itself makes. */
+private boolean fork(List<Integer> after, Kind kind, Path path, Slot wanted, Write write) {
+List<Integer> base = withInserters(after, path);
+if (base.contains(history.size())) { return false; }
     List<Long> originals = new ArrayList<>();
     if (write.value().type() == ValueType.STRING) {
       long first = Ids.seed(write.node());

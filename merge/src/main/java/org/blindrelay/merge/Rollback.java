@@ -1,5 +1,7 @@
 package org.blindrelay.merge;
 
+import org.blindrelay.format.Hash;
+import java.util.List;
 import com.google.gson.JsonObject;
 import java.util.Arrays;
 import java.util.Map;
@@ -14,7 +16,10 @@ public final class Rollback implements Consumer<Transaction> {
   private final JsonObject value;
   private final Map<String, byte[]> attachments;
 
-  public Rollback(Document past) {
+  private final List<Hash> version;
+
+public Rollback(Document past) {
+version = past.heads();
     value = past.value();
     attachments = past.attachments();
   }
@@ -31,8 +36,7 @@ public final class Rollback implements Consumer<Transaction> {
     attachments.forEach(
         (name, reference) -> {
           if (!Arrays.equals(reference, present.get(name))) {
-            transaction.attach(name, reference);
-          }
-        });
+            transaction.attach(name, reference); } });
+RestoreMark.add(transaction, version);
   }
 }

@@ -95,7 +95,7 @@ boolean isGuess(int index) {
   Row row = all.after.get(index);
   Row old = row.partner;
   return old != null
-      && !(row.id != null && row.id.equals(old.id))
+      && !row.hasId(old.id)
       && !(isLabelled && Objects.equals(columns.labelsOf(old), columns.labelsOf(row)))
       && old.fields.entrySet().stream().anyMatch(field -> !field.getValue().startsWith("[") && !field.getValue().equals(row.fields.get(field.getKey())));
 }

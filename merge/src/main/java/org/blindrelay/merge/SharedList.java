@@ -1,6 +1,5 @@
 package org.blindrelay.merge;
 
-import java.util.BitSet;
 import static java.util.Objects.requireNonNull;
 import static org.blindrelay.format.FormatException.check;
 
@@ -31,15 +30,19 @@ final class SharedList implements Container {
     final long position;
     private boolean shown;
     private Editors editors = Editors.NONE;
-private Guesses guesses = Guesses.NONE;
+Guesses guesses = Guesses.NONE;
+Origin origin = Origin.NONE;
 
     private Item(long id, long position, Slot slot, boolean shown) {
       this.id = id;
       this.position = position;
       this.slot = slot;
-      this.shown = shown;
-    }
-  }
+      this.shown = shown; }
+
+boolean isUnedited() {
+return editors.isEmpty();
+}
+}
 
   private record Body(Sequence sequence, Map<Long, Item> byId, Map<Long, Item> byPosition) {
     Body(Sequence sequence) {
@@ -62,8 +65,8 @@ private Guesses guesses = Guesses.NONE;
   /** The visible slots, for as long as the body is unread. */
   private final List<Slot> loaded = new ArrayList<>();
 
-  /** Whether one of those has a crossed guess. */
-private boolean loadedCrossedGuess;
+  /** Whether one of those is in {@link Doubts}. */
+private boolean loadedDoubts;
 
 /** What the other slots take meanwhile. */
   private long hiddenBytes;
@@ -86,7 +89,7 @@ private boolean loadedCrossedGuess;
       in.count(Footprint.ITEM);
       list.putLostEdits(in.id(in.root), Editors.read(in.root, in));
     }
-    list.loadedCrossedGuess = in.root.varint(1) == 1;
+    list.loadedDoubts = in.root.varint(1) == 1;
 list.body = in.detail(detail -> list.readBody(detail, in, hidden));
     return list;
   }
@@ -99,12 +102,14 @@ list.body = in.detail(detail -> list.readBody(detail, in, hidden));
       Item item = new Item(id, position, loaded.get(i), true);
       item.editors = Editors.read(detail, in);
 item.guesses = Guesses.read(detail, in);
+item.origin = Origin.read(detail, in);
       parts.add(item);
     }
     for (Slot slot : hidden) {
       Item item = new Item(in.id(detail), in.id(detail), slot, false);
       item.editors = Editors.read(detail, in);
 item.guesses = Guesses.read(detail, in);
+item.origin = Origin.read(detail, in);
       check(parts.sequence().contains(item.position), "a list item has no position");
       parts.add(item);
     }
@@ -131,7 +136,7 @@ item.guesses = Guesses.read(detail, in);
               out.id(out.root, lost.getKey());
               lost.getValue().write(out.root, out.numbering);
             });
-    out.root.varint(crossedGuesses().isEmpty() ? 0 : 1);
+    out.root.varint(doubts().isEmpty() ? 0 : 1);
 out.detail( detail -> { SequenceCodec.write(sequence(), detail, out.numbering);
           for (Item item : items) {
             if (!item.shown) {
@@ -144,6 +149,7 @@ out.detail( detail -> { SequenceCodec.write(sequence(), detail, out.numbering);
             }
             item.editors.write(detail, out.numbering);
 item.guesses.write(detail, out.numbering);
+item.origin.write(detail, out);
           }
         });
   }
@@ -193,7 +199,9 @@ item.guesses.write(detail, out.numbering);
       if (!context.held) {
         slot.set(operation.value(), context);
       }
-      add(new Item(position, position, slot, false), context);
+      Item item = new Item(position, position, slot, false);
+item.origin = context.origin;
+add(item, context);
       noteForOverwrites(position, context);
       return;
     }
@@ -203,6 +211,7 @@ item.guesses.write(detail, out.numbering);
       Item moved = new Item(item.id, position, item.slot, false);
       moved.editors = item.editors;
 moved.guesses = item.guesses;
+moved.origin = item.origin;
       add(moved, context);
     }
   }
@@ -226,9 +235,13 @@ moved.guesses = item.guesses;
     if (item != null) {
       Editors old = item.editors;
       Guesses guesses = item.guesses;
+Origin origin = item.origin;
+if (operation.kind() == Kind.SET && operation.path().length == steps) {
+item.origin = Origin.NONE;
+}
 item.editors = old.with(context);
 item.guesses = guesses.with(operation, steps, old, context);
-context.onUndo(() -> { item.editors = old; item.guesses = guesses; });
+context.onUndo(() -> { item.editors = old; item.guesses = guesses; item.origin = origin; });
     } else if (sequence().contains(id) && id != Ids.START) {
       setLostEdits(id, lostEdits.getOrDefault(id, Editors.NONE).with(context), context);
     }
@@ -297,17 +310,8 @@ context.onUndo(() -> { item.editors = old; item.guesses = guesses; });
     lostEdits.compute(id, (key, old) -> editors.isEmpty() ? null : editors);
   }
 
-  /** The indexes of the items whose {@link Guesses} are crossed. */
-BitSet crossedGuesses() {
-  BitSet indexes = new BitSet(0);
-  if (body.isRead() || loadedCrossedGuess) {
-    for (Item item : body.get().byId().values()) {
-      if (item.shown && item.guesses.isCrossed()) {
-        indexes.set(indexOf(item.id));
-      }
-    }
-  }
-  return indexes;
+  Doubts doubts() {
+return Doubts.among(body.isRead() || loadedDoubts ? shownItems() : List.of());
 }
 
 Map<Long, Editors> lostEdits() {

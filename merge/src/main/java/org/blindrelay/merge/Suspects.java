@@ -1,6 +1,6 @@
 package org.blindrelay.merge;
 
-import java.util.BitSet;
+
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -32,6 +32,7 @@ final class Suspects {
    *
    * @param hidesSuspects whether there are any in a map or list that lost against another write
    * @param isGuessed whether it may be a {@link GuessedRow}
+   * @param isDoubled whether another item seems to be a copy of it
    */
   record AtSlot(
       Path path,
@@ -39,11 +40,10 @@ final class Suspects {
       String pointer,
       Slot slot,
       @Nullable TextReview review,
-      boolean hidesSuspects, boolean isGuessed)
-      implements Suspect {
+      boolean hidesSuspects, boolean isGuessed, boolean isDoubled) implements Suspect {
     @Override
     public boolean needsHistory() {
-      return hidesSuspects || isGuessed || !editors.isEmpty();
+      return hidesSuspects || isGuessed || isDoubled || !editors.isEmpty();
     }
   }
 
@@ -68,10 +68,10 @@ final class Suspects {
   /** Paths are made only when needed, since a list item's id lies in a section. */
   private void visit(SharedMap map, String pointer, Supplier<Path> path) {
     map.forEachSlot(
-        (key, slot) -> visit(slot, Pointer.child(pointer, key), () -> path.get().key(key), false));
+        (key, slot) -> visit(slot, Pointer.child(pointer, key), () -> path.get().key(key), false, false));
   }
 
-  private void visit(Slot slot, String pointer, Supplier<Path> path, boolean isGuessed) {
+  private void visit(Slot slot, String pointer, Supplier<Path> path, boolean isGuessed, boolean isDoubled) {
     ValueType type = slot.type();
     Set<Integer> editors = new TreeSet<>();
     slot.survivors().forEach(survivor -> survivor.forEachWriter(editors::add));
@@ -80,14 +80,14 @@ final class Suspects {
     if (review != null) {
       editors.addAll(review.stranded);
     }
-    if (isGuessed || hasRivals(slot) || !editors.isEmpty() || review != null) {
+    if (isGuessed || isDoubled || hasRivals(slot) || !editors.isEmpty() || review != null) {
       Suspects hidden = new Suspects(history);
       slot.writes().stream()
           .map(write -> write.value().type())
           .filter(rival -> rival != type)
           .distinct()
           .forEach(rival -> hidden.visitContent(slot, rival, pointer, path));
-      found.add(new AtSlot(path.get(), editors, pointer, slot, review, !hidden.found.isEmpty(), isGuessed));
+      found.add(new AtSlot(path.get(), editors, pointer, slot, review, !hidden.found.isEmpty(), isGuessed, isDoubled));
     }
     visitContent(slot, type, pointer, path);
   }
@@ -108,10 +108,10 @@ final class Suspects {
 
   private void visit(SharedList list, String pointer, Supplier<Path> path) {
     List<Slot> slots = new ArrayList<>(list.slots());
-    BitSet guessed = list.crossedGuesses();
+    Doubts doubts = list.doubts();
 for (int i = 0; i < slots.size(); i++) {
       int index = i;
-      visit(slots.get(i), pointer + "/" + i, () -> path.get().item(list.itemAt(index).id), guessed.get(i));
+      visit(slots.get(i), pointer + "/" + i, () -> path.get().item(list.itemAt(index).id), doubts.guessed().get(i), doubts.doubled().get(i));
     }
     List<Long> gone = new ArrayList<>(list.lostEdits().keySet());
     gone.sort(

@@ -222,7 +222,7 @@ final class Translation {
   }
 
   /** The nearest element before this one that the change saw. */
-  private static long seenBefore(Sequence sequence, long element, Context context) {
+  static long seenBefore(Sequence sequence, long element, Context context) {
     Span span = sequence.find(element);
     for (long id = element; span != null && id != Ids.START; ) {
       // Only a run of keystrokes has several authors.

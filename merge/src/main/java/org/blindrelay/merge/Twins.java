@@ -1,35 +1,55 @@
 package org.blindrelay.merge;
 
+import com.google.gson.JsonNull;
+import com.google.gson.JsonElement;
+import org.jspecify.annotations.Nullable;
 import static java.util.Objects.requireNonNull;
 
-import com.google.gson.JsonArray;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import org.blindrelay.merge.Operation.Kind;
 import org.blindrelay.merge.Recall.Step;
 
 /**
- * Pairs the list items of concurrent choices at one place. Each chooser wrote the items anew, and
- * in the {@link Intended} document the later ones are {@link Copies} of the earlier.
+ * Pairs the list items and characters of concurrent choices at one place. Each chooser wrote them
+ * anew, and in the {@link Intended} document the later ones are {@link Copies} of the earlier. A
+ * change with a {@link RestoreMark} is a choice at every place.
  */
 final class Twins {
   /**
-   * What makes two items the same.
+   * What makes two items, or two runs of typing, the same.
    *
-   * @param list with originals on the way
-   * @param likeness its {@code id} member, or else all of it; empty for an item that is brought
-   *     back
+   * @param in the list or text, with originals on the way
+   * @param likeness an item's {@code id} member, or else all of it; or the characters
+   * @param after the character that they follow, or the item that is brought back
    */
-  private record Key(Path place, Path list, String likeness) {}
+  private record Key(Path in, String likeness, long after) {}
 
-  private final Map<Key, List<Long>> items = new HashMap<>();
+  /**
+   * The first item or run of its kind.
+   *
+   * @param takers the changes that have a copy of it
+   */
+  private record First(long id, Path place, List<Integer> takers) {
+    boolean isOpenTo(Path chosen, Context context) {
+      return (place.length == 0 || chosen.length == 0 || place.equals(chosen))
+          && !context.saw(Ids.node(id))
+          && takers.stream().noneMatch(context::saw);
+    }
+  }
+
+  private final Map<Key, List<First>> firsts = new HashMap<>();
   private final BitSet choosers = new BitSet();
+
+/** Of the newest change, if it is a choice: its place, and the characters that it erases. */
+private @Nullable Path place;
+
+private final Set<Long> touches = new HashSet<>();
 
   boolean isChoice(int node) {
     return choosers.get(node);
@@ -43,41 +63,71 @@ final class Twins {
   /** Takes a change, and returns the originals of the items that it is about to insert. */
   Map<Long, Long> pair(List<Operation> change, Copies copies, Context context) {
     Path chosen = ChoiceMark.placeOf(change);
-    if (chosen == null) {
-      return Map.of();
-    }
-    choosers.set(context.node);
-    Path place = copies.at(chosen).path;
+    this.place = null;
+if (chosen == null) { return Map.of(); }
+choosers.set(context.node);
+Path place = copies.at(chosen).path;
+this.place = place;
+touches.clear();
+change.stream().filter(each -> each.kind() == Kind.ERASE_ONE).forEach(each -> touches.add(each.subject()));
     Map<Path, List<Step>> contents = contents(change, context.node);
     Map<Long, Long> originals = new HashMap<>();
-    Set<Long> taken = new HashSet<>();
-    for (Operation insertion : change) {
-      if (insertion.kind() != Kind.INSERT) {
-        continue;
-      }
-      Path item = insertion.path().item(insertion.id());
-      Copies list = copies.at(insertion.path());
-      String likeness =
-          item.length == place.length
-              ? ""
-              : likeness(item, requireNonNull(contents.get(item)), context.history);
-      List<Long> alike =
-          items.computeIfAbsent(new Key(place, list.path, likeness), unused -> new ArrayList<>());
-      Optional<Long> twin =
-          alike.stream()
-              .filter(id -> !context.saw(Ids.node(id)) && !taken.contains(id))
-              .findFirst();
-      if (twin.isPresent()) {
-        taken.add(twin.get());
-        originals.put(insertion.id(), twin.get());
-        list.add(insertion.id(), twin.get(), context);
-        list.addPosition(insertion.id(), twin.get());
-      } else {
-        alike.add(insertion.id());
+for (Operation insertion : change) {
+  if (insertion.kind() != Kind.INSERT) {
+    continue;
+  }
+  Path item = insertion.path().item(insertion.id());
+  Copies list = copies.at(insertion.path());
+  List<Key> keys = new ArrayList<>();
+  if (item.length == place.length) {
+    keys.add(new Key(list.path, "", place.item));
+  }
+  keys.add(new Key(list.path, likeness(item, requireNonNull(contents.get(item)), context.history), Ids.START));
+  long twin = take(keys, insertion.id(), place, context);
+  if (twin != Ids.START) {
+    originals.put(insertion.id(), twin);
+    list.add(insertion.id(), twin, context);
+    list.addPosition(insertion.id(), twin);
+  }
+}
+return originals;
+}
+
+/**
+ * Returns whether a choice in effect types what another did, and then notes the copies.
+ *
+ * @param text the real one, without this typing
+ */
+boolean pairTyping(Operation typing, Copies here, Sequence text, Context context) {
+  if (place == null || touches.contains(typing.id()) || !text.accepts(typing.place())) {
+    return false;
+  }
+  long after = typing.place().element();
+  for (boolean skips = typing.place().before(); skips || (after != Ids.START && Ids.node(after) == context.node); skips = false) {
+    after = Translation.seenBefore(text, after, context);
+  }
+  String typed = typing.value().text();
+  long twin = take(List.of(new Key(here.path, "\0" + typed, here.original(after))), typing.id(), place, context);
+  for (int i = typed.codePointCount(0, typed.length()) - 1; twin != Ids.START && i >= 0; i--) {
+    here.add(typing.id() + i, twin + i, context);
+  }
+  return twin != Ids.START;
+}
+
+/** The first of its kind, or {@link Ids#START} if this is the first. */
+private long take(List<Key> keys, long id, Path chosen, Context context) {
+  for (Key key : keys) {
+    for (First first : firsts.getOrDefault(key, List.of())) {
+      if (first.isOpenTo(chosen, context)) {
+        first.takers.add(context.node);
+        return first.id;
       }
     }
-    return originals;
   }
+  First first = new First(id, chosen, new ArrayList<>(0));
+  keys.forEach(key -> firsts.computeIfAbsent(key, unused -> new ArrayList<>(1)).add(first));
+  return Ids.START;
+}
 
   /** The steps that make each inserted item. */
   private static Map<Path, List<Step>> contents(List<Operation> change, int node) {
@@ -98,9 +148,8 @@ final class Twins {
   }
 
   private static String likeness(Path item, List<Step> steps, History history) {
-    JsonArray rows = new JsonArray();
-    rows.add(Removed.valueAfter(item, steps, history));
-    Row row = Row.of(rows).get(0);
+    JsonElement value = Removed.valueAfter(item, steps, history);
+Row row = Row.of(value == null ? JsonNull.INSTANCE : value);
     return row.id == null ? row.printed : "id " + row.id;
   }
 }

@@ -32,8 +32,7 @@ class NoEditIsLostTest {
     EDIT,
     PULL,
     RELOAD,
-    RESOLVE,
-    UNDO,
+    RESOLVE, GO_BACK, UNDO,
     REDO,
     HOLD,
     ADMIT
@@ -84,7 +83,13 @@ return IntStream.concat(IntStream.range(0, 150 * Integer.getInteger("merge.seeds
     run(seed, Step.RESOLVE, Step.UNDO, Step.UNDO, Step.REDO, Step.HOLD, Step.ADMIT);
   }
 
-  private void run(int seed, Step... more) {
+  @ParameterizedTest
+@MethodSource("seeds")
+void amongReturnsToEarlierVersions(int seed) {
+  run(seed, Step.RESOLVE, Step.GO_BACK, Step.GO_BACK);
+}
+
+private void run(int seed, Step... more) {
     random = new Random(seed * 0x9e3779b97f4a7c15L);
     List<Step> steps = new ArrayList<>(List.of(more));
     steps.addAll(Collections.nCopies(6, Step.EDIT));
@@ -143,6 +148,7 @@ return IntStream.concat(IntStream.range(0, 150 * Integer.getInteger("merge.seeds
       case PULL -> pull(device, any(devices));
       case RELOAD -> device.document = Device.reload(device.document);
       case RESOLVE -> resolve(device);
+case GO_BACK -> goBack(device);
       case UNDO -> flip(device, "undoes", done, undone);
       case REDO -> flip(device, "redoes", undone, done);
       case HOLD -> {
@@ -166,7 +172,21 @@ return IntStream.concat(IntStream.range(0, 150 * Integer.getInteger("merge.seeds
     ledger.wrote(device, change, key, Ledger.letters(edit));
   }
 
-  private void resolve(Device device) {
+  private void goBack(Device device) {
+  Hash version = any(List.copyOf(device.log.keySet()));
+  View before = View.of(device);
+  Hash change = device.commit(null, new Rollback(Device.replay(device.upTo(List.of(version)))));
+  View after = View.of(device);
+  ledger.replaced(change, before.goneFrom(after));
+  Set<Integer> back = new HashSet<>(after.shown());
+  back.removeAll(before.shown());
+  for (int letter : back) {
+ledger.wrote(device, change, ledger.keysOf(Set.of(letter)).get(0), Set.of(letter));
+}
+  tell(device, "goes back to " + version.brief());
+}
+
+private void resolve(Device device) {
     List<Conflict> conflicts = device.conflicts();
     if (conflicts.isEmpty()) {
       return;

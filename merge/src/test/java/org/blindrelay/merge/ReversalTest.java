@@ -28,6 +28,7 @@ class ReversalTest {
   private final Map<Device, Deque<Hash>> undone = new HashMap<>();
   private boolean lies;
   private boolean settles;
+private boolean goesBack;
   private boolean undoes = true;
 
   static IntStream seeds() {
@@ -56,8 +57,14 @@ class ReversalTest {
   }
 
   @ParameterizedTest
-  @MethodSource("seeds")
-  void anEditAndItsUndoLeaveWhatWasThereAndARedoWhatItMade(int seed) {
+@MethodSource("seeds")
+void goingBackCanBeUndoneAndGivesOneStateInAnyOrder(int seed) {
+  goesBack = true;
+  whenEveryoneHasUndoneEverythingTheStartIsBack(seed);
+  conflictsAreTheSameInAnyOrderAndThroughASnapshot(seed);
+}
+
+@ParameterizedTest @MethodSource("seeds") void anEditAndItsUndoLeaveWhatWasThereAndARedoWhatItMade(int seed) {
     Random random = new Random(seed);
     mix(random);
     syncAll();
@@ -182,7 +189,13 @@ private void settle(Device device, Random random) {
       settle(device, random);
       return;
     }
-    RandomEdits edits = new RandomEdits(random);
+    if (goesBack && random.nextInt(3) == 0) {
+  List<Change> past = List.copyOf(device.log.values()).subList(0, 1 + random.nextInt(device.log.size()));
+  done.get(device).push(device.commit(null, new Rollback(Device.replay(past))));
+  undone.get(device).clear();
+  return;
+}
+RandomEdits edits = new RandomEdits(random);
     Consumer<Transaction> edit =
         transaction ->
             RandomEdits.perform(edits.next(transaction.get("").orElseThrow()), transaction);
