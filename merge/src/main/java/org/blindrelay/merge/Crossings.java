@@ -105,9 +105,10 @@ if (!crossed.isEmpty()) {
 }
 }
 
-/** Whether a change is the last marked choice at some place. */
-boolean isChoice(int node) {
-  return choices.values().stream().anyMatch(nodes -> nodes.contains(node));
+/** Whether a head has a {@link RestoreMark} alone. */
+boolean endsWithRestore(History history) {
+  List<Integer> restorers = choices.get(ANYWHERE);
+  return restorers != null && history.heads().values().stream().anyMatch(head -> restorers.contains(head.node()));
 }
 
   private void addLatest(int node, History history) {

@@ -268,10 +268,9 @@ context.origin = Origin.of(operations);
     return state().crossings.isCrossed();
   }
 
-  /** Whether a head brings something back, so that a shipmate's same repair would cross it. */
-public boolean isRepair(Hash change) {
-  History.Head head = history.heads().get(change);
-  return head != null && state().crossings.isChoice(head.node());
+  /** Whether a head goes back to an earlier version, so that a shipmate's same repair would cross it. */
+public boolean endsWithRepair() {
+  return state().crossings.endsWithRestore(history);
 }
 
 /** The applied changes on which no other depends, in ascending order. */

@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>An undo writes the value that should show, given what the device has. If the author of that
  * value has meanwhile taken it back too, no merge of the two undos is right, and one more change is
- * needed. The same goes for two choices that bring back one list item. Needs the lock.
+ * needed. The same goes for two repairs that bring back one list item or word. Needs the lock.
  */
 final class CrossedUndos {
   private final Documents documents;
@@ -116,7 +116,7 @@ final class CrossedUndos {
 
   /** Makes a reversal's changes, and watches for what they had not seen. */
   Hash commit(Address document, Reversal reversal) {
-    watched().add(document);
+chose(document);
     return reversal.commit(
         (base, edit) -> {
           SeenVersion.Base version = base == null ? null : SeenVersion.Base.asHeldNow(base);
@@ -125,10 +125,11 @@ final class CrossedUndos {
         });
   }
 
-  /** Watches for a shipmate's choice in the same conflict. */
+  /** Watches for a shipmate's same repair, across restarts too. */
   void chose(Address document) {
-    engine.write(new Batch().put(PRIVATE, Rows.CHOICE.key(document).toBytes(), new byte[0]));
-    watched().add(document);
+    if (watched().add(document)) {
+engine.write(new Batch().put(PRIVATE, Rows.CHOICE.key(document).toBytes(), new byte[0]));
+}
   }
 
   /** Whoever edits a crossed document completes it, since the author of the undo may be gone. */
@@ -136,6 +137,9 @@ final class CrossedUndos {
     if (documents.cache.with(document, loaded -> loaded.replay().merged().isCrossed())) {
       mark(document);
     }
+if (documents.cache.with(document, loaded -> loaded.replay().merged().endsWithRepair())) {
+chose(document);
+}
   }
 
   private Set<Address> watched() {

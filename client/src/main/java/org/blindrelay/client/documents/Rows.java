@@ -42,7 +42,7 @@ enum Rows {
   PREVIEW("sp"),
   /** A document and an undo or redo of this device's, to the changes that it took back. */
   REVERSAL("du"),
-  /** A document in which this device has settled a conflict. A change's id may follow. */
+  /** A document in which this device has settled a conflict, gone back or corrected. A change's id may follow. */
   CHOICE("dr"),
   /** A document with either row, for which changes have arrived that may have crossed it. */
   CROSSED("dx"),

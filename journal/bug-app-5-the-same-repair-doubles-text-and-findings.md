@@ -1,0 +1,24 @@
+# app-5: the same repair on two tablets doubled text and findings
+
+Status: fixed.
+
+**Found by** the tester of the app, in five forms. [K31](bug-k31-item-brought-back-twice.md)'s fix had mended two: both pressing Bring back, and undoing a Bring back.
+
+**Cause.** What was removed cannot show again, so every repair writes a copy. Only undos and choices of lists said what they were copies of.
+
+| Form | Fix |
+| --- | --- |
+| Both choose the same side of a text conflict: `Bow plaBow platiingg dented.` | A choice that types is marked too, and `Twins` pairs runs of typing that have the same characters after the same neighbour. |
+| Both go back to an earlier version, or one does while the other brings the row back. | Going back writes a `RestoreMark`, which is a choice at every place. Its device watches the document, and corrects it. |
+| One goes back, and the other undoes the same removal, before or after syncing. | The mark names the version. An edit after that version which the one who went back had in effect stays in the intended document even if it is undone: it has been taken back once already. |
+| Going back restores a finding that a shipmate edited offline, and Bring back doubles it. | Bring back replaces the restored row of that `id`. If someone has edited that row too, both versions stay as rows, rather than one overwrite the other. |
+
+**Dropped on paper.** Naming each restored character's original, as undo does. Going back compares by words, so `A. C.` can become `A. B. C.` by typing `. B`, whose first two characters would be called copies of ones that still show.
+
+**A loss that the new test found.** When twins differed in a field, the correction wrote the winner in a change that had to follow the row's insertion, and so overwrote the rival that this had brought: no conflict was left. `Rivals.writeAround`
+now counts the inserters before it decides.
+
+**Cost.** Going back takes about 50 bytes more. An undo in a document where it overlaps with going back merges the history once more.
+
+**Tests.** `TwinsTest.theSameChoiceInATextShowsOnce`, `goingBackBesideTheSameRepairGivesOneCopy`, `anUndoStillCountsOnceGoingBackIsUndone` and `bringingBackARowThatGoingBackRestoredGivesOneCopy` were seen to fail first.
+`ReversalTest` and `NoEditIsLostTest` now also go back at random.
