@@ -1,5 +1,6 @@
 package org.blindrelay.merge;
 
+import org.blindrelay.format.Hash;
 import static java.util.Objects.requireNonNull;
 
 import com.google.gson.JsonArray;
@@ -43,7 +44,10 @@ final class ConflictFinder {
     }
   }
 
-  private final History history;
+  /** A deletion offers so many versions of a document. Restoring it lists all its conflicts. */
+private static final int MAX_WHOLE_VALUES = 16;
+
+private final History history;
   private final List<Finding> found = new ArrayList<>();
 
   /** The places whose removal is reported, which covers all that was removed inside them. */
@@ -162,8 +166,8 @@ covers.forEach((cover, site) -> examine(cover, site, state.blind, recall));
     if (state.isDeleted()) {
       return;
     }
-    discrepancies
-        .outcomes()
+    discrepancies.returned().forEach((gone, copy) -> moveTo(gone, copy, state, undo));
+discrepancies .outcomes()
         .forEach(
             (place, value) ->
                 offer(
@@ -182,7 +186,17 @@ covers.forEach((cover, site) -> examine(cover, site, state.blind, recall));
     }
   }
 
-  /** What shows there comes first, which until an undo is completed may not be what is intended. */
+  /** An item that shows as a copy was not removed. What the copy will not get is offered in it. */
+private void moveTo(Path gone, Discrepancies.Copy copy, State state, int undo) {
+  Conflict removal = take(gone, conflict -> true);
+  List<Conflict.Value> others = new ArrayList<>(removal == null ? List.of() : removal.values());
+  others.removeIf(each -> each.removed() || Json.equal(each.value(), copy.wanted()));
+  if (!others.isEmpty()) {
+    offer(Site.of(copy.path(), state.value), undo, others);
+  }
+}
+
+/** What shows there comes first, which until an undo is completed may not be what is intended. */
   private void examine(Site site, Conflict intended, boolean isFirstThere) {
     Slot slot = site.slot();
     Conflict.Value first = intended.values().get(0);
@@ -223,7 +237,8 @@ covers.forEach((cover, site) -> examine(cover, site, state.blind, recall));
     SortedSet<Integer> edits = Deletion.unseenEdits(state, history, past);
     if (!edits.isEmpty()) {
       Conflict.Value whole = candidate(state.wholeValue().toJson(), edits.last());
-      List<Conflict.Value> values = List.of(removal(history.latest(state.deleters())), whole);
+      List<Conflict.Value> values = new ArrayList<>(List.of(removal(history.latest(state.deleters())), whole));
+values.addAll(hiddenBeneath(state, past, edits));
       Encoder name = ConflictIds.of(Kind.REMOVED, Path.ROOT, values, history);
       edits.forEach(edit -> name.id(history.ids.id(edit)));
       Conflict conflict = new Conflict(ConflictIds.print(name), Kind.REMOVED, "", -1, values);
@@ -231,7 +246,25 @@ covers.forEach((cover, site) -> examine(cover, site, state.blind, recall));
     }
   }
 
-  private void examineRow(AtSlot row, State state, Recall recall) {
+  /** The whole value with each outcome that does not show, and is by one of these changes. */
+private List<Conflict.Value> hiddenBeneath(State state, Steps past, Set<Integer> edits) {
+  Set<Hash> changes = new HashSet<>();
+  edits.forEach(edit -> changes.add(history.ids.id(edit)));
+  ConflictFinder content = new ConflictFinder(state, history);
+  content.examineContent(state, past);
+  List<Conflict.Value> wholes = new ArrayList<>();
+  for (Finding inner : content.found) {
+    List<Conflict.Value> values = inner.conflict().values();
+    for (Conflict.Value each : values.subList(1, values.size())) {
+      if (!inner.isOfFile() && !each.removed() && changes.contains(each.change()) && wholes.size() < MAX_WHOLE_VALUES) {
+        wholes.add(new Conflict.Value(Deletion.valueWith(state, inner.conflict(), each), false, each.author(), each.change()));
+      }
+    }
+  }
+  return wholes;
+}
+
+private void examineRow(AtSlot row, State state, Recall recall) {
   Site site = new Site(row.path(), row.pointer(), -1, 0, row.slot());
   Map<Integer, JsonElement> versions = row.isGuessed() ? new GuessedRow(state.blind, history).versions(row.path(), row.slot().toJson(), recall.at(row.path())) : Map.of();
   if (!versions.isEmpty()) {

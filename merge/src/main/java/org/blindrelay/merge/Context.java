@@ -22,7 +22,10 @@ final class Context {
   /** What the change's {@link SeenMark} names, if it has one. */
   @Nullable Set<String> seenTags;
 
-  /** That of the list items that it inserts. */
+  /** Whether later edits inside an item that it removes must still find their places. */
+boolean keepsRemoved;
+
+/** That of the list items that it inserts. */
 Origin origin = Origin.NONE;
 
 /** Whether it has had a {@link SettledMark} for the texts that it splices. */

@@ -144,7 +144,7 @@ if (isContainer && fits && !isMoot && !rivals.hasStaleContent(slot, wanted)) {
     return Json.equal(a.toJson(), b.toJson());
   }
 
-  private static boolean isString(Slot slot) {
+  static boolean isString(Slot slot) {
     return slot.type() == ValueType.TEXT || slot.type() == ValueType.STRING;
   }
 

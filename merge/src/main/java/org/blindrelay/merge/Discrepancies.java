@@ -1,5 +1,6 @@
 package org.blindrelay.merge;
 
+import java.util.HashMap;
 import com.google.gson.JsonElement;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -17,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param changeCount the size of the history for which it holds
  * @param outcomes the intended values by their places in the real document; empty for a removal
+ * @param returned by the path of a removed item with lost edits, the copy that stands for it
  * @param missingFiles the intended files that are not listed
  * @param extraFiles the listed files that are not intended
  */
@@ -24,8 +26,10 @@ record Discrepancies(
     int changeCount,
     boolean isDeletionWrong,
     Map<Path, Optional<JsonElement>> outcomes,
-    List<Attachments.File> missingFiles,
-    List<Attachments.File> extraFiles) {
+    Map<Path, Copy> returned, List<Attachments.File> missingFiles, List<Attachments.File> extraFiles) {
+/** A real item, and its intended value. */
+record Copy(Path path, JsonElement wanted) {}
+
   private static final int ENTRY_BYTES = 192;
 
   /** Finds none if the history does not fit in memory. */
@@ -44,18 +48,29 @@ record Discrepancies(
     return new Discrepancies(
         history.size(),
         isDeletionWrong,
-        new LinkedHashMap<>(),
+        new LinkedHashMap<>(), new LinkedHashMap<>(),
         new ArrayList<>(),
         new ArrayList<>());
   }
 
-  long footprint() {
+  /** A choice in a copy has seen the edits of its original, so it ends the conflict about those. */
+void forgetOriginals(Path chosen, Editor editor) {
+  returned.forEach((gone, copy) -> {
+    if (chosen.shared(copy.path) == copy.path.length) {
+      editor.emit(Operation.Kind.REMOVE, gone, Value.NULL);
+    }
+  });
+}
+
+long footprint() {
     long bytes = (long) ENTRY_BYTES * (missingFiles.size() + extraFiles.size());
     for (Optional<JsonElement> value : outcomes.values()) {
       bytes += ENTRY_BYTES + value.map(Footprint::of).orElse(0L);
     }
-    return bytes;
-  }
+    for (Copy copy : returned.values()) {
+bytes += ENTRY_BYTES + Footprint.of(copy.wanted);
+}
+return bytes; }
 
   private record Comparison(Intended intended, History history, Discrepancies found) {
     void compare(State real) {
@@ -80,7 +95,10 @@ record Discrepancies(
     }
 
     private void slots(Path path, @Nullable Slot real, @Nullable Slot wanted, Copies here) {
-      if (real == null || wanted == null) {
+if (real != null && wanted != null && real.type() == ValueType.LIST && wanted.type() == ValueType.LIST) {
+  findReturned(path, real.list(), wanted.list(), here);
+}
+if (real == null || wanted == null) {
         add(path, wanted == null ? null : wanted.toJson());
       } else if (real.type() == ValueType.MAP && wanted.type() == ValueType.MAP) {
         maps(path, real.map(), wanted.map(), here);
@@ -97,12 +115,30 @@ record Discrepancies(
       }
     }
 
-    private boolean haveSameItems(SharedList real, SharedList wanted, Copies here) {
+    private void findReturned(Path path, SharedList real, SharedList wanted, Copies here) {
+  Map<Long, Long> copies = new HashMap<>();
+  if (!real.lostEdits().isEmpty()) {
+    real.shownItems().forEach(item -> copies.putIfAbsent(originalOf(item.id, here), item.id));
+  }
+  for (long gone : real.lostEditsInOrder(history)) {
+    Long copy = copies.get(originalOf(gone, here));
+    Slot slot = wanted.slot(originalOf(gone, here));
+    if (copy != null && slot != null && slot.isVisible()) {
+      found.returned.put(path.item(gone), new Copy(path.item(copy), slot.toJson()));
+    }
+  }
+}
+
+private long originalOf(long real, Copies here) {
+  return here.original(history.renumber(real, intended.now.history));
+}
+
+private boolean haveSameItems(SharedList real, SharedList wanted, Copies here) {
       return real.size() == wanted.size()
           && IntStream.range(0, real.size())
               .allMatch(
                   i ->
-                      here.original(history.renumber(real.itemAt(i).id, intended.now.history))
+                      originalOf(real.itemAt(i).id, here)
                           == wanted.itemAt(i).id);
     }
 

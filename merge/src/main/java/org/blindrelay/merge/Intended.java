@@ -190,7 +190,8 @@ while (place.length > 0 && places.add(place)) {
   private void applyToWanted(Operation operation, Context context) {
     translation.noteAdoption(operation, context);
 context.origin = origin;
-    wanted.apply(operation, context);
+context.keepsRemoved = concerns != null;
+ wanted.apply(operation, context);
     if (concerns != null) {
       Step step = new Step(operation, context.node, context.held);
       steps.computeIfAbsent(context.node, unused -> new ArrayList<>(1)).add(step);

@@ -63,21 +63,32 @@ Conflict.Value chosen = values.get(choice);
 @Nullable String[] pointer = {null};
     editor.atomically(
         () -> {
-          pointer[0] = settle(editor, finding.conflict(), finding.path(), chosen, start);
-          if (editor.operations().stream().anyMatch(each -> each.kind() == Kind.INSERT)) {
+          Discrepancies crossed = editor.state().discrepancies(editor.history(), past);
+pointer[0] = settle(editor, finding.conflict(), finding.path(), chosen, start);
+if (crossed != null) {
+  crossed.forgetOriginals(finding.path(), editor);
+}
+          if (pointer[0] != null && editor.operations().stream().anyMatch(each -> each.kind() == Kind.INSERT)) {
             ChoiceMark.add(editor); } });
 String written = pointer[0];
 return written == null ? null : new SimpleEntry<>(written, chosen.value());
 }
 
-  private static @Nullable String settle(Editor editor, Conflict conflict, Path path, Conflict.Value chosen, UnaryOperator<JsonElement> start) {
+  private @Nullable String settle(Editor editor, Conflict conflict, Path path, Conflict.Value chosen, UnaryOperator<JsonElement> start) {
     if (conflict.kind() == Conflict.Kind.ATTACHMENT) {
       String kept = chosen.value().isJsonArray() ? null : chosen.value().getAsString();
       Attachments.settle(editor, String.valueOf(path.key), kept); return null;
     }
     if (path.length == 0) {
-      editor.emit(chosen.removed() ? Kind.DELETE : Kind.UNDELETE, path, Value.NULL); return null;
-    }
+      editor.emit(chosen.removed() ? Kind.DELETE : Kind.UNDELETE, path, Value.NULL);
+if (!chosen.removed() && !Json.equal(chosen.value(), editor.state().wholeValue().toJson())) {
+  settleBeneath(editor, chosen.value());
+}
+return null; }
+Discrepancies crossed = editor.state().discrepancies(editor.history(), past);
+if (crossed != null && Reconciliation.settles(editor, conflict, path, chosen, crossed, past)) {
+  return null;
+}
     if (conflict.kind() == Conflict.Kind.TEXT) {
       Location text = editor.root().require(conflict.pointer());
       boolean isReopened = editor.state().reopened.places().contains(path);
@@ -99,6 +110,20 @@ Location parent = editor.root().require(list);
 } else if (chosen.removed()) { editor.remove(parent, path); return null; }
 editor.set(path, start.apply(chosen.value()));
 return conflict.pointer();
+}
+
+/** Makes the choice inside a restored document that gives it this value. */
+private void settleBeneath(Editor editor, JsonElement whole) {
+  for (Finding inner : ConflictFinder.find(editor.state(), editor.history(), past)) {
+    for (Conflict.Value each : inner.conflict().values()) {
+      if (!inner.isOfFile() && inner.path().length > 0 && !each.removed() && Json.equal(whole, Deletion.valueWith(editor.state(), inner.conflict(), each))) {
+        settle(editor, inner.conflict(), inner.path(), each, UnaryOperator.identity());
+RestoreMark.add(new Transaction(editor), List.of());
+return;
+      }
+    }
+  }
+  new Differ(editor).update(editor.root(), whole);
 }
 
 /** Returns its index. It replaces an unedited row with its id, as going back leaves one. */

@@ -52,7 +52,14 @@ final class Rounds {
     return !chains.isEmpty();
   }
 
-  /** Latest first, and no more than {@link TextReview#MAX_SIDES}. */
+  /** Some of the rest, such that whoever saw them saw all of it. */
+List<Integer> fronts() {
+List<Integer> fronts = new ArrayList<>(chains.size());
+chains.forEach(chain -> fronts.add(chain.getFirst()));
+return fronts;
+}
+
+/** Latest first, and no more than {@link TextReview#MAX_SIDES}. */
   List<Integer> next() {
     chains.sort(Comparator.comparing(Deque::getFirst, latestFirst));
     List<Integer> latest = new ArrayList<>(2);

@@ -74,7 +74,10 @@ private boolean loadedDoubts;
   /** By the id of a removed item, the edits inside it that none of its removals saw. */
   private Map<Long, Editors> lostEdits = Map.of();
 
-  /** The ids by the changes that made or edited them, once many have outlived an overwrite. */
+  /** The slots of removed items, where the {@link Context} asks for them. */
+private Map<Long, Slot> removed = Map.of();
+
+/** The ids by the changes that made or edited them, once many have outlived an overwrite. */
   private @Nullable Chains<Long> survivors;
 
   static SharedList read(StateReader in, int depth) {
@@ -177,7 +180,13 @@ item.origin.write(detail, out);
     return item == null ? null : item.slot;
   }
 
-  /** The visible slots in order. */
+  /** The same, or the slot of a removed item that was kept. */
+@Nullable Slot slotEvenIfRemoved(long id) {
+Slot slot = slot(id);
+return slot == null ? removed.get(id) : slot;
+}
+
+/** The visible slots in order. */
   List<Slot> slots() {
     if (!body.isRead()) {
       return loaded;
@@ -227,9 +236,9 @@ moved.origin = item.origin;
     Item item = body.get().byId().get(id);
     if (item != null) {
       item.slot.apply(operation, steps, context);
-      show(item, item.slot.isVisible(), context);
-    }
-    if (context.held || context.node == Ids.node(id)) {
+      show(item, item.slot.isVisible(), context); } else if (removed.containsKey(id)) {
+requireNonNull(removed.get(id)).apply(operation, steps, context);
+} if (context.held || context.node == Ids.node(id)) {
       return;
     }
     if (item != null) {
@@ -267,10 +276,11 @@ context.onUndo(() -> { item.editors = old; item.guesses = guesses; item.origin =
   private void forget(long id, Context context) {
     setLostEdits(id, editorsOf(id).unseenBy(context), context);
     Item item = body.get().byId().get(id);
-    if (item != null) {
-      remove(item, context);
-    }
-  }
+    if (item != null) { remove(item, context);
+if (context.keepsRemoved) {
+removed = removed.isEmpty() ? new HashMap<>() : removed;
+removed.put(id, item.slot);
+} } }
 
   /** Those of the items, and of the removed ones with lost edits. */
   private List<Long> ids() {
@@ -312,6 +322,13 @@ context.onUndo(() -> { item.editors = old; item.guesses = guesses; item.origin =
 
   Doubts doubts() {
 return Doubts.among(body.isRead() || loadedDoubts ? shownItems() : List.of());
+}
+
+/** The ids of the removed items that have some, in the same order on every device. */
+List<Long> lostEditsInOrder(History history) {
+List<Long> gone = new ArrayList<>(lostEdits.keySet());
+gone.sort(Comparator.<Long, Integer>comparing(Ids::node, history::compare).thenComparingInt(Ids::code));
+return gone;
 }
 
 Map<Long, Editors> lostEdits() {
@@ -362,8 +379,10 @@ Map<Long, Editors> lostEdits() {
         bytes += Footprint.ITEM + item.slot.footprint() + item.editors.footprint() + item.guesses.footprint();
       }
     }
-    for (Editors editors : lostEdits.values()) {
-      bytes += Footprint.ITEM + editors.footprint();
+    for (Slot slot : removed.values()) {
+bytes += Footprint.ENTRY + slot.footprint();
+}
+for (Editors editors : lostEdits.values()) { bytes += Footprint.ITEM + editors.footprint();
     }
     return Footprint.SEQUENCE + bytes + (survivors == null ? 0 : survivors.footprint());
   }

@@ -2,7 +2,7 @@ package org.blindrelay.merge;
 
 
 import java.util.ArrayList;
-import java.util.Comparator;
+
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
@@ -113,11 +113,7 @@ for (int i = 0; i < slots.size(); i++) {
       int index = i;
       visit(slots.get(i), pointer + "/" + i, () -> path.get().item(list.itemAt(index).id), doubts.guessed().get(i), doubts.doubled().get(i));
     }
-    List<Long> gone = new ArrayList<>(list.lostEdits().keySet());
-    gone.sort(
-        Comparator.<Long, Integer>comparing(Ids::node, history::compare)
-            .thenComparingInt(Ids::code));
-    for (long id : gone) {
+    for (long id : list.lostEditsInOrder(history)) {
       Set<Integer> editors = new TreeSet<>();
       list.lostEdits().getOrDefault(id, Editors.NONE).forEach(editors::add);
       found.add(new GoneItem(path.get().item(id), editors, pointer, list));

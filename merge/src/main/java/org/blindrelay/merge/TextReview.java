@@ -19,7 +19,7 @@ import org.blindrelay.merge.Erasures.Piece;
  * Finds what a merged text says that none of its authors wrote.
  *
  * <p>It goes through the text from one shown separator to the next, with all that was erased there.
- * If edits of such a place are concurrent, a {@link Stretch} tells whether they clash. A later edit
+ * If edits of such a place are concurrent, a {@link Stretch} tells whether they clash. An edit that saw them
  * settles that only if it erases what someone else wrote there, or is a {@link Editor#touch}:
  * whoever types on may not have noticed.
  */
@@ -135,11 +135,12 @@ private static final int MAX_CLASHES = 64;
 List<Integer> first = null;
 Rounds rounds = new Rounds(edits, history);
 Set<Integer> settlers = null;
+List<Integer> settled = new ArrayList<>(0);
 // Back from the last edits, to the first that clash and that nobody has settled.
 for (int found = 0; found < MAX_CLASHES && from >= done && rounds.hasNext(); ) {
   List<Integer> last = rounds.next();
   List<Integer> sides = withSeparators(last, from, to);
-  if (sides.size() > 1 && stretch(from, to, sides, Set.of(), REACH, done).clashes()) {
+  if (sides.size() > 1 && settled.stream().noneMatch(node -> sawAll(node, last)) && stretch(from, to, sides, Set.of(), REACH, done).clashes()) {
     first = sides;
     found++;
   }
@@ -147,9 +148,8 @@ for (int found = 0; found < MAX_CLASHES && from >= done && rounds.hasNext(); ) {
     break;
   }
   settlers = settlers == null ? settlers(place) : settlers;
-  if (last.stream().anyMatch(settlers::contains)) {
-    break;
-  }
+  last.stream().filter(settlers::contains).limit(MAX_SIDES - settled.size()).forEach(settled::add);
+if (settled.stream().anyMatch(node -> sawAll(node, rounds.fronts()))) { break; }
 }
     if (first != null) {
       clashes.add(stretch(from, to, first, all, runs.size(), done));
@@ -227,7 +227,11 @@ private Set<Integer> settlers(List<Run> place) {
     return new Stretch(runs, start, end, runs.get(from).id, last, edits, history);
   }
 
-  private boolean areConcurrent(int a, int b) {
+  private boolean sawAll(int node, List<Integer> others) {
+return others.stream().allMatch(other -> history.saw(node, other));
+}
+
+private boolean areConcurrent(int a, int b) {
     return !history.saw(a, b) && !history.saw(b, a);
   }
 

@@ -1,5 +1,6 @@
 package org.blindrelay.merge;
 
+import java.util.function.BiFunction;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -250,8 +251,9 @@ final class Translation {
       ids.addAll(first <= last ? here.related(first, last) : List.of());
       adopt(List.of(first), here, context);
       between(sequence(intended, here.path, Kind.TYPE), first, last, true, ids);
-    } else if (text != null) {
-      between(text, first, last, false, ids);
+    } else if (first == last) {
+ids.add(first);
+} else if (text != null) { between(text, first, last, false, ids);
     } else {
       // It lies in an item that has been removed, and of which only the original is left.
       Sequence originals = sequence(intended, here.path, Kind.TYPE);
@@ -289,22 +291,22 @@ final class Translation {
   }
 
   static @Nullable Sequence sequence(Document document, Path path, Kind kind) {
-    Slot slot = slotAt(document.state(), path);
-    if (slot == null) {
-      return null;
-    }
-    return kind.editsText() ? slot.text().sequence() : slot.list().sequence();
+    Slot slot = slotAt(document.state(), path, SharedList::slotEvenIfRemoved); if (slot == null) { return null; } return kind.editsText() ? slot.text().sequence() : slot.list().sequence();
   }
 
   /** The slot at a path in the value, whether it shows or not. */
   static @Nullable Slot slotAt(State state, Path path) {
+return slotAt(state, path, SharedList::slot);
+}
+
+private static @Nullable Slot slotAt(State state, Path path, BiFunction<SharedList, Long, @Nullable Slot> item) {
     if (path.length <= 1) {
       return state.value.slot(String.valueOf(path.key));
     }
-    Slot parent = slotAt(state, path.prefix(path.length - 1));
+    Slot parent = slotAt(state, path.prefix(path.length - 1), item);
     if (parent == null) {
       return null;
     }
-    return path.key == null ? parent.list().slot(path.item) : parent.map().slot(path.key);
+    return path.key == null ? item.apply(parent.list(), path.item) : parent.map().slot(path.key);
   }
 }

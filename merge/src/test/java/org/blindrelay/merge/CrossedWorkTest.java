@@ -1,0 +1,160 @@
+package org.blindrelay.merge;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
+import org.blindrelay.format.Hash;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** People read, edit, choose and delete around undos that others' work has crossed. */
+class CrossedWorkTest {
+  private static final String START = "{'l':[{'id':1,'t':'is  mm'},{'id':2,'t':'crack'}],'n':'Hull is not sound.'}";
+
+  private final List<Device> devices = Device.sharing(3, START);
+  private final Device ada = devices.get(0);
+  private final Device bo = devices.get(1);
+  private final Device cy = devices.get(2);
+
+  private void settleDown() {
+    for (int round = 0; round < 3; round++) {
+      Device.syncAll(devices);
+      ada.correct();
+    }
+    Device.syncAll(devices);
+  }
+
+  private static void choose(Device device, String pointer, String part) {
+    Conflict conflict = device.conflicts().stream().filter(each -> each.pointer().startsWith(pointer)).findFirst().orElseThrow();
+    int choice = IntStream.range(0, conflict.values().size()).filter(i -> Json.print(conflict.values().get(i).value()).contains(Device.quoted(part))).findFirst().orElseThrow();
+    device.resolve(conflict, choice);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void typingInARowThatAnUndoReturnedIsOfferedAsItWasTyped(boolean isSynced) {
+    ada.undo(ada.edit(edit -> edit.remove("/l/0")));
+    if (isSynced) {
+      Device.syncAll(devices);
+    }
+    for (int i = 0; i < 4; i++) {
+      int at = i;
+      ada.edit(edit -> edit.splice("/l/0/t", 3 + at, 0, "12.5".substring(at, at + 1)));
+    }
+    bo.edit(edit -> edit.remove("/l/0"));
+    settleDown();
+    ada.undo(ada.edit(edit -> edit.set("/title", "x")));
+    assertThat(Device.offers(ada.conflicts())).containsOnly("/l/- removed", Device.quoted("/l/- {'id':1,'t':'is 12.5 mm'}"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void aChoiceTouchesOnlyTheRowsAndWordsInDispute(int choice) {
+    Change first = null;
+    for (Device device : List.of(bo, ada)) {
+      first = device.edit(edit -> { edit.remove("/l/0"); edit.splice("/n", 8, 4, ""); });
+    }
+    ada.undo(first);
+    cy.edit(edit -> { edit.set("/l/1/t", "40 cm"); edit.splice("/n", 18, 0, " Bent."); });
+    bo.pull(ada);
+    assertThat(bo.conflicts()).extracting(Conflict::pointer).containsExactly("/l", "/n");
+    bo.resolve(bo.conflicts().get(0), choice);
+    bo.resolve(bo.conflicts().get(0), choice);
+    assertThat(bo.conflicts()).isEmpty();
+    settleDown();
+
+    String kept = START.replace("crack", "40 cm").replace("sound.", "sound. Bent.");
+    assertThat(cy.json()).isEqualTo(choice == 0 ? kept : kept.replace("not ", "").replace("{'id':1,'t':'is  mm'},", ""));
+    assertThat(cy.conflicts()).isEmpty();
+  }
+
+  @Test
+  void whateverIsChosenBeforeACorrectionIsStillThereAfterIt() {
+    Seeds.forEach(400, CrossedWorkTest::chooseWhileCrossed);
+  }
+
+  private static void chooseWhileCrossed(Random random) {
+    List<Device> crew = Device.sharing(3, "{'a':[{'a':'one'},'two',[3]],'b':'some text'}");
+    Device reader = new Device("reader");
+    for (Device device : crew) {
+      for (int left = 3; left > 0; left--) {
+        var next = new RandomEdits(random).next(device.document.value());
+        Hash edit = device.commit(null, made -> RandomEdits.perform(next, made));
+        if (random.nextBoolean()) {
+          crew.get(random.nextInt(3)).pull(device);
+          device.undo(edit);
+        }
+      }
+    }
+    crew.forEach(reader::pull);
+    for (int left = 50; left > 0 && !reader.conflicts().isEmpty(); left--) {
+      Conflict conflict = reader.conflicts().get(0);
+      int choice = random.nextInt(conflict.values().size());
+      reader.commit(null, new Resolution(conflict.id(), choice, reader.log.values()::forEach));
+    }
+    assertThat(reader.conflicts()).isEmpty();
+    String chosen = reader.json();
+    reader.correct();
+    assertThat(reader.json()).isEqualTo(chosen);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false,deep", "false,is  mm", "true,deep", "true,mine"})
+  void aRowThatAnUndoReturnedIsNotOfferedAsASecondOne(boolean isEdited, String chosen) {
+    ada.undo(ada.edit(edit -> edit.remove("/l/0")));
+    if (isEdited) {
+      ada.edit(edit -> edit.set("/l/0/t", "mine"));
+    }
+    bo.edit(edit -> edit.set("/l/0/t", "deep"));
+    bo.pull(ada);
+    assertThat(bo.conflicts()).extracting(Conflict::pointer).doesNotContain("/l/-");
+    choose(bo, "/l/0", chosen);
+    assertThat(bo.conflicts()).isEmpty();
+    settleDown();
+    assertThat(cy.json()).isEqualTo(START.replace("is  mm", chosen));
+    assertThat(cy.conflicts()).isEmpty();
+  }
+
+  @Test
+  void aCorrectionDoesNotContestADeletion() {
+    ada.undo(ada.edit(edit -> edit.remove("/l/0")));
+    bo.edit(edit -> edit.set("/l/0/t", "deep"));
+    Device.syncAll(devices);
+    cy.edit(Transaction::delete);
+    ada.correct();
+    settleDown();
+    assertThat(cy.document.isDeleted()).isTrue();
+    assertThat(cy.conflicts()).isEmpty();
+  }
+
+  @Test
+  void aDeletionsConflictOffersAnEditInsideWhatTheDeleterHadRemoved() {
+    cy.edit(edit -> edit.set("/l/1/t", "unsafe"));
+    bo.edit(edit -> edit.remove("/l/1"));
+    bo.edit(Transaction::delete);
+    settleDown();
+    assertThat(ada.conflicts()).hasSize(1);
+    ada.resolveUndoAndResolve(2);
+    assertThat(ada.document.isDeleted()).isFalse();
+    assertThat(ada.json()).isEqualTo(START.replace("crack", "unsafe"));
+    assertThat(ada.conflicts()).isEmpty();
+  }
+
+  @Test
+  void anErasureSettlesNoClashThatItsAuthorHadNotSeen() {
+    ada.put("{'n':'is 25 mm'}");
+    Device.syncAll(devices);
+    ada.edit(edit -> edit.splice("/n", 3, 2, "9"));
+    bo.edit(edit -> edit.splice("/n", 3, 2, "1"));
+    bo.pull(ada);
+    int after = bo.string("/n").indexOf('1') + 1;
+    bo.edit(edit -> edit.splice("/n", after, 0, "4"));
+    cy.edit(edit -> edit.splice("/n", 3, 2, ""));
+    Device.syncAll(devices);
+    assertThat(Device.offers(cy.conflicts())).contains("/n \"is 9 mm\"", "/n \"is 14 mm\"");
+  }
+}
