@@ -15,6 +15,7 @@ import java.util.stream.IntStream;
 import org.blindrelay.access.Role;
 import org.blindrelay.cli.port.Port;
 import org.blindrelay.cli.port.WithPort;
+import org.blindrelay.client.Device;
 import org.blindrelay.client.Document;
 import org.blindrelay.client.ImportOptions;
 import org.blindrelay.client.Space;
@@ -96,6 +97,40 @@ class SmallHeapTest extends WithPort {
     assertThat(
             shell.ok(TABLET + "blindrelay sync >&2; blindrelay doc list mixed\n" + withMoreMemory))
         .isEqualTo("huge\nreport-0000\nhuge\nreport-0000\n");
+  }
+
+  @Test
+  void itIsReadOnceADesktopHasMadeItSmall() {
+    Document huge = share("shrunk", line("huge", 40_000)).document("huge");
+    String read = TABLET + "blindrelay sync >&2; blindrelay doc get shrunk huge";
+    assertThat(shell.run(read).err()).contains("too large");
+    huge.put("{\"hull\": \"sound\"}");
+    Port.sync(port.admin);
+    assertThat(shell.ok(read).strip()).isEqualTo("{\"hull\":\"sound\"}");
+  }
+
+  @Test
+  void crossedUndosAreAConflictThoughTheHistoryDoesNotFit() {
+    Document desk = share("crossed", "").document("log");
+    desk.put("{\"mm\": 12}");
+    for (int i = 0; i < 250; i++) {
+      String reading = i + "x".repeat(150_000);
+      desk.edit(edit -> edit.set("/scan", reading));
+    }
+    desk.edit(edit -> edit.remove("/scan"));
+    Port.sync(port.admin);
+    Device[] crew = {port.admin, port.writer("crossed")};
+    Document other = crew[1].space("crossed").document("log");
+    desk.edit(edit -> edit.set("/mm", 11));
+    other.edit(edit -> edit.set("/mm", 10));
+    Port.meet(crew);
+    desk.undo();
+    other.undo();
+    Port.sync(crew[1]);
+    port.admin.sync(Port.SYNC.withAccessOnly(true));
+
+    assertThat(shell.ok(TABLET + "blindrelay sync >&2; blindrelay doc conflicts crossed log"))
+        .contains("other  12");
   }
 
   @Test

@@ -73,11 +73,11 @@ final class BlindEdits {
   }
 
   /** Whether a change's author had another, and not held. */
-boolean had(int edit, int change, History history) {
-  return history.saw(edit, change) && !missed(edit, change, history);
-}
+  boolean had(int edit, int change, History history) {
+    return history.saw(edit, change) && !missed(edit, change, history);
+  }
 
-boolean wasHeld(int change, History history) {
+  boolean wasHeld(int change, History history) {
     return HeldRun.anyHas(runs, change, history);
   }
 

@@ -5,9 +5,9 @@ import org.blindrelay.merge.Operation.Kind;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Says that a change settles a conflict with new list items or characters, so that {@link Twins} can
- * be told from two people's own. Its first operation clears or splices the conflict's place. Like an
- * {@link UndoMark}, it is the removal of an attachment that cannot exist.
+ * Says that a change settles a conflict with new list items or characters, so that {@link Twins}
+ * can be told from two people's own. Its first operation clears or splices the conflict's place.
+ * Like an {@link UndoMark}, it is the removal of an attachment that cannot exist.
  */
 final class ChoiceMark {
   private static final Path NAME = Path.ROOT.key("\0choice");
@@ -23,19 +23,21 @@ final class ChoiceMark {
   }
 
   /**
- * The place of the conflict that a change settles, or the root if it has only a {@link
- * RestoreMark}, or null if it has neither.
- */
+   * The place of the conflict that a change settles, or the root if it has only a {@link
+   * RestoreMark}, or null if it has neither.
+   */
   static @Nullable Path placeOf(List<Operation> change) {
     boolean restores = false;
-for (Operation operation : change) {
-restores |= RestoreMark.is(operation);
-if (is(operation)) {
+    for (Operation operation : change) {
+      restores |= RestoreMark.is(operation);
+      if (is(operation)) {
         return change.stream()
             .filter(each -> Recall.isClearing(each) || each.kind().editsText())
             .map(Operation::path)
             .findFirst()
             .orElse(null);
-      } } return restores ? Path.ROOT : null;
+      }
+    }
+    return restores ? Path.ROOT : null;
   }
 }

@@ -1,6 +1,5 @@
 package org.blindrelay.merge;
 
-import org.blindrelay.format.Hash;
 import static java.util.Objects.requireNonNull;
 
 import com.google.gson.JsonArray;
@@ -24,6 +23,7 @@ import java.util.SortedSet;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import org.blindrelay.format.Encoder;
+import org.blindrelay.format.Hash;
 import org.blindrelay.merge.BlindEdits.Cover;
 import org.blindrelay.merge.Conflict.Kind;
 import org.blindrelay.merge.CoveredWork.Site;
@@ -45,9 +45,9 @@ final class ConflictFinder {
   }
 
   /** A deletion offers so many versions of a document. Restoring it lists all its conflicts. */
-private static final int MAX_WHOLE_VALUES = 16;
+  private static final int MAX_WHOLE_VALUES = 16;
 
-private final History history;
+  private final History history;
   private final List<Finding> found = new ArrayList<>();
 
   /** The places whose removal is reported, which covers all that was removed inside them. */
@@ -109,18 +109,20 @@ private final History history;
       places.addAll(List.of(cover.place(), site.path()));
     }
     LiftedVeils veils = past == null ? new LiftedVeils() : state.veils(history, past);
-for (Path place : veils.places(history)) {
-  Path site = Site.of(place, state.value).path();
-  sites.add(site);
-  places.add(site);
-}
-Recall recall = past == null ? null : state.recall(places, past);
+    for (Path place : veils.places(history)) {
+      Path site = Site.of(place, state.value).path();
+      sites.add(site);
+      places.add(site);
+    }
+    Recall recall = past == null ? null : state.recall(places, past);
     suspects.forEach(suspect -> examine(suspect, recall));
     if (recall != null) {
       for (Suspect suspect : suspects) {
-  if (suspect instanceof AtSlot at) { examineRow(at, state, recall); }
-}
-covers.forEach((cover, site) -> examine(cover, site, state.blind, recall));
+        if (suspect instanceof AtSlot at) {
+          examineRow(at, state, recall);
+        }
+      }
+      covers.forEach((cover, site) -> examine(cover, site, state.blind, recall));
       sites.forEach(place -> unseen.at(place, recall, veils).forEach(this::examine));
     }
     Attachments.contested(state).forEach(this::examine);
@@ -167,7 +169,8 @@ covers.forEach((cover, site) -> examine(cover, site, state.blind, recall));
       return;
     }
     discrepancies.returned().forEach((gone, copy) -> moveTo(gone, copy, state, undo));
-discrepancies .outcomes()
+    discrepancies
+        .outcomes()
         .forEach(
             (place, value) ->
                 offer(
@@ -187,16 +190,16 @@ discrepancies .outcomes()
   }
 
   /** An item that shows as a copy was not removed. What the copy will not get is offered in it. */
-private void moveTo(Path gone, Discrepancies.Copy copy, State state, int undo) {
-  Conflict removal = take(gone, conflict -> true);
-  List<Conflict.Value> others = new ArrayList<>(removal == null ? List.of() : removal.values());
-  others.removeIf(each -> each.removed() || Json.equal(each.value(), copy.wanted()));
-  if (!others.isEmpty()) {
-    offer(Site.of(copy.path(), state.value), undo, others);
+  private void moveTo(Path gone, Discrepancies.Copy copy, State state, int undo) {
+    Conflict removal = take(gone, conflict -> true);
+    List<Conflict.Value> others = new ArrayList<>(removal == null ? List.of() : removal.values());
+    others.removeIf(each -> each.removed() || Json.equal(each.value(), copy.wanted()));
+    if (!others.isEmpty()) {
+      offer(Site.of(copy.path(), state.value), undo, others);
+    }
   }
-}
 
-/** What shows there comes first, which until an undo is completed may not be what is intended. */
+  /** What shows there comes first, which until an undo is completed may not be what is intended. */
   private void examine(Site site, Conflict intended, boolean isFirstThere) {
     Slot slot = site.slot();
     Conflict.Value first = intended.values().get(0);
@@ -237,8 +240,9 @@ private void moveTo(Path gone, Discrepancies.Copy copy, State state, int undo) {
     SortedSet<Integer> edits = Deletion.unseenEdits(state, history, past);
     if (!edits.isEmpty()) {
       Conflict.Value whole = candidate(state.wholeValue().toJson(), edits.last());
-      List<Conflict.Value> values = new ArrayList<>(List.of(removal(history.latest(state.deleters())), whole));
-values.addAll(hiddenBeneath(state, past, edits));
+      List<Conflict.Value> values =
+          new ArrayList<>(List.of(removal(history.latest(state.deleters())), whole));
+      values.addAll(hiddenBeneath(state, past, edits));
       Encoder name = ConflictIds.of(Kind.REMOVED, Path.ROOT, values, history);
       edits.forEach(edit -> name.id(history.ids.id(edit)));
       Conflict conflict = new Conflict(ConflictIds.print(name), Kind.REMOVED, "", -1, values);
@@ -247,38 +251,50 @@ values.addAll(hiddenBeneath(state, past, edits));
   }
 
   /** The whole value with each outcome that does not show, and is by one of these changes. */
-private List<Conflict.Value> hiddenBeneath(State state, Steps past, Set<Integer> edits) {
-  Set<Hash> changes = new HashSet<>();
-  edits.forEach(edit -> changes.add(history.ids.id(edit)));
-  ConflictFinder content = new ConflictFinder(state, history);
-  content.examineContent(state, past);
-  List<Conflict.Value> wholes = new ArrayList<>();
-  for (Finding inner : content.found) {
-    List<Conflict.Value> values = inner.conflict().values();
-    for (Conflict.Value each : values.subList(1, values.size())) {
-      if (!inner.isOfFile() && !each.removed() && changes.contains(each.change()) && wholes.size() < MAX_WHOLE_VALUES) {
-        wholes.add(new Conflict.Value(Deletion.valueWith(state, inner.conflict(), each), false, each.author(), each.change()));
+  private List<Conflict.Value> hiddenBeneath(State state, Steps past, Set<Integer> edits) {
+    Set<Hash> changes = new HashSet<>();
+    edits.forEach(edit -> changes.add(history.ids.id(edit)));
+    ConflictFinder content = new ConflictFinder(state, history);
+    content.examineContent(state, past);
+    List<Conflict.Value> wholes = new ArrayList<>();
+    for (Finding inner : content.found) {
+      List<Conflict.Value> values = inner.conflict().values();
+      for (Conflict.Value each : values.subList(1, values.size())) {
+        if (!inner.isOfFile()
+            && !each.removed()
+            && changes.contains(each.change())
+            && wholes.size() < MAX_WHOLE_VALUES) {
+          wholes.add(
+              new Conflict.Value(
+                  Deletion.valueWith(state, inner.conflict(), each),
+                  false,
+                  each.author(),
+                  each.change()));
+        }
       }
     }
+    return wholes;
   }
-  return wholes;
-}
 
-private void examineRow(AtSlot row, State state, Recall recall) {
-  Site site = new Site(row.path(), row.pointer(), -1, 0, row.slot());
-  Map<Integer, JsonElement> versions = row.isGuessed() ? new GuessedRow(state.blind, history).versions(row.path(), row.slot().toJson(), recall.at(row.path())) : Map.of();
-  if (!versions.isEmpty()) {
-    List<Conflict.Value> values = new ArrayList<>();
-    versions.forEach((node, value) -> values.add(candidate(value, node)));
-    offer(site, history.latest(versions.keySet()), values);
+  private void examineRow(AtSlot row, State state, Recall recall) {
+    Site site = new Site(row.path(), row.pointer(), -1, 0, row.slot());
+    Map<Integer, JsonElement> versions =
+        row.isGuessed()
+            ? new GuessedRow(state.blind, history)
+                .versions(row.path(), row.slot().toJson(), recall.at(row.path()))
+            : Map.of();
+    if (!versions.isEmpty()) {
+      List<Conflict.Value> values = new ArrayList<>();
+      versions.forEach((node, value) -> values.add(candidate(value, node)));
+      offer(site, history.latest(versions.keySet()), values);
+    }
+    if (row.isDoubled()) {
+      int inserter = Ids.node(row.path().item);
+      offer(site, inserter, List.of(removal(inserter)));
+    }
   }
-  if (row.isDoubled()) {
-    int inserter = Ids.node(row.path().item);
-    offer(site, inserter, List.of(removal(inserter)));
-  }
-}
 
-private void examine(Cover cover, Site site, BlindEdits blind, Recall recall) {
+  private void examine(Cover cover, Site site, BlindEdits blind, Recall recall) {
     CoveredWork work = CoveredWork.find(cover, site, blind, recall, history);
     if (work != null) {
       List<Conflict.Value> values = new ArrayList<>();

@@ -23,12 +23,15 @@ final class Context {
   @Nullable Set<String> seenTags;
 
   /** Whether later edits inside an item that it removes must still find their places. */
-boolean keepsRemoved;
+  boolean keepsRemoved;
 
-/** That of the list items that it inserts. */
-Origin origin = Origin.NONE;
+  /** Whether {@link Foresight} says that what the present operation makes will be removed. */
+  boolean isDoomed;
 
-/** Whether it has had a {@link SettledMark} for the texts that it splices. */
+  /** That of the list items that it inserts. */
+  Origin origin = Origin.NONE;
+
+  /** Whether it has had a {@link SettledMark} for the texts that it splices. */
   boolean settlesTexts;
 
   private Context(History history, int node, boolean held, @Nullable List<Runnable> undo) {

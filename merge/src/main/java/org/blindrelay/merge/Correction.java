@@ -29,7 +29,7 @@ final class Correction {
   private final boolean isOwn;
 
   /**
-   * Makes the edit.
+   * Prepares the edit.
    *
    * @param trial edits the intended document's counterpart
    * @param isOwn whether no other device can be making the same edit
@@ -39,6 +39,10 @@ final class Correction {
     this.intended = intended;
     this.isOwn = isOwn;
     this.rivals = new Rivals(intended);
+  }
+
+  void make() {
+    Transaction trial = new Transaction(editor);
     if (intended.isGone()) {
       trial.delete();
     } else {
@@ -93,7 +97,7 @@ final class Correction {
     boolean isContainer = type == ValueType.MAP || type == ValueType.LIST || type == ValueType.TEXT;
     boolean fits = type == wanted.type() || (type == ValueType.TEXT && isString(wanted));
     boolean isMoot = Rivals.hidesEdits(slot) && intended.isMoot(here.path);
-if (isContainer && fits && !isMoot && !rivals.hasStaleContent(slot, wanted)) {
+    if (isContainer && fits && !isMoot && !rivals.hasStaleContent(slot, wanted)) {
       if (rivals.hasStale(slot, wanted)) {
         editor.keep(now.path, slot);
       }
@@ -114,7 +118,9 @@ if (isContainer && fits && !isMoot && !rivals.hasStaleContent(slot, wanted)) {
         (type == ValueType.STRING && isString(wanted))
             ? TextCorrection.isCopy(slot, wanted, here)
             : (!isContainer && fits && same(slot, wanted));
-    if (isMoot || ((!isRight || rivals.differ(slot, wanted)) && rivals.prepare(Kind.SET, now.path, slot, wanted))) {
+    if (isMoot
+        || ((!isRight || rivals.differ(slot, wanted))
+            && rivals.prepare(Kind.SET, now.path, slot, wanted))) {
       editor.set(now.path, shallow(wanted));
       fill(now, wanted, here);
     }

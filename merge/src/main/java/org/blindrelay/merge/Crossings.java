@@ -30,8 +30,8 @@ import org.blindrelay.format.Hash;
 final class Crossings {
   private static final int CHOICE_BYTES = 192;
 
-/** The place of a change with a {@link RestoreMark}. */
-private static final String ANYWHERE = "";
+  /** The place of a change with a {@link RestoreMark}. */
+  private static final String ANYWHERE = "";
 
   /** The reversals that did something or had other changes held, and that no other such saw. */
   private final List<Integer> latest = new ArrayList<>();
@@ -65,7 +65,8 @@ private static final String ANYWHERE = "";
     }
     Path chosen = ChoiceMark.placeOf(operations);
     if (chosen != null) {
-      addChoice(chosen.length == 0 ? ANYWHERE : UndoMark.tag(chosen.digest(change.history)), change);
+      addChoice(
+          chosen.length == 0 ? ANYWHERE : UndoMark.tag(chosen.digest(change.history)), change);
     }
     UndoMark mark = UndoMark.read(operations);
     // An older mark names no held changes, but follows a SeenMark if there were any.
@@ -86,30 +87,31 @@ private static final String ANYWHERE = "";
 
   private void addChoice(String place, Context change) {
     List<Integer> rivals = choices.computeIfAbsent(place, unused -> new ArrayList<>(1));
-    
-choiceCount -= rivals.size();
+
+    choiceCount -= rivals.size();
     rivals.removeIf(change::saw);
     rivals.add(change.node);
     choiceCount += rivals.size();
     List<Integer> crossed = new ArrayList<>();
-if (place.equals(ANYWHERE)) {
-  choices.values().forEach(crossed::addAll);
-} else {
-  crossed.addAll(rivals);
-  crossed.addAll(choices.getOrDefault(ANYWHERE, List.of()));
-}
-crossed.removeIf(change::saw);
-if (!crossed.isEmpty()) {
-  crossed.add(change.node);
-  crossed.forEach(rival -> addLatest(rival, change.history));
-}
-}
+    if (place.equals(ANYWHERE)) {
+      choices.values().forEach(crossed::addAll);
+    } else {
+      crossed.addAll(rivals);
+      crossed.addAll(choices.getOrDefault(ANYWHERE, List.of()));
+    }
+    crossed.removeIf(change::saw);
+    if (!crossed.isEmpty()) {
+      crossed.add(change.node);
+      crossed.forEach(rival -> addLatest(rival, change.history));
+    }
+  }
 
-/** Whether a head has a {@link RestoreMark} alone. */
-boolean endsWithRestore(History history) {
-  List<Integer> restorers = choices.get(ANYWHERE);
-  return restorers != null && history.heads().values().stream().anyMatch(head -> restorers.contains(head.node()));
-}
+  /** Whether a head has a {@link RestoreMark} alone. */
+  boolean endsWithRestore(History history) {
+    List<Integer> restorers = choices.get(ANYWHERE);
+    return restorers != null
+        && history.heads().values().stream().anyMatch(head -> restorers.contains(head.node()));
+  }
 
   private void addLatest(int node, History history) {
     if (latest.stream().noneMatch(other -> history.saw(other, node))) {

@@ -1,12 +1,12 @@
 package org.blindrelay.merge;
 
-import org.blindrelay.merge.Recall.Step;
-import com.google.gson.JsonElement;
 import com.google.gson.JsonArray;
+import com.google.gson.JsonElement;
 import com.google.gson.JsonObject;
 import java.util.List;
 import java.util.SortedSet;
 import java.util.TreeSet;
+import org.blindrelay.merge.Recall.Step;
 
 /** Finds the edits that a document's deletion hides although its author had not seen them. */
 final class Deletion {
@@ -40,32 +40,37 @@ final class Deletion {
   }
 
   /** A correction only repeats edits, which count for themselves. */
-private static boolean isEdit(List<Step> change) {
-  UndoMark mark = UndoMark.read(List.of(change.get(change.size() - 1).operation()));
-  boolean edits = change.stream().anyMatch(step -> !step.held() && isEdit(step.operation()));
-  return mark == null ? edits : !mark.tags.isEmpty() && (edits || (mark.isPart && !change.get(0).held()));
-}
-
-/** The whole value, with one outcome of a conflict inside it. */
-static JsonObject valueWith(State state, Conflict inner, Conflict.Value outcome) {
-  JsonObject whole = state.wholeValue().toJson();
-  List<String> steps = Pointer.tokens(inner.pointer());
-  JsonElement parent = whole;
-  for (String step : steps.subList(0, steps.size() - 1)) {
-    parent = parent instanceof JsonArray list ? list.get(Pointer.index(step)) : parent.getAsJsonObject().get(step);
+  private static boolean isEdit(List<Step> change) {
+    UndoMark mark = UndoMark.read(List.of(change.get(change.size() - 1).operation()));
+    boolean edits = change.stream().anyMatch(step -> !step.held() && isEdit(step.operation()));
+    return mark == null
+        ? edits
+        : !mark.tags.isEmpty() && (edits || (mark.isPart && !change.get(0).held()));
   }
-  String last = steps.get(steps.size() - 1);
-  if (inner.index() >= 0) {
-    parent.getAsJsonArray().asList().add(inner.index(), outcome.value());
-  } else if (parent instanceof JsonArray list) {
-    list.set(Pointer.index(last), outcome.value());
-  } else {
-    parent.getAsJsonObject().add(last, outcome.value());
-  }
-  return whole;
-}
 
-private static boolean isEdit(Operation operation) {
+  /** The whole value, with one outcome of a conflict inside it. */
+  static JsonObject valueWith(State state, Conflict inner, Conflict.Value outcome) {
+    JsonObject whole = state.wholeValue().toJson();
+    List<String> steps = Pointer.tokens(inner.pointer());
+    JsonElement parent = whole;
+    for (String step : steps.subList(0, steps.size() - 1)) {
+      parent =
+          parent instanceof JsonArray list
+              ? list.get(Pointer.index(step))
+              : parent.getAsJsonObject().get(step);
+    }
+    String last = steps.get(steps.size() - 1);
+    if (inner.index() >= 0) {
+      parent.getAsJsonArray().asList().add(inner.index(), outcome.value());
+    } else if (parent instanceof JsonArray list) {
+      list.set(Pointer.index(last), outcome.value());
+    } else {
+      parent.getAsJsonObject().add(last, outcome.value());
+    }
+    return whole;
+  }
+
+  private static boolean isEdit(Operation operation) {
     return operation.kind().hasPath() && !operation.isMark();
   }
 }

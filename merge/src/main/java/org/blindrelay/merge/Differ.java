@@ -23,8 +23,8 @@ public final class Differ {
 
     void move(String list, int from, int to);
 
-/** As {@link GuessMark#add}. */
-void guess(String item);
+    /** As {@link GuessMark#add}. */
+    void guess(String item);
 
     void splice(String pointer, int at, int delete, String insert);
   }
@@ -108,7 +108,7 @@ void guess(String item);
 
   private void updateList(Location list, String pointer, JsonArray wanted) {
     RowPairing pairing = RowPairing.of(list.toJson().getAsJsonArray(), wanted);
-int[] oldIndexes = pairing.oldIndexes();
+    int[] oldIndexes = pairing.oldIndexes();
     List<Location> had = new ArrayList<>();
     BitSet kept = new BitSet();
     for (int i = 0; i < list.length(); i++) {
@@ -148,11 +148,11 @@ int[] oldIndexes = pairing.oldIndexes();
         at = items.indexOf(item.path.item);
       }
       next = at + 1;
-if (pairing.isGuess(i) && listener == null) {
-  GuessMark.add(editor, item.path);
-} else if (pairing.isGuess(i) && listener != null) {
-  listener.guess(child(pointer, at));
-}
+      if (pairing.isGuess(i) && listener == null) {
+        GuessMark.add(editor, item.path);
+      } else if (pairing.isGuess(i) && listener != null) {
+        listener.guess(child(pointer, at));
+      }
       update(item, child(pointer, at), wanted.get(i));
     }
   }

@@ -47,6 +47,7 @@ public final class Document {
   private final Queue<Change> released = new ArrayDeque<>();
   private final Footprint footprint;
   private boolean editing;
+  private Foresight foresight = Foresight.NONE;
 
   /** Set when a section failed, or room ran out, part-way through a change. */
   private @Nullable BlindrelayException failure;
@@ -80,6 +81,12 @@ public final class Document {
    */
   public Document outline() {
     state.isOutline = true;
+    return this;
+  }
+
+  /** Makes an empty document pass over what its history goes on to remove. Returns this. */
+  public Document foreseeing(Foresight removals) {
+    foresight = removals;
     return this;
   }
 
@@ -156,12 +163,13 @@ public final class Document {
       Context context = Context.ofNewest(history, change.held());
       List<Operation> operations = OperationReader.read(change.plaintext(), context.node, resolver);
       context.seenTags = SeenMark.read(operations);
-context.origin = Origin.of(operations);
+      context.origin = Origin.of(operations);
       if (context.seenTags != null && !change.held()) {
         state.blind.add(context.seenTags);
       }
-      for (Operation operation : operations) {
-        apply(operation, context);
+      for (int i = 0; i < operations.size(); i++) {
+        context.isDoomed = foresight.dooms(change.id(), i);
+        apply(operations.get(i), context);
       }
       state.crossings.add(operations, context);
       waiting.release(change.id(), released);
@@ -268,12 +276,21 @@ context.origin = Origin.of(operations);
     return state().crossings.isCrossed();
   }
 
-  /** Whether a head goes back to an earlier version, so that a shipmate's same repair would cross it. */
-public boolean endsWithRepair() {
-  return state().crossings.endsWithRestore(history);
-}
+  /** Whether it is crossed, and its history is too large to tell in this heap what is intended. */
+  public boolean hasUncheckedUndo(Past past) {
+    Discrepancies discrepancies = state().discrepancies(history, past);
+    return discrepancies != null && !discrepancies.isKnown();
+  }
 
-/** The applied changes on which no other depends, in ascending order. */
+  /**
+   * Whether a head goes back to an earlier version, so that a shipmate's same repair would cross
+   * it.
+   */
+  public boolean endsWithRepair() {
+    return state().crossings.endsWithRestore(history);
+  }
+
+  /** The applied changes on which no other depends, in ascending order. */
   public List<Hash> heads() {
     checkSound();
     return new ArrayList<>(history.heads().keySet());

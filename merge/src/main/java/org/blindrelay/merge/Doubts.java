@@ -24,7 +24,8 @@ record Doubts(BitSet guessed, BitSet doubled) {
       Item item = items.get(i);
       doubts.guessed.set(i, item.guesses.isCrossed());
       if (item.origin.replaced() != Ids.START) {
-        List<Integer> others = byReplaced.computeIfAbsent(item.origin.replaced(), unused -> new ArrayList<>(1));
+        List<Integer> others =
+            byReplaced.computeIfAbsent(item.origin.replaced(), unused -> new ArrayList<>(1));
         for (int other : others.subList(0, Math.min(others.size(), MAX_COPIES))) {
           if (Row.of(item.slot.toJson()).resembles(Row.of(items.get(other).slot.toJson()))) {
             doubts.doubled.set(i);

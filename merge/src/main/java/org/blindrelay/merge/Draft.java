@@ -5,6 +5,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.PublicKey;
 
@@ -20,6 +21,18 @@ public final class Draft {
   @FunctionalInterface
   public interface Sealer {
     Hash seal(List<Hash> dependencies, byte[] plaintext);
+  }
+
+  /** An edit has outgrown any change. */
+  public static final class Full extends BlindrelayException {
+    private static final long serialVersionUID = 1;
+
+    Full() {
+      super(
+          "an edit may hold at most "
+              + Change.MAX_PLAINTEXT_BYTES
+              + " bytes; split it into several, or attach the large part as a file");
+    }
   }
 
   /** Deepest first, so every join is deeper than all that exists and disturbs no rank. */

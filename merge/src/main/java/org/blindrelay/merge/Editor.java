@@ -9,7 +9,6 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.FormatException;
 import org.blindrelay.merge.Operation.Kind;
 
@@ -36,10 +35,7 @@ final class Editor {
 
   static void checkSize(long bytes) {
     if (bytes > Change.MAX_PLAINTEXT_BYTES) {
-      throw new BlindrelayException(
-          "an edit may hold at most "
-              + Change.MAX_PLAINTEXT_BYTES
-              + " bytes; split it into several, or attach the large part as a file");
+      throw new Draft.Full();
     }
   }
 

@@ -1,8 +1,8 @@
 package org.blindrelay.merge;
 
-import java.util.stream.IntStream;
 import java.util.Arrays;
 import java.util.function.IntConsumer;
+import java.util.stream.IntStream;
 import org.blindrelay.format.Decoder;
 import org.blindrelay.format.Encoder;
 
@@ -49,15 +49,16 @@ final class Editors {
   }
 
   /** These and others, without any that one of them saw. */
-Editors with(Editors others, History history) {
-  int[] all = IntStream.concat(Arrays.stream(nodes), Arrays.stream(others.nodes)).distinct().toArray();
-  return new Editors(
-      Arrays.stream(all)
-          .filter(node -> Arrays.stream(all).noneMatch(n -> n != node && history.saw(n, node)))
-          .toArray());
-}
+  Editors with(Editors others, History history) {
+    int[] all =
+        IntStream.concat(Arrays.stream(nodes), Arrays.stream(others.nodes)).distinct().toArray();
+    return new Editors(
+        Arrays.stream(all)
+            .filter(node -> Arrays.stream(all).noneMatch(n -> n != node && history.saw(n, node)))
+            .toArray());
+  }
 
-boolean isEmpty() {
+  boolean isEmpty() {
     return nodes.length == 0;
   }
 

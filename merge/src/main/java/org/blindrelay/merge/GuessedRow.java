@@ -37,7 +37,9 @@ final class GuessedRow {
         break;
       }
     }
-    return versions.values().stream().allMatch(each -> !Json.equal(each, shown)) ? versions : Map.of();
+    return versions.values().stream().allMatch(each -> !Json.equal(each, shown))
+        ? versions
+        : Map.of();
   }
 
   /** The guesses and edits that crossed, unless someone who had both has overwritten the item. */

@@ -36,22 +36,22 @@ final class Intended {
   private final @Nullable Predicate<Operation> concerns;
   private final Map<Integer, List<Step>> steps = new HashMap<>();
   private long stepBytes;
-  
-/** What was held for the author of the newest change. */
-private List<HeldRun> missed = List.of();
 
-private Origin origin = Origin.NONE;
+  /** What was held for the author of the newest change. */
+  private List<HeldRun> missed = List.of();
 
-private final Translation translation;
+  private Origin origin = Origin.NONE;
+
+  private final Translation translation;
   private final BuiltOn builtOn = new BuiltOn();
   private final List<BuiltOn.Write> spared;
   final Twins twins = new Twins();
-final LiftedVeils veils = new LiftedVeils();
+  final LiftedVeils veils = new LiftedVeils();
   private final Withdrawals withdrawals = new Withdrawals();
   private final Set<Withdrawal> contested;
 
-/** The undone edits that stay, since a {@link Rollback} has dealt with them. */
-private final Set<Hash> overtaken;
+  /** The undone edits that stay, since a {@link Rollback} has dealt with them. */
+  private final Set<Hash> overtaken;
 
   private final BitSet cancelled = new BitSet();
 
@@ -60,10 +60,10 @@ private final Set<Hash> overtaken;
 
   private final Set<Path> cleared = new HashSet<>();
 
-/** The places with {@link Twins} at or below them, and once asked for, those of conflicts. */
-private final Set<Path> twinned = new HashSet<>();
+  /** The places with {@link Twins} at or below them, and once asked for, those of conflicts. */
+  private final Set<Path> twinned = new HashSet<>();
 
-private @Nullable Set<Path> disputed;
+  private @Nullable Set<Path> disputed;
 
   /** For each reversal, the edits that it undoes or redoes. */
   private final Map<Integer, Set<Integer>> edits = new HashMap<>();
@@ -92,11 +92,11 @@ private @Nullable Set<Path> disputed;
   private static Intended of(
       UndoHistory history, Set<Hash> undone, @Nullable Predicate<Operation> concerns) {
     Set<Hash> overtaken = new HashSet<>();
-Intended intended = new Intended(history, undone, concerns, overtaken, List.of(), Set.of());
-if (!overtaken.isEmpty()) {
-  intended = null;
-  intended = new Intended(history, undone, concerns, overtaken, List.of(), Set.of());
-}
+    Intended intended = new Intended(history, undone, concerns, overtaken, List.of(), Set.of());
+    if (!overtaken.isEmpty()) {
+      intended = null;
+      intended = new Intended(history, undone, concerns, overtaken, List.of(), Set.of());
+    }
     List<BuiltOn.Write> needed = intended.builtOn.neededIn(intended.wanted.state());
     Set<Withdrawal> crossed = intended.withdrawals.crossedIn(intended, intended.switches);
     if (!needed.isEmpty() || !crossed.isEmpty()) {
@@ -110,8 +110,10 @@ if (!overtaken.isEmpty()) {
       UndoHistory history,
       Set<Hash> undone,
       @Nullable Predicate<Operation> concerns,
-      Set<Hash> overtaken, List<BuiltOn.Write> spared, Set<Withdrawal> contested) {
-this.overtaken = overtaken;
+      Set<Hash> overtaken,
+      List<BuiltOn.Write> spared,
+      Set<Withdrawal> contested) {
+    this.overtaken = overtaken;
     this.history = history;
     this.undone = undone;
     this.concerns = concerns;
@@ -120,11 +122,11 @@ this.overtaken = overtaken;
     now = history.start.get();
     wanted = history.start.get();
     covered = now.changeCount();
-wanted.state().veils = veils;
-wanted.state().keepsVeils = true;
+    wanted.state().veils = veils;
+    wanted.state().keepsVeils = true;
     translation = new Translation(now, wanted, twins, this::applyToWanted);
     Set<Hash> held = history.cancelledWith(undone);
-held.removeAll(overtaken);
+    held.removeAll(overtaken);
     for (Change change : history.changes) {
       Change bare = Change.of(change.id(), change.author(), change.dependencies(), new byte[0]);
       int node = now.changeCount();
@@ -152,32 +154,35 @@ held.removeAll(overtaken);
   }
 
   /**
- * Whether the wanted document has no conflict at or above a place, because what crossed there was
- * only the same choice, made twice.
- */
-boolean isMoot(Path place) {
-  if (covered > 0 || !twinned.contains(place)) {
-    return false;
-  }
-  if (disputed == null) {
-    disputed = new HashSet<>();
-    for (ConflictFinder.Finding found : IntendedConflicts.in(withSteps(IntendedConflicts.about(twinned)))) {
-      disputed.add(found.path());
+   * Whether the wanted document has no conflict at or above a place, because what crossed there was
+   * only the same choice, made twice.
+   */
+  boolean isMoot(Path place) {
+    if (covered > 0 || !twinned.contains(place)) {
+      return false;
     }
+    if (disputed == null) {
+      disputed = new HashSet<>();
+      for (ConflictFinder.Finding found :
+          IntendedConflicts.in(withSteps(IntendedConflicts.about(twinned)))) {
+        disputed.add(found.path());
+      }
+    }
+    return IntStream.rangeClosed(1, place.length)
+        .mapToObj(place::prefix)
+        .noneMatch(disputed::contains);
   }
-  return IntStream.rangeClosed(1, place.length).mapToObj(place::prefix).noneMatch(disputed::contains);
-}
 
-private void noteReach(Operation operation) {
+  private void noteReach(Operation operation) {
     Path place = copies.at(operation.path()).path;
     if (Recall.isClearing(operation)) {
       cleared.add(place);
     }
     addWithAllAbove(place, reached);
-}
+  }
 
-private static void addWithAllAbove(Path place, Set<Path> places) {
-while (place.length > 0 && places.add(place)) {
+  private static void addWithAllAbove(Path place, Set<Path> places) {
+    while (place.length > 0 && places.add(place)) {
       place = place.prefix(place.length - 1);
     }
   }
@@ -189,9 +194,9 @@ while (place.length > 0 && places.add(place)) {
 
   private void applyToWanted(Operation operation, Context context) {
     translation.noteAdoption(operation, context);
-context.origin = origin;
-context.keepsRemoved = concerns != null;
- wanted.apply(operation, context);
+    context.origin = origin;
+    context.keepsRemoved = concerns != null;
+    wanted.apply(operation, context);
     if (concerns != null) {
       Step step = new Step(operation, context.node, context.held);
       steps.computeIfAbsent(context.node, unused -> new ArrayList<>(1)).add(step);
@@ -210,12 +215,12 @@ context.keepsRemoved = concerns != null;
     List<Operation> operations = OperationReader.readNewest(change.plaintext(), graph);
     Set<String> seen = SeenMark.read(operations);
     missed = seen == null ? List.of() : HeldRun.parse(seen);
-if (seen != null && !change.held() && !isCancelled(real.node)) {
+    if (seen != null && !change.held() && !isCancelled(real.node)) {
       wanted.state().blind.add(seen);
     }
     origin = Origin.of(operations);
-real.origin = origin;
-if (concerns != null && marked == null) {
+    real.origin = origin;
+    if (concerns != null && marked == null) {
       operations.removeIf(concerns.negate());
     }
     Map<Long, Long> paired = marked == null ? twins.pair(operations, copies, real) : Map.of();
@@ -224,17 +229,19 @@ if (concerns != null && marked == null) {
         noteReach(operation);
       }
       if (RestoreMark.is(operation) && !real.held && !isCancelled(real.node)) {
-noteOvertaken(operation, real);
-}
-if (originals != null) {
+        noteOvertaken(operation, real);
+      }
+      if (originals != null) {
         noteCopies(operation, originals);
       } else if (operation.kind() == Kind.INSERT && paired.containsKey(operation.id())) {
         Path item = operation.path().item(operation.id());
-addWithAllAbove(copies.at(item).path, twinned);
+        addWithAllAbove(copies.at(item).path, twinned);
         edit(
             new Operation(Kind.SET, item, Place.START, Ids.START, operation.value(), Ids.START),
             change.held());
-      } else if (!isTypedTwice(operation, real)) { edit(operation, change.held()); }
+      } else if (!isTypedTwice(operation, real)) {
+        edit(operation, change.held());
+      }
       if (Recall.isClearing(operation) && !removesItem(operation) && !change.held()) {
         copies.at(operation.path()).overwritten(real.node);
       }
@@ -243,35 +250,43 @@ addWithAllAbove(copies.at(item).path, twinned);
   }
 
   private boolean isTypedTwice(Operation operation, Context real) {
-  if (operation.kind() != Kind.TYPE || !twins.isChoice(real.node) || real.held || isCancelled(real.node)) {
-    return false;
+    if (operation.kind() != Kind.TYPE
+        || !twins.isChoice(real.node)
+        || real.held
+        || isCancelled(real.node)) {
+      return false;
+    }
+    Copies here = copies.at(operation.path());
+    Sequence text = Translation.sequence(now, operation.path(), Kind.TYPE);
+    if (text == null || !twins.pairTyping(operation, here, text, real)) {
+      return false;
+    }
+    noteReach(operation);
+    addWithAllAbove(here.path, twinned);
+    return true;
   }
-  Copies here = copies.at(operation.path());
-  Sequence text = Translation.sequence(now, operation.path(), Kind.TYPE);
-  if (text == null || !twins.pairTyping(operation, here, text, real)) {
-    return false;
-  }
-  noteReach(operation);
-  addWithAllAbove(here.path, twinned);
-  return true;
-}
 
-/** Going back has taken back the later edits, so undoing those too must bring no second copy. */
-private void noteOvertaken(Operation mark, Context rollback) {
-  List<Integer> version = new ArrayList<>();
-  RestoreMark.versionOf(mark).forEach(head -> version.add(now.history.ids.find(head, 0)));
-  if (version.isEmpty() || version.contains(ChangeIds.ABSENT) || !version.stream().allMatch(rollback::saw)) {
-    return;
-  }
-  for (int node = cancelled.nextSetBit(0); node >= 0; node = cancelled.nextSetBit(node + 1)) {
-    int edit = node;
-    if (!edits.containsKey(edit) && showed(edit, rollback) && !HeldRun.anyHas(missed, edit, now.history) && version.stream().noneMatch(head -> now.history.saw(head, edit))) {
-      overtaken.add(now.history.ids.id(edit));
+  /** Going back has taken back the later edits, so undoing those too must bring no second copy. */
+  private void noteOvertaken(Operation mark, Context rollback) {
+    List<Integer> version = new ArrayList<>();
+    RestoreMark.versionOf(mark).forEach(head -> version.add(now.history.ids.find(head, 0)));
+    if (version.isEmpty()
+        || version.contains(ChangeIds.ABSENT)
+        || !version.stream().allMatch(rollback::saw)) {
+      return;
+    }
+    for (int node = cancelled.nextSetBit(0); node >= 0; node = cancelled.nextSetBit(node + 1)) {
+      int edit = node;
+      if (!edits.containsKey(edit)
+          && showed(edit, rollback)
+          && !HeldRun.anyHas(missed, edit, now.history)
+          && version.stream().noneMatch(head -> now.history.saw(head, edit))) {
+        overtaken.add(now.history.ids.id(edit));
+      }
     }
   }
-}
 
-/** With those of the parts before it. A part keeps its own for the change that follows. */
+  /** With those of the parts before it. A part keeps its own for the change that follows. */
   private PrimitiveIterator.OfLong originals(Change change, UndoMark mark) {
     List<Operation> ranges = new ArrayList<>();
     change.dependencies().forEach(part -> ranges.addAll(parts.getOrDefault(part, List.of())));
@@ -302,9 +317,9 @@ private void noteOvertaken(Operation mark, Context rollback) {
       builtOn.standing(operation, copies, edit -> showed(edit, author));
     }
     if (Recall.isClearing(operation)) {
-  noteVeils(new Step(operation.at(here.path), node, context.held), context);
-}
-if (kind.editsText() && here.path.equals(operation.path()) && !isAffected(here.path)) {
+      noteVeils(new Step(operation.at(here.path), node, context.held), context);
+    }
+    if (kind.editsText() && here.path.equals(operation.path()) && !isAffected(here.path)) {
       applyToWanted(operation, context); // Even what it erases tells whether texts clash.
     } else if (!removesItem(operation) || noteRemoval(operation, context)) {
       translation.apply(operation, here, context);
@@ -312,14 +327,15 @@ if (kind.editsText() && here.path.equals(operation.path()) && !isAffected(here.p
   }
 
   private void noteVeils(Step clear, Context author) {
-  if (clear.held()) {
-    veils.lift(clear, missed);
-  } else {
-    veils.follow(clear, veil -> showed(veil, author) && !HeldRun.anyHas(missed, veil, author.history));
+    if (clear.held()) {
+      veils.lift(clear, missed);
+    } else {
+      veils.follow(
+          clear, veil -> showed(veil, author) && !HeldRun.anyHas(missed, veil, author.history));
+    }
   }
-}
 
-/** Whether the author of a change had this edit, and not undone. */
+  /** Whether the author of a change had this edit, and not undone. */
   private boolean showed(int edit, Context author) {
     return author.saw(edit)
         && switches.getOrDefault(edit, List.of()).stream().filter(author::saw).count() % 2 == 0;

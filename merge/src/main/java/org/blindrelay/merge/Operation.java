@@ -75,16 +75,18 @@ record Operation(Kind kind, Path path, Place place, long subject, Value value, l
   }
 
   Operation at(Path other) {
-return new Operation(kind, other, place, subject, value, id);
-}
+    return new Operation(kind, other, place, subject, value, id);
+  }
 
-/** Whether it only says something about its change. */
+  /** Whether it only says something about its change. */
   boolean isMark() {
     return UndoMark.is(this)
         || SeenMark.is(this)
         || SettledMark.is(this)
         || SettledMark.isForText(this)
-        || ChoiceMark.is(this) || RestoreMark.is(this) || GuessMark.is(this)
+        || ChoiceMark.is(this)
+        || RestoreMark.is(this)
+        || GuessMark.is(this)
         || WriteMark.is(this)
         || PieceMark.is(this);
   }

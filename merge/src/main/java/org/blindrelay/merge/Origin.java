@@ -1,10 +1,10 @@
 package org.blindrelay.merge;
 
-import org.jspecify.annotations.Nullable;
 import java.util.List;
 import org.blindrelay.format.Decoder;
 import org.blindrelay.format.Encoder;
 import org.blindrelay.merge.Operation.Kind;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What the change that inserted a list item says of it, until the item is overwritten.
@@ -23,11 +23,15 @@ record Origin(boolean isRestored, long replaced) {
     while (start < change.size() && change.get(start).isMark()) {
       start++;
     }
-    Path item = start + 1 < change.size() ? replacement(change.get(start), change.get(start + 1)) : null;
+    Path item =
+        start + 1 < change.size() ? replacement(change.get(start), change.get(start + 1)) : null;
     for (Operation operation : change.subList(Math.min(start + 1, change.size()), change.size())) {
       if (RestoreMark.is(operation)) {
         return RESTORED;
-      } else if (item != null && !operation.equals(change.get(start + 1)) && operation.path().shared(item) < item.length && !SettledMark.is(operation)) {
+      } else if (item != null
+          && !operation.equals(change.get(start + 1))
+          && operation.path().shared(item) < item.length
+          && !SettledMark.is(operation)) {
         item = null;
       }
     }
@@ -36,7 +40,10 @@ record Origin(boolean isRestored, long replaced) {
 
   private static @Nullable Path replacement(Operation removal, Operation insertion) {
     Path gone = removal.path();
-    return removal.kind() == Kind.REMOVE && gone.key == null && insertion.kind() == Kind.INSERT && insertion.path().equals(gone.prefix(gone.length - 1))
+    return removal.kind() == Kind.REMOVE
+            && gone.key == null
+            && insertion.kind() == Kind.INSERT
+            && insertion.path().equals(gone.prefix(gone.length - 1))
         ? insertion.path().item(insertion.id())
         : null;
   }

@@ -1,7 +1,7 @@
 package org.blindrelay.merge;
 
-import java.util.Arrays;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -13,8 +13,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Settles one of the {@link Discrepancies} in a list or a text, and leaves alone what the real and
- * the {@link Intended} document agree on. The edit acts on both, so it removes whatever only one
- * of them has, and writes the chosen side's part anew.
+ * the {@link Intended} document agree on. The edit acts on both, so it removes whatever only one of
+ * them has, and writes the chosen side's part anew.
  */
 final class Reconciliation {
   private final Editor editor;
@@ -30,20 +30,33 @@ final class Reconciliation {
   }
 
   /** Returns false, and does nothing, unless the conflict is just such a discrepancy. */
-  static boolean settles(Editor editor, Conflict conflict, Path path, Conflict.Value chosen, Discrepancies crossed, Past past) {
+  static boolean settles(
+      Editor editor,
+      Conflict conflict,
+      Path path,
+      Conflict.Value chosen,
+      Discrepancies crossed,
+      Past past) {
     Location now = conflict.index() < 0 ? editor.root().find(conflict.pointer()) : null;
-    if (now == null || conflict.values().size() != 2 || !crossed.outcomes().containsKey(path) || !isPlain(now.slot())) {
+    if (now == null
+        || conflict.values().size() != 2
+        || !crossed.outcomes().containsKey(path)
+        || !isPlain(now.slot())) {
       return false;
     }
-    Intended intended = IntendedConflicts.merge(IntendedConflicts.about(List.of(path)), editor.history(), past);
-    Copies here = intended.copies.at(path.withItems(id -> editor.history().renumber(id, intended.now.history)));
+    Intended intended =
+        IntendedConflicts.merge(IntendedConflicts.about(List.of(path)), editor.history(), past);
+    Copies here =
+        intended.copies.at(
+            path.withItems(id -> editor.history().renumber(id, intended.now.history)));
     Slot wanted = Translation.slotAt(intended.wanted.state(), here.path);
     if (wanted == null || !isPlain(wanted) || !haveOneKind(now.slot(), wanted)) {
       return false;
     }
-    new Reconciliation(editor, intended, !Json.equal(chosen.value(), now.toJson())).value(now, wanted, here);
-RestoreMark.add(new Transaction(editor), List.of());
-return true;
+    new Reconciliation(editor, intended, !Json.equal(chosen.value(), now.toJson()))
+        .value(now, wanted, here);
+    RestoreMark.add(new Transaction(editor), List.of());
+    return true;
   }
 
   /** Whether no rival stands beside its value, which only an overwrite would end. */
@@ -52,7 +65,10 @@ return true;
   }
 
   private static boolean haveOneKind(Slot one, Slot other) {
-    return Correction.isString(one) ? Correction.isString(other) : one.type() == other.type() && (one.type() == ValueType.LIST || one.type() == ValueType.MAP);
+    return Correction.isString(one)
+        ? Correction.isString(other)
+        : one.type() == other.type()
+            && (one.type() == ValueType.LIST || one.type() == ValueType.MAP);
   }
 
   private void value(Location now, Slot wanted, Copies here) {
@@ -63,7 +79,10 @@ return true;
     } else if (now.is(ValueType.LIST) && wanted.type() == ValueType.LIST) {
       list(now, wanted.list().shownItems(), here);
     } else if (!Json.equal(now.toJson(), wanted.toJson())
-        && !(isPlain(now.slot()) && isPlain(wanted) && haveOneKind(now.slot(), wanted) && text(now, wanted, here))) {
+        && !(isPlain(now.slot())
+            && isPlain(wanted)
+            && haveOneKind(now.slot(), wanted)
+            && text(now, wanted, here))) {
       editor.set(now.path, choosesIntended ? wanted.toJson() : now.toJson());
     }
   }
@@ -118,7 +137,8 @@ return true;
       }
       if (!isInOrder) {
         Place place = items.sequence().placeAt(i);
-        editor.repeat(new Operation(Kind.MOVE, list.path, place, row.standIn.id, Value.NULL, Ids.START));
+        editor.repeat(
+            new Operation(Kind.MOVE, list.path, place, row.standIn.id, Value.NULL, Ids.START));
       }
       value(list.item(i), row.wanted.slot, here.item(row.wanted.id));
     }
@@ -134,20 +154,27 @@ return true;
     List<Long> ids = TextCorrection.characters(wanted);
     int[] standIns = StandIns.of(present, ids, here::original);
     Set<Long> shared = new HashSet<>();
-    Arrays.stream(standIns).filter(index -> index >= 0).forEach(index -> shared.add(ids.get(index)));
+    Arrays.stream(standIns)
+        .filter(index -> index >= 0)
+        .forEach(index -> shared.add(ids.get(index)));
     if (shared.isEmpty()) {
       return false;
     }
     int[] shown = now.toJson().getAsString().codePoints().toArray();
     int[] intended = wanted.toJson().getAsString().codePoints().toArray();
     for (Alignment.Gap gap : gapsFromEnd(standIns, ids.size())) {
-      String typed = choosesIntended ? new String(intended, gap.newStart(), gap.newLength()) : new String(shown, gap.oldStart(), gap.oldLength());
+      String typed =
+          choosesIntended
+              ? new String(intended, gap.newStart(), gap.newLength())
+              : new String(shown, gap.oldStart(), gap.oldLength());
       editor.splice(now, gap.oldStart(), gap.oldLength(), typed);
     }
     for (long id : ids) {
       if (!shared.contains(id)) {
         long there = other.renumber(id, real);
-        editor.repeat(new Operation(Kind.ERASE_ONE, now.path, Place.after(there), there, Value.NULL, Ids.START));
+        editor.repeat(
+            new Operation(
+                Kind.ERASE_ONE, now.path, Place.after(there), there, Value.NULL, Ids.START));
       }
     }
     Resolution.settleClashes(editor, now);

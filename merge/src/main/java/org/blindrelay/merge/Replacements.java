@@ -11,14 +11,14 @@ import org.jspecify.annotations.Nullable;
 /** Tells which of the edits at and below one place were replaced by someone who had them. */
 final class Replacements {
   /**
- * An edit that stands.
- *
- * @param place where a write would settle its fate: its target, or a {@link Veil} in effect
- * @param isVeiled whether someone wrote over it who could not see it
- */
-record Standing(Path place, boolean isVeiled) {}
+   * An edit that stands.
+   *
+   * @param place where a write would settle its fate: its target, or a {@link Veil} in effect
+   * @param isVeiled whether someone wrote over it who could not see it
+   */
+  record Standing(Path place, boolean isVeiled) {}
 
-private final LiftedVeils lifted;
+  private final LiftedVeils lifted;
   private final BlindEdits blind;
   private final History history;
   private final Map<Path, List<Step>> later = new HashMap<>();
@@ -27,7 +27,8 @@ private final LiftedVeils lifted;
   /** Those in effect, at and below the place. One further up is dealt with there. */
   private final Map<Path, List<Veil>> veils = new HashMap<>();
 
-  Replacements(Path place, List<Step> steps, LiftedVeils lifted, BlindEdits blind, History history) {
+  Replacements(
+      Path place, List<Step> steps, LiftedVeils lifted, BlindEdits blind, History history) {
     this.lifted = lifted;
     this.blind = blind;
     this.history = history;
@@ -55,18 +56,20 @@ private final LiftedVeils lifted;
         (operation.kind() == Kind.SET || operation.kind() == Kind.INSERT)
             && operation.value().type() != ValueType.STRING;
     Path place = target;
-boolean isVeiled = false;
+    boolean isVeiled = false;
     for (Path path = target; path.length > 0; path = path.prefix(path.length - 1)) {
       for (Step other : later.getOrDefault(path, List.of())) {
         if ((other.operation().kind() != Kind.KEEP || (endsAtKeep && path.length == target.length))
-            && blind.had(other.node(), edit.node(), history)
-            ) {
-          Path veiled = lifted.over(other).stream().anyMatch(veil -> hid(veil, edit, other)) ? target : veiledAt(edit, other);
+            && blind.had(other.node(), edit.node(), history)) {
+          Path veiled =
+              lifted.over(other).stream().anyMatch(veil -> hid(veil, edit, other))
+                  ? target
+                  : veiledAt(edit, other);
           if (veiled == null) {
             return null;
           }
           place = place.prefix(veiled.length);
-isVeiled = true;
+          isVeiled = true;
         }
       }
     }

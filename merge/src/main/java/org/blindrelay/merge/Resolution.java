@@ -1,18 +1,18 @@
 package org.blindrelay.merge;
 
-import org.jspecify.annotations.Nullable;
 import com.google.gson.JsonElement;
-import java.util.function.UnaryOperator;
 import java.util.AbstractMap.SimpleEntry;
-import java.util.Map;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.merge.ConflictFinder.Finding;
 import org.blindrelay.merge.Operation.Kind;
+import org.jspecify.annotations.Nullable;
 
 /** The edit that settles a conflict in favour of one of its values. */
 public final class Resolution implements Consumer<Transaction> {
@@ -29,16 +29,17 @@ public final class Resolution implements Consumer<Transaction> {
 
   @Override
   public void accept(Transaction transaction) {
-  begin(transaction, UnaryOperator.identity());
-}
+    begin(transaction, UnaryOperator.identity());
+  }
 
-/**
- * Settles it with the start of the chosen value, for later pieces of the edit to fill.
- *
- * @param start makes a value into as much of it as is written now
- * @return where the value goes and all of it, or null if none is written whole
- */
-public Map.@Nullable Entry<String, JsonElement> begin(Transaction transaction, UnaryOperator<JsonElement> start) {
+  /**
+   * Settles it with the start of the chosen value, for later pieces of the edit to fill.
+   *
+   * @param start makes a value into as much of it as is written now
+   * @return where the value goes and all of it, or null if none is written whole
+   */
+  public Map.@Nullable Entry<String, JsonElement> begin(
+      Transaction transaction, UnaryOperator<JsonElement> start) {
     Editor editor = transaction.editor;
     Finding finding =
         ConflictFinder.find(editor.state(), editor.history(), past).stream()
@@ -58,37 +59,49 @@ public Map.@Nullable Entry<String, JsonElement> begin(Transaction transaction, U
     Attachments.File covered = finding.file();
     if (covered != null) {
       editor.atomically(
-          () -> Attachments.settleCovered(editor, covered, !values.get(choice).removed())); return null; }
-Conflict.Value chosen = values.get(choice);
-@Nullable String[] pointer = {null};
+          () -> Attachments.settleCovered(editor, covered, !values.get(choice).removed()));
+      return null;
+    }
+    Conflict.Value chosen = values.get(choice);
+    @Nullable String[] pointer = {null};
     editor.atomically(
         () -> {
           Discrepancies crossed = editor.state().discrepancies(editor.history(), past);
-pointer[0] = settle(editor, finding.conflict(), finding.path(), chosen, start);
-if (crossed != null) {
-  crossed.forgetOriginals(finding.path(), editor);
-}
-          if (pointer[0] != null && editor.operations().stream().anyMatch(each -> each.kind() == Kind.INSERT)) {
-            ChoiceMark.add(editor); } });
-String written = pointer[0];
-return written == null ? null : new SimpleEntry<>(written, chosen.value());
-}
+          pointer[0] = settle(editor, finding.conflict(), finding.path(), chosen, start);
+          if (crossed != null) {
+            crossed.forgetOriginals(finding.path(), editor);
+          }
+          if (pointer[0] != null
+              && editor.operations().stream().anyMatch(each -> each.kind() == Kind.INSERT)) {
+            ChoiceMark.add(editor);
+          }
+        });
+    String written = pointer[0];
+    return written == null ? null : new SimpleEntry<>(written, chosen.value());
+  }
 
-  private @Nullable String settle(Editor editor, Conflict conflict, Path path, Conflict.Value chosen, UnaryOperator<JsonElement> start) {
+  private @Nullable String settle(
+      Editor editor,
+      Conflict conflict,
+      Path path,
+      Conflict.Value chosen,
+      UnaryOperator<JsonElement> start) {
     if (conflict.kind() == Conflict.Kind.ATTACHMENT) {
       String kept = chosen.value().isJsonArray() ? null : chosen.value().getAsString();
-      Attachments.settle(editor, String.valueOf(path.key), kept); return null;
+      Attachments.settle(editor, String.valueOf(path.key), kept);
+      return null;
     }
     if (path.length == 0) {
       editor.emit(chosen.removed() ? Kind.DELETE : Kind.UNDELETE, path, Value.NULL);
-if (!chosen.removed() && !Json.equal(chosen.value(), editor.state().wholeValue().toJson())) {
-  settleBeneath(editor, chosen.value());
-}
-return null; }
-Discrepancies crossed = editor.state().discrepancies(editor.history(), past);
-if (crossed != null && Reconciliation.settles(editor, conflict, path, chosen, crossed, past)) {
-  return null;
-}
+      if (!chosen.removed() && !Json.equal(chosen.value(), editor.state().wholeValue().toJson())) {
+        settleBeneath(editor, chosen.value());
+      }
+      return null;
+    }
+    Discrepancies crossed = editor.state().discrepancies(editor.history(), past);
+    if (crossed != null && Reconciliation.settles(editor, conflict, path, chosen, crossed, past)) {
+      return null;
+    }
     if (conflict.kind() == Conflict.Kind.TEXT) {
       Location text = editor.root().require(conflict.pointer());
       boolean isReopened = editor.state().reopened.places().contains(path);
@@ -98,47 +111,62 @@ if (crossed != null && Reconciliation.settles(editor, conflict, path, chosen, cr
           touchDisputed(editor, text, conflict);
         }
         settleText(editor, text, chosen.value().getAsString());
-return null;
+        return null;
       }
     }
     String list = Pointer.parent(conflict.pointer());
-Location parent = editor.root().require(list);
+    Location parent = editor.root().require(list);
     if (conflict.index() >= 0) {
       // Removing it again, now that its edits have been seen, ends the conflict.
       editor.emit(Kind.REMOVE, path, Value.NULL);
-      return chosen.removed() ? null : Pointer.child(list, "" + bringBack(editor, parent, conflict, chosen.value(), start));
-} else if (chosen.removed()) { editor.remove(parent, path); return null; }
-editor.set(path, start.apply(chosen.value()));
-return conflict.pointer();
-}
+      return chosen.removed()
+          ? null
+          : Pointer.child(list, "" + bringBack(editor, parent, conflict, chosen.value(), start));
+    } else if (chosen.removed()) {
+      editor.remove(parent, path);
+      return null;
+    }
+    editor.set(path, start.apply(chosen.value()));
+    return conflict.pointer();
+  }
 
-/** Makes the choice inside a restored document that gives it this value. */
-private void settleBeneath(Editor editor, JsonElement whole) {
-  for (Finding inner : ConflictFinder.find(editor.state(), editor.history(), past)) {
-    for (Conflict.Value each : inner.conflict().values()) {
-      if (!inner.isOfFile() && inner.path().length > 0 && !each.removed() && Json.equal(whole, Deletion.valueWith(editor.state(), inner.conflict(), each))) {
-        settle(editor, inner.conflict(), inner.path(), each, UnaryOperator.identity());
-RestoreMark.add(new Transaction(editor), List.of());
-return;
+  /** Makes the choice inside a restored document that gives it this value. */
+  private void settleBeneath(Editor editor, JsonElement whole) {
+    for (Finding inner : ConflictFinder.find(editor.state(), editor.history(), past)) {
+      for (Conflict.Value each : inner.conflict().values()) {
+        if (!inner.isOfFile()
+            && inner.path().length > 0
+            && !each.removed()
+            && Json.equal(whole, Deletion.valueWith(editor.state(), inner.conflict(), each))) {
+          settle(editor, inner.conflict(), inner.path(), each, UnaryOperator.identity());
+          RestoreMark.add(new Transaction(editor), List.of());
+          return;
+        }
       }
     }
+    new Differ(editor).update(editor.root(), whole);
   }
-  new Differ(editor).update(editor.root(), whole);
-}
 
-/** Returns its index. It replaces an unedited row with its id, as going back leaves one. */
-private static int bringBack(Editor editor, Location list, Conflict conflict, JsonElement row, UnaryOperator<JsonElement> start) {
-  String id = Row.of(row).id;
-  List<SharedList.Item> items = list.slot().list().shownItems();
-  for (int i = 0; i < items.size(); i++) {
-    if (items.get(i).origin.isRestored() && items.get(i).isUnedited() && Row.of(items.get(i).slot.toJson()).hasId(id)) {
-      editor.set(list.item(i).path, start.apply(row));
-      return i;
+  /** Returns its index. It replaces an unedited row with its id, as going back leaves one. */
+  private static int bringBack(
+      Editor editor,
+      Location list,
+      Conflict conflict,
+      JsonElement row,
+      UnaryOperator<JsonElement> start) {
+    String id = Row.of(row).id;
+    List<SharedList.Item> items = list.slot().list().shownItems();
+    for (int i = 0; i < items.size(); i++) {
+      if (items.get(i).origin.isRestored()
+          && items.get(i).isUnedited()
+          && Row.of(items.get(i).slot.toJson()).hasId(id)) {
+        editor.set(list.item(i).path, start.apply(row));
+        return i;
+      }
     }
+    editor.insert(list, conflict.index(), start.apply(row));
+    return conflict.index();
   }
-  editor.insert(list, conflict.index(), start.apply(row));
-  return conflict.index();
-}
 
   /**
    * Splices by letters, not by words. That mostly only erases, so two devices that make the same
@@ -151,14 +179,16 @@ private static int bringBack(Editor editor, Location list, Conflict conflict, Js
       listed.clashes.forEach(clash -> editor.touch(text, clash.anchor));
     }
     int[] letters = wanted.codePoints().toArray();
-boolean hasTyped = false;
+    boolean hasTyped = false;
     for (Alignment.Gap gap : Alignment.gapsFromEnd(letters(shared.content()), letters(wanted))) {
       String typed = new String(letters, gap.newStart(), gap.newLength());
       editor.splice(text, gap.oldStart(), gap.oldLength(), typed);
-hasTyped |= !typed.isEmpty(); } settleClashes(editor, text);
-if (hasTyped) {
-ChoiceMark.add(editor);
-}
+      hasTyped |= !typed.isEmpty();
+    }
+    settleClashes(editor, text);
+    if (hasTyped) {
+      ChoiceMark.add(editor);
+    }
   }
 
   /** A reopened conflict has no clashes in the real text. They lie where its versions differ. */

@@ -27,7 +27,8 @@ public final class RestoreMark {
    */
   public static void add(Transaction transaction, List<Hash> version) {
     Editor editor = transaction.editor;
-    if (editor.operations().stream().anyMatch(each -> each.kind() == Kind.INSERT || each.kind() == Kind.TYPE)) {
+    if (editor.operations().stream()
+        .anyMatch(each -> each.kind() == Kind.INSERT || each.kind() == Kind.TYPE)) {
       StringJoiner name = new StringJoiner(" ").add(NAME);
       if (version.size() <= Change.MAX_DEPENDENCIES) {
         version.forEach(head -> name.add(Base64.getEncoder().encodeToString(head.toBytes())));
@@ -43,7 +44,8 @@ public final class RestoreMark {
   /** The heads that a mark names. */
   static List<Hash> versionOf(Operation mark) {
     List<Hash> heads = new ArrayList<>();
-    for (Matcher head = HEAD.matcher(String.valueOf(mark.path().key)); head.find() && heads.size() < Change.MAX_DEPENDENCIES; ) {
+    for (Matcher head = HEAD.matcher(String.valueOf(mark.path().key));
+        head.find() && heads.size() < Change.MAX_DEPENDENCIES; ) {
       heads.add(Hash.fromBytes(Base64.getDecoder().decode(head.group(1))));
     }
     return heads;

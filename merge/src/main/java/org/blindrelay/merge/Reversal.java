@@ -45,10 +45,10 @@ public final class Reversal {
   private final List<Rivals.Fork> forks = new ArrayList<>();
   private boolean hasLosers;
 
-  /** With its whole mark, and with only the part that must follow its operations. */
+  /** With its whole mark. */
   private final int bytes;
 
-  private int leastBytes;
+  private boolean isWhole = true;
 
   private Reversal(UndoHistory history, Set<Hash> undone, int maxBytes) {
     this.intended = Intended.of(history, undone);
@@ -75,16 +75,29 @@ public final class Reversal {
     return new Reversal(history, Set.of(), maxBytes);
   }
 
-  /** Whether its operations fit in a change. */
-  public boolean fits() {
-    return leastBytes <= maxBytes;
+  /**
+   * Whether it does all that is to be done. If that does not fit in a change it does a part, and
+   * leaves the document crossed, for {@link #correcting} to go on with.
+   */
+  public boolean isWhole() {
+    return isWhole;
   }
 
   private void plan(Transaction trial) {
     Correction correction = new Correction(trial, intended, !undone.isEmpty());
+    try {
+      correction.make();
+    } catch (Draft.Full e) {
+      isWhole = false;
+    }
     operations.addAll(trial.editor.operations());
-    leastBytes = new Draft(operations, trial.editor.history()).size() + SPARE_BYTES;
     originals.addAll(correction.originals);
+    isWhole &=
+        !ReversalPart.cut(operations, originals, trial.editor.history(), maxBytes - SPARE_BYTES);
+    if (!isWhole) {
+      trial.editor.operations().clear();
+      return;
+    }
     forks.addAll(correction.rivals.forks);
     hasLosers = correction.rivals.hasLosers;
     reopened.addAll(MissingConflicts.places(correction));
@@ -97,7 +110,7 @@ public final class Reversal {
    */
   public Hash commit(Sink sink) {
     List<Consumer<Transaction>> edits = new ArrayList<>();
-    if (bytes > maxBytes) {
+    if (bytes > maxBytes || !isWhole) {
       edits.addAll(parts());
       edits.add(edit(operations, List.of(), reopened, Set.of()));
     } else {
@@ -181,7 +194,11 @@ public final class Reversal {
       }
       List<Path> paths = new ArrayList<>(places);
       paths.replaceAll(path -> path.withItems(there));
-      UndoMark.write(editor, intended.covered, renumber(copied, editor), paths, named);
+      if (isWhole) {
+        UndoMark.write(editor, intended.covered, renumber(copied, editor), paths, named);
+      } else {
+        UndoMark.writeUnfinished(editor, intended.covered);
+      }
     };
   }
 }

@@ -127,20 +127,22 @@ final class Rivals {
   }
 
   /** With the changes that made the items on a path, which a write there must follow. */
-private static List<Integer> withInserters(List<Integer> nodes, Path path) {
-List<Integer> base = new ArrayList<>(nodes);
+  private static List<Integer> withInserters(List<Integer> nodes, Path path) {
+    List<Integer> base = new ArrayList<>(nodes);
     for (int steps = 1; steps <= path.length; steps++) {
       if (path.prefix(steps).key == null) {
         base.add(Ids.node(path.prefix(steps).item));
       }
     }
     return base;
-}
+  }
 
-/** Returns false if the path leads through an item that the correction itself makes. */
-private boolean fork(List<Integer> after, Kind kind, Path path, Slot wanted, Write write) {
-List<Integer> base = withInserters(after, path);
-if (base.contains(history.size())) { return false; }
+  /** Returns false if the path leads through an item that the correction itself makes. */
+  private boolean fork(List<Integer> after, Kind kind, Path path, Slot wanted, Write write) {
+    List<Integer> base = withInserters(after, path);
+    if (base.contains(history.size())) {
+      return false;
+    }
     List<Long> originals = new ArrayList<>();
     if (write.value().type() == ValueType.STRING) {
       long first = Ids.seed(write.node());
@@ -167,11 +169,11 @@ if (base.contains(history.size())) { return false; }
   }
 
   /** Whether a write that shows hides others' edits of the old value. */
-static boolean hidesEdits(Slot slot) {
-  return !slot.writes().isEmpty() && (!slot.survivors().isEmpty() || hasLostEdits(slot));
-}
+  static boolean hidesEdits(Slot slot) {
+    return !slot.writes().isEmpty() && (!slot.survivors().isEmpty() || hasLostEdits(slot));
+  }
 
-private static boolean hasLostEdits(Slot slot) {
+  private static boolean hasLostEdits(Slot slot) {
     List<Integer> editors = new ArrayList<>();
     slot.forEachLostEdit(slot.type(), editors::add);
     return !editors.isEmpty();

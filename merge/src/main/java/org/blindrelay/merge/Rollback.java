@@ -1,12 +1,12 @@
 package org.blindrelay.merge;
 
-import org.blindrelay.format.Hash;
-import java.util.List;
 import com.google.gson.JsonObject;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import org.blindrelay.format.Hash;
 
 /**
  * The edit that gives a document the value and the attachments of one of its past versions. It
@@ -18,8 +18,8 @@ public final class Rollback implements Consumer<Transaction> {
 
   private final List<Hash> version;
 
-public Rollback(Document past) {
-version = past.heads();
+  public Rollback(Document past) {
+    version = past.heads();
     value = past.value();
     attachments = past.attachments();
   }
@@ -36,7 +36,9 @@ version = past.heads();
     attachments.forEach(
         (name, reference) -> {
           if (!Arrays.equals(reference, present.get(name))) {
-            transaction.attach(name, reference); } });
-RestoreMark.add(transaction, version);
+            transaction.attach(name, reference);
+          }
+        });
+    RestoreMark.add(transaction, version);
   }
 }

@@ -53,13 +53,13 @@ final class Rounds {
   }
 
   /** Some of the rest, such that whoever saw them saw all of it. */
-List<Integer> fronts() {
-List<Integer> fronts = new ArrayList<>(chains.size());
-chains.forEach(chain -> fronts.add(chain.getFirst()));
-return fronts;
-}
+  List<Integer> fronts() {
+    List<Integer> fronts = new ArrayList<>(chains.size());
+    chains.forEach(chain -> fronts.add(chain.getFirst()));
+    return fronts;
+  }
 
-/** Latest first, and no more than {@link TextReview#MAX_SIDES}. */
+  /** Latest first, and no more than {@link TextReview#MAX_SIDES}. */
   List<Integer> next() {
     chains.sort(Comparator.comparing(Deque::getFirst, latestFirst));
     List<Integer> latest = new ArrayList<>(2);

@@ -47,20 +47,22 @@ final class Row {
   }
 
   static Row of(JsonElement value) {
-return new Row(0, value);
-}
+    return new Row(0, value);
+  }
 
-boolean hasId(@Nullable String other) {
-return id != null && id.equals(other);
-}
+  boolean hasId(@Nullable String other) {
+    return id != null && id.equals(other);
+  }
 
-/** Whether they have one id, or have none and agree in most of their members. */
-boolean resembles(Row other) {
-  long equal = fields.entrySet().stream().filter(other.fields.entrySet()::contains).count();
-  return id != null || other.id != null ? hasId(other.id) : printed.equals(other.printed) || 2 * equal > Math.min(fields.size(), other.fields.size());
-}
+  /** Whether they have one id, or have none and agree in most of their members. */
+  boolean resembles(Row other) {
+    long equal = fields.entrySet().stream().filter(other.fields.entrySet()::contains).count();
+    return id != null || other.id != null
+        ? hasId(other.id)
+        : printed.equals(other.printed) || 2 * equal > Math.min(fields.size(), other.fields.size());
+  }
 
-private void addField(String column, JsonElement value) {
+  private void addField(String column, JsonElement value) {
     if (value instanceof JsonObject object) {
       object.asMap().forEach((key, child) -> addField(Pointer.child(column, key), child));
     } else {

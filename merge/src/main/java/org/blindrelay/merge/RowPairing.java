@@ -1,6 +1,5 @@
 package org.blindrelay.merge;
 
-import java.util.Objects;
 import com.google.gson.JsonArray;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -8,6 +7,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -71,7 +71,7 @@ final class RowPairing {
 
   private final Group all;
   private final Columns columns;
-private final boolean isLabelled;
+  private final boolean isLabelled;
 
   /** Rows that two equally telling columns would pair differently. */
   private final Set<Row> disputed = new HashSet<>();
@@ -79,29 +79,34 @@ private final boolean isLabelled;
   private RowPairing(List<Row> before, List<Row> after) {
     this.all = new Group(before, after);
     this.columns = new Columns(before, after);
-this.isLabelled = columns.areLabelled(before) && columns.areLabelled(after);
+    this.isLabelled = columns.areLabelled(before) && columns.areLabelled(after);
   }
 
   static RowPairing of(JsonArray before, JsonArray after) {
     RowPairing pairing = new RowPairing(Row.of(before), Row.of(after));
     pairing.pairAll();
-    return pairing; }
+    return pairing;
+  }
 
   /**
- * Whether an item of the new list may be another row than its partner: a plain value of that is
- * gone, and neither an id nor a label says that they are one.
- */
-boolean isGuess(int index) {
-  Row row = all.after.get(index);
-  Row old = row.partner;
-  return old != null
-      && !row.hasId(old.id)
-      && !(isLabelled && Objects.equals(columns.labelsOf(old), columns.labelsOf(row)))
-      && old.fields.entrySet().stream().anyMatch(field -> !field.getValue().startsWith("[") && !field.getValue().equals(row.fields.get(field.getKey())));
-}
+   * Whether an item of the new list may be another row than its partner: a plain value of that is
+   * gone, and neither an id nor a label says that they are one.
+   */
+  boolean isGuess(int index) {
+    Row row = all.after.get(index);
+    Row old = row.partner;
+    return old != null
+        && !row.hasId(old.id)
+        && !(isLabelled && Objects.equals(columns.labelsOf(old), columns.labelsOf(row)))
+        && old.fields.entrySet().stream()
+            .anyMatch(
+                field ->
+                    !field.getValue().startsWith("[")
+                        && !field.getValue().equals(row.fields.get(field.getKey())));
+  }
 
-/** For each item of the new list, its index in the old one, or {@link #NEW}. */
-int[] oldIndexes() {
+  /** For each item of the new list, its index in the old one, or {@link #NEW}. */
+  int[] oldIndexes() {
     return all.after.stream()
         .mapToInt(row -> row.partner == null ? NEW : row.partner.index)
         .toArray();

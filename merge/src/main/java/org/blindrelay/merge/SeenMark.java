@@ -39,6 +39,10 @@ public final class SeenMark {
     }
   }
 
+  public static boolean isIn(Change change) {
+    return read(ChangeSummary.operations(change.plaintext())) != null;
+  }
+
   static boolean is(Operation operation) {
     return operation.kind() == Kind.DETACH
         && String.valueOf(operation.path().key).startsWith(PREFIX);

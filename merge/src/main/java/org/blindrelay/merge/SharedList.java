@@ -30,19 +30,20 @@ final class SharedList implements Container {
     final long position;
     private boolean shown;
     private Editors editors = Editors.NONE;
-Guesses guesses = Guesses.NONE;
-Origin origin = Origin.NONE;
+    Guesses guesses = Guesses.NONE;
+    Origin origin = Origin.NONE;
 
     private Item(long id, long position, Slot slot, boolean shown) {
       this.id = id;
       this.position = position;
       this.slot = slot;
-      this.shown = shown; }
+      this.shown = shown;
+    }
 
-boolean isUnedited() {
-return editors.isEmpty();
-}
-}
+    boolean isUnedited() {
+      return editors.isEmpty();
+    }
+  }
 
   private record Body(Sequence sequence, Map<Long, Item> byId, Map<Long, Item> byPosition) {
     Body(Sequence sequence) {
@@ -66,18 +67,18 @@ return editors.isEmpty();
   private final List<Slot> loaded = new ArrayList<>();
 
   /** Whether one of those is in {@link Doubts}. */
-private boolean loadedDoubts;
+  private boolean loadedDoubts;
 
-/** What the other slots take meanwhile. */
+  /** What the other slots take meanwhile. */
   private long hiddenBytes;
 
   /** By the id of a removed item, the edits inside it that none of its removals saw. */
   private Map<Long, Editors> lostEdits = Map.of();
 
   /** The slots of removed items, where the {@link Context} asks for them. */
-private Map<Long, Slot> removed = Map.of();
+  private Map<Long, Slot> removed = Map.of();
 
-/** The ids by the changes that made or edited them, once many have outlived an overwrite. */
+  /** The ids by the changes that made or edited them, once many have outlived an overwrite. */
   private @Nullable Chains<Long> survivors;
 
   static SharedList read(StateReader in, int depth) {
@@ -93,7 +94,7 @@ private Map<Long, Slot> removed = Map.of();
       list.putLostEdits(in.id(in.root), Editors.read(in.root, in));
     }
     list.loadedDoubts = in.root.varint(1) == 1;
-list.body = in.detail(detail -> list.readBody(detail, in, hidden));
+    list.body = in.detail(detail -> list.readBody(detail, in, hidden));
     return list;
   }
 
@@ -104,15 +105,15 @@ list.body = in.detail(detail -> list.readBody(detail, in, hidden));
       long id = detail.varint(1) == 0 ? position : in.id(detail);
       Item item = new Item(id, position, loaded.get(i), true);
       item.editors = Editors.read(detail, in);
-item.guesses = Guesses.read(detail, in);
-item.origin = Origin.read(detail, in);
+      item.guesses = Guesses.read(detail, in);
+      item.origin = Origin.read(detail, in);
       parts.add(item);
     }
     for (Slot slot : hidden) {
       Item item = new Item(in.id(detail), in.id(detail), slot, false);
       item.editors = Editors.read(detail, in);
-item.guesses = Guesses.read(detail, in);
-item.origin = Origin.read(detail, in);
+      item.guesses = Guesses.read(detail, in);
+      item.origin = Origin.read(detail, in);
       check(parts.sequence().contains(item.position), "a list item has no position");
       parts.add(item);
     }
@@ -140,7 +141,9 @@ item.origin = Origin.read(detail, in);
               lost.getValue().write(out.root, out.numbering);
             });
     out.root.varint(doubts().isEmpty() ? 0 : 1);
-out.detail( detail -> { SequenceCodec.write(sequence(), detail, out.numbering);
+    out.detail(
+        detail -> {
+          SequenceCodec.write(sequence(), detail, out.numbering);
           for (Item item : items) {
             if (!item.shown) {
               out.id(detail, item.id);
@@ -151,8 +154,8 @@ out.detail( detail -> { SequenceCodec.write(sequence(), detail, out.numbering);
               detail.varint(0);
             }
             item.editors.write(detail, out.numbering);
-item.guesses.write(detail, out.numbering);
-item.origin.write(detail, out);
+            item.guesses.write(detail, out.numbering);
+            item.origin.write(detail, out);
           }
         });
   }
@@ -181,12 +184,12 @@ item.origin.write(detail, out);
   }
 
   /** The same, or the slot of a removed item that was kept. */
-@Nullable Slot slotEvenIfRemoved(long id) {
-Slot slot = slot(id);
-return slot == null ? removed.get(id) : slot;
-}
+  @Nullable Slot slotEvenIfRemoved(long id) {
+    Slot slot = slot(id);
+    return slot == null ? removed.get(id) : slot;
+  }
 
-/** The visible slots in order. */
+  /** The visible slots in order. */
   List<Slot> slots() {
     if (!body.isRead()) {
       return loaded;
@@ -203,14 +206,17 @@ return slot == null ? removed.get(id) : slot;
     }
     long position = operation.id();
     sequence().insert(operation.place(), position, 1, -1, context);
+    if (context.isDoomed) {
+      return;
+    }
     if (operation.kind() == Kind.INSERT) {
       Slot slot = new Slot();
       if (!context.held) {
         slot.set(operation.value(), context);
       }
       Item item = new Item(position, position, slot, false);
-item.origin = context.origin;
-add(item, context);
+      item.origin = context.origin;
+      add(item, context);
       noteForOverwrites(position, context);
       return;
     }
@@ -219,8 +225,8 @@ add(item, context);
       remove(item, context);
       Item moved = new Item(item.id, position, item.slot, false);
       moved.editors = item.editors;
-moved.guesses = item.guesses;
-moved.origin = item.origin;
+      moved.guesses = item.guesses;
+      moved.origin = item.origin;
       add(moved, context);
     }
   }
@@ -236,21 +242,28 @@ moved.origin = item.origin;
     Item item = body.get().byId().get(id);
     if (item != null) {
       item.slot.apply(operation, steps, context);
-      show(item, item.slot.isVisible(), context); } else if (removed.containsKey(id)) {
-requireNonNull(removed.get(id)).apply(operation, steps, context);
-} if (context.held || context.node == Ids.node(id)) {
+      show(item, item.slot.isVisible(), context);
+    } else if (removed.containsKey(id)) {
+      requireNonNull(removed.get(id)).apply(operation, steps, context);
+    }
+    if (context.held || context.node == Ids.node(id)) {
       return;
     }
     if (item != null) {
       Editors old = item.editors;
       Guesses guesses = item.guesses;
-Origin origin = item.origin;
-if (operation.kind() == Kind.SET && operation.path().length == steps) {
-item.origin = Origin.NONE;
-}
-item.editors = old.with(context);
-item.guesses = guesses.with(operation, steps, old, context);
-context.onUndo(() -> { item.editors = old; item.guesses = guesses; item.origin = origin; });
+      Origin origin = item.origin;
+      if (operation.kind() == Kind.SET && operation.path().length == steps) {
+        item.origin = Origin.NONE;
+      }
+      item.editors = old.with(context);
+      item.guesses = guesses.with(operation, steps, old, context);
+      context.onUndo(
+          () -> {
+            item.editors = old;
+            item.guesses = guesses;
+            item.origin = origin;
+          });
     } else if (sequence().contains(id) && id != Ids.START) {
       setLostEdits(id, lostEdits.getOrDefault(id, Editors.NONE).with(context), context);
     }
@@ -276,11 +289,14 @@ context.onUndo(() -> { item.editors = old; item.guesses = guesses; item.origin =
   private void forget(long id, Context context) {
     setLostEdits(id, editorsOf(id).unseenBy(context), context);
     Item item = body.get().byId().get(id);
-    if (item != null) { remove(item, context);
-if (context.keepsRemoved) {
-removed = removed.isEmpty() ? new HashMap<>() : removed;
-removed.put(id, item.slot);
-} } }
+    if (item != null) {
+      remove(item, context);
+      if (context.keepsRemoved) {
+        removed = removed.isEmpty() ? new HashMap<>() : removed;
+        removed.put(id, item.slot);
+      }
+    }
+  }
 
   /** Those of the items, and of the removed ones with lost edits. */
   private List<Long> ids() {
@@ -321,17 +337,19 @@ removed.put(id, item.slot);
   }
 
   Doubts doubts() {
-return Doubts.among(body.isRead() || loadedDoubts ? shownItems() : List.of());
-}
+    return Doubts.among(body.isRead() || loadedDoubts ? shownItems() : List.of());
+  }
 
-/** The ids of the removed items that have some, in the same order on every device. */
-List<Long> lostEditsInOrder(History history) {
-List<Long> gone = new ArrayList<>(lostEdits.keySet());
-gone.sort(Comparator.<Long, Integer>comparing(Ids::node, history::compare).thenComparingInt(Ids::code));
-return gone;
-}
+  /** The ids of the removed items that have some, in the same order on every device. */
+  List<Long> lostEditsInOrder(History history) {
+    List<Long> gone = new ArrayList<>(lostEdits.keySet());
+    gone.sort(
+        Comparator.<Long, Integer>comparing(Ids::node, history::compare)
+            .thenComparingInt(Ids::code));
+    return gone;
+  }
 
-Map<Long, Editors> lostEdits() {
+  Map<Long, Editors> lostEdits() {
     return lostEdits;
   }
 
@@ -376,13 +394,18 @@ Map<Long, Editors> lostEdits() {
     }
     if (body.isRead()) {
       for (Item item : body.get().byId().values()) {
-        bytes += Footprint.ITEM + item.slot.footprint() + item.editors.footprint() + item.guesses.footprint();
+        bytes +=
+            Footprint.ITEM
+                + item.slot.footprint()
+                + item.editors.footprint()
+                + item.guesses.footprint();
       }
     }
     for (Slot slot : removed.values()) {
-bytes += Footprint.ENTRY + slot.footprint();
-}
-for (Editors editors : lostEdits.values()) { bytes += Footprint.ITEM + editors.footprint();
+      bytes += Footprint.ENTRY + slot.footprint();
+    }
+    for (Editors editors : lostEdits.values()) {
+      bytes += Footprint.ITEM + editors.footprint();
     }
     return Footprint.SEQUENCE + bytes + (survivors == null ? 0 : survivors.footprint());
   }

@@ -19,7 +19,10 @@ final class StaleConflicts {
         .forEach(suspect -> real.put(suspect.path(), suspect));
     for (Suspect suspect : Suspects.in(editor.state().value, editor.history())) {
       Suspect counterpart = real.get(intended.copies.at(suspect.path()).path);
-      boolean isEdited = counterpart != null && !counterpart.editors().isEmpty() && !intended.isMoot(counterpart.path());
+      boolean isEdited =
+          counterpart != null
+              && !counterpart.editors().isEmpty()
+              && !intended.isMoot(counterpart.path());
       if (suspect instanceof AtSlot at) {
         if (isJoined(at) && !(counterpart instanceof AtSlot other && isJoined(other))) {
           editor.keep(at.path(), at.slot());

@@ -29,10 +29,10 @@ final class State {
   private @Nullable Discrepancies discrepancies;
   private long discrepancyBytes;
 
-/** Null until they are read, unless the {@link Intended} document keeps them itself. */
-@Nullable LiftedVeils veils;
+  /** Null until they are read, unless the {@link Intended} document keeps them itself. */
+  @Nullable LiftedVeils veils;
 
-boolean keepsVeils;
+  boolean keepsVeils;
 
   /** Whether operations on the value are passed over. */
   boolean isOutline;
@@ -96,13 +96,16 @@ boolean keepsVeils;
         blind.attachmentWritten();
       }
       default -> {
-        if (!isOutline) {
+        if (!isOutline && !(context.isDoomed && operation.kind() == Operation.Kind.SET)) {
           descend(value, operation, context);
         }
-        if (veils != null && !keepsVeils && !context.isTrial() && veils.concerns(operation, context)) {
-veils = null;
-}
-if (recall != null && !context.isTrial()) {
+        if (veils != null
+            && !keepsVeils
+            && !context.isTrial()
+            && veils.concerns(operation, context)) {
+          veils = null;
+        }
+        if (recall != null && !context.isTrial()) {
           recall.follow(operation, context);
           recall = recall.isTooLarge() ? null : recall;
         }
@@ -121,14 +124,14 @@ if (recall != null && !context.isTrial()) {
   }
 
   /** They are kept for next time. */
-LiftedVeils veils(History history, Steps past) {
-  if (veils == null) {
-    veils = crossings.hasHeld() ? LiftedVeils.read(history, past) : new LiftedVeils();
+  LiftedVeils veils(History history, Steps past) {
+    if (veils == null) {
+      veils = crossings.hasHeld() ? LiftedVeils.read(history, past) : new LiftedVeils();
+    }
+    return veils;
   }
-  return veils;
-}
 
-/** Null unless it is crossed. They are kept until the next change. */
+  /** Null unless it is crossed. They are kept until the next change. */
   @Nullable Discrepancies discrepancies(History history, Past past) {
     if (!crossings.isCrossed()) {
       discrepancies = null;
@@ -142,7 +145,8 @@ LiftedVeils veils(History history, Steps past) {
   long recallFootprint() {
     return blind.recallFootprint()
         + (discrepancies == null ? 0 : discrepancyBytes)
-        + reopened.recallFootprint() + (veils == null ? 0 : veils.footprint())
+        + reopened.recallFootprint()
+        + (veils == null ? 0 : veils.footprint())
         + (recall == null ? 0 : recall.footprint());
   }
 

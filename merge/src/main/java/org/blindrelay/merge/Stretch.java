@@ -52,7 +52,8 @@ final class Stretch {
       for (int i = 0; i < edits.size(); i++) {
         follows |= history.saw(node, edits.get(i)) ? 1 << i : 0;
       }
-      if (Integer.bitCount(follows) == 1 && sides.stream().noneMatch(last -> history.saw(last, node))) {
+      if (Integer.bitCount(follows) == 1
+          && sides.stream().noneMatch(last -> history.saw(last, node))) {
         int side = Integer.numberOfTrailingZeros(follows);
         if (sides.get(side).equals(edits.get(side))) {
           sides.set(side, node);

@@ -1,8 +1,6 @@
 package org.blindrelay.merge;
 
-
 import java.util.ArrayList;
-
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
@@ -40,7 +38,10 @@ final class Suspects {
       String pointer,
       Slot slot,
       @Nullable TextReview review,
-      boolean hidesSuspects, boolean isGuessed, boolean isDoubled) implements Suspect {
+      boolean hidesSuspects,
+      boolean isGuessed,
+      boolean isDoubled)
+      implements Suspect {
     @Override
     public boolean needsHistory() {
       return hidesSuspects || isGuessed || isDoubled || !editors.isEmpty();
@@ -68,10 +69,12 @@ final class Suspects {
   /** Paths are made only when needed, since a list item's id lies in a section. */
   private void visit(SharedMap map, String pointer, Supplier<Path> path) {
     map.forEachSlot(
-        (key, slot) -> visit(slot, Pointer.child(pointer, key), () -> path.get().key(key), false, false));
+        (key, slot) ->
+            visit(slot, Pointer.child(pointer, key), () -> path.get().key(key), false, false));
   }
 
-  private void visit(Slot slot, String pointer, Supplier<Path> path, boolean isGuessed, boolean isDoubled) {
+  private void visit(
+      Slot slot, String pointer, Supplier<Path> path, boolean isGuessed, boolean isDoubled) {
     ValueType type = slot.type();
     Set<Integer> editors = new TreeSet<>();
     slot.survivors().forEach(survivor -> survivor.forEachWriter(editors::add));
@@ -87,7 +90,16 @@ final class Suspects {
           .filter(rival -> rival != type)
           .distinct()
           .forEach(rival -> hidden.visitContent(slot, rival, pointer, path));
-      found.add(new AtSlot(path.get(), editors, pointer, slot, review, !hidden.found.isEmpty(), isGuessed, isDoubled));
+      found.add(
+          new AtSlot(
+              path.get(),
+              editors,
+              pointer,
+              slot,
+              review,
+              !hidden.found.isEmpty(),
+              isGuessed,
+              isDoubled));
     }
     visitContent(slot, type, pointer, path);
   }
@@ -109,9 +121,14 @@ final class Suspects {
   private void visit(SharedList list, String pointer, Supplier<Path> path) {
     List<Slot> slots = new ArrayList<>(list.slots());
     Doubts doubts = list.doubts();
-for (int i = 0; i < slots.size(); i++) {
+    for (int i = 0; i < slots.size(); i++) {
       int index = i;
-      visit(slots.get(i), pointer + "/" + i, () -> path.get().item(list.itemAt(index).id), doubts.guessed().get(i), doubts.doubled().get(i));
+      visit(
+          slots.get(i),
+          pointer + "/" + i,
+          () -> path.get().item(list.itemAt(index).id),
+          doubts.guessed().get(i),
+          doubts.doubled().get(i));
     }
     for (long id : list.lostEditsInOrder(history)) {
       Set<Integer> editors = new TreeSet<>();

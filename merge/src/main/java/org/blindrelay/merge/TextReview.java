@@ -1,7 +1,6 @@
 package org.blindrelay.merge;
 
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -11,7 +10,6 @@ import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Predicate;
-import java.util.stream.IntStream;
 import org.blindrelay.format.PublicKey;
 import org.blindrelay.merge.Erasures.Piece;
 
@@ -19,9 +17,9 @@ import org.blindrelay.merge.Erasures.Piece;
  * Finds what a merged text says that none of its authors wrote.
  *
  * <p>It goes through the text from one shown separator to the next, with all that was erased there.
- * If edits of such a place are concurrent, a {@link Stretch} tells whether they clash. An edit that saw them
- * settles that only if it erases what someone else wrote there, or is a {@link Editor#touch}:
- * whoever types on may not have noticed.
+ * If edits of such a place are concurrent, a {@link Stretch} tells whether they clash. An edit that
+ * saw them settles that only if it erases what someone else wrote there, or is a {@link
+ * Editor#touch}: whoever types on may not have noticed.
  */
 final class TextReview {
   /** More concurrent edits of one place than this are not told apart. */
@@ -31,7 +29,7 @@ final class TextReview {
   private static final int REACH = 128;
 
   /** Of more clashes that followed each other in one word, the last so many are told apart. */
-private static final int MAX_CLASHES = 64;
+  private static final int MAX_CLASHES = 64;
 
   /** The whole text, with the words that clash as one author left them. */
   record Version(String text, int node) {}
@@ -132,25 +130,32 @@ private static final int MAX_CLASHES = 64;
     List<Integer> edits = Stretch.editsOf(place);
     Set<Integer> all = new HashSet<>(edits);
     place.forEach(run -> all.add(run.inserter()));
-List<Integer> first = null;
-Rounds rounds = new Rounds(edits, history);
-Set<Integer> settlers = null;
-List<Integer> settled = new ArrayList<>(0);
-// Back from the last edits, to the first that clash and that nobody has settled.
-for (int found = 0; found < MAX_CLASHES && from >= done && rounds.hasNext(); ) {
-  List<Integer> last = rounds.next();
-  List<Integer> sides = withSeparators(last, from, to);
-  if (sides.size() > 1 && settled.stream().noneMatch(node -> sawAll(node, last)) && stretch(from, to, sides, Set.of(), REACH, done).clashes()) {
-    first = sides;
-    found++;
-  }
-  if (rounds.isChain()) {
-    break;
-  }
-  settlers = settlers == null ? settlers(place) : settlers;
-  last.stream().filter(settlers::contains).limit(MAX_SIDES - settled.size()).forEach(settled::add);
-if (settled.stream().anyMatch(node -> sawAll(node, rounds.fronts()))) { break; }
-}
+    List<Integer> first = null;
+    Rounds rounds = new Rounds(edits, history);
+    Set<Integer> settlers = null;
+    List<Integer> settled = new ArrayList<>(0);
+    // Back from the last edits, to the first that clash and that nobody has settled.
+    for (int found = 0; found < MAX_CLASHES && from >= done && rounds.hasNext(); ) {
+      List<Integer> last = rounds.next();
+      List<Integer> sides = withSeparators(last, from, to);
+      if (sides.size() > 1
+          && settled.stream().noneMatch(node -> sawAll(node, last))
+          && stretch(from, to, sides, Set.of(), REACH, done).clashes()) {
+        first = sides;
+        found++;
+      }
+      if (rounds.isChain()) {
+        break;
+      }
+      settlers = settlers == null ? settlers(place) : settlers;
+      last.stream()
+          .filter(settlers::contains)
+          .limit(MAX_SIDES - settled.size())
+          .forEach(settled::add);
+      if (settled.stream().anyMatch(node -> sawAll(node, rounds.fronts()))) {
+        break;
+      }
+    }
     if (first != null) {
       clashes.add(stretch(from, to, first, all, runs.size(), done));
     }
@@ -170,18 +175,20 @@ if (settled.stream().anyMatch(node -> sawAll(node, rounds.fronts()))) { break; }
     return sides;
   }
 
-/** An edit in the making has no author yet, so only its touch counts. */
-private Set<Integer> settlers(List<Run> place) {
-  Set<Integer> settlers = new HashSet<>();
-  for (Run run : place) {
-    for (int node : run.erasers) {
-      if (run.inserter() == node || (node < history.size() && !history.ids.author(node).equals(history.ids.author(run.inserter())))) {
-        settlers.add(node);
+  /** An edit in the making has no author yet, so only its touch counts. */
+  private Set<Integer> settlers(List<Run> place) {
+    Set<Integer> settlers = new HashSet<>();
+    for (Run run : place) {
+      for (int node : run.erasers) {
+        if (run.inserter() == node
+            || (node < history.size()
+                && !history.ids.author(node).equals(history.ids.author(run.inserter())))) {
+          settlers.add(node);
+        }
       }
     }
+    return settlers;
   }
-  return settlers;
-}
 
   /** Each write's own text, if several strings that were written at once have been spliced. */
   private void findJoined(List<Slot.Write> writes) {
@@ -228,10 +235,10 @@ private Set<Integer> settlers(List<Run> place) {
   }
 
   private boolean sawAll(int node, List<Integer> others) {
-return others.stream().allMatch(other -> history.saw(node, other));
-}
+    return others.stream().allMatch(other -> history.saw(node, other));
+  }
 
-private boolean areConcurrent(int a, int b) {
+  private boolean areConcurrent(int a, int b) {
     return !history.saw(a, b) && !history.saw(b, a);
   }
 

@@ -1,6 +1,5 @@
 package org.blindrelay.merge;
 
-import java.util.function.BiFunction;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -10,6 +9,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.BiConsumer;
+import java.util.function.BiFunction;
 import org.blindrelay.merge.Operation.Kind;
 import org.jspecify.annotations.Nullable;
 
@@ -252,8 +252,9 @@ final class Translation {
       adopt(List.of(first), here, context);
       between(sequence(intended, here.path, Kind.TYPE), first, last, true, ids);
     } else if (first == last) {
-ids.add(first);
-} else if (text != null) { between(text, first, last, false, ids);
+      ids.add(first);
+    } else if (text != null) {
+      between(text, first, last, false, ids);
     } else {
       // It lies in an item that has been removed, and of which only the original is left.
       Sequence originals = sequence(intended, here.path, Kind.TYPE);
@@ -291,15 +292,20 @@ ids.add(first);
   }
 
   static @Nullable Sequence sequence(Document document, Path path, Kind kind) {
-    Slot slot = slotAt(document.state(), path, SharedList::slotEvenIfRemoved); if (slot == null) { return null; } return kind.editsText() ? slot.text().sequence() : slot.list().sequence();
+    Slot slot = slotAt(document.state(), path, SharedList::slotEvenIfRemoved);
+    if (slot == null) {
+      return null;
+    }
+    return kind.editsText() ? slot.text().sequence() : slot.list().sequence();
   }
 
   /** The slot at a path in the value, whether it shows or not. */
   static @Nullable Slot slotAt(State state, Path path) {
-return slotAt(state, path, SharedList::slot);
-}
+    return slotAt(state, path, SharedList::slot);
+  }
 
-private static @Nullable Slot slotAt(State state, Path path, BiFunction<SharedList, Long, @Nullable Slot> item) {
+  private static @Nullable Slot slotAt(
+      State state, Path path, BiFunction<SharedList, Long, @Nullable Slot> item) {
     if (path.length <= 1) {
       return state.value.slot(String.valueOf(path.key));
     }

@@ -25,6 +25,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class UndoMark {
   private static final String PREFIX = "\0undo ";
+  private static final String UNFINISHED = ":more ";
   private static final Pattern BASE_64 = Pattern.compile("[A-Za-z0-9+/]*");
   private static final Path UNUSED = Path.ROOT.key("");
 
@@ -63,6 +64,10 @@ public final class UndoMark {
         && String.valueOf(operation.path().key).startsWith(PREFIX);
   }
 
+  static boolean isUnfinished(Operation operation) {
+    return is(operation) && String.valueOf(operation.path().key).endsWith(UNFINISHED);
+  }
+
   static String tag(Hash change) {
     return tag(change.toBytes());
   }
@@ -90,6 +95,11 @@ public final class UndoMark {
   /** Makes an empty edit a part of a mark that is too long for its reversal. */
   static void writePart(Editor editor, int covered, List<Long> originals, List<Hash> changes) {
     write(editor, "+" + covered, originals, List.of(), changes);
+  }
+
+  /** Ends the operations that follow such parts, if they are not all that is to be done. */
+  static void writeUnfinished(Editor editor, int covered) {
+    editor.emit(Kind.DETACH, Path.ROOT.key(PREFIX + covered + UNFINISHED), Value.NULL);
   }
 
   private static void write(

@@ -58,7 +58,8 @@ final class UnseenEdits {
   List<Version> at(Path place, Recall recall, LiftedVeils veils) {
     List<Step> steps = new ArrayList<>(recall.at(place));
     steps.sort((a, b) -> history.compare(a.node(), b.node()));
-    List<Edit> lacking = standing(steps, new Replacements(place, steps, veils, state.blind, history));
+    List<Edit> lacking =
+        standing(steps, new Replacements(place, steps, veils, state.blind, history));
     lacking.removeIf(this::isOffered);
     List<Version> versions = new ArrayList<>();
     while (!lacking.isEmpty()) {
@@ -95,7 +96,7 @@ final class UnseenEdits {
         texts.computeIfAbsent(step.target(), unused -> new ArrayList<>()).add(step);
       }
     }
-    
+
     List<Edit> edits = new ArrayList<>();
     for (int i = steps.size() - 1; i >= 0; i--) {
       Step step = steps.get(i);
@@ -103,15 +104,17 @@ final class UnseenEdits {
       if (step.held()) {
         continue;
       }
-boolean adds = kind == Kind.TYPE || kind == Kind.SET || kind == Kind.INSERT || kind == Kind.INCREMENT;
-Replacements.Standing standing = adds ? replacements.unlessReplaced(step) : null;
-if (standing != null && kind == Kind.TYPE) {
-  edits.add(new Edit(step, characters(step, requireNonNull(texts.get(step.target()))), standing));
-} else if (standing != null) {
-  edits.add(new Edit(step, List.of(), standing));
-}
-replacements.add(step);
-}
+      boolean adds =
+          kind == Kind.TYPE || kind == Kind.SET || kind == Kind.INSERT || kind == Kind.INCREMENT;
+      Replacements.Standing standing = adds ? replacements.unlessReplaced(step) : null;
+      if (standing != null && kind == Kind.TYPE) {
+        edits.add(
+            new Edit(step, characters(step, requireNonNull(texts.get(step.target()))), standing));
+      } else if (standing != null) {
+        edits.add(new Edit(step, List.of(), standing));
+      }
+      replacements.add(step);
+    }
     edits.removeIf(edit -> edit.step.operation().kind() == Kind.TYPE && edit.characters.isEmpty());
     Collections.reverse(edits);
     return edits;

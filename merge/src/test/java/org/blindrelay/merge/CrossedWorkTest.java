@@ -13,7 +13,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** People read, edit, choose and delete around undos that others' work has crossed. */
 class CrossedWorkTest {
-  private static final String START = "{'l':[{'id':1,'t':'is  mm'},{'id':2,'t':'crack'}],'n':'Hull is not sound.'}";
+  private static final String START =
+      "{'l':[{'id':1,'t':'is  mm'},{'id':2,'t':'crack'}],'n':'Hull is not sound.'}";
 
   private final List<Device> devices = Device.sharing(3, START);
   private final Device ada = devices.get(0);
@@ -29,8 +30,16 @@ class CrossedWorkTest {
   }
 
   private static void choose(Device device, String pointer, String part) {
-    Conflict conflict = device.conflicts().stream().filter(each -> each.pointer().startsWith(pointer)).findFirst().orElseThrow();
-    int choice = IntStream.range(0, conflict.values().size()).filter(i -> Json.print(conflict.values().get(i).value()).contains(Device.quoted(part))).findFirst().orElseThrow();
+    Conflict conflict =
+        device.conflicts().stream()
+            .filter(each -> each.pointer().startsWith(pointer))
+            .findFirst()
+            .orElseThrow();
+    int choice =
+        IntStream.range(0, conflict.values().size())
+            .filter(i -> Json.print(conflict.values().get(i).value()).contains(Device.quoted(part)))
+            .findFirst()
+            .orElseThrow();
     device.resolve(conflict, choice);
   }
 
@@ -48,7 +57,8 @@ class CrossedWorkTest {
     bo.edit(edit -> edit.remove("/l/0"));
     settleDown();
     ada.undo(ada.edit(edit -> edit.set("/title", "x")));
-    assertThat(Device.offers(ada.conflicts())).containsOnly("/l/- removed", Device.quoted("/l/- {'id':1,'t':'is 12.5 mm'}"));
+    assertThat(Device.offers(ada.conflicts()))
+        .containsOnly("/l/- removed", Device.quoted("/l/- {'id':1,'t':'is 12.5 mm'}"));
   }
 
   @ParameterizedTest
@@ -56,10 +66,19 @@ class CrossedWorkTest {
   void aChoiceTouchesOnlyTheRowsAndWordsInDispute(int choice) {
     Change first = null;
     for (Device device : List.of(bo, ada)) {
-      first = device.edit(edit -> { edit.remove("/l/0"); edit.splice("/n", 8, 4, ""); });
+      first =
+          device.edit(
+              edit -> {
+                edit.remove("/l/0");
+                edit.splice("/n", 8, 4, "");
+              });
     }
     ada.undo(first);
-    cy.edit(edit -> { edit.set("/l/1/t", "40 cm"); edit.splice("/n", 18, 0, " Bent."); });
+    cy.edit(
+        edit -> {
+          edit.set("/l/1/t", "40 cm");
+          edit.splice("/n", 18, 0, " Bent.");
+        });
     bo.pull(ada);
     assertThat(bo.conflicts()).extracting(Conflict::pointer).containsExactly("/l", "/n");
     bo.resolve(bo.conflicts().get(0), choice);
@@ -68,7 +87,9 @@ class CrossedWorkTest {
     settleDown();
 
     String kept = START.replace("crack", "40 cm").replace("sound.", "sound. Bent.");
-    assertThat(cy.json()).isEqualTo(choice == 0 ? kept : kept.replace("not ", "").replace("{'id':1,'t':'is  mm'},", ""));
+    assertThat(cy.json())
+        .isEqualTo(
+            choice == 0 ? kept : kept.replace("not ", "").replace("{'id':1,'t':'is  mm'},", ""));
     assertThat(cy.conflicts()).isEmpty();
   }
 
@@ -91,6 +112,10 @@ class CrossedWorkTest {
       }
     }
     crew.forEach(reader::pull);
+    Document crossed = reader.document;
+    Past past = reader.log.values()::forEach;
+    assertThat(Discrepancies.ofContestedKeys(crossed.state(), crossed.history, past))
+        .isEqualTo(Discrepancies.of(crossed.state(), crossed.history, past));
     for (int left = 50; left > 0 && !reader.conflicts().isEmpty(); left--) {
       Conflict conflict = reader.conflicts().get(0);
       int choice = random.nextInt(conflict.values().size());

@@ -32,7 +32,9 @@ class NoEditIsLostTest {
     EDIT,
     PULL,
     RELOAD,
-    RESOLVE, GO_BACK, UNDO,
+    RESOLVE,
+    GO_BACK,
+    UNDO,
     REDO,
     HOLD,
     ADMIT
@@ -56,7 +58,8 @@ class NoEditIsLostTest {
 
   static IntStream seeds() {
     IntStream onceFailed = IntStream.of(5140);
-return IntStream.concat(IntStream.range(0, 150 * Integer.getInteger("merge.seeds", 1)), onceFailed);
+    return IntStream.concat(
+        IntStream.range(0, 150 * Integer.getInteger("merge.seeds", 1)), onceFailed);
   }
 
   @ParameterizedTest
@@ -84,12 +87,12 @@ return IntStream.concat(IntStream.range(0, 150 * Integer.getInteger("merge.seeds
   }
 
   @ParameterizedTest
-@MethodSource("seeds")
-void amongReturnsToEarlierVersions(int seed) {
-  run(seed, Step.RESOLVE, Step.GO_BACK, Step.GO_BACK);
-}
+  @MethodSource("seeds")
+  void amongReturnsToEarlierVersions(int seed) {
+    run(seed, Step.RESOLVE, Step.GO_BACK, Step.GO_BACK);
+  }
 
-private void run(int seed, Step... more) {
+  private void run(int seed, Step... more) {
     random = new Random(seed * 0x9e3779b97f4a7c15L);
     List<Step> steps = new ArrayList<>(List.of(more));
     steps.addAll(Collections.nCopies(6, Step.EDIT));
@@ -148,7 +151,7 @@ private void run(int seed, Step... more) {
       case PULL -> pull(device, any(devices));
       case RELOAD -> device.document = Device.reload(device.document);
       case RESOLVE -> resolve(device);
-case GO_BACK -> goBack(device);
+      case GO_BACK -> goBack(device);
       case UNDO -> flip(device, "undoes", done, undone);
       case REDO -> flip(device, "redoes", undone, done);
       case HOLD -> {
@@ -166,27 +169,27 @@ case GO_BACK -> goBack(device);
 
   private void write(Device device, RandomEdits.Edit edit) {
     String key = edit.pointer().substring(1, 2);
-    
+
     Hash change = commit(device, key, edit, made -> RandomEdits.perform(edit, made));
-    
+
     ledger.wrote(device, change, key, Ledger.letters(edit));
   }
 
   private void goBack(Device device) {
-  Hash version = any(List.copyOf(device.log.keySet()));
-  View before = View.of(device);
-  Hash change = device.commit(null, new Rollback(Device.replay(device.upTo(List.of(version)))));
-  View after = View.of(device);
-  ledger.replaced(change, before.goneFrom(after));
-  Set<Integer> back = new HashSet<>(after.shown());
-  back.removeAll(before.shown());
-  for (int letter : back) {
-ledger.wrote(device, change, ledger.keysOf(Set.of(letter)).get(0), Set.of(letter));
-}
-  tell(device, "goes back to " + version.brief());
-}
+    Hash version = any(List.copyOf(device.log.keySet()));
+    View before = View.of(device);
+    Hash change = device.commit(null, new Rollback(Device.replay(device.upTo(List.of(version)))));
+    View after = View.of(device);
+    ledger.replaced(change, before.goneFrom(after));
+    Set<Integer> back = new HashSet<>(after.shown());
+    back.removeAll(before.shown());
+    for (int letter : back) {
+      ledger.wrote(device, change, ledger.keysOf(Set.of(letter)).get(0), Set.of(letter));
+    }
+    tell(device, "goes back to " + version.brief());
+  }
 
-private void resolve(Device device) {
+  private void resolve(Device device) {
     List<Conflict> conflicts = device.conflicts();
     if (conflicts.isEmpty()) {
       return;

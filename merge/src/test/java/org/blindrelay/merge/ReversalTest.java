@@ -28,12 +28,13 @@ class ReversalTest {
   private final Map<Device, Deque<Hash>> undone = new HashMap<>();
   private boolean lies;
   private boolean settles;
-private boolean goesBack;
+  private boolean goesBack;
   private boolean undoes = true;
 
   static IntStream seeds() {
     IntStream onceFailed =
-        IntStream.of(150, 321, 463, 931, 1002, 1062, 1432, 1438, 2561, 3300, 3513, 3612, 3957, 5497);
+        IntStream.of(
+            150, 321, 463, 931, 1002, 1062, 1432, 1438, 2561, 3300, 3513, 3612, 3957, 5497);
     return IntStream.concat(
         IntStream.range(0, 150 * Integer.getInteger("merge.seeds", 1)), onceFailed);
   }
@@ -57,14 +58,16 @@ private boolean goesBack;
   }
 
   @ParameterizedTest
-@MethodSource("seeds")
-void goingBackCanBeUndoneAndGivesOneStateInAnyOrder(int seed) {
-  goesBack = true;
-  whenEveryoneHasUndoneEverythingTheStartIsBack(seed);
-  conflictsAreTheSameInAnyOrderAndThroughASnapshot(seed);
-}
+  @MethodSource("seeds")
+  void goingBackCanBeUndoneAndGivesOneStateInAnyOrder(int seed) {
+    goesBack = true;
+    whenEveryoneHasUndoneEverythingTheStartIsBack(seed);
+    conflictsAreTheSameInAnyOrderAndThroughASnapshot(seed);
+  }
 
-@ParameterizedTest @MethodSource("seeds") void anEditAndItsUndoLeaveWhatWasThereAndARedoWhatItMade(int seed) {
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void anEditAndItsUndoLeaveWhatWasThereAndARedoWhatItMade(int seed) {
     Random random = new Random(seed);
     mix(random);
     syncAll();
@@ -105,7 +108,7 @@ void goingBackCanBeUndoneAndGivesOneStateInAnyOrder(int seed) {
     assertThat(device.conflicts()).isEmpty();
     for (Set<String> offered : offers) {
       flip(device, done, undone);
-assertThat(offers(device.conflicts())).isEqualTo(offered);
+      assertThat(offers(device.conflicts())).isEqualTo(offered);
     }
     offers.forEach(unused -> flip(device, undone, done));
     assertThat(device.conflicts()).isEmpty();
@@ -142,10 +145,10 @@ assertThat(offers(device.conflicts())).isEqualTo(offered);
     Intended intended = Intended.withSteps(device.history(), Set.of(), operation -> true);
     List<Conflict> wanted =
         IntendedConflicts.in(intended).stream().map(ConflictFinder.Finding::conflict).toList();
-assertThat(offers(device.conflicts())).containsAll(offers(wanted));
+    assertThat(offers(device.conflicts())).containsAll(offers(wanted));
   }
 
-private void settle(Device device, Random random) {
+  private void settle(Device device, Random random) {
     List<Conflict> conflicts = device.conflicts();
     Conflict conflict = conflicts.get(random.nextInt(conflicts.size()));
     int choice = random.nextInt(conflict.values().size());
@@ -190,12 +193,13 @@ private void settle(Device device, Random random) {
       return;
     }
     if (goesBack && random.nextInt(3) == 0) {
-  List<Change> past = List.copyOf(device.log.values()).subList(0, 1 + random.nextInt(device.log.size()));
-  done.get(device).push(device.commit(null, new Rollback(Device.replay(past))));
-  undone.get(device).clear();
-  return;
-}
-RandomEdits edits = new RandomEdits(random);
+      List<Change> past =
+          List.copyOf(device.log.values()).subList(0, 1 + random.nextInt(device.log.size()));
+      done.get(device).push(device.commit(null, new Rollback(Device.replay(past))));
+      undone.get(device).clear();
+      return;
+    }
+    RandomEdits edits = new RandomEdits(random);
     Consumer<Transaction> edit =
         transaction ->
             RandomEdits.perform(edits.next(transaction.get("").orElseThrow()), transaction);

@@ -1,6 +1,5 @@
 package org.blindrelay.merge;
 
-import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.gson.JsonArray;
@@ -15,6 +14,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** One device saves a whole list, while another edits one of its rows. */
 class SavedRowsTest extends TwoDevices {
@@ -69,80 +69,89 @@ class SavedRowsTest extends TwoDevices {
   }
 
   @ParameterizedTest
-@CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
           {'mm':12,'part':'bow'} | {'mm':12,'part':'aft'} | {'mm':12,'note':'CRACKED','part':'bow'}
           {'at':1,'mm':12}       | {'at':2,'mm':12}       | {'at':1,'mm':12,'note':'CRACKED'}
           {'mm':12,'part':'bow'} | {'mm':12,'part':'aft'} | {'part':'bow'}
           ['bow',12,0]           | ['aft',12,0]           | ['bow',12,7]
           """)
-void anEditOfARowThatWasOnlyGuessedToBeTheSameIsAConflict(String row, String saved, String noted) {
-  for (String chosen : List.of(saved, noted)) {
-    start("{'l':[" + row + "]}");
-    a.put("{'l':[" + saved + "]}");
-    b.put("{'l':[" + noted + "]}");
-    merged();
-    a.edit(edit -> edit.set("/port", "Oslo"));
-    assertThat(a.conflicts()).extracting(Conflict::pointer).containsExactly("/l/0");
-    List<String> rows = a.conflicts().get(0).values().stream().map(each -> Json.print(each.value())).toList();
-    assertThat(rows).contains(Device.quoted(saved), Device.quoted(noted));
+  void anEditOfARowThatWasOnlyGuessedToBeTheSameIsAConflict(
+      String row, String saved, String noted) {
+    for (String chosen : List.of(saved, noted)) {
+      start("{'l':[" + row + "]}");
+      a.put("{'l':[" + saved + "]}");
+      b.put("{'l':[" + noted + "]}");
+      merged();
+      a.edit(edit -> edit.set("/port", "Oslo"));
+      assertThat(a.conflicts()).extracting(Conflict::pointer).containsExactly("/l/0");
+      List<String> rows =
+          a.conflicts().get(0).values().stream().map(each -> Json.print(each.value())).toList();
+      assertThat(rows).contains(Device.quoted(saved), Device.quoted(noted));
 
-    a.resolveUndoAndResolve(rows.indexOf(Device.quoted(chosen)));
-    assertThat(merged()).isEqualTo("{'l':[" + chosen + "],'port':'Oslo'}");
-    assertThat(b.conflicts()).isEmpty();
-  }
-}
-
-@ParameterizedTest
-@ValueSource(strings = {"'id':7", "'name':'bow'", "'frame':'F12'"})
-void anEditOfARowWithANameIsNoConflict(String name) {
-  start("{'l':[{" + name + ",'mm':12}]}");
-  a.put("{'l':[{" + name + ",'mm':9}]}");
-  b.edit(edit -> edit.set("/l/0/note", "CRACKED"));
-  assertThat(merged()).contains("9", "CRACKED");
-  assertThat(a.conflicts()).isEmpty();
-}
-
-@Test
-void aGuessThatCrossesAdmittedWorkIsAConflictToo() {
-  start("{'l':[{'mm':12,'part':'bow'}]}");
-  a.receive(Device.held(b.edit(edit -> edit.set("/l/0/note", "CRACKED"))));
-  a.commit(null, edit -> edit.put(Json.parseObject(Device.quoted("{'l':[{'mm':12,'part':'aft'}]}"))));
-  b.pull(a);
-  assertThat(Device.offers(b.conflicts())).contains(Device.quoted("/l/0 {'mm':12,'note':'CRACKED','part':'bow'}"));
-}
-
-@Test
-void guessesGiveOneStateInAnyOrderAndCanBeSettled() {
-  Seeds.forEach(200, this::guessAtRandom);
-}
-
-private void guessAtRandom(Random random) {
-  List<Device> devices = Device.sharing(3, "{'l':[{'a':0,'b':0,'c':0}]}");
-  for (int step = 1; step < 20; step++) {
-    Device device = devices.get(random.nextInt(3));
-    JsonObject value = device.document.value();
-    JsonObject row = value.getAsJsonArray("l").get(0).getAsJsonObject();
-    row.addProperty(random.nextBoolean() ? "a" : "b", step);
-    switch (random.nextInt(6)) {
-      case 0 -> device.edit(edit -> edit.set("/l/0", row));
-      case 1 -> device.edit(edit -> edit.increment("/l/0/c", 1));
-      case 2 -> device.edit(edit -> edit.set("/l/0/d", random.nextInt(9)));
-      case 3 -> device.edit(edit -> edit.put(value));
-      default -> device.pull(devices.get(random.nextInt(3)));
+      a.resolveUndoAndResolve(rows.indexOf(Device.quoted(chosen)));
+      assertThat(merged()).isEqualTo("{'l':[" + chosen + "],'port':'Oslo'}");
+      assertThat(b.conflicts()).isEmpty();
     }
   }
-  a = devices.get(0);
-  b = devices.get(1);
-  devices.forEach(a::pull);
-  b.pull(devices.get(2));
-  merged();
-  for (int left = 50; left > 0 && !a.conflicts().isEmpty(); left--) {
-    a.resolve(a.conflicts().get(0), 1);
-  }
-  assertThat(a.conflicts()).isEmpty();
-}
 
-@Test void everyRowKeepsItsNoteWhenHalfOfThousandsChange() {
+  @ParameterizedTest
+  @ValueSource(strings = {"'id':7", "'name':'bow'", "'frame':'F12'"})
+  void anEditOfARowWithANameIsNoConflict(String name) {
+    start("{'l':[{" + name + ",'mm':12}]}");
+    a.put("{'l':[{" + name + ",'mm':9}]}");
+    b.edit(edit -> edit.set("/l/0/note", "CRACKED"));
+    assertThat(merged()).contains("9", "CRACKED");
+    assertThat(a.conflicts()).isEmpty();
+  }
+
+  @Test
+  void aGuessThatCrossesAdmittedWorkIsAConflictToo() {
+    start("{'l':[{'mm':12,'part':'bow'}]}");
+    a.receive(Device.held(b.edit(edit -> edit.set("/l/0/note", "CRACKED"))));
+    a.commit(
+        null, edit -> edit.put(Json.parseObject(Device.quoted("{'l':[{'mm':12,'part':'aft'}]}"))));
+    b.pull(a);
+    assertThat(Device.offers(b.conflicts()))
+        .contains(Device.quoted("/l/0 {'mm':12,'note':'CRACKED','part':'bow'}"));
+  }
+
+  @Test
+  void guessesGiveOneStateInAnyOrderAndCanBeSettled() {
+    Seeds.forEach(200, this::guessAtRandom);
+  }
+
+  private void guessAtRandom(Random random) {
+    List<Device> devices = Device.sharing(3, "{'l':[{'a':0,'b':0,'c':0}]}");
+    for (int step = 1; step < 20; step++) {
+      Device device = devices.get(random.nextInt(3));
+      JsonObject value = device.document.value();
+      JsonObject row = value.getAsJsonArray("l").get(0).getAsJsonObject();
+      row.addProperty(random.nextBoolean() ? "a" : "b", step);
+      switch (random.nextInt(6)) {
+        case 0 -> device.edit(edit -> edit.set("/l/0", row));
+        case 1 -> device.edit(edit -> edit.increment("/l/0/c", 1));
+        case 2 -> device.edit(edit -> edit.set("/l/0/d", random.nextInt(9)));
+        case 3 -> device.edit(edit -> edit.put(value));
+        default -> device.pull(devices.get(random.nextInt(3)));
+      }
+    }
+    a = devices.get(0);
+    b = devices.get(1);
+    devices.forEach(a::pull);
+    b.pull(devices.get(2));
+    merged();
+    for (int left = 50; left > 0 && !a.conflicts().isEmpty(); left--) {
+      a.resolve(a.conflicts().get(0), 1);
+    }
+    assertThat(a.conflicts()).isEmpty();
+  }
+
+  @Test
+  void everyRowKeepsItsNoteWhenHalfOfThousandsChange() {
     start(frames(0, 12));
     a.put(frames(1, 9));
     b.edit(edit -> IntStream.range(1, 3000).forEach(i -> edit.set("/l/" + i + "/note", "F" + i)));

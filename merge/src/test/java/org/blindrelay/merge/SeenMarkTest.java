@@ -1,8 +1,8 @@
 package org.blindrelay.merge;
 
-import com.google.gson.JsonObject;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.gson.JsonObject;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -223,63 +223,63 @@ class SeenMarkTest {
     }
   }
 
+  @ParameterizedTest
+  @CsvSource({"false,0", "false,1", "true,0", "true,1"})
+  void aWriteBeneathACoverReplacesNothingOnceTheCoverIsHeldOrUndone(boolean isUndone, int choice) {
+    Scene scene = new Scene("{'f':{'g':{}}}", put("{'f':{'g':{'a':'CRACKED'}}}"));
+    scene.editBlindly(edit -> edit.set("/f", new JsonObject()));
+    Hash cover = scene.shipmate.document.heads().get(0);
+    Device office = scene.admit();
+    office.edit(edit -> edit.set("/f/g", new JsonObject()));
 
-@ParameterizedTest
-@CsvSource({"false,0", "false,1", "true,0", "true,1"})
-void aWriteBeneathACoverReplacesNothingOnceTheCoverIsHeldOrUndone(boolean isUndone, int choice) {
-  Scene scene = new Scene("{'f':{'g':{}}}", put("{'f':{'g':{'a':'CRACKED'}}}"));
-  scene.editBlindly(edit -> edit.set("/f", new JsonObject()));
-  Hash cover = scene.shipmate.document.heads().get(0);
-  Device office = scene.admit();
-  office.edit(edit -> edit.set("/f/g", new JsonObject()));
-
-  Device reader = isUndone ? undone(cover, scene.shipmate, office) : holding(cover, office);
-  assertThat(reader.conflicts()).first().asString().contains("CRACKED");
-  reader.commit(
-      null, new Resolution(reader.conflicts().get(0).id(), choice, reader.log.values()::forEach));
-  assertThat(reader.json()).isEqualTo(choice == 0 ? "{'f':{'g':{}}}" : "{'f':{'g':{'a':'CRACKED'}}}");
-  assertThat(reader.conflicts()).isEmpty();
-}
-
-@ParameterizedTest
-@CsvSource({"held", "undone", "crossed"})
-void norDoesAWriteBeneathARemovalThatHidAnEditedRow(String fate) {
-  List<Device> devices = Device.sharing(3, "{'f':{'g':[{'a':1}]}}");
-  Device remover = devices.get(0);
-  Device office = devices.get(1);
-  Hash removal = remover.edit(edit -> edit.remove("/f")).id();
-  office.put("{'f':{'g':[{'a':'CRACKED'}],'h':2}}");
-  office.pull(remover);
-  office.edit(edit -> edit.set("/f/g", 5));
-  if (fate.equals("crossed")) {
-    office.receive(devices.get(2).edit(edit -> edit.remove("/f/g")));
+    Device reader = isUndone ? undone(cover, scene.shipmate, office) : holding(cover, office);
+    assertThat(reader.conflicts()).first().asString().contains("CRACKED");
+    reader.commit(
+        null, new Resolution(reader.conflicts().get(0).id(), choice, reader.log.values()::forEach));
+    assertThat(reader.json())
+        .isEqualTo(choice == 0 ? "{'f':{'g':{}}}" : "{'f':{'g':{'a':'CRACKED'}}}");
+    assertThat(reader.conflicts()).isEmpty();
   }
 
-  Device reader =
-      switch (fate) {
-        case "held" -> holding(removal, office);
-        case "undone" -> undone(removal, remover, office);
-        default -> office;
-      };
-  assertThat(reader.conflicts()).singleElement().asString().contains("CRACKED");
-  reader.commit(
-      null, new Resolution(reader.conflicts().get(0).id(), 0, reader.log.values()::forEach));
-  assertThat(reader.conflicts()).isEmpty();
-}
+  @ParameterizedTest
+  @CsvSource({"held", "undone", "crossed"})
+  void norDoesAWriteBeneathARemovalThatHidAnEditedRow(String fate) {
+    List<Device> devices = Device.sharing(3, "{'f':{'g':[{'a':1}]}}");
+    Device remover = devices.get(0);
+    Device office = devices.get(1);
+    Hash removal = remover.edit(edit -> edit.remove("/f")).id();
+    office.put("{'f':{'g':[{'a':'CRACKED'}],'h':2}}");
+    office.pull(remover);
+    office.edit(edit -> edit.set("/f/g", 5));
+    if (fate.equals("crossed")) {
+      office.receive(devices.get(2).edit(edit -> edit.remove("/f/g")));
+    }
 
-private static Device holding(Hash held, Device source) {
-  Device reader = new Device("reader");
-  source.log.forEach((id, change) -> reader.receive(id.equals(held) ? Device.held(change) : change));
-  reader.document = Device.reload(reader.document);
-  return reader;
-}
+    Device reader =
+        switch (fate) {
+          case "held" -> holding(removal, office);
+          case "undone" -> undone(removal, remover, office);
+          default -> office;
+        };
+    assertThat(reader.conflicts()).singleElement().asString().contains("CRACKED");
+    reader.commit(
+        null, new Resolution(reader.conflicts().get(0).id(), 0, reader.log.values()::forEach));
+    assertThat(reader.conflicts()).isEmpty();
+  }
 
-private static Device undone(Hash change, Device author, Device source) {
-  author.log.clear();
-  author.document = new Document();
-  author.pull(source);
-  author.undo(change);
-  return author;
-}
+  private static Device holding(Hash held, Device source) {
+    Device reader = new Device("reader");
+    source.log.forEach(
+        (id, change) -> reader.receive(id.equals(held) ? Device.held(change) : change));
+    reader.document = Device.reload(reader.document);
+    return reader;
+  }
 
+  private static Device undone(Hash change, Device author, Device source) {
+    author.log.clear();
+    author.document = new Document();
+    author.pull(source);
+    author.undo(change);
+    return author;
+  }
 }

@@ -103,32 +103,32 @@ class TextConflictTest extends TwoDevices {
   }
 
   @ParameterizedTest
-@CsvSource({"14,9,0", "14,9,1", "14,9,2", "14,9,3", "15,26,1", "205,257,1", "205,257,3"})
-void noAmountOfTypingInABlendSettlesIt(String ours, String theirs, int offset) {
-  diverge("is 25 mm", "is " + ours + " mm", "is " + theirs + " mm", Style.SPLICE);
-  IntStream.range(0, 300).forEach(i -> a.edit(edit -> edit.splice("/t", 3 + offset, 0, "0")));
-  merged();
-  assertThat(texts(only())).contains("is " + theirs + " mm");
-}
+  @CsvSource({"14,9,0", "14,9,1", "14,9,2", "14,9,3", "15,26,1", "205,257,1", "205,257,3"})
+  void noAmountOfTypingInABlendSettlesIt(String ours, String theirs, int offset) {
+    diverge("is 25 mm", "is " + ours + " mm", "is " + theirs + " mm", Style.SPLICE);
+    IntStream.range(0, 300).forEach(i -> a.edit(edit -> edit.splice("/t", 3 + offset, 0, "0")));
+    merged();
+    assertThat(texts(only())).contains("is " + theirs + " mm");
+  }
 
-@Test
-void twoWhoTypedOnInOneSideOfAClashAreEachOffered() {
-  List<Device> devices = Device.sharing(3, "{'t':'is 25 mm'}");
-  a = devices.get(0);
-  b = devices.get(1);
-  Device c = devices.get(2);
-  a.edit(edit -> edit.splice("/t", 3, 2, "9"));
-  c.receive(b.edit(edit -> edit.splice("/t", 3, 2, "1")));
-  a.edit(edit -> edit.splice("/t", 4, 0, "9"));
-  b.edit(edit -> edit.splice("/t", 4, 0, "4"));
-  c.edit(edit -> edit.splice("/t", 4, 0, "7"));
-  a.pull(c);
-  merged();
-  assertThat(texts(only()).stream().skip(1)).containsOnly("is 99 mm", "is 14 mm", "is 17 mm");
-}
+  @Test
+  void twoWhoTypedOnInOneSideOfAClashAreEachOffered() {
+    List<Device> devices = Device.sharing(3, "{'t':'is 25 mm'}");
+    a = devices.get(0);
+    b = devices.get(1);
+    Device c = devices.get(2);
+    a.edit(edit -> edit.splice("/t", 3, 2, "9"));
+    c.receive(b.edit(edit -> edit.splice("/t", 3, 2, "1")));
+    a.edit(edit -> edit.splice("/t", 4, 0, "9"));
+    b.edit(edit -> edit.splice("/t", 4, 0, "4"));
+    c.edit(edit -> edit.splice("/t", 4, 0, "7"));
+    a.pull(c);
+    merged();
+    assertThat(texts(only()).stream().skip(1)).containsOnly("is 99 mm", "is 14 mm", "is 17 mm");
+  }
 
-@Test
-void typingOnInAWordThatMergedQuietlyIsNoConflict() {
+  @Test
+  void typingOnInAWordThatMergedQuietlyIsNoConflict() {
     shareText("is ");
     a.edit(edit -> edit.splice("/t", 3, 0, "dent"));
     b.edit(edit -> edit.splice("/t", 3, 0, "x"));
@@ -303,5 +303,4 @@ void typingOnInAWordThatMergedQuietlyIsNoConflict() {
   private static List<String> texts(Conflict conflict) {
     return conflict.values().stream().map(value -> value.value().getAsString()).toList();
   }
-
 }

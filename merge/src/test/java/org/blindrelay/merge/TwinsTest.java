@@ -1,8 +1,8 @@
 package org.blindrelay.merge;
 
-import com.google.gson.JsonArray;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.gson.JsonArray;
 import com.google.gson.JsonPrimitive;
 import java.util.HashSet;
 import java.util.List;
@@ -154,121 +154,124 @@ class TwinsTest {
     assertThat(bo.string("/t")).isEqualTo("y");
   }
 
-
-@ParameterizedTest
-@ValueSource(ints = {0, 1, 2})
-void theSameChoiceInATextShowsOnce(int undoers) {
-  ada.put("{'t':'Bow plating sound.'}");
-  Device.syncAll(devices);
-  ada.edit(edit -> edit.splice("/t", 12, 5, "dented"));
-  bo.edit(edit -> edit.splice("/t", 0, 17, "Stern frame cracked"));
-  Device.syncAll(devices);
-  int dented = office.conflicts().get(0).values().stream().map(each -> each.value().getAsString()).toList().indexOf("Bow plating dented.");
-  Change first = ada.resolve(ada.conflicts().get(0), dented);
-  Change second = bo.resolve(bo.conflicts().get(0), dented);
-  if (undoers > 0) {
-    devices.get(undoers - 1).undo(undoers == 1 ? first : second);
-  }
-  Device.syncAll(devices);
-  assertThat(office.json() + Device.offers(office.conflicts())).contains("Bow plating dented.");
-  assertAllEndWith("{'t':'Bow plating dented.'}");
-
-  bo.edit(edit -> edit.splice("/t", 4, 0, "deck "));
-  ada.undo(ada.edit(edit -> edit.set("/port", "Oslo")));
-  assertAllEndWith("{'t':'Bow deck plating dented.'}");
-}
-
-@ParameterizedTest
-@CsvSource({"back,false", "undo,false", "undo,true"})
-void goingBackBesideTheSameRepairGivesOneCopy(String repair, boolean isSynced) {
-  ada.edit(edit -> edit.set("/t", ""));
-  ada.edit(edit -> edit.splice("/t", 0, 0, "Bow dry. Keel bent. Deck dry."));
-  String whole = ada.json();
-  Rollback back = new Rollback(Device.replay(ada.log.values()));
-  bo.pull(ada);
-  Change row = bo.edit(edit -> edit.remove("/l/0"));
-  Change sentence = bo.edit(edit -> edit.splice("/t", 9, 11, ""));
-  ada.pull(bo);
-  ada.edit(back);
-  if (isSynced) {
-    bo.pull(ada);
-  }
-  if (repair.equals("back")) {
-    bo.edit(back);
-  } else {
-    bo.undo(sentence);
-    bo.undo(row);
-  }
-  assertAllEndWith(whole);
-}
-
-@Test
-void anUndoStillCountsOnceGoingBackIsUndone() {
-  String whole = ada.json();
-  Rollback back = new Rollback(Device.replay(ada.log.values()));
-  Change removal = bo.edit(edit -> edit.remove("/l/0"));
-  ada.pull(bo);
-  Change wentBack = ada.edit(back);
-  bo.undo(removal);
-  assertAllEndWith(whole);
-  ada.undo(wentBack);
-  assertAllEndWith(whole);
-}
-
-@ParameterizedTest
-@ValueSource(booleans = {false, true})
-void bringingBackARowThatGoingBackRestoredGivesOneCopy(boolean isSynced) {
-  Rollback back = new Rollback(Device.replay(ada.log.values()));
-  ada.edit(edit -> edit.remove("/l/0"));
-  bo.edit(edit -> edit.set("/l/0/text", "hole"));
-  bo.pull(ada);
-  ada.edit(back);
-  if (isSynced) {
-    bo.pull(ada);
-  }
-  bo.resolve(bo.conflicts().get(0), 1);
-  for (int round = 0; round < 3; round++) {
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void theSameChoiceInATextShowsOnce(int undoers) {
+    ada.put("{'t':'Bow plating sound.'}");
     Device.syncAll(devices);
-    ada.correct();
+    ada.edit(edit -> edit.splice("/t", 12, 5, "dented"));
+    bo.edit(edit -> edit.splice("/t", 0, 17, "Stern frame cracked"));
+    Device.syncAll(devices);
+    int dented =
+        office.conflicts().get(0).values().stream()
+            .map(each -> each.value().getAsString())
+            .toList()
+            .indexOf("Bow plating dented.");
+    Change first = ada.resolve(ada.conflicts().get(0), dented);
+    Change second = bo.resolve(bo.conflicts().get(0), dented);
+    if (undoers > 0) {
+      devices.get(undoers - 1).undo(undoers == 1 ? first : second);
+    }
+    Device.syncAll(devices);
+    assertThat(office.json() + Device.offers(office.conflicts())).contains("Bow plating dented.");
+    assertAllEndWith("{'t':'Bow plating dented.'}");
+
+    bo.edit(edit -> edit.splice("/t", 4, 0, "deck "));
+    ada.undo(ada.edit(edit -> edit.set("/port", "Oslo")));
+    assertAllEndWith("{'t':'Bow deck plating dented.'}");
   }
-  assertThat(ada.document.length("/l")).isOne();
-  assertThat(ada.json() + Device.offers(ada.conflicts())).contains(isSynced ? List.of("hole") : List.of("hole", "dent"));
-}
 
-@Test
-void undoingABringBackAndThenTheRemovalGivesOneWholeRow() {
-  Change removal = ada.edit(edit -> edit.remove("/l/0"));
-  bo.edit(edit -> edit.set("/l/0/mm", 5));
-  Device.syncAll(devices);
-  ada.undo(ada.resolve(ada.conflicts().get(0), 1));
-  assertThat(ada.json()).isEqualTo("{'l':[]}");
-  ada.undo(removal);
-  assertAllEndWith("{'l':[" + ROW + "]}");
-}
-
-@ParameterizedTest
-@CsvSource({"0,0", "0,1", "1,0", "1,1"})
-void copiesFromChoicesWithoutAMarkAreAConflict(int copy, int choice) {
-  ada.edit(edit -> edit.remove("/l/0"));
-  bo.edit(edit -> edit.set("/l/0/mm", 5));
-  Device.syncAll(devices);
-  for (Device device : List.of(ada, bo)) {
-    device.edit(
-        new Resolution(device.conflicts().get(0).id(), 1, device.log.values()::forEach)
-            .andThen(edit -> edit.editor.operations().removeIf(Operation::isMark)));
+  @ParameterizedTest
+  @CsvSource({"back,false", "undo,false", "undo,true"})
+  void goingBackBesideTheSameRepairGivesOneCopy(String repair, boolean isSynced) {
+    ada.edit(edit -> edit.set("/t", ""));
+    ada.edit(edit -> edit.splice("/t", 0, 0, "Bow dry. Keel bent. Deck dry."));
+    String whole = ada.json();
+    Rollback back = new Rollback(Device.replay(ada.log.values()));
+    bo.pull(ada);
+    Change row = bo.edit(edit -> edit.remove("/l/0"));
+    Change sentence = bo.edit(edit -> edit.splice("/t", 9, 11, ""));
+    ada.pull(bo);
+    ada.edit(back);
+    if (isSynced) {
+      bo.pull(ada);
+    }
+    if (repair.equals("back")) {
+      bo.edit(back);
+    } else {
+      bo.undo(sentence);
+      bo.undo(row);
+    }
+    assertAllEndWith(whole);
   }
-  ada.edit(edit -> edit.set("/l/0/closed", true));
-  Device.syncAll(devices);
-  office.document = Device.reload(office.document);
-  assertThat(office.conflicts()).extracting(Conflict::pointer).containsExactly("/l/0", "/l/1");
 
-  JsonArray rows = office.document.value().getAsJsonArray("l");
-  office.resolve(office.conflicts().get(copy), choice);
-  if (choice == 1) {
-    rows.remove(copy);
+  @Test
+  void anUndoStillCountsOnceGoingBackIsUndone() {
+    String whole = ada.json();
+    Rollback back = new Rollback(Device.replay(ada.log.values()));
+    Change removal = bo.edit(edit -> edit.remove("/l/0"));
+    ada.pull(bo);
+    Change wentBack = ada.edit(back);
+    bo.undo(removal);
+    assertAllEndWith(whole);
+    ada.undo(wentBack);
+    assertAllEndWith(whole);
   }
-  assertThat(office.document.value().get("l")).isEqualTo(rows);
-  assertThat(office.conflicts()).isEmpty();
-}
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void bringingBackARowThatGoingBackRestoredGivesOneCopy(boolean isSynced) {
+    Rollback back = new Rollback(Device.replay(ada.log.values()));
+    ada.edit(edit -> edit.remove("/l/0"));
+    bo.edit(edit -> edit.set("/l/0/text", "hole"));
+    bo.pull(ada);
+    ada.edit(back);
+    if (isSynced) {
+      bo.pull(ada);
+    }
+    bo.resolve(bo.conflicts().get(0), 1);
+    for (int round = 0; round < 3; round++) {
+      Device.syncAll(devices);
+      ada.correct();
+    }
+    assertThat(ada.document.length("/l")).isOne();
+    assertThat(ada.json() + Device.offers(ada.conflicts()))
+        .contains(isSynced ? List.of("hole") : List.of("hole", "dent"));
+  }
+
+  @Test
+  void undoingABringBackAndThenTheRemovalGivesOneWholeRow() {
+    Change removal = ada.edit(edit -> edit.remove("/l/0"));
+    bo.edit(edit -> edit.set("/l/0/mm", 5));
+    Device.syncAll(devices);
+    ada.undo(ada.resolve(ada.conflicts().get(0), 1));
+    assertThat(ada.json()).isEqualTo("{'l':[]}");
+    ada.undo(removal);
+    assertAllEndWith("{'l':[" + ROW + "]}");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0,0", "0,1", "1,0", "1,1"})
+  void copiesFromChoicesWithoutAMarkAreAConflict(int copy, int choice) {
+    ada.edit(edit -> edit.remove("/l/0"));
+    bo.edit(edit -> edit.set("/l/0/mm", 5));
+    Device.syncAll(devices);
+    for (Device device : List.of(ada, bo)) {
+      device.edit(
+          new Resolution(device.conflicts().get(0).id(), 1, device.log.values()::forEach)
+              .andThen(edit -> edit.editor.operations().removeIf(Operation::isMark)));
+    }
+    ada.edit(edit -> edit.set("/l/0/closed", true));
+    Device.syncAll(devices);
+    office.document = Device.reload(office.document);
+    assertThat(office.conflicts()).extracting(Conflict::pointer).containsExactly("/l/0", "/l/1");
+
+    JsonArray rows = office.document.value().getAsJsonArray("l");
+    office.resolve(office.conflicts().get(copy), choice);
+    if (choice == 1) {
+      rows.remove(copy);
+    }
+    assertThat(office.document.value().get("l")).isEqualTo(rows);
+    assertThat(office.conflicts()).isEmpty();
+  }
 }

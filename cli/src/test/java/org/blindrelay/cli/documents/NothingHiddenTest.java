@@ -52,17 +52,23 @@ class NothingHiddenTest extends WithPort {
 
   @Test
   void twoFilesOfOneNameAreAConflictAndBothCanBeRead() {
-    share("photos", "{}");
-    ada.attach(PHOTO, "corvus-1".getBytes(UTF_8));
-    bo.attach(PHOTO, "corvus-2".getBytes(UTF_8));
-    Port.meet(crew);
+    Device[] pair = {port.writer("photos"), port.writer("photos")};
+    Space space = pair[1].space("photos");
+    space.document("sound").put("{}");
+    ada = pair[0].space("photos").document("photos");
+    bo = space.document("photos");
+    ada.put("{}");
+    Port.meet(pair);
+    ada.attach(PHOTO, pair[0].name().getBytes(UTF_8));
+    bo.attach(PHOTO, pair[1].name().getBytes(UTF_8));
+    Port.meet(pair);
 
     assertThat(ada.conflicts()).hasSize(1).isEqualTo(bo.conflicts());
-    Space space = crew[1].space(SPACE);
-    assertThat(space.query(Query.all().where(Filter.hasConflicts())).rows())
+    Query disputed = Query.all().where(Filter.hasConflicts());
+    assertThat(space.query(disputed).total()).isOne();
+    assertThat(space.query(disputed).rows())
         .extracting(QueryResult.Row::name)
-        .contains("photos")
-        .allMatch(name -> !space.document(name).conflicts().isEmpty());
+        .containsExactly("photos");
     Conflict conflict = ada.conflicts().get(0);
     for (Conflict.Value file : conflict.values().subList(0, 2)) {
       assertThat(read(bo, file.value().getAsString())).isEqualTo(file.author());
@@ -70,16 +76,17 @@ class NothingHiddenTest extends WithPort {
     List<String> both = files(ada);
 
     ada.resolve(conflict.id(), 1);
-    Port.meet(crew);
+    Port.meet(pair);
     assertThat(files(bo)).containsExactly(conflict.values().get(1).author());
     assertThat(bo.attachments()).containsExactly(PHOTO);
 
     ada.undo();
-    Port.meet(crew);
+    Port.meet(pair);
     bo.resolve(bo.conflicts().get(0).id(), 2);
-    Port.meet(crew);
+    Port.meet(pair);
     assertThat(files(ada)).hasSize(2).isEqualTo(both);
     assertThat(ada.conflicts()).isEmpty();
+    assertThat(space.query(disputed).total()).isZero();
   }
 
   @Test

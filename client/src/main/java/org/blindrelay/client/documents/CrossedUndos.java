@@ -15,6 +15,7 @@ import org.blindrelay.format.Topic;
 import org.blindrelay.merge.Change;
 import org.blindrelay.merge.Document;
 import org.blindrelay.merge.Reversal;
+import org.blindrelay.merge.TooLargeException;
 import org.blindrelay.merge.UndoHistory;
 import org.blindrelay.secrets.ChangeCipher;
 import org.blindrelay.store.Batch;
@@ -29,6 +30,9 @@ import org.jspecify.annotations.Nullable;
  * needed. The same goes for two repairs that bring back one list item or word. Needs the lock.
  */
 final class CrossedUndos {
+  /** A reversal takes a change for each part, and merges the history again. */
+  private static final int MAX_PARTS = 256;
+
   private final Documents documents;
   private final Engine engine;
   private final PublicKey self;
@@ -93,20 +97,20 @@ final class CrossedUndos {
     long before = documents.committer.written();
     documents.committer.checkWritable(document.space());
     if (documents.show(document, true, Document::isCrossed)) {
-      // From the whole history, so that devices with different snapshots write the same.
-      History whole = History.of(new DocumentSource(documents.shared, document));
-      List<Change> changes = whole.upTo(documents.show(document, true, Document::heads));
-      Reversal correction =
-          Reversal.correcting(
-              new UndoHistory(Document::new, changes, Map.of()), ChangeCipher.MAX_PLAINTEXT_BYTES);
-      if (correction.fits()) {
-        commit(document, correction);
-      }
+      commit(document, correction(document));
     }
     if (documents.cache.with(document, LoadedDocument::hasReadAll)) {
       unmark(document);
     }
     return documents.committer.written() > before;
+  }
+
+  /** From the whole history, so that devices with different snapshots write the same. */
+  private Reversal correction(Address document) {
+    History whole = History.of(new DocumentSource(documents.shared, document));
+    List<Change> changes = whole.upTo(documents.show(document, true, Document::heads));
+    return Reversal.correcting(
+        new UndoHistory(Document::new, changes, Map.of()), ChangeCipher.MAX_PLAINTEXT_BYTES);
   }
 
   /** Leaves a document alone until more arrives for it. */
@@ -116,7 +120,21 @@ final class CrossedUndos {
 
   /** Makes a reversal's changes, and watches for what they had not seen. */
   Hash commit(Address document, Reversal reversal) {
-chose(document);
+    chose(document);
+    Hash change = commitPart(document, reversal);
+    boolean isWhole = reversal.isWhole();
+    for (int parts = 1; !isWhole; parts++) {
+      if (parts == MAX_PARTS) {
+        throw new TooLargeException("that undo", "go back in smaller steps");
+      }
+      Reversal next = correction(document);
+      commitPart(document, next);
+      isWhole = next.isWhole();
+    }
+    return change;
+  }
+
+  private Hash commitPart(Address document, Reversal reversal) {
     return reversal.commit(
         (base, edit) -> {
           SeenVersion.Base version = base == null ? null : SeenVersion.Base.asHeldNow(base);
@@ -128,8 +146,8 @@ chose(document);
   /** Watches for a shipmate's same repair, across restarts too. */
   void chose(Address document) {
     if (watched().add(document)) {
-engine.write(new Batch().put(PRIVATE, Rows.CHOICE.key(document).toBytes(), new byte[0]));
-}
+      engine.write(new Batch().put(PRIVATE, Rows.CHOICE.key(document).toBytes(), new byte[0]));
+    }
   }
 
   /** Whoever edits a crossed document completes it, since the author of the undo may be gone. */
@@ -137,9 +155,9 @@ engine.write(new Batch().put(PRIVATE, Rows.CHOICE.key(document).toBytes(), new b
     if (documents.cache.with(document, loaded -> loaded.replay().merged().isCrossed())) {
       mark(document);
     }
-if (documents.cache.with(document, loaded -> loaded.replay().merged().endsWithRepair())) {
-chose(document);
-}
+    if (documents.cache.with(document, loaded -> loaded.replay().merged().endsWithRepair())) {
+      chose(document);
+    }
   }
 
   private Set<Address> watched() {

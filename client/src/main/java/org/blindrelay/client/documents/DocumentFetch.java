@@ -4,9 +4,11 @@ import static org.blindrelay.format.FormatException.check;
 
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.blindrelay.client.FetchResult;
 import org.blindrelay.client.SnapshotInfo;
@@ -176,7 +178,11 @@ final class DocumentFetch {
             name -> host.transact(() -> source.isName(name)));
     check(merged.changeCount() == header.changeCount(), "its body contradicts its header");
     PieceMark.finished(preview.tail()).forEach(merged::apply);
-    check(!merged.hasWaiting(), "later changes do not fit on it");
+    Set<Hash> waiting = new HashSet<>();
+    merged.waiting().forEach(change -> waiting.add(change.id()));
+    check(
+        preview.tail().stream().noneMatch(change -> waiting.contains(change.id())),
+        "later changes do not fit on it");
     return preview;
   }
 
@@ -232,7 +238,6 @@ final class DocumentFetch {
         bundles,
         item -> {
           if (item instanceof Bundle bundle) {
-            keyOf(source, bundle.context().epoch());
             Topic topic = source.address.topic();
             Slice slice = Slice.ofStored(space, bundle.id(), bundle.encoded(), topic);
             boolean held = source.isHeld(slice);
@@ -240,6 +245,9 @@ final class DocumentFetch {
                 && (!source.isAccessSettled()
                     || source.shared.keyring().hasOpenCase(space, bundle.context().author()))) {
               throw new NeedsSync("only the history tells which of a former member's edits stand");
+            }
+            if (!held) {
+              keyOf(source, bundle.context().epoch());
             }
             tail.add(source.keys, slice.changes(), held);
           }

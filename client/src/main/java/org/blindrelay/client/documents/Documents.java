@@ -148,9 +148,9 @@ public final class Documents {
     erase(space, EnumSet.allOf(Rows.class));
   }
 
-  /** The same, but for what a salvage has spelled out, which no sync would bring back. */
+  /** The same, but for what no sync would bring back: leftovers, and the names of versions. */
   public void free(Hash space) {
-    erase(space, EnumSet.complementOf(EnumSet.of(Rows.LEFTOVERS)));
+    erase(space, EnumSet.complementOf(EnumSet.of(Rows.LEFTOVERS, Rows.VERSION_NAME)));
   }
 
   private void erase(Hash space, Set<Rows> kinds) {

@@ -20,11 +20,20 @@ import org.blindrelay.secrets.DocumentKey;
  * @param decrypted the same changes, as the merge takes them
  */
 public record Edit(List<Change> changes, List<org.blindrelay.merge.Change> decrypted) {
+  /** An edit does not fit in one change. */
+  static final class TooLong extends BlindrelayException {
+    private static final long serialVersionUID = 1;
+
+    private TooLong(String message) {
+      super(message);
+    }
+  }
+
   /** Encrypts a draft, or refuses it if it is too large ever to be synced. */
   public static Edit of(
       Draft draft, ChangeCipher cipher, DocumentKey key, ChangeContext context, Topic topic) {
     if (draft.size() > ChangeCipher.MAX_PLAINTEXT_BYTES) {
-      throw new BlindrelayException(
+      throw new TooLong(
           "this edit takes "
               + draft.size()
               + " bytes, and one change may take "

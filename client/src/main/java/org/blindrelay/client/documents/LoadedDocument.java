@@ -14,6 +14,7 @@ import org.blindrelay.format.Encoder;
 import org.blindrelay.format.Hash;
 import org.blindrelay.merge.Document;
 import org.blindrelay.merge.Footprint;
+import org.blindrelay.merge.Foresight;
 import org.blindrelay.merge.TooLargeException;
 import org.blindrelay.secrets.DocumentKey;
 import org.jspecify.annotations.Nullable;
@@ -57,6 +58,22 @@ final class LoadedDocument {
   private long workAtSnapshot;
   private boolean keepsSnapshots = true;
 
+  /** Merges the whole history. No state on the way is right, so it saves only the last. */
+  private LoadedDocument(DocumentSource source, Foresight removals) {
+    this.source = source;
+    this.isOutline = false;
+    this.shelf = new SnapshotShelf(source, Use.LOADING);
+    this.accessVersion = source.accessVersion();
+    this.replay = new Replay(empty(), source.keys).withoutHeldTips();
+    do {
+      restart(empty().foreseeing(removals));
+      catchUp(Long.MAX_VALUE);
+    } while (replay.isSpoiled());
+    if (!save()) {
+      throw TooLargeException.ofDocument();
+    }
+  }
+
   private LoadedDocument(DocumentSource source, boolean isOutline) {
     this.source = source;
     this.isOutline = isOutline;
@@ -77,15 +94,31 @@ final class LoadedDocument {
       try {
         return new LoadedDocument(source, false).refresh();
       } catch (TooLargeException e) {
+        LoadedDocument shrunk = shrunk(source);
+        if (shrunk != null) {
+          return shrunk;
+        }
         Oversize.note(source);
       }
     }
     return new LoadedDocument(source, true).refresh();
   }
 
-  /** Whether it is an outline, and the whole may fit now that other changes are held. */
+  /** Loads a document that was too large at some time, or returns null if it still is. */
+  private static @Nullable LoadedDocument shrunk(DocumentSource source) {
+    try {
+      Foresight removals = Foresight.of(new StoredPast(source, false));
+      return removals.isEmpty() ? null : new LoadedDocument(source, removals);
+    } catch (TooLargeException | StoredPast.Unavailable e) {
+      return null;
+    }
+  }
+
+  /** Whether it is an outline, and the whole may fit now that more is held or removed. */
   boolean deservesAnotherTry() {
-    return isOutline && !Arrays.equals(accessVersion, source.accessVersion());
+    return isOutline
+        && (!Arrays.equals(accessVersion, source.accessVersion())
+            || Oversize.mayHaveShrunk(source, position));
   }
 
   private Document empty() {
@@ -198,14 +231,39 @@ final class LoadedDocument {
     if (damaged > 0) {
       warnings.add(damaged + " of its bundles are damaged on this device; sync to repair them");
     }
-    if (damaged < unread.size()) {
-      warnings.add((unread.size() - damaged) + " of its bundles wait for a key; sync to get it");
+    long locked = unread.keySet().stream().filter(this::lacksKeyAndCounts).count();
+    if (locked > 0) {
+      warnings.add(locked + " of its bundles wait for a key; sync to get it");
+    }
+    if (!isOutline && isUnchecked()) {
+      warnings.add(
+          "an undo crossed other work, and the history is too large to check the result in this device's memory; edit and sync the document on a larger device");
     }
     return warnings;
   }
 
+  private boolean lacksKeyAndCounts(Hash bundle) {
+    if (Hash.ZERO.equals(unread.get(bundle))) {
+      return false;
+    }
+    Slice slice = source.slice(bundle);
+    return slice == null || !source.isHeld(slice);
+  }
+
+  private boolean isUnchecked() {
+    try {
+      return replay.merged().hasUncheckedUndo(new StoredPast(source, false));
+    } catch (StoredPast.Unavailable damaged) {
+      return false; // That has a warning of its own.
+    }
+  }
+
   private void restart() {
-    replay = replay.restart(empty());
+    restart(empty());
+  }
+
+  private void restart(Document empty) {
+    replay = replay.restart(empty);
     position = 0;
     unread.clear();
     lastUnsealed = null;
@@ -263,6 +321,10 @@ final class LoadedDocument {
     if (!keepsSnapshots || replay.work() - workAtSnapshot < Math.min(due, MAX_UNSAVED_WORK)) {
       return true;
     }
+    return save();
+  }
+
+  private boolean save() {
     Encoder note = new SnapshotNote(position, lastUnsealed, unread).encode();
     snapshotBytes = shelf.save(replay, replay.merged().snapshot(), note);
     workAtSnapshot = replay.work();

@@ -71,11 +71,7 @@ record Preview(
     Encoder out = new Encoder().bytes(snapshot == null ? new byte[0] : snapshot.encoded());
     out.varint(parts.size());
     parts.values().forEach(part -> out.bytes(part.encoded()));
-    out.varint(tail.size());
-    for (Change change : tail) {
-      out.id(change.id()).id(change.author()).ids(change.dependencies());
-      out.bytes(change.plaintext()).u8(change.held() ? 1 : 0);
-    }
+    SnapshotBody.writeChanges(tail, out);
     return out.ids(awaited).id(access).toBytes();
   }
 
@@ -87,10 +83,7 @@ record Preview(
       Part part = Part.decode(in.bytes());
       parts.put(part.id(), part);
     }
-    List<Change> tail = new ArrayList<>();
-    for (int left = in.count(); left > 0; left--) {
-      tail.add(new Change(in.hash(), in.publicKey(), in.hashes(), in.bytes(), in.u8() == 1));
-    }
+    List<Change> tail = SnapshotBody.readChanges(in);
     Statement snapshot =
         statement.length == 0 ? null : (Statement) Item.parseStored(space, statement);
     return new Preview(snapshot, parts, tail, in.hashes(), in.hash());

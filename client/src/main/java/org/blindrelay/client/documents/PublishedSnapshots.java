@@ -9,6 +9,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Supplier;
 import org.blindrelay.client.SnapshotInfo;
 import org.blindrelay.client.SnapshotInfo.Verdict;
@@ -21,6 +22,7 @@ import org.blindrelay.format.Item;
 import org.blindrelay.format.Signer;
 import org.blindrelay.format.Statement;
 import org.blindrelay.format.Topic;
+import org.blindrelay.merge.Change;
 import org.blindrelay.merge.Document;
 import org.blindrelay.merge.Footprint;
 import org.blindrelay.merge.Snapshot;
@@ -58,6 +60,12 @@ final class PublishedSnapshots {
   private boolean stopped;
 
   private boolean paused;
+
+  /**
+   * The epochs whose held bundles the snapshot in hand covers unread, for its maker lacks the key.
+   */
+  private final Set<Hash> locked = new TreeSet<>();
+
   private @Nullable Bookmark earlier;
   private @Nullable Bookmark bookmark;
 
@@ -121,13 +129,15 @@ final class PublishedSnapshots {
 
   /** Queues a snapshot of every stored bundle, and returns whether it could. */
   boolean publish(ChangeContext context, Signer signer) {
+    locked.clear();
     Replay replay = replay(Hash.ZERO, List::of);
-    if (replay == null || replay.frontier().size() > MAX_FRONTIER_BUNDLES) {
+    if (replay == null || hidesWork(replay) || replay.frontier().size() > MAX_FRONTIER_BUNDLES) {
       return false;
     }
     Snapshot snapshot = replay.merged().snapshot();
-    shelf.save(replay, snapshot, new Encoder());
-    if (snapshot.root().length > SnapshotBody.MAX_BLOB_BYTES / 2) {
+    keep(replay, snapshot);
+    long waiting = replay.merged().waiting().stream().mapToLong(Change::footprint).sum();
+    if (snapshot.root().length + waiting > SnapshotBody.MAX_BLOB_BYTES / 2) {
       return false;
     }
     SpaceStore store = source.store();
@@ -142,7 +152,7 @@ final class PublishedSnapshots {
               }
             });
     Hash replaced = newest().stream().findFirst().map(Item::id).orElse(Hash.ZERO);
-    Statement statement = body.sign(context, signer, replaced);
+    Statement statement = body.sign(context, signer, replaced, locked);
     Batch trusted = new Batch().put(PRIVATE, verdictKey(statement), new byte[] {1});
     source.shared.outbox().publish(statement, trusted);
     return true;
@@ -168,6 +178,8 @@ final class PublishedSnapshots {
     if (header == null || !isEpoch(header.epoch())) {
       return Verdict.FALSE;
     }
+    locked.clear();
+    locked.addAll(SnapshotHeader.lockedEpochs(statement));
     Setting setting = setting(header.epoch());
     Replay replay =
         setting == null
@@ -177,9 +189,9 @@ final class PublishedSnapshots {
       return Verdict.UNCHECKED;
     }
     Snapshot snapshot = replay.merged().snapshot();
-    shelf.save(replay, snapshot, new Encoder());
+    keep(replay, snapshot);
     SnapshotBody expected = SnapshotBody.write(replay, snapshot, setting, part -> {});
-    return expected.equals(new SnapshotBody(header, statement.parts()))
+    return expected.equals(new SnapshotBody(header, statement.parts())) && !hidesWork(replay)
         ? Verdict.TRUE
         : Verdict.FALSE;
   }
@@ -194,8 +206,7 @@ final class PublishedSnapshots {
     if (stopped || !source.isAccessSettled() || !source.isLogWhole()) {
       return null;
     }
-    SnapshotShelf.Saved kept = shelf.load();
-    Replay replay = kept == null ? null : kept.replay();
+    Replay replay = kept(purpose.equals(Hash.ZERO));
     if (replay != null && earlier != null && earlier.fits(source, purpose, replay)) {
       Bookmark resumed = earlier;
       earlier = null;
@@ -226,7 +237,7 @@ final class PublishedSnapshots {
 
   private @Nullable Replay goOn(Hash purpose, Replay replay, Deque<Long> rest, Set<Long> leftOut) {
     long pauseAt = replay.work() + Upkeep.STEP_WORK;
-    while (addAll(replay, rest, leftOut, pauseAt)) {
+    while (addAll(replay, rest, leftOut, pauseAt, purpose.equals(Hash.ZERO))) {
       if (!replay.isSpoiled()) {
         return replay;
       }
@@ -242,23 +253,59 @@ final class PublishedSnapshots {
     return null;
   }
 
-  private boolean addAll(Replay replay, Deque<Long> rest, Set<Long> leftOut, long pauseAt) {
+  private boolean addAll(
+      Replay replay, Deque<Long> rest, Set<Long> leftOut, long pauseAt, boolean isNew) {
     SpaceStore store = source.store();
     for (; !rest.isEmpty(); rest.remove()) {
       long position = rest.element();
       if (!leftOut.contains(position)) {
         if (replay.work() >= pauseAt && !replay.isSpoiled()) {
-          paused = shelf.save(replay, replay.merged().snapshot(), new Encoder()) > 0;
+          paused = keep(replay, replay.merged().snapshot()) > 0;
           return false;
         }
         Hash id = store.entry(position).id();
         Slice slice = source.slice(position, id);
-        if (slice == null ? !store.holds(id) : !replay.add(slice, source.isHeld(slice))) {
+        if (slice != null && isLocked(slice, isNew)) {
+          replay.cover(slice);
+        } else if (slice == null ? !store.holds(id) : !replay.add(slice, source.isHeld(slice))) {
           return false;
         }
       }
     }
     return true;
+  }
+
+  /** Whether a bundle is covered without being read. */
+  private boolean isLocked(Slice slice, boolean isNew) {
+    boolean lacksKey = isNew && source.keys.key(slice.epoch()) == null;
+    if (!(lacksKey || locked.contains(slice.epoch())) || !source.isHeld(slice)) {
+      return false;
+    }
+    locked.add(slice.epoch());
+    return true;
+  }
+
+  /** Whether a change in effect may wait for one that was not read. */
+  private boolean hidesWork(Replay replay) {
+    return !locked.isEmpty()
+        && replay.merged().waiting().stream().anyMatch(change -> !change.held());
+  }
+
+  private long keep(Replay replay, Snapshot snapshot) {
+    return shelf.save(replay, snapshot, new Encoder().ids(locked));
+  }
+
+  /** The kept result, if it passed over the same bundles as this replay must. */
+  private @Nullable Replay kept(boolean isNew) {
+    SnapshotShelf.Saved kept = shelf.load();
+    if (kept == null) {
+      return null;
+    }
+    Set<Hash> then = new TreeSet<>(kept.note().hashes());
+    if (isNew && then.stream().allMatch(epoch -> source.keys.key(epoch) == null)) {
+      locked.addAll(then);
+    }
+    return locked.equals(then) ? kept.replay() : null;
   }
 
   private List<Long> allPositions() {

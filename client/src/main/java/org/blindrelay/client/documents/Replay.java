@@ -90,10 +90,15 @@ public final class Replay {
     if (!apply(slice, isHeld, known)) {
       return false;
     }
+    cover(slice);
+    return true;
+  }
+
+  /** Counts a bundle without applying its changes. */
+  void cover(Slice slice) {
     bundleCount++;
     slice.header().earlierBundles().forEach(frontier::remove);
     frontier.add(slice.bundle());
-    return true;
   }
 
   /** Applies a bundle's changes without counting the bundle. */

@@ -32,7 +32,7 @@ enum Rows {
   ACCESS_VERSION("sa"),
   /** A document and a published snapshot's id, to whether an audit found it true. */
   VERDICT("sv"),
-  /** A document, to the limit that it outgrew and the access version then. */
+  /** A document, to the limit that it outgrew, and the access version and end of the log then. */
   OVERSIZE("so"),
   /** A space and a chunk, to the batch that it starts of an attachment not yet made. */
   UPLOAD("da"),
@@ -42,7 +42,10 @@ enum Rows {
   PREVIEW("sp"),
   /** A document and an undo or redo of this device's, to the changes that it took back. */
   REVERSAL("du"),
-  /** A document in which this device has settled a conflict, gone back or corrected. A change's id may follow. */
+  /**
+   * A document in which this device has settled a conflict, gone back or corrected. A change's id
+   * may follow.
+   */
   CHOICE("dr"),
   /** A document with either row, for which changes have arrived that may have crossed it. */
   CROSSED("dx"),

@@ -9,8 +9,10 @@ import java.util.Map;
 import java.util.Set;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.Hash;
+import org.blindrelay.format.PublicKey;
 import org.blindrelay.merge.Change;
 import org.blindrelay.merge.Document;
+import org.blindrelay.merge.SeenMark;
 import org.blindrelay.merge.WriteMark;
 import org.jspecify.annotations.Nullable;
 
@@ -24,10 +26,12 @@ final class SeenVersion {
    *
    * @param held the token of the changes that its reader saw held, or null for those that are now
    * @param tag the edit's {@link WriteMark}, if it gets one
+   * @param bareOn this device, if no token was given and it has no note of one
    */
-  record Base(Set<Hash> heads, @Nullable Hash held, @Nullable String tag) {
+  record Base(
+      Set<Hash> heads, @Nullable Hash held, @Nullable String tag, @Nullable PublicKey bareOn) {
     static Base asHeldNow(List<Hash> heads) {
-      return new Base(Set.copyOf(heads), null, null);
+      return new Base(Set.copyOf(heads), null, null, null);
     }
 
     boolean names(Document document, Set<Hash> itsHeld) {
@@ -77,7 +81,8 @@ final class SeenVersion {
           new Change(
               change.id(), change.author(), change.dependencies(), change.plaintext(), wasHeld));
     }
-    if (heldThen == null && base.held != null && !base.held.equals(VersionNames.tokenOf(held))) {
+    if ((heldThen == null && base.held != null && !base.held.equals(VersionNames.tokenOf(held)))
+        || endsBlindly(base)) {
       throw new BlindrelayException(
           "this device cannot tell which edits were held in that version, so the edit was not"
               + " made; read the document again, and make it there");
@@ -95,6 +100,16 @@ final class SeenVersion {
     Set<Hash> past = history.pastOf(heads);
     history.all().stream().filter(change -> past.contains(change.id())).forEach(replay::apply);
     held.addAll(replay.held());
+  }
+
+  /** Whether this device made a head while changes were held, and has lost its note of which. */
+  private boolean endsBlindly(Base base) {
+    return history.all().stream()
+        .anyMatch(
+            change ->
+                base.heads.contains(change.id())
+                    && change.author().equals(base.bareOn)
+                    && SeenMark.isIn(change));
   }
 
   private void read(DocumentSource source, long after) {

@@ -1,10 +1,13 @@
 package org.blindrelay.client.documents;
 
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -18,6 +21,7 @@ import org.blindrelay.format.Part;
 import org.blindrelay.format.Signer;
 import org.blindrelay.format.Statement;
 import org.blindrelay.format.Topic;
+import org.blindrelay.merge.Change;
 import org.blindrelay.merge.Document;
 import org.blindrelay.merge.Footprint;
 import org.blindrelay.merge.Snapshot;
@@ -54,6 +58,12 @@ public record SnapshotBody(SnapshotHeader header, List<Hash> parts) {
       section.encode(manifest);
       sectionRoots.addAll(section.roots());
     }
+    // Their bundles count as covered, so a reader gets them nowhere else.
+    Map<Hash, Change> waiting = new TreeMap<>();
+    replay.merged().waiting().forEach(change -> waiting.put(change.id(), change));
+    if (!waiting.isEmpty()) {
+      writeChanges(waiting.values(), manifest);
+    }
     byte[] plaintext = manifest.toBytes();
     Topic name = setting.key.blind("\0" + Domain.SNAPSHOT.begin().raw(plaintext).hash());
     Blob blob = Blob.write(plaintext, ChunkCipher.forContent(setting.key, name), out);
@@ -74,11 +84,19 @@ public record SnapshotBody(SnapshotHeader header, List<Hash> parts) {
 
   /** Signs the header. {@code replaced} is the latest earlier snapshot, or zero. */
   public Statement sign(ChangeContext context, Signer signer, Hash replaced) {
+    return sign(context, signer, replaced, Set.of());
+  }
+
+  /** The same, with its {@link SnapshotHeader#lockedEpochs}. */
+  Statement sign(ChangeContext context, Signer signer, Hash replaced, Set<Hash> locked) {
+    Encoder payload = new Encoder().raw(header.encode(replaced));
+    if (!locked.isEmpty()) {
+      payload.ids(locked);
+    }
     List<Hash> needs = header.needs();
     needs.add(context.grant());
     Topic topic = SnapshotIndex.topicOf(header.document());
-    return Statement.snapshot(
-        context.space(), signer, topic, needs, parts, header.encode(replaced));
+    return Statement.snapshot(context.space(), signer, topic, needs, parts, payload.toBytes());
   }
 
   /** Opens a published snapshot. The document goes on asking for parts as it needs them. */
@@ -91,15 +109,35 @@ public record SnapshotBody(SnapshotHeader header, List<Hash> parts) {
     for (Hash digest : Snapshot.sectionsOf(root)) {
       sections.put(digest, bounded(Blob.decode(in)));
     }
+    List<Change> waiting = in.remaining() == 0 ? List.of() : readChanges(in);
     in.finish();
-    return Document.load(
-        root,
-        digest ->
-            read(
-                Objects.requireNonNull(sections.get(digest)),
-                ChunkCipher.forContent(key, digest),
-                parts),
-        isName);
+    Document document =
+        Document.load(
+            root,
+            digest ->
+                read(
+                    Objects.requireNonNull(sections.get(digest)),
+                    ChunkCipher.forContent(key, digest),
+                    parts),
+            isName);
+    waiting.forEach(document::apply);
+    return document;
+  }
+
+  static void writeChanges(Collection<Change> changes, Encoder out) {
+    out.varint(changes.size());
+    for (Change change : changes) {
+      out.id(change.id()).id(change.author()).ids(change.dependencies());
+      out.bytes(change.plaintext()).u8(change.held() ? 1 : 0);
+    }
+  }
+
+  static List<Change> readChanges(Decoder in) {
+    List<Change> changes = new ArrayList<>();
+    for (int left = in.count(); left > 0; left--) {
+      changes.add(new Change(in.hash(), in.publicKey(), in.hashes(), in.bytes(), in.u8() == 1));
+    }
+    return changes;
   }
 
   /** Its parts, its plaintext and a growing buffer are in memory together. */

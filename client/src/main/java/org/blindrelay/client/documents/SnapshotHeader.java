@@ -47,6 +47,17 @@ public record SnapshotHeader(
   }
 
   public static SnapshotHeader of(Statement statement) {
+    return read(statement, new ArrayList<>());
+  }
+
+  /** The epochs whose held bundles it covers without their changes. */
+  static List<Hash> lockedEpochs(Statement statement) {
+    List<Hash> locked = new ArrayList<>();
+    read(statement, locked);
+    return locked;
+  }
+
+  private static SnapshotHeader read(Statement statement, List<Hash> locked) {
     check(isOfThisVersion(statement), "a snapshot is of an unknown version");
     Decoder in = new Decoder(statement.payload());
     in.skip(1);
@@ -61,6 +72,9 @@ public record SnapshotHeader(
             in.topic(),
             Blob.decode(in));
     in.hash();
+    if (in.remaining() > 0) {
+      locked.addAll(in.sortedHashes());
+    }
     in.finish();
     check(
         statement.topics().contains(SnapshotIndex.topicOf(header.document))

@@ -27,6 +27,7 @@ import org.blindrelay.client.NoSuchAttachmentException;
 import org.blindrelay.client.Revision;
 import org.blindrelay.client.SnapshotInfo;
 import org.blindrelay.client.Version;
+import org.blindrelay.client.lines.Pieces;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.Encoder;
 import org.blindrelay.format.FormatException;
@@ -35,6 +36,7 @@ import org.blindrelay.format.PublicKey;
 import org.blindrelay.merge.Attachments;
 import org.blindrelay.merge.Caret;
 import org.blindrelay.merge.ChangeSummary;
+import org.blindrelay.merge.Draft;
 import org.blindrelay.merge.Resolution;
 import org.blindrelay.merge.Rollback;
 import org.blindrelay.merge.TooLargeException;
@@ -155,7 +157,8 @@ final class StoredDocument implements Document {
 
   private SeenVersion.Base base(List<Hash> seen, @Nullable String tag) {
     VersionNames.Version version = new VersionNames(source()).read(seen);
-    return new SeenVersion.Base(version.heads(), version.held(), tag);
+    return new SeenVersion.Base(
+        version.heads(), version.held(), tag, version.isBare() ? host.signer().publicKey() : null);
   }
 
   @Override
@@ -293,10 +296,25 @@ final class StoredDocument implements Document {
   public Hash resolve(String conflict, int choice) {
     return locked(
         () -> {
-          Hash change = commit(new Resolution(conflict, choice, past()), List.of(), true);
+          Hash change = choose(new Resolution(conflict, choice, past()));
           documents.crossedUndos.chose(address());
           return change;
         });
+  }
+
+  /** In pieces, if the chosen value is too large for one change. */
+  private Hash choose(Resolution choice) {
+    try {
+      return commit(choice, List.of(), true);
+    } catch (Edit.TooLong | Draft.Full e) {
+      List<Committer.Request> pieces = new ArrayList<>();
+      withCopy(copy -> Pieces.of(choice, copy)).forEach(piece -> pieces.add(request(piece)));
+      List<Hash> changes = new ArrayList<>();
+      documents.committer.together(
+          space,
+          () -> documents.committer.prepare(pieces).forEach(write -> changes.add(write.get())));
+      return changes.get(changes.size() - 1);
+    }
   }
 
   StoredPast past() {

@@ -57,6 +57,10 @@ final class UndoLog {
 
   private final Set<Hash> toUndo = new LinkedHashSet<>();
   private final Set<Hash> pieces = new HashSet<>();
+
+  /** The changes that go on with the edit of the one before. */
+  private final Set<Hash> continuations = new HashSet<>();
+
   private final Set<Hash> toRedo = new LinkedHashSet<>();
 
   /** Whether a reversal took back something from before {@link #history}. */
@@ -174,6 +178,9 @@ final class UndoLog {
     } else if (!ChangeSummary.isEmpty(change.plaintext())) {
       toUndo.add(change.id());
       toRedo.clear();
+      if (change.dependencies().stream().anyMatch(pieces::contains)) {
+        continuations.add(change.id());
+      }
       if (PieceMark.isIn(change)) {
         pieces.add(change.id());
       }
@@ -187,7 +194,9 @@ final class UndoLog {
   List<Hash> nextUndo() {
     List<Hash> stack = new ArrayList<>(toUndo);
     int first = Math.max(stack.size() - 1, 0);
-    while (first > 0 && pieces.contains(stack.get(first - 1))) {
+    while (first > 0
+        && continuations.contains(stack.get(first))
+        && pieces.contains(stack.get(first - 1))) {
       first--;
     }
     return stack.subList(first, stack.size());

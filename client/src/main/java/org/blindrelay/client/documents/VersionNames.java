@@ -24,8 +24,8 @@ import org.jspecify.annotations.Nullable;
  * were. A name keeps its meaning, whatever is held or admitted later.
  */
 final class VersionNames {
-  /** A version's heads, and the token of its held changes. */
-  record Version(Set<Hash> heads, Hash held) {}
+  /** A version's heads, the token of its held changes, and whether its name gave none. */
+  record Version(Set<Hash> heads, Hash held, boolean isBare) {}
 
   /** A token starts with so many zero bytes, and no change's id does. */
   private static final int TOKEN_ZEROS = 12;
@@ -101,7 +101,9 @@ final class VersionNames {
     }
     List<Hash> tokens = new ArrayList<>(given.isEmpty() ? implied : given);
     return new Version(
-        heads, tokens.isEmpty() ? NONE_HELD : tokens.size() == 1 ? tokens.get(0) : UNKNOWN);
+        heads,
+        tokens.isEmpty() ? NONE_HELD : tokens.size() == 1 ? tokens.get(0) : UNKNOWN,
+        tokens.isEmpty());
   }
 
   /** The changes that a token stands for, or null if this device has no note of it. */

@@ -1,6 +1,5 @@
 package org.blindrelay.client.lines;
 
-import org.blindrelay.merge.GuessMark;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.gson.JsonArray;
@@ -10,6 +9,7 @@ import com.google.gson.JsonObject;
 import com.google.gson.JsonPrimitive;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import org.blindrelay.client.documents.WholeDocument;
 import org.blindrelay.format.Encoder;
@@ -18,7 +18,10 @@ import org.blindrelay.format.PublicKey;
 import org.blindrelay.merge.Differ;
 import org.blindrelay.merge.Document;
 import org.blindrelay.merge.Draft;
+import org.blindrelay.merge.GuessMark;
 import org.blindrelay.merge.Pointer;
+import org.blindrelay.merge.Resolution;
+import org.blindrelay.merge.RestoreMark;
 import org.blindrelay.merge.TooLargeException;
 import org.blindrelay.merge.Transaction;
 
@@ -27,7 +30,7 @@ import org.blindrelay.merge.Transaction;
  * document can grow, edit by edit, far past the size of one, and must still come back from an
  * export.
  */
-final class Pieces implements Differ.Listener {
+public final class Pieces implements Differ.Listener {
   /** Leaves room for the name, and for longer references in a document that has a history. */
   private static final int EDIT_BYTES = org.blindrelay.client.Document.MAX_EDIT_BYTES * 2 / 3;
 
@@ -69,6 +72,23 @@ final class Pieces implements Differ.Listener {
     return document.withCopy(copy -> new Pieces(copy).split(value));
   }
 
+  /** Edits that make a choice whose value is too large for one. They are tried on the copy. */
+  public static List<Consumer<Transaction>> of(Resolution choice, Document copy) {
+    Pieces pieces = new Pieces(copy);
+    Consumer<Transaction> first = edit -> choice.begin(edit, Pieces::start);
+    pieces.add(first, 0, JsonNull.INSTANCE);
+    copy.edit(
+        edit -> {
+          Map.Entry<String, JsonElement> chosen = choice.begin(edit, Pieces::start);
+          if (chosen != null) {
+            pieces.fill(chosen.getKey(), chosen.getValue());
+          }
+        });
+    pieces.pack();
+    pieces.edits.replaceAll(piece -> piece.andThen(edit -> RestoreMark.add(edit, List.of())));
+    return pieces.edits;
+  }
+
   private List<Consumer<Transaction>> split(JsonObject value) {
     add(Transaction::undelete, 0, JsonNull.INSTANCE);
     try {
@@ -105,12 +125,12 @@ final class Pieces implements Differ.Listener {
   }
 
   @Override
-public void guess(String item) {
-  add(edit -> GuessMark.add(edit, item), Long.BYTES, JsonNull.INSTANCE);
-}
+  public void guess(String item) {
+    add(edit -> GuessMark.add(edit, item), Long.BYTES, JsonNull.INSTANCE);
+  }
 
-@Override
-public void splice(String pointer, int at, int delete, String insert) {
+  @Override
+  public void splice(String pointer, int at, int delete, String insert) {
     int[] points = insert.codePoints().toArray();
     for (int from = 0; from == 0 || from < points.length; from += TEXT_CODE_POINTS) {
       int place = at + from;

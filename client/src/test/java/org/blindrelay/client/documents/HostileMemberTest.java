@@ -7,18 +7,23 @@ import com.google.gson.JsonObject;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.OutputStream;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.LongStream;
 import org.blindrelay.client.Document;
+import org.blindrelay.client.SnapshotInfo;
 import org.blindrelay.client.VerifiedHistory;
 import org.blindrelay.client.internal.Core;
 import org.blindrelay.client.internal.Office;
 import org.blindrelay.format.Bundle;
 import org.blindrelay.format.Change;
+import org.blindrelay.format.ChangeContext;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.Item;
+import org.blindrelay.format.Part;
 import org.blindrelay.reconcile.SnapshotIndex;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -147,6 +152,50 @@ class HostileMemberTest {
 
     assertThat(VerifiedHistory.read(new ByteArrayInputStream(out.toByteArray())).value())
         .isEqualTo(report.read());
+  }
+
+  @Test
+  void andLetsASnapshotBePublishedThatOthersFindTrue() {
+    Vandal vandal = new Vandal(1);
+    Misdeed.WRITES_UNDER_A_KEY_THAT_NOBODY_HAS.commit(vandal);
+    vandal.office.admin.remove(vandal.space, "vandal");
+    Tablet honest = vandal.honest;
+    honest.pullFrom(vandal.own);
+    honest.count(3);
+    honest.core.seal();
+    DocumentSource source =
+        new DocumentSource(
+            honest.core.documents().shared, new Address(vandal.space, vandal.report));
+    ChangeContext context = vandal.office.context(honest.core);
+    assertThat(
+            honest.core.transact(
+                () -> new PublishedSnapshots(source).publish(context, honest.core.signer())))
+        .isTrue();
+    assertThat(honest.report().warnings()).noneMatch(line -> line.contains("key"));
+
+    Tablet auditor = Tablet.join(vandal.office, "auditor");
+    auditor.pullFrom(honest);
+    auditor.keepUp();
+    assertThat(auditor.report().snapshots())
+        .extracting(SnapshotInfo::verdict)
+        .containsExactly(SnapshotInfo.Verdict.TRUE);
+  }
+
+  @Test
+  void aChangeThatWaitedWhenASnapshotWasMadeTakesEffectOnIt() {
+    Vandal vandal = new Vandal(1);
+    Change withheld = vandal.change(vandal.heads(), new byte[0]);
+    vandal.bundle(vandal.change(List.of(withheld.id()), vandal.tally()));
+    Map<Hash, Part> parts = new HashMap<>();
+    SnapshotHeader header = vandal.snapshot(part -> parts.put(part.id(), part));
+
+    var fetched =
+        SnapshotBody.read(
+            header, vandal.key(), ids -> ids.stream().map(parts::get).toList(), name -> true);
+    fetched.apply(
+        org.blindrelay.merge.Change.of(
+            withheld.id(), vandal.context.author(), withheld.dependencies(), new byte[0]));
+    assertThat(fetched.get("/n").orElseThrow().getAsInt()).isEqualTo(1_000_000);
   }
 
   @Test

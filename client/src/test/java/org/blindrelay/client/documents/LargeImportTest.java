@@ -19,6 +19,8 @@ import org.blindrelay.format.Bundle;
 import org.blindrelay.format.Item;
 import org.blindrelay.merge.Json;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Imports that take several changes, beside other devices. Each change gets its own bundle. */
 class LargeImportTest {
@@ -135,6 +137,61 @@ class LargeImportTest {
     load(laptop, report(300, "x".repeat(1000)));
     laptop.report().undo();
     assertThat(laptop.report().json()).isEqualTo("{\"title\":\"old\"}");
+  }
+
+  @Test
+  void itsUndoCanBeRedoneAndUndoneAgain() {
+    JsonObject value = report(300, "x".repeat(1000));
+    value.addProperty("log", "A long day. ".repeat(20_000));
+    load(laptop, value);
+    laptop.report().undo();
+    laptop.report().redo();
+    tablet.pullFrom(laptop);
+    assertThat(tablet.report().json()).isEqualTo(Json.print(value));
+    assertThat(tablet.report().conflicts()).isEmpty();
+    laptop.report().undo();
+    assertThat(laptop.report().isDeleted()).isTrue();
+  }
+
+  @Test
+  void onceItsLastChangeIsUndoneItsOthersJoinNoLaterEdit() {
+    load(laptop, report(300, "x".repeat(1000)));
+    laptop.report().undo(laptop.report().heads());
+    String rest = laptop.report().json();
+    laptop.report().edit(edit -> edit.set("/title", "new"));
+    laptop.report().undo();
+    assertThat(laptop.report().json()).isEqualTo(rest);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aRemovedSectionOfAnySizeIsBroughtBackOnce(boolean isChosenTwice) {
+    JsonObject value = new JsonObject();
+    value.add("hull", report(300, "x".repeat(1000)));
+    load(laptop, value);
+    tablet.pullFrom(laptop);
+    laptop.report().edit(edit -> edit.remove("/hull"));
+    tablet.report().edit(edit -> edit.set("/hull/rows/0/note", "through crack"));
+    String edited = tablet.report().json();
+    laptop.pullFrom(tablet);
+    tablet.pullFrom(laptop);
+
+    for (Tablet chooser : isChosenTwice ? List.of(tablet, laptop) : List.of(tablet)) {
+      chooser.report().resolve(chooser.report().conflicts().get(0).id(), 1);
+    }
+    for (int round = 0; round < 3; round++) {
+      laptop.pullFrom(tablet);
+      laptop.keepUp();
+      tablet.pullFrom(laptop);
+      tablet.keepUp();
+    }
+    assertThat(laptop.report().json()).isEqualTo(edited);
+    assertThat(laptop.report().conflicts()).isEmpty();
+    if (!isChosenTwice) {
+      tablet.report().undo();
+      assertThat(tablet.report().json()).isEqualTo("{}");
+      assertThat(tablet.report().conflicts()).hasSize(1);
+    }
   }
 
   private void deliverAllButTheLast() {

@@ -108,6 +108,47 @@ class SeenVersionTest {
         .hasMessageContaining("writer");
   }
 
+  private void holdTheirTypingAfterBuildingOnIt() {
+    office.carry(theirs.core, office.admin);
+    theirs.report().edit(edit -> edit.splice("/notes", 0, 0, "The "));
+    ours.pullFrom(theirs);
+    ours.report().edit(edit -> edit.increment("/n", 1));
+    office.admin.remove(office.space, "theirs");
+    ours.pullFrom(theirs);
+    assertThat(ours.report().held()).isNotEmpty();
+  }
+
+  @Test
+  void andIsRefusedOnABackupFromBeforeIt() {
+    holdTheirTypingAfterBuildingOnIt();
+    Tablet restored = ours.backup();
+    Hash made = ours.report().edit(edit -> edit.splice("/notes", 0, 0, "A "));
+    restored.pullFrom(ours);
+    assertThatThrownBy(
+            () ->
+                restored
+                    .report()
+                    .editAt(List.of(made), edit -> edit.splice("/notes", 2, 4, "deck")))
+        .hasMessageContaining("which edits were held");
+    restored
+        .report()
+        .editAt(restored.report().heads(), edit -> edit.splice("/notes", 2, 4, "deck"));
+    assertThat(restored.report().json()).contains("A deck sound");
+  }
+
+  @Test
+  void aWritesAnswerNamesTheSameTextAfterItsSpaceWasFreed() {
+    holdTheirTypingAfterBuildingOnIt();
+    Hash made = ours.report().edit(edit -> edit.splice("/notes", 0, 0, "A "));
+    String before = ours.report().get("/notes").orElseThrow().getAsString();
+    ours.core.seal();
+    ours.core.run(() -> ours.core.documents().free(office.space));
+
+    ours.report()
+        .editAt(List.of(made), edit -> edit.splice("/notes", before.length() - 5, 5, "dry"));
+    assertThat(ours.report().json()).contains(before.replace("sound", "dry"));
+  }
+
   @Test
   void anUnchangedPutWritesNothingAndNamesTheWholeVersion() {
     theirs.report().edit(edit -> edit.splice("/notes", 0, 0, "The "));

@@ -1,0 +1,74 @@
+package org.blindrelay.merge;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.gson.JsonObject;
+import java.util.Collection;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class ForesightTest {
+  private static final int LIMIT = 1 << 20;
+
+  @ParameterizedTest
+  @ValueSource(strings = {"rows", "keys", "each row"})
+  void aDocumentThatWasOnceTooLargeFitsOnceItIsNot(String removed) {
+    Device desk = Device.sharing(1, "{'rows':[],'keys':{}}").get(0);
+    for (int i = 0; i < 50; i++) {
+      int batch = i;
+      desk.edit(
+          edit ->
+              IntStream.range(100 * batch, 100 * batch + 100)
+                  .forEach(
+                      n -> {
+                        if (removed.equals("keys")) {
+                          edit.set("/keys/k" + n, "sound");
+                        } else {
+                          edit.insert("/rows", n, Json.parse("{\"mm\": 12}"));
+                        }
+                      }));
+    }
+    switch (removed) {
+      case "rows" -> desk.edit(edit -> edit.remove("/rows"));
+      case "keys" -> desk.edit(edit -> edit.set("/keys", new JsonObject()));
+      default -> desk.edit(edit -> IntStream.range(1, 5000).forEach(n -> edit.remove("/rows/1")));
+    }
+    Collection<Change> history = desk.log.values();
+    assertThatThrownBy(() -> history.forEach(new Document(name -> true, LIMIT)::apply))
+        .isInstanceOf(TooLargeException.class);
+
+    Document tablet = new Document(name -> true, LIMIT).foreseeing(Foresight.of(history::forEach));
+    history.forEach(tablet::apply);
+    assertThat(Device.json(tablet)).isEqualTo(desk.json());
+  }
+
+  @Test
+  void theStateIsTheSameWithItAsWithout() {
+    Seeds.forEach(300, ForesightTest::compare);
+  }
+
+  private static void compare(Random random) {
+    List<Device> devices = Device.sharing(3, "{'a':[{'a':'one'},'two',3],'b':{'a':'text','b':5}}");
+    for (int step = 0; step < 60; step++) {
+      Device device = devices.get(random.nextInt(3));
+      if (random.nextInt(3) == 0) {
+        for (Change change : List.copyOf(devices.get(random.nextInt(3)).log.values())) {
+          device.receive(random.nextInt(12) == 0 ? Device.held(change) : change);
+        }
+      } else {
+        var next = new RandomEdits(random).next(device.document.value());
+        device.commit(null, edit -> RandomEdits.perform(next, edit));
+      }
+    }
+    Device.syncAll(devices);
+    Collection<Change> history = devices.get(0).log.values();
+    Document foreseeing = new Document().foreseeing(Foresight.of(history::forEach));
+    history.forEach(foreseeing::apply);
+    assertThat(foreseeing.snapshot().root()).isEqualTo(Device.replay(history).snapshot().root());
+  }
+}
