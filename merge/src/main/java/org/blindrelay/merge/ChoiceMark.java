@@ -32,7 +32,7 @@ final class ChoiceMark {
       restores |= RestoreMark.is(operation);
       if (is(operation)) {
         return change.stream()
-            .filter(each -> Recall.isClearing(each) || each.kind().editsText())
+            .filter(each -> !each.isMark() && (Recall.isClearing(each) || each.kind().editsText()))
             .map(Operation::path)
             .findFirst()
             .orElse(null);

@@ -109,7 +109,9 @@ final class ConflictFinder {
       places.addAll(List.of(cover.place(), site.path()));
     }
     LiftedVeils veils = past == null ? new LiftedVeils() : state.veils(history, past);
-    for (Path place : veils.places(history)) {
+    Set<Path> veiled = past == null ? new HashSet<>() : state.veiled.places();
+veiled.addAll(veils.places());
+for (Path place : Path.inOrder(veiled, history)) {
       Path site = Site.of(place, state.value).path();
       sites.add(site);
       places.add(site);

@@ -100,11 +100,16 @@ final class Editor {
   }
 
   void set(Path path, JsonElement json) {
-    emit(Kind.SET, path, Value.of(json));
+BeneathMark.addIfDue(this, path);
+write(path, json);
+}
+
+private void write(Path path, JsonElement json) { emit(Kind.SET, path, Value.of(json));
     fill(path, json);
   }
 
   void remove(Location parent, Path child) {
+BeneathMark.addIfDue(this, child);
     keep(parent);
     emit(Kind.REMOVE, child, Value.NULL);
   }
@@ -215,7 +220,7 @@ final class Editor {
 
   private void fill(Path path, JsonElement json) {
     if (json instanceof JsonObject object) {
-      object.asMap().forEach((key, child) -> set(path.key(Json.checkText(key)), child));
+      object.asMap().forEach((key, child) -> write(path.key(Json.checkText(key)), child));
     } else if (json instanceof JsonArray array) {
       Place place = Place.START;
       for (JsonElement item : array) {

@@ -1,5 +1,6 @@
 package org.blindrelay.merge;
 
+import java.util.HashSet;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -97,14 +98,12 @@ final class LiftedVeils {
     return beneath.getOrDefault(new Write(write.node(), write.target()), List.of());
   }
 
-  /** Where such writes were made, in the same order on every device. */
-  List<Path> places(History history) {
-    Map<Path, String> names = new HashMap<>();
-    beneath.keySet().forEach(at -> names.computeIfAbsent(at.place, p -> "" + p.digest(history)));
-    List<Path> places = new ArrayList<>(names.keySet());
-    places.sort(Comparator.comparing(names::get));
-    return places;
-  }
+/** Where such writes were made. */
+Set<Path> places() {
+Set<Path> places = new HashSet<>();
+beneath.keySet().forEach(write -> places.add(write.place));
+return places;
+}
 
   boolean isEmpty() {
     return beneath.isEmpty();

@@ -1,5 +1,8 @@
 package org.blindrelay.merge;
 
+import java.util.TreeMap;
+import java.util.Map;
+import java.util.Collection;
 import java.util.Objects;
 import java.util.function.LongUnaryOperator;
 import org.blindrelay.format.Domain;
@@ -66,7 +69,14 @@ final class Path {
     return shared;
   }
 
-  /** Names it alike on every device. */
+  /** In the same order on every device. */
+static Collection<Path> inOrder(Collection<Path> paths, History history) {
+Map<Hash, Path> byDigest = new TreeMap<>();
+paths.forEach(path -> byDigest.put(path.digest(history), path));
+return byDigest.values();
+}
+
+/** Names it alike on every device. */
   Hash digest(History history) {
     Encoder name = new Encoder();
     for (Path step = this; step.length > 0; step = step.prefix(step.length - 1)) {

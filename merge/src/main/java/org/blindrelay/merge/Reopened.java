@@ -22,20 +22,14 @@ import org.jspecify.annotations.Nullable;
  * <p>A place stays until a change that saw its mark overwrites it, or has such a mark or a {@link
  * SettledMark} of its own.
  */
-final class Reopened {
+final class Reopened extends MarkedPlaces {
   /** Stands for whether the document is deleted. */
   static final Path DELETION = Path.ROOT.key("\0deletion");
 
   private static final Path FILES = Path.ROOT.key("\0files");
-  private static final int ENTRY_BYTES = 192;
-
-  private record Entry(int reversal, Path place) {}
 
   private record Read(
       Set<Path> places, Predicate<Operation> concerns, List<Finding> findings, long bytes) {}
-
-  /** Replaced, never modified. */
-  private List<Entry> entries = List.of();
 
   /** What was last read from the history, until an operation has a bearing on it. */
   private @Nullable Read read;
@@ -56,25 +50,12 @@ final class Reopened {
     return finding.path().length == 0 ? DELETION : finding.path();
   }
 
-  boolean isEmpty() {
-    return entries.isEmpty();
-  }
-
-  Set<Path> places() {
-    Set<Path> places = new HashSet<>();
-    entries.forEach(entry -> places.add(entry.place));
-    return places;
-  }
-
   void apply(Operation operation, Context context) {
     if ((UndoMark.is(operation) || SettledMark.is(operation))
         && !context.isTrial()
         && !context.held) {
-      List<Entry> next = new ArrayList<>(entries);
-      next.removeIf(entry -> context.saw(entry.reversal));
-      UndoMark.reopened(operation, context.history)
-          .forEach(place -> next.add(new Entry(context.node, place)));
-      entries = next;
+      forgetSeen(place -> true, context);
+UndoMark.reopened(operation, context.history).forEach(place -> add(place, context));
     }
     if (read != null && !context.isTrial() && read.concerns.test(operation)) {
       read = null;
@@ -84,20 +65,9 @@ final class Reopened {
         Recall.isClearing(operation)
             || !operation.kind().isInValue()
             || (context.settlesTexts && operation.kind().editsText());
-    if (!entries.isEmpty() && !context.held && overwrites) {
+    if ( !context.held && overwrites) {
       settle(placeOf(operation), context);
     }
-  }
-
-  private void settle(Path cleared, Context context) {
-    List<Entry> old = entries;
-    entries = new ArrayList<>(old);
-    entries.removeIf(
-        entry ->
-            cleared.length > 0
-                && entry.place.prefix(cleared.length).equals(cleared)
-                && context.saw(entry.reversal));
-    context.onUndo(() -> entries = old);
   }
 
   /** The conflicts there, which are kept for next time. Their pointers may be out of date. */
@@ -120,52 +90,8 @@ final class Reopened {
     return open;
   }
 
-  long footprint() {
-    long bytes = 0;
-    for (Entry entry : entries) {
-      for (Path step = entry.place; step.length > 0; step = step.prefix(step.length - 1)) {
-        bytes += ENTRY_BYTES + (step.key == null ? 0 : Footprint.of(step.key));
-      }
-    }
-    return bytes;
-  }
-
   long recallFootprint() {
     return read == null ? 0 : read.bytes;
   }
 
-  /** Sorted by their bytes, which no order of arrival changes. */
-  void write(StateWriter out) {
-    List<byte[]> encoded = new ArrayList<>();
-    for (Entry entry : entries) {
-      Encoder one = new Encoder().varint(out.numbering.of(entry.reversal));
-      one.varint(entry.place.length);
-      for (int steps = 1; steps <= entry.place.length; steps++) {
-        Path step = entry.place.prefix(steps);
-        if (step.key == null) {
-          out.id(one.varint(0), step.item);
-        } else {
-          one.varint(1).string(step.key);
-        }
-      }
-      encoded.add(one.toBytes());
-    }
-    encoded.sort(Comparator.comparing(ByteBuffer::wrap));
-    out.root.varint(encoded.size());
-    encoded.forEach(out.root::raw);
-  }
-
-  void readFrom(StateReader in) {
-    entries = new ArrayList<>();
-    for (int left = in.root.count(); left > 0; left--) {
-      int reversal = in.node(in.root);
-      Path place = Path.ROOT;
-      for (int steps = in.root.varint(Json.MAX_DEPTH); steps > 0; steps--) {
-        in.count(ENTRY_BYTES);
-        place = in.root.varint(1) == 0 ? place.item(in.id(in.root)) : place.key(in.root.string());
-      }
-      check(place.prefix(1).key != null, "a path does not start with a key");
-      entries.add(new Entry(reversal, place));
-    }
-  }
 }

@@ -174,9 +174,7 @@ final class Rivals {
   }
 
   private static boolean hasLostEdits(Slot slot) {
-    List<Integer> editors = new ArrayList<>();
-    slot.forEachLostEdit(slot.type(), editors::add);
-    return !editors.isEmpty();
+    return slot.hasLostEdits(slot.type());
   }
 
   private static boolean isScalar(Write write) {

@@ -15,12 +15,17 @@ final class State {
   private static final int HAS_BLIND_EDITS = 2;
   private static final int HAS_REOPENED = 4;
   private static final int HAS_CROSSINGS = 8;
+private static final int HAS_VEILED = 16;
 
   final SharedMap value;
   final SharedMap attachments;
   final BlindEdits blind = new BlindEdits();
   final Reopened reopened = new Reopened();
   final Crossings crossings = new Crossings();
+
+/** The places that {@link BeneathMark}s name. */
+final MarkedPlaces veiled = new MarkedPlaces();
+
   private final Slot deletions;
   private final Predicate<String> isName;
   private @Nullable String name;
@@ -46,7 +51,7 @@ final class State {
 
   State(Predicate<String> isName, StateReader in) {
     this.isName = isName;
-    int flags = in.root.varint(EXISTS | HAS_BLIND_EDITS | HAS_REOPENED | HAS_CROSSINGS);
+    int flags = in.root.varint(EXISTS | HAS_BLIND_EDITS | HAS_REOPENED | HAS_CROSSINGS | HAS_VEILED);
     this.exists = (flags & EXISTS) != 0;
     if ((flags & HAS_BLIND_EDITS) != 0) {
       blind.decode(in.root.string());
@@ -57,7 +62,10 @@ final class State {
     if ((flags & HAS_CROSSINGS) != 0) {
       crossings.readFrom(in);
     }
-    String claimed = in.root.string();
+    if ((flags & HAS_VEILED) != 0) {
+veiled.readFrom(in);
+}
+String claimed = in.root.string();
     this.name = !claimed.isEmpty() && isName.test(claimed) ? claimed : null;
     this.deletions = Slot.read(in, 1);
     this.attachments = SharedMap.read(in, 1);
@@ -69,7 +77,7 @@ final class State {
         (exists ? EXISTS : 0)
             | (blind.isEmpty() ? 0 : HAS_BLIND_EDITS)
             | (reopened.isEmpty() ? 0 : HAS_REOPENED)
-            | (crossings.isEmpty() ? 0 : HAS_CROSSINGS));
+            | (crossings.isEmpty() ? 0 : HAS_CROSSINGS) | (veiled.isEmpty() ? 0 : HAS_VEILED));
     if (!blind.isEmpty()) {
       out.root.string(blind.encode());
     }
@@ -79,7 +87,10 @@ final class State {
     if (!crossings.isEmpty()) {
       crossings.write(out);
     }
-    out.root.string(name == null ? "" : name);
+    if (!veiled.isEmpty()) {
+veiled.write(out);
+}
+out.root.string(name == null ? "" : name);
     deletions.write(out);
     attachments.write(out, List.of());
     value.write(out, List.of());
@@ -88,6 +99,13 @@ final class State {
   void apply(Operation operation, Context context) {
     exists |= !context.held && !context.isTrial();
     reopened.apply(operation, context);
+if (!context.held && Recall.isClearing(operation)) {
+Path veil = BeneathMark.placeOf(operation);
+veiled.settle(operation.path(), context);
+if (veil != null) {
+veiled.add(veil, context);
+}
+}
     switch (operation.kind()) {
       case NAME -> offerName(operation.value().text(), context);
       case DELETE, UNDELETE -> deletions.apply(operation, 0, context);
@@ -163,7 +181,7 @@ final class State {
     return value.footprint()
         + attachments.footprint()
         + blind.footprint()
-        + reopened.footprint()
+        + reopened.footprint() + veiled.footprint()
         + crossings.footprint();
   }
 

@@ -57,7 +57,7 @@ class NoEditIsLostTest {
   private Random random;
 
   static IntStream seeds() {
-    IntStream onceFailed = IntStream.of(5140);
+    IntStream onceFailed = IntStream.of(1253, 5140);
     return IntStream.concat(
         IntStream.range(0, 150 * Integer.getInteger("merge.seeds", 1)), onceFailed);
   }

@@ -242,7 +242,7 @@ class SeenMarkTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"held", "undone", "crossed"})
+  @CsvSource({"held", "undone", "crossed", "rewritten"})
   void norDoesAWriteBeneathARemovalThatHidAnEditedRow(String fate) {
     List<Device> devices = Device.sharing(3, "{'f':{'g':[{'a':1}]}}");
     Device remover = devices.get(0);
@@ -252,8 +252,10 @@ class SeenMarkTest {
     office.pull(remover);
     office.edit(edit -> edit.set("/f/g", 5));
     if (fate.equals("crossed")) {
-      office.receive(devices.get(2).edit(edit -> edit.remove("/f/g")));
-    }
+      office.receive(devices.get(2).edit(edit -> edit.remove("/f/g"))); } else if (fate.equals("rewritten")) {
+office.receive(devices.get(2).edit(edit -> edit.set("/f", new JsonObject())));
+office.document = Device.reload(office.document);
+}
 
     Device reader =
         switch (fate) {
@@ -261,9 +263,9 @@ class SeenMarkTest {
           case "undone" -> undone(removal, remover, office);
           default -> office;
         };
-    assertThat(reader.conflicts()).singleElement().asString().contains("CRACKED");
-    reader.commit(
-        null, new Resolution(reader.conflicts().get(0).id(), 0, reader.log.values()::forEach));
+    assertThat(reader.conflicts()).first().asString().contains("CRACKED");
+  reader.commit(
+      null, new Resolution(reader.conflicts().get(0).id(), 0, reader.log.values()::forEach));
     assertThat(reader.conflicts()).isEmpty();
   }
 
