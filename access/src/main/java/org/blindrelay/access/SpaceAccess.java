@@ -131,6 +131,11 @@ public final class SpaceAccess {
     return removed ? graph.withPast(rights.evidence(device)) : List.of();
   }
 
+  /** These records and all that they need, each after its needs. */
+  public List<Hash> withPast(List<Hash> records) {
+    return graph.withPast(records);
+  }
+
   /** Every removal and all that it needs, each after its needs. */
   public List<Hash> removalsWithPast() {
     return graph.withPast(rights.removals().stream().map(AccessRecord::id).collect(toList()));

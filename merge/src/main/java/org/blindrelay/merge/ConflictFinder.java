@@ -110,8 +110,8 @@ final class ConflictFinder {
     }
     LiftedVeils veils = past == null ? new LiftedVeils() : state.veils(history, past);
     Set<Path> veiled = past == null ? new HashSet<>() : state.veiled.places();
-veiled.addAll(veils.places());
-for (Path place : Path.inOrder(veiled, history)) {
+    veiled.addAll(veils.places());
+    for (Path place : Path.inOrder(veiled, history)) {
       Path site = Site.of(place, state.value).path();
       sites.add(site);
       places.add(site);

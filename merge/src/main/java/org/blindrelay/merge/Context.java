@@ -62,9 +62,12 @@ final class Context {
 
   /** Whether a write in this change's past was hidden from its author. */
   boolean missed(int writer) {
-    return seenTags != null
-        && writer != node
-        && !seenTags.contains(UndoMark.tag(history.ids.id(writer)));
+    if (seenTags == null || writer == node) {
+      return false;
+    }
+    return seenTags.contains(SeenMark.ASSUMED)
+        ? HeldRun.anyHas(HeldRun.parse(seenTags), writer, history)
+        : !seenTags.contains(UndoMark.tag(history.ids.id(writer)));
   }
 
   boolean sawEverything() {

@@ -162,7 +162,7 @@ public final class Document {
     } else if (outcome == History.Outcome.ADDED) {
       Context context = Context.ofNewest(history, change.held());
       List<Operation> operations = OperationReader.read(change.plaintext(), context.node, resolver);
-      context.seenTags = SeenMark.read(operations);
+      context.seenTags = SeenMark.readNewest(operations, history);
       context.origin = Origin.of(operations);
       if (context.seenTags != null && !change.held()) {
         state.blind.add(context.seenTags);

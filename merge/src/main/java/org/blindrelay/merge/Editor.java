@@ -100,16 +100,17 @@ final class Editor {
   }
 
   void set(Path path, JsonElement json) {
-BeneathMark.addIfDue(this, path);
-write(path, json);
-}
+    BeneathMark.addIfDue(this, path);
+    write(path, json);
+  }
 
-private void write(Path path, JsonElement json) { emit(Kind.SET, path, Value.of(json));
+  private void write(Path path, JsonElement json) {
+    emit(Kind.SET, path, Value.of(json));
     fill(path, json);
   }
 
   void remove(Location parent, Path child) {
-BeneathMark.addIfDue(this, child);
+    BeneathMark.addIfDue(this, child);
     keep(parent);
     emit(Kind.REMOVE, child, Value.NULL);
   }

@@ -12,6 +12,7 @@ import java.util.Set;
 import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.PublicKey;
 
@@ -132,12 +133,16 @@ record HeldRun(String author, int first, int last, String end) {
     int depth = history.graph.depth(node);
     return first <= depth
         && depth <= last
-        && (end.isEmpty()
-            || history
-                .at(last)
-                .anyMatch(
-                    each ->
-                        UndoMark.tag(history.ids.id(each)).equals(end) && history.saw(each, node)));
+        && (end.isEmpty() || ends(history).anyMatch(each -> history.saw(each, node)));
+  }
+
+  boolean endsInPastOf(int node, History history) {
+    return last < history.graph.depth(node)
+        && ends(history).anyMatch(each -> history.saw(node, each));
+  }
+
+  private IntStream ends(History history) {
+    return history.at(last).filter(each -> UndoMark.tag(history.ids.id(each)).equals(end));
   }
 
   String word() {

@@ -213,7 +213,7 @@ final class Intended {
       noteSwitch(real.node, marked.targets());
     }
     List<Operation> operations = OperationReader.readNewest(change.plaintext(), graph);
-    Set<String> seen = SeenMark.read(operations);
+    Set<String> seen = SeenMark.readNewest(operations, graph);
     missed = seen == null ? List.of() : HeldRun.parse(seen);
     if (seen != null && !change.held() && !isCancelled(real.node)) {
       wanted.state().blind.add(seen);

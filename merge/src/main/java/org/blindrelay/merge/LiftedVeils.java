@@ -1,9 +1,8 @@
 package org.blindrelay.merge;
 
-import java.util.HashSet;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -98,12 +97,12 @@ final class LiftedVeils {
     return beneath.getOrDefault(new Write(write.node(), write.target()), List.of());
   }
 
-/** Where such writes were made. */
-Set<Path> places() {
-Set<Path> places = new HashSet<>();
-beneath.keySet().forEach(write -> places.add(write.place));
-return places;
-}
+  /** Where such writes were made. */
+  Set<Path> places() {
+    Set<Path> places = new HashSet<>();
+    beneath.keySet().forEach(write -> places.add(write.place));
+    return places;
+  }
 
   boolean isEmpty() {
     return beneath.isEmpty();

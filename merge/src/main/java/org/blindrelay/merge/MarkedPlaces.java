@@ -30,29 +30,29 @@ class MarkedPlaces {
     return places;
   }
 
-void add(Path place, Context context) {
-Entry entry = new Entry(context.node, place);
-if (!entries.contains(entry)) {
-List<Entry> old = entries;
-entries = new ArrayList<>(old);
-entries.add(entry);
-context.onUndo(() -> entries = old);
-}
-}
+  void add(Path place, Context context) {
+    Entry entry = new Entry(context.node, place);
+    if (!entries.contains(entry)) {
+      List<Entry> old = entries;
+      entries = new ArrayList<>(old);
+      entries.add(entry);
+      context.onUndo(() -> entries = old);
+    }
+  }
 
-/** Forgets those at or below a place that a change overwrites. */
-void settle(Path cleared, Context context) {
-if (!entries.isEmpty() && cleared.length > 0) {
-forgetSeen(place -> place.prefix(cleared.length).equals(cleared), context);
-}
-}
+  /** Forgets those at or below a place that a change overwrites. */
+  void settle(Path cleared, Context context) {
+    if (!entries.isEmpty() && cleared.length > 0) {
+      forgetSeen(place -> place.prefix(cleared.length).equals(cleared), context);
+    }
+  }
 
-void forgetSeen(Predicate<Path> places, Context context) {
-List<Entry> old = entries;
-entries = new ArrayList<>(old);
-entries.removeIf(entry -> places.test(entry.place) && context.saw(entry.node));
-context.onUndo(() -> entries = old);
-}
+  void forgetSeen(Predicate<Path> places, Context context) {
+    List<Entry> old = entries;
+    entries = new ArrayList<>(old);
+    entries.removeIf(entry -> places.test(entry.place) && context.saw(entry.node));
+    context.onUndo(() -> entries = old);
+  }
 
   long footprint() {
     long bytes = 0;

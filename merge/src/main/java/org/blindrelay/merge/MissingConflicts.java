@@ -45,7 +45,8 @@ final class MissingConflicts {
   private List<Path> places() {
     State wanted = intended.wanted.state();
     Set<Path> suspected = suspected();
-    boolean mayCover = !wanted.blind.isEmpty() || !intended.veils.isEmpty() || !wanted.veiled.isEmpty();
+    boolean mayCover =
+        !wanted.blind.isEmpty() || !intended.veils.isEmpty() || !wanted.veiled.isEmpty();
     if (intended.covered > 0 && (mayCover || !suspected.isEmpty() || !wanted.reopened.isEmpty())) {
       throw new SnapshotException(new FormatException("a conflict may lie before it"));
     }

@@ -84,7 +84,8 @@ record Operation(Kind kind, Path path, Place place, long subject, Value value, l
         || SeenMark.is(this)
         || SettledMark.is(this)
         || SettledMark.isForText(this)
-        || BeneathMark.placeOf(this) != null || ChoiceMark.is(this)
+        || BeneathMark.placeOf(this) != null
+        || ChoiceMark.is(this)
         || RestoreMark.is(this)
         || GuessMark.is(this)
         || WriteMark.is(this)

@@ -66,7 +66,7 @@ final class OperationReader {
     return read(plaintext, node, (distance, rank) -> history.resolve(node, distance, rank));
   }
 
-  private static boolean hasHint(byte[] plaintext) {
+  static boolean hasHint(byte[] plaintext) {
     return plaintext.length > 0 && (plaintext[0] & HINT) == HINT;
   }
 

@@ -1,9 +1,9 @@
 package org.blindrelay.merge;
 
-import java.util.TreeMap;
-import java.util.Map;
 import java.util.Collection;
+import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.function.LongUnaryOperator;
 import org.blindrelay.format.Domain;
 import org.blindrelay.format.Encoder;
@@ -70,13 +70,13 @@ final class Path {
   }
 
   /** In the same order on every device. */
-static Collection<Path> inOrder(Collection<Path> paths, History history) {
-Map<Hash, Path> byDigest = new TreeMap<>();
-paths.forEach(path -> byDigest.put(path.digest(history), path));
-return byDigest.values();
-}
+  static Collection<Path> inOrder(Collection<Path> paths, History history) {
+    Map<Hash, Path> byDigest = new TreeMap<>();
+    paths.forEach(path -> byDigest.put(path.digest(history), path));
+    return byDigest.values();
+  }
 
-/** Names it alike on every device. */
+  /** Names it alike on every device. */
   Hash digest(History history) {
     Encoder name = new Encoder();
     for (Path step = this; step.length > 0; step = step.prefix(step.length - 1)) {

@@ -1,15 +1,9 @@
 package org.blindrelay.merge;
 
-import static org.blindrelay.format.FormatException.check;
-
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.Comparator;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
-import org.blindrelay.format.Encoder;
 import org.blindrelay.merge.ConflictFinder.Finding;
 import org.blindrelay.merge.Operation.Kind;
 import org.jspecify.annotations.Nullable;
@@ -55,7 +49,7 @@ final class Reopened extends MarkedPlaces {
         && !context.isTrial()
         && !context.held) {
       forgetSeen(place -> true, context);
-UndoMark.reopened(operation, context.history).forEach(place -> add(place, context));
+      UndoMark.reopened(operation, context.history).forEach(place -> add(place, context));
     }
     if (read != null && !context.isTrial() && read.concerns.test(operation)) {
       read = null;
@@ -65,7 +59,7 @@ UndoMark.reopened(operation, context.history).forEach(place -> add(place, contex
         Recall.isClearing(operation)
             || !operation.kind().isInValue()
             || (context.settlesTexts && operation.kind().editsText());
-    if ( !context.held && overwrites) {
+    if (!context.held && overwrites) {
       settle(placeOf(operation), context);
     }
   }
@@ -93,5 +87,4 @@ UndoMark.reopened(operation, context.history).forEach(place -> add(place, contex
   long recallFootprint() {
     return read == null ? 0 : read.bytes;
   }
-
 }

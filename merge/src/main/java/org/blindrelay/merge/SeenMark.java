@@ -7,7 +7,9 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import org.blindrelay.format.Encoder;
 import org.blindrelay.format.Hash;
+import org.blindrelay.format.PublicKey;
 import org.blindrelay.merge.Operation.Kind;
 import org.jspecify.annotations.Nullable;
 
@@ -24,14 +26,61 @@ public final class SeenMark {
   private static final Set<Kind> COVERING =
       EnumSet.of(Kind.SET, Kind.REMOVE, Kind.DELETE, Kind.ATTACH, Kind.DETACH);
 
+  /** The word of a mark that a reader has {@linkplain #assumed assumed}. It names no writes. */
+  static final String ASSUMED = "?";
+
   private SeenMark() {}
+
+  /** The word that names a chain of one author's changes, from a depth to a last one. */
+  public static String run(PublicKey author, int firstDepth, int lastDepth, Hash last) {
+    return new HeldRun(UndoMark.tag(author.toBytes()), firstDepth, lastDepth, UndoMark.tag(last))
+        .word();
+  }
+
+  /** A change of a release that wrote no marks, as if it had one for these {@link #run}s. */
+  public static Change assumed(Change change, Collection<String> runs) {
+    byte[] plaintext = change.plaintext();
+    List<Operation> operations = ChangeSummary.operations(plaintext);
+    if (!covers(operations) || read(operations) != null || UndoMark.read(operations) != null) {
+      return change;
+    }
+    Operation mark = Operation.mark(PREFIX + ASSUMED + " " + String.join(" ", runs));
+    int hint = OperationReader.hasHint(plaintext) ? 1 : 0;
+    byte[] marked =
+        new Encoder()
+            .raw(Arrays.copyOf(plaintext, hint))
+            .raw(new Draft(List.of(mark), new History()).plaintext())
+            .raw(Arrays.copyOfRange(plaintext, hint, plaintext.length))
+            .toBytes();
+    return new Change(change.id(), change.author(), change.dependencies(), marked, change.held());
+  }
+
+  /**
+   * As {@link #read}, of the history's newest change. An assumed mark counts only for runs in that
+   * change's past, since a reader may or may not have the others yet.
+   */
+  static @Nullable Set<String> readNewest(List<Operation> change, History history) {
+    Set<String> words = read(change);
+    if (words == null || !words.contains(ASSUMED)) {
+      return words;
+    }
+    for (HeldRun run : HeldRun.parse(words)) {
+      if (!run.endsInPastOf(history.size() - 1, history)) {
+        words.remove(run.word());
+      }
+    }
+    return words.size() > 1 ? words : null;
+  }
+
+  private static boolean covers(List<Operation> operations) {
+    return operations.stream()
+        .anyMatch(operation -> operation.kind().editsText() || COVERING.contains(operation.kind()));
+  }
 
   /** Marks an edit that is complete, if it could cover any of the held changes. */
   public static void add(Transaction transaction, Collection<Hash> held) {
     Editor editor = transaction.editor;
-    if (editor.operations().stream()
-        .anyMatch(
-            operation -> operation.kind().editsText() || COVERING.contains(operation.kind()))) {
+    if (covers(editor.operations())) {
       Set<String> tags = new TreeSet<>();
       editor.overwritten().forEach(node -> tags.add(UndoMark.tag(editor.history().ids.id(node))));
       HeldRun.of(held, editor.history()).forEach(run -> tags.add(run.word()));

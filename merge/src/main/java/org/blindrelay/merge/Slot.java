@@ -270,12 +270,12 @@ final class Slot {
   }
 
   boolean hasLostEdits(@Nullable ValueType except) {
-boolean[] found = {false};
-forEachLostEdit(except, editor -> found[0] = true);
-return found[0];
-}
+    boolean[] found = {false};
+    forEachLostEdit(except, editor -> found[0] = true);
+    return found[0];
+  }
 
-/** As {@link Container#forEachLostEdit}, for every container but that of one type. */
+  /** As {@link Container#forEachLostEdit}, for every container but that of one type. */
   void forEachLostEdit(@Nullable ValueType except, IntConsumer action) {
     for (int index = 0; index < containers.length; index++) {
       Container container = containers[index];

@@ -15,7 +15,7 @@ final class State {
   private static final int HAS_BLIND_EDITS = 2;
   private static final int HAS_REOPENED = 4;
   private static final int HAS_CROSSINGS = 8;
-private static final int HAS_VEILED = 16;
+  private static final int HAS_VEILED = 16;
 
   final SharedMap value;
   final SharedMap attachments;
@@ -23,8 +23,8 @@ private static final int HAS_VEILED = 16;
   final Reopened reopened = new Reopened();
   final Crossings crossings = new Crossings();
 
-/** The places that {@link BeneathMark}s name. */
-final MarkedPlaces veiled = new MarkedPlaces();
+  /** The places that {@link BeneathMark}s name. */
+  final MarkedPlaces veiled = new MarkedPlaces();
 
   private final Slot deletions;
   private final Predicate<String> isName;
@@ -51,7 +51,8 @@ final MarkedPlaces veiled = new MarkedPlaces();
 
   State(Predicate<String> isName, StateReader in) {
     this.isName = isName;
-    int flags = in.root.varint(EXISTS | HAS_BLIND_EDITS | HAS_REOPENED | HAS_CROSSINGS | HAS_VEILED);
+    int flags =
+        in.root.varint(EXISTS | HAS_BLIND_EDITS | HAS_REOPENED | HAS_CROSSINGS | HAS_VEILED);
     this.exists = (flags & EXISTS) != 0;
     if ((flags & HAS_BLIND_EDITS) != 0) {
       blind.decode(in.root.string());
@@ -63,9 +64,9 @@ final MarkedPlaces veiled = new MarkedPlaces();
       crossings.readFrom(in);
     }
     if ((flags & HAS_VEILED) != 0) {
-veiled.readFrom(in);
-}
-String claimed = in.root.string();
+      veiled.readFrom(in);
+    }
+    String claimed = in.root.string();
     this.name = !claimed.isEmpty() && isName.test(claimed) ? claimed : null;
     this.deletions = Slot.read(in, 1);
     this.attachments = SharedMap.read(in, 1);
@@ -77,7 +78,8 @@ String claimed = in.root.string();
         (exists ? EXISTS : 0)
             | (blind.isEmpty() ? 0 : HAS_BLIND_EDITS)
             | (reopened.isEmpty() ? 0 : HAS_REOPENED)
-            | (crossings.isEmpty() ? 0 : HAS_CROSSINGS) | (veiled.isEmpty() ? 0 : HAS_VEILED));
+            | (crossings.isEmpty() ? 0 : HAS_CROSSINGS)
+            | (veiled.isEmpty() ? 0 : HAS_VEILED));
     if (!blind.isEmpty()) {
       out.root.string(blind.encode());
     }
@@ -88,9 +90,9 @@ String claimed = in.root.string();
       crossings.write(out);
     }
     if (!veiled.isEmpty()) {
-veiled.write(out);
-}
-out.root.string(name == null ? "" : name);
+      veiled.write(out);
+    }
+    out.root.string(name == null ? "" : name);
     deletions.write(out);
     attachments.write(out, List.of());
     value.write(out, List.of());
@@ -99,13 +101,16 @@ out.root.string(name == null ? "" : name);
   void apply(Operation operation, Context context) {
     exists |= !context.held && !context.isTrial();
     reopened.apply(operation, context);
-if (!context.held && Recall.isClearing(operation)) {
-Path veil = BeneathMark.placeOf(operation);
-veiled.settle(operation.path(), context);
-if (veil != null) {
-veiled.add(veil, context);
-}
-}
+    if (!context.held && !veiled.isEmpty() && UndoMark.is(operation)) {
+      veiled.forgetSeen(place -> true, context); // It reopens those that the intended one has.
+    }
+    if (!context.held && Recall.isClearing(operation)) {
+      Path veil = BeneathMark.placeOf(operation);
+      veiled.settle(operation.path(), context);
+      if (veil != null) {
+        veiled.add(veil, context);
+      }
+    }
     switch (operation.kind()) {
       case NAME -> offerName(operation.value().text(), context);
       case DELETE, UNDELETE -> deletions.apply(operation, 0, context);
@@ -181,7 +186,8 @@ veiled.add(veil, context);
     return value.footprint()
         + attachments.footprint()
         + blind.footprint()
-        + reopened.footprint() + veiled.footprint()
+        + reopened.footprint()
+        + veiled.footprint()
         + crossings.footprint();
   }
 

@@ -252,10 +252,11 @@ class SeenMarkTest {
     office.pull(remover);
     office.edit(edit -> edit.set("/f/g", 5));
     if (fate.equals("crossed")) {
-      office.receive(devices.get(2).edit(edit -> edit.remove("/f/g"))); } else if (fate.equals("rewritten")) {
-office.receive(devices.get(2).edit(edit -> edit.set("/f", new JsonObject())));
-office.document = Device.reload(office.document);
-}
+      office.receive(devices.get(2).edit(edit -> edit.remove("/f/g")));
+    } else if (fate.equals("rewritten")) {
+      office.receive(devices.get(2).edit(edit -> edit.set("/f", new JsonObject())));
+      office.document = Device.reload(office.document);
+    }
 
     Device reader =
         switch (fate) {
@@ -264,8 +265,8 @@ office.document = Device.reload(office.document);
           default -> office;
         };
     assertThat(reader.conflicts()).first().asString().contains("CRACKED");
-  reader.commit(
-      null, new Resolution(reader.conflicts().get(0).id(), 0, reader.log.values()::forEach));
+    reader.commit(
+        null, new Resolution(reader.conflicts().get(0).id(), 0, reader.log.values()::forEach));
     assertThat(reader.conflicts()).isEmpty();
   }
 

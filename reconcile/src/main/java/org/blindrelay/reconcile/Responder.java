@@ -145,7 +145,7 @@ public final class Responder {
     }
     SpaceStore space = holdings.store().space(id);
     List<LogEntry> evidence = new ArrayList<>();
-    for (Hash record : holdings.access(id).removalEvidence(device)) {
+    for (Hash record : FormerMember.records(holdings, id, device)) {
       evidence.add(space.entry(space.position(record)));
     }
     Listing.Builder listing = Listing.newBuilder();
@@ -192,8 +192,8 @@ public final class Responder {
 
   private void get(Hash space, Get request, Consumer<Frame.Builder> reply) {
     if (reader != null && !mayRead(space)) {
-      // A removed device may have the records that prove its removal, and nothing else.
-      Set<Hash> evidence = new HashSet<>(holdings.access(space).removalEvidence(reader));
+      // A removed device may have the records about it, and nothing else.
+      Set<Hash> evidence = new HashSet<>(FormerMember.records(holdings, space, reader));
       if (!request.getParts().isEmpty() || !evidence.containsAll(Wire.hashes(request.getItems()))) {
         requireMember(space);
       }

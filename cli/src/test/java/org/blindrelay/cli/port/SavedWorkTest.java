@@ -138,6 +138,30 @@ class SavedWorkTest extends WithPort {
   }
 
   @Test
+  void aRemovedDeviceHearsOfTheAdmissionOfItsOwnWorkOnly() {
+    String space = "heard";
+    Device[] leavers = {port.writer(space), port.writer(space)};
+    save(leavers[0], space, SOUND);
+    Port.meet(leavers[1], port.admin);
+    Space office = port.admin.space(space);
+    for (Device leaver : leavers) {
+      report(leaver, space).put(CRACKED);
+      office.remove(leaver.name());
+    }
+    sync(port.admin);
+    sync(leavers[0]);
+    sync(port.admin);
+    admitAll(office);
+    sync(port.admin);
+    for (Device leaver : List.of(leavers[0], leavers[1], leavers[0], leavers[1])) {
+      sync(leaver);
+    }
+    assertThat(report(leavers[0], space).json()).isEqualTo(CRACKED);
+    assertThat(report(leavers[0], space).status()).isEqualTo(DocumentStatus.SAVED);
+    assertThat(report(leavers[1], space).status()).isEqualTo(DocumentStatus.HELD);
+  }
+
+  @Test
   void anEditMadeWhileWorkIsHeldDoesNotOverwriteItInSilence() {
     String space = "meanwhile";
     Device leaver = port.writer(space);

@@ -5,9 +5,11 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.PublicKey;
 import org.blindrelay.merge.Change;
+import org.blindrelay.merge.SeenMark;
 import org.blindrelay.secrets.ChangeCipher;
 import org.blindrelay.secrets.DocumentKey;
 import org.jspecify.annotations.Nullable;
@@ -16,9 +18,19 @@ import org.jspecify.annotations.Nullable;
 public final class DocumentKeys {
   private final ChangeCipher cipher;
   private final Function<Hash, @Nullable DocumentKey> lookUp;
+  private final Function<Slice, List<String>> missed;
   private final Map<Hash, DocumentKey> known = new HashMap<>();
 
   public DocumentKeys(ChangeCipher cipher, Function<Hash, @Nullable DocumentKey> lookUp) {
+    this(cipher, lookUp, slice -> List.of());
+  }
+
+  /** The last gives a bundle's {@link UnmarkedEdits#missedBy}. */
+  DocumentKeys(
+      ChangeCipher cipher,
+      Function<Hash, @Nullable DocumentKey> lookUp,
+      Function<Slice, List<String>> missed) {
+    this.missed = missed;
     this.cipher = cipher;
     this.lookUp = lookUp;
   }
@@ -38,6 +50,16 @@ public final class DocumentKeys {
       }
     }
     return decrypted;
+  }
+
+  boolean assumesMarks(Slice slice) {
+    return !missed.apply(slice).isEmpty();
+  }
+
+  /** Gives a bundle's decrypted changes the marks that its release did not write. */
+  UnaryOperator<Change> marksOf(Slice slice) {
+    List<String> runs = missed.apply(slice);
+    return runs.isEmpty() ? UnaryOperator.identity() : change -> SeenMark.assumed(change, runs);
   }
 
   /** A change that does not decrypt under its epoch's key joins the history, with no effect. */

@@ -45,7 +45,8 @@ final class DocumentSource {
             epoch -> {
               ContentKey key = shared.keyring().key(address.space(), epoch);
               return key == null ? null : DocumentKey.of(key, address.topic());
-            });
+            },
+            new UnmarkedEdits(this)::missedBy);
   }
 
   SpaceStore store() {
@@ -81,6 +82,12 @@ final class DocumentSource {
 
   @Nullable Slice slice(long position, Hash bundle) {
     return shared.bundles().read(store(), position, bundle, address.topic());
+  }
+
+  /** Whether a bundle is stored, and has changes to the document. */
+  boolean isOfThisDocument(Hash bundle) {
+    long position = store().position(bundle);
+    return position > 0 && store().positions(address.topic(), position - 1, 1).contains(position);
   }
 
   List<Change> unsealed() {

@@ -8,19 +8,16 @@ import org.blindrelay.client.HeldEdits;
 import org.blindrelay.client.internal.Keyring;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.PublicKey;
-import org.blindrelay.store.SpaceStore;
 
 /** What is held of one document. Its cost follows the space's held bundles, not the history. */
 final class HeldWork {
   private HeldWork() {}
 
   static List<HeldEdits> of(DocumentSource source) {
-    SpaceStore store = source.store();
+
     List<HeldEdits> held = new ArrayList<>();
     for (Hash bundle : source.shared.keyring().heldBundles(source.address.space())) {
-      long position = store.position(bundle);
-      boolean touches = store.positions(source.address.topic(), position - 1, 1).contains(position);
-      Slice slice = touches ? source.slice(position, bundle) : null;
+      Slice slice = source.isOfThisDocument(bundle) ? source.slice(bundle) : null;
       if (slice != null) {
         PublicKey author = slice.header().context().author();
         held.add(new HeldEdits(bundle, source.nameOf(author), author, slice.changes().size()));

@@ -50,8 +50,11 @@ final class History {
         (bundle, slice) -> {
           if (slice != null) {
             boolean held = source.isHeld(slice);
-            history.add(
-                source.keys, held ? slice.changes() : snapshot.beyond(slice.changes()), held);
+            List<Change> opened =
+                source.keys.decryptKnown(
+                    held ? slice.changes() : snapshot.beyond(slice.changes()), held);
+            opened.replaceAll(source.keys.marksOf(slice));
+            history.add(opened);
           }
           return true;
         });
@@ -61,7 +64,11 @@ final class History {
 
   /** Adds those changes whose keys are known. A change is held only if every copy of it is. */
   void add(DocumentKeys keys, List<org.blindrelay.format.Change> encrypted, boolean held) {
-    for (Change change : keys.decryptKnown(encrypted, held)) {
+    add(keys.decryptKnown(encrypted, held));
+  }
+
+  private void add(List<Change> opened) {
+    for (Change change : opened) {
       changes.merge(change.id(), change, (a, b) -> a.held() ? b : a);
       bytes += change.footprint();
     }

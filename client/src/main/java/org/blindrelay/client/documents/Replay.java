@@ -109,10 +109,11 @@ public final class Replay {
     }
     spoiled |= isHeld && known > 0;
     List<Change> changes = slice.changes();
+    var marks = keys.marksOf(slice);
     for (int i = 0; i < changes.size(); i++) {
       Change change = changes.get(i);
       if (i >= known) {
-        apply(keys.decrypt(key, change, isHeld && !neverHeld.contains(change.id())));
+        apply(marks.apply(keys.decrypt(key, change, isHeld && !neverHeld.contains(change.id()))));
       }
     }
     for (int i = 0; i < changes.size(); i++) {

@@ -56,7 +56,8 @@ final class ShortDocument {
       Slice slice = source.slice(position, source.store().entry(position).id());
       if (slice == null
           || document.changes.size() + slice.changes().size() > MAX_CHANGES
-          || source.isHeld(slice)) {
+          || source.isHeld(slice)
+          || source.keys.assumesMarks(slice)) {
         return null;
       }
       ContentKey key = source.shared.keyring().key(source.address.space(), slice.epoch());

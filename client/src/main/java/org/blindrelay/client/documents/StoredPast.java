@@ -25,7 +25,9 @@ record StoredPast(DocumentSource source, boolean isPreview) implements Past {
         0,
         (bundle, slice) -> {
           if (slice != null) {
-            source.keys.decryptKnown(slice.changes(), source.isHeld(slice)).forEach(action);
+            source.keys.decryptKnown(slice.changes(), source.isHeld(slice)).stream()
+                .map(source.keys.marksOf(slice))
+                .forEach(action);
           } else if (!source.store().holds(bundle)) {
             throw new Unavailable(
                 "part of the document's history is damaged on this device; sync to repair it");

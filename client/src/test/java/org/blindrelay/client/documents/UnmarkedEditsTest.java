@@ -1,0 +1,57 @@
+package org.blindrelay.client.documents;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.Objects;
+import org.blindrelay.format.BundleHeader;
+import org.blindrelay.format.Change;
+import org.blindrelay.format.ChangeContext;
+import org.blindrelay.format.Hash;
+import org.blindrelay.merge.Document;
+import org.blindrelay.secrets.ChangeCipher;
+import org.blindrelay.secrets.DocumentKey;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class UnmarkedEditsTest {
+  /**
+   * Before the removal its author saw the finding, and so did one of this release without a mark.
+   */
+  @ParameterizedTest
+  @CsvSource({"true,true,1", "true,false,0", "false,true,0"})
+  void anOldEditOverAHeldOneIsAConflictOnceThatIsAdmitted(
+      boolean isOld, boolean isAfterRemoval, int conflicts) {
+    Vandal scene = new Vandal(1);
+    Tablet writer = scene.honest;
+    scene.own.report().edit(edit -> edit.set("/text", "CRACKED"));
+    byte[] plaintext = scene.plaintext(edit -> edit.set("/text", "sound"));
+    ChangeContext before = scene.office.context(writer.core);
+    scene.office.admin.remove(scene.space, "vandal");
+    writer.pullFrom(scene.own);
+    ChangeContext context = isAfterRemoval ? scene.office.context(writer.core) : before;
+    scene.office.carry(writer.core, scene.office.admin);
+    scene.office.admitAll(scene.office.admin);
+    writer.pullFrom(scene.own);
+    assertThat(writer.report().json()).contains("CRACKED");
+
+    DocumentSource source =
+        new DocumentSource(writer.core.documents().shared, new Address(scene.space, scene.report));
+    Replay replay = new Replay(new Document(), source.keys);
+    List<Hash> heads = scene.heads();
+    writer.core.run(
+        () -> {
+          source.visit(0, (bundle, slice) -> slice != null && replay.add(slice, false));
+          DocumentKey key = Objects.requireNonNull(source.keys.key(context.epoch()));
+          Change edit =
+              new ChangeCipher(scene.random).encrypt(key, context, scene.report, heads, plaintext);
+          BundleHeader header = new BundleHeader(isOld, context, null, List.of(), List.of(), 1);
+          replay.add(new Slice(scene.anyId(), header, List.of(edit)), false);
+        });
+
+    assertThat(replay.merged().get("/text").orElseThrow().getAsString()).isEqualTo("sound");
+    assertThat(replay.merged().conflicts())
+        .hasSize(conflicts)
+        .allMatch(each -> each.toString().contains("CRACKED"));
+  }
+}
