@@ -9,7 +9,14 @@ A preview stood until every bundle that it awaited was stored, and showed nothin
 shows the device's own state with the tail on top, as a fetch without a snapshot always did. It stays read-only, since an edit would depend on bundles
 that are not stored.
 
-If the shipmate lacks some of what the snapshot covers, its edit forks before the snapshot. Merging that can need parts of the snapshot that were not
-fetched, so we did not attempt it, and the warning says so.
+If the shipmate lacks some of what the snapshot covers, its edit forks before the snapshot. That part has no fix short of the history.
+
+- To merge the edit, the device must know whether the snapshot already covers it, and which of the snapshot's changes it saw. Only the snapshot's pages of change ids tell that. Two snapshots with the same
+  root value can differ in just that, and need different answers.
+- The pages are 3.3 MB for 100,000 changes, where the fetch is 51 KB and the whole history 5.0 MB ([snapshots](../docs/snapshots.md#speed)). Fetching them in case is two thirds of a full sync, which gives the right value
+  anyway. At sea nobody has them.
+- Showing the stored history instead hides the office's edits, which the tablet has already shown. Laying one value over the other would guess.
+
+So the document stays read-only, and every read and query says that stored edits may not show.
 
 `SnapshotsTest.aFetchedDocumentShowsAShipmatesEditsOnceItHasWhatTheSnapshotCovers` shows it.
