@@ -67,7 +67,7 @@ record Discrepancies(
     Intended intended = IntendedConflicts.merge(concerns, history, past);
     // Some of its keys cannot tell that it has no edit left.
     boolean isGone =
-        keys == null || intended.wanted.exists() ? intended.isGone() : real.isDeleted();
+        (keys == null || intended.wanted.exists()) ? intended.isGone() : real.isDeleted();
     Discrepancies found = empty(history, true, isGone != real.isDeleted());
     new Comparison(intended, history, found)
         .compare(real, key -> keys == null || keys.contains(key));
