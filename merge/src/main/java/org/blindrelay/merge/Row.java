@@ -57,7 +57,7 @@ final class Row {
   /** Whether they have one id, or have none and agree in most of their members. */
   boolean resembles(Row other) {
     long equal = fields.entrySet().stream().filter(other.fields.entrySet()::contains).count();
-    return id != null || other.id != null
+    return (id != null || other.id != null)
         ? hasId(other.id)
         : printed.equals(other.printed) || 2 * equal > Math.min(fields.size(), other.fields.size());
   }
