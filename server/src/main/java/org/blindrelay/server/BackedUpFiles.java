@@ -33,7 +33,7 @@ final class BackedUpFiles {
   void copyFrom(Path node) {
     Map<String, String> files = readAll(node);
     if (Files.exists(list)) {
-      List<String> both = new ArrayList<>(Disk.read(list).lines().toList());
+      List<String> both = new ArrayList<>(listedOrNone());
       both.addAll(lines(files).stream().filter(line -> Files.exists(fileOf(line))).toList());
       Disk.write(list, String.join("\n", both));
     }
@@ -51,7 +51,7 @@ final class BackedUpFiles {
     if (!Files.exists(list)) {
       return readAll(folder);
     }
-    List<String> listed = Disk.read(list).lines().toList();
+    List<String> listed = listedOrNone();
     Map<String, String> files = new TreeMap<>();
     listed.forEach(line -> files.put(nameOf(fileOf(line)), Disk.read(fileOf(line))));
     for (String line : lines(files)) {
@@ -60,9 +60,17 @@ final class BackedUpFiles {
       }
     }
     if (!files.containsKey(NodeDirectory.IDENTITY_FILE)) {
-      throw new BlindrelayException(list + " is damaged; nothing was restored");
+      throw new BlindrelayException("the list of the node's files is damaged, and nothing was restored; back up again, or" + (" delete " + list + " to take those files unchecked"));
     }
     return files;
+  }
+
+  private List<String> listedOrNone() {
+    try {
+      return Disk.read(list).lines().toList();
+    } catch (BlindrelayException e) {
+      return List.of();
+    }
   }
 
   private Path fileOf(String line) {

@@ -167,6 +167,21 @@ class BackupsTest {
   }
 
   @Test
+  void aListOfChecksumsThatIsNoTextAnyMoreNamesTheWayOutAndTheNextBackupMendsIt()
+      throws IOException {
+    backUp(1);
+    Path list = folder.resolve("node/checksums");
+    byte[] bytes = Files.readAllBytes(list);
+    bytes[3] ^= (byte) 0x80;
+    Files.write(list, bytes);
+    assertThatThrownBy(() -> restoredRows(null)).hasMessageContaining("delete " + list);
+
+    backUp(1);
+
+    assertThat(restoredRows(null)).isEqualTo(2);
+  }
+
+  @Test
   void aRestoreChangesNothingIfAKeyOrAMapHasRotted() throws IOException {
     backUp(1);
     assertThat(files(".json")).hasSizeGreaterThan(3);

@@ -80,14 +80,16 @@ final class Moves {
         .anyMatch(node -> world.servers.get(node).isDead());
   }
 
-  /** After a restore, replicas wait for nodes that are no members too. Status names those. */
+  /** Only where two replicas have lost their disks may they wait for a node that is no member. */
   private boolean isAwaitedInVain(Server dead) {
     return dead.isDead()
         && world.servers.stream()
             .map(Server::report)
             .filter(Objects::nonNull)
             .flatMap(List::stream)
-            .anyMatch(report -> report.waitsFor().contains(dead.node()));
+            .filter(report -> report.waitsFor().contains(dead.node()))
+            .map(report -> world.map.partitions().get(report.partition()).members())
+            .anyMatch(nodes -> nodes.stream().map(world.servers::get).filter(Server::hasLostDisk).count() >= 2);
   }
 
   /** All moves must end, and each node that left a partition must drop it. */
