@@ -117,11 +117,11 @@ final class Startup {
     }
   }
 
-  /** A partition in its first epoch has no former replicas. */
+  /** A partition in its first epoch has no former replicas. A newcomer votes after its peers. */
   private boolean mayLackLeftovers() {
     return replica.isUnproven()
         && replica.quorums().epoch() > 1
-        && followers.stream().anyMatch(follower -> follower.copiedVote() == null);
+        && followers.stream().anyMatch(one -> one.slot() != NEWCOMER && one.copiedVote() == null);
   }
 
   private boolean isVouchedFor() {

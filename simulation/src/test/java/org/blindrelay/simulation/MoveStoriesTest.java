@@ -491,6 +491,18 @@ class MoveStoriesTest {
   }
 
   @Test
+  void aStayerThatLosesItsDiskDuringAMoveWaitsForNoOutsider() {
+    world.servers.get(addNode()).die();
+    int newcomer = addNode();
+    Server wiped = world.servers.get(0);
+    wiped.replaceDisk(world.newDisk(), quay.scheduler.now() + SECOND);
+
+    move(2, newcomer);
+
+    assertThat(wiped.report()).extracting(PartitionReport::phase).containsExactly(Phase.VOTING);
+  }
+
+  @Test
   void aLeaverKeepsItsCopyUntilTheReplicasHoldAllOfIt() {
     Server leaver = world.servers.get(2);
     quay.loses = (from, frame) -> frame.hasHandover();
