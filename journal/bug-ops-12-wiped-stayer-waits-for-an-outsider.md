@@ -9,6 +9,6 @@ replicas have lost their disks, and seeds 100000063 and 100000568 of 700 then fa
 
 **Fix.** The newcomer does not count. Two old replicas that vote have all that was acked.
 
-**Left.** Seeds 100000169 and 100000689 end with "a replica never votes". In both, every server was restored, a node is dead, and the run chose a calm with no operator. I take that for the documented wait, and have not changed the check.
+**Left.** Of the first 1,000 seeds with moves, 100000169, 100000689 and 100000928 end with "a replica never votes". In each, every server was restored, a node is dead, and the run chose a calm with no operator. I take that for the documented wait, and have not changed the check.
 
 **Test.** `MoveStoriesTest.aStayerThatLosesItsDiskDuringAMoveWaitsForNoOutsider`. I saw it fail without the fix.

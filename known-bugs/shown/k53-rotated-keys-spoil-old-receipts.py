@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""K53. A courier gets receipts for a tablet's work, and two nodes' keys are then rotated. The receipts must still check
+"""K53, what remains, and has no safe fix. A courier gets receipts for a tablet's work, and two nodes' keys are then rotated. The receipts must still check
 out on a tablet that has the present cluster.json. Control: no rotation. Needs openbugs.py."""
 from openbugs import *
 

@@ -60,7 +60,9 @@ final class BackedUpFiles {
       }
     }
     if (!files.containsKey(NodeDirectory.IDENTITY_FILE)) {
-      throw new BlindrelayException("the list of the node's files is damaged, and nothing was restored; back up again, or" + (" delete " + list + " to take those files unchecked"));
+      throw new BlindrelayException(
+          "the list of the node's files is damaged, and nothing was restored; back up again, or"
+              + (" delete " + list + " to take those files unchecked"));
     }
     return files;
   }

@@ -89,7 +89,10 @@ final class Moves {
             .flatMap(List::stream)
             .filter(report -> report.waitsFor().contains(dead.node()))
             .map(report -> world.map.partitions().get(report.partition()).members())
-            .anyMatch(nodes -> nodes.stream().map(world.servers::get).filter(Server::hasLostDisk).count() >= 2);
+            .anyMatch(
+                nodes ->
+                    nodes.stream().map(world.servers::get).filter(Server::hasLostDisk).count()
+                        >= 2);
   }
 
   /** All moves must end, and each node that left a partition must drop it. */
