@@ -9,3 +9,6 @@ It has the cause of a case in [app-11](bug-app-11-smaller-dead-ends.md), which I
 the photo off its own list at once, and sends no removal of one that is not on it.
 
 Test: `DeadEndsTest.aPhotoThatIsRemovedWhileTheAppIsDownGoesAtOnce`. I saw it fail without the fix.
+
+The tester's script can no longer tell, since it waits for the tile in order to tap it again. A copy that taps it only if it is
+still there passes, and fails on the code from before the fix.

@@ -17,3 +17,6 @@ no longer those of one moment: a document that is made while it runs may be in i
 Tests: `TinyHeapTest.namesThatTogetherExceedTheHeapAreImportedAndExported`, which I saw fail without the fix. (My first version ran
 the command in 32 MB, and failed for another reason: a passphrase cannot be unlocked in so little.) Also
 `SeenNamesTest`, against a map; and `JsonLinesTest.aLongFileIsListedInOrderAndItsRepeatedNamesAreFound`.
+
+I also ran the report's own size once, 1,200,000 documents in 128 MB, on a busy machine. The import took 335 s, `doc list` 222 s with
+the first indexing, and the export 110 s. Each had every document.
