@@ -166,6 +166,28 @@ class BehindStoriesTest {
     assertThat(quay.upToDate(quay.admin).changesReceived()).isEqualTo(1);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aDeviceThatNoLongerReadsASpacePutsBackAllThatItHolds(boolean removed) {
+    quay.upToDate(quay.ben);
+    Runnable restore = quay.backUp();
+    quay.edit(quay.ben, space, 3);
+    quay.upToDate(quay.ben);
+    quay.scheduler.sleep(3 * SECOND);
+    quay.upToDate(quay.anna);
+    restore.run();
+    if (removed) {
+      core(quay.admin).remove(space, quay.anna.name);
+      quay.upToDate(quay.admin);
+    } else {
+      anna.run(() -> anna.keyring().setFollowed(space, false));
+    }
+
+    SyncResult result = quay.upToDate(quay.anna);
+    assertThat(result.warnings()).anyMatch(warning -> warning.contains("the host lacks"));
+    assertThat(result.changesSent()).isEqualTo(3);
+  }
+
   @Test
   void theHostsLossOfWorkInAnUnfollowedSpaceIsHealed() {
     Runnable restore = quay.backUp();

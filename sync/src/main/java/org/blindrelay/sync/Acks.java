@@ -305,12 +305,17 @@ final class Acks {
     return left;
   }
 
-  /** For a connection on which a sync has completed: no restore leaves a link open. */
-  void trustSpacesUnread() {
+  /** Those, and the ones that it does not follow. */
+  Set<Hash> spacesUnread() {
     Set<Hash> unread = spacesLeft();
     Coverage coverage = host.following().coverage();
     coverage.spacesBehind().stream().filter(one -> !coverage.isFollowed(one)).forEach(unread::add);
-    for (Hash space : unread) {
+    return unread;
+  }
+
+  /** For a connection on which a sync has completed: no restore leaves a link open. */
+  void trustSpacesUnread() {
+    for (Hash space : spacesUnread()) {
       host.outbox().entries(space).stream()
           .filter(entry -> entry.state() == State.ACKED)
           .forEach(entry -> confirmed.add(entry.id()));

@@ -3,6 +3,7 @@ package org.blindrelay.sync;
 import static org.blindrelay.store.Engine.Table.PRIVATE;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -13,6 +14,7 @@ import org.blindrelay.format.Hash;
 import org.blindrelay.format.Item;
 import org.blindrelay.reconcile.Holdings;
 import org.blindrelay.store.Batch;
+import org.blindrelay.store.Cursor;
 import org.blindrelay.store.Engine;
 import org.blindrelay.store.Keys;
 import org.blindrelay.store.SpaceStore;
@@ -29,6 +31,7 @@ public final class Coverage {
   private static final int BARE_BUNDLE = 'a';
   private static final int FREED_OWN_BUNDLE = 'o';
   private static final int FREED_HEADS = 'h';
+  private static final int HEADS_OFFERED = 'k';
 
   /** As many as one request may ask about. */
   private static final int MAX_FREED_HEADS = 1024;
@@ -133,6 +136,7 @@ public final class Coverage {
   }
 
   private static Batch notBehind(Batch batch, Hash space) {
+    batch.delete(PRIVATE, key(HEADS_OFFERED).id(space).toBytes());
     batch.delete(PRIVATE, key(FREED_HEADS).id(space).toBytes());
     batch.delete(PRIVATE, key(FREED_OWN_BUNDLE).id(space).toBytes());
     return batch.delete(PRIVATE, key(BEHIND).id(space).toBytes());
@@ -171,6 +175,17 @@ public final class Coverage {
           return true;
         });
     return heads;
+  }
+
+  /** Whether the outbox has the {@link Heads} of a space's log, as that was when it ended here. */
+  boolean areHeadsOffered(Hash space, Cursor end) {
+    byte[] row = engine.get(PRIVATE, key(HEADS_OFFERED).id(space).toBytes());
+    return Arrays.equals(row, end.hash().toBytes());
+  }
+
+  void putHeadsOffered(Hash space, Cursor end) {
+    engine.write(
+        new Batch().put(PRIVATE, key(HEADS_OFFERED).id(space).toBytes(), end.hash().toBytes()));
   }
 
   public Batch putBare(Batch batch, Bare bare) {

@@ -158,6 +158,7 @@ final class Pass implements Download.Events {
     download.spaces().forEach(this::settleWhatWasHeld);
     download.spaces().forEach(this::noteIfReadInFull);
     confirmInSpacesLeft();
+    acks.spacesUnread().forEach(space -> Heads.keepOffering(host, space));
     findings.closedSpaces.clear();
     download.spaces().stream()
         .filter(SpaceDownload::isTurnedAway)

@@ -3,7 +3,6 @@ package org.blindrelay.client.internal;
 import static org.blindrelay.store.Engine.Table.PRIVATE;
 
 import java.util.ArrayList;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import org.blindrelay.access.Chunks;
@@ -21,6 +20,7 @@ import org.blindrelay.store.LogEntry;
 import org.blindrelay.store.PartUses;
 import org.blindrelay.store.SpaceStore;
 import org.blindrelay.sync.Coverage;
+import org.blindrelay.sync.Heads;
 import org.blindrelay.sync.Saved;
 import org.jspecify.annotations.Nullable;
 
@@ -90,13 +90,8 @@ public final class Freeing {
 
   /** The device's own last bundle is always among them, since it has that one's receipts. */
   private void rememberHeads(@Nullable Hash own) {
-    Set<Hash> heads = new LinkedHashSet<>(coverage.freedHeads().getOrDefault(space, List.of()));
-    for (long position = 1; position <= stored().end().position(); position++) {
-      if (workspace.holdings.item(space, position) instanceof Bundle bundle) {
-        bundle.needs().forEach(heads::remove);
-        heads.add(bundle.id());
-      }
-    }
+    Set<Hash> heads =
+        Heads.of(workspace.holdings, space, coverage.freedHeads().getOrDefault(space, List.of()));
     if (own != null) {
       heads.remove(own);
       heads.add(own);
