@@ -11,4 +11,4 @@ Refusing to list conflicts was the other choice; in a fleet of small tablets tha
 
 **A wrong first try.** With no key left to merge, the intended document had no edit at all, counted as never created, and gave a false "should be deleted". The random comparison below found it at seed 49.
 
-**Tests.** `SmallHeapTest.crossedUndosAreAConflictThoughTheHistoryDoesNotFit`, seen to fail without the fix. `CrossedWorkTest` checks on 400 random histories that both ways give the same.
+**Tests.** `SmallHeapTest.aCrossedUndoIsAConflictThoughTheHistoryDoesNotFit`, seen to fail without the fix. `CrossedWorkTest` checks on 400 random histories that both ways give the same.
