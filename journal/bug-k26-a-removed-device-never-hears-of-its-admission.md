@@ -4,9 +4,10 @@ Status: fixed. Dismissing held work is not built: it is a new kind of decision, 
 
 **Found** while saved work was audited. A removed tablet hands in an edit, which is admitted. It went on calling that edit held, and showed the report without it, though it was up to date.
 
-**Cause.** A former member may read only the records that prove its removal.
+**Cause.** A former member stops following the space, and may read only the records that prove its removal.
 
 **Fix.** It may also read each standing admission of one of its own bundles, with the records before that (`FormerMember`). A device whose work nobody admitted learns nothing new.
+That alone changed nothing, since the device never asked again. So the admitting device also puts a notice in its inbox, as for a removal that has failed (`Recalls`). Admissions by earlier releases sent none.
 
 **Cost.** Such a device learns who was granted or removed up to the admission, as the host does. It gets no sheet of keys, and no name that is sealed under a later epoch opens for it. Answering a former member reads the admitted bundles' headers.
 

@@ -110,26 +110,27 @@ class SmallHeapTest extends WithPort {
   }
 
   @Test
-void aCrossedUndoIsAConflictThoughTheHistoryDoesNotFit() {
-  Device[] crew = {port.writer("crossed"), port.writer("crossed")};
-  port.admin.space("crossed").add("tablet", Role.READER);
-  Port.sync(port.admin);
-  Document ada = crew[0].space("crossed").document("log");
-  ada.put("{\"mm\": 12}");
-  for (int i = 0; i < 350; i++) {
-    String reading = i + "x".repeat(150_000);
-    ada.edit(edit -> edit.set("/scan", reading));
-  }
-  ada.edit(edit -> edit.remove("/scan"));
-  Port.meet(crew);
-  ada.edit(edit -> edit.remove("/mm"));
-  ada.undo();
-  crew[1].space("crossed").document("log").edit(edit -> edit.remove("/mm"));
-  Port.sync(crew[0]);
-  Port.sync(crew[1]);
+  void aCrossedUndoIsAConflictThoughTheHistoryDoesNotFit() {
+    Device[] crew = {port.writer("crossed"), port.writer("crossed")};
+    port.admin.space("crossed").add("tablet", Role.READER);
+    Port.sync(port.admin);
+    Document ada = crew[0].space("crossed").document("log");
+    ada.put("{\"mm\": 12}");
+    for (int i = 0; i < 350; i++) {
+      String reading = i + "x".repeat(150_000);
+      ada.edit(edit -> edit.set("/scan", reading));
+    }
+    ada.edit(edit -> edit.remove("/scan"));
+    Port.meet(crew);
+    ada.edit(edit -> edit.remove("/mm"));
+    ada.undo();
+    crew[1].space("crossed").document("log").edit(edit -> edit.remove("/mm"));
+    Port.sync(crew[0]);
+    Port.sync(crew[1]);
 
-  assertThat(shell.ok(TABLET + "blindrelay sync >&2; blindrelay doc conflicts crossed log")).contains("/mm", "removed");
-}
+    assertThat(shell.ok(TABLET + "blindrelay sync >&2; blindrelay doc conflicts crossed log"))
+        .contains("/mm", "removed");
+  }
 
   @Test
   void soIsOneWhoseHistoryAHostileMemberMadeTooWide() {

@@ -293,7 +293,9 @@ public final class Membership {
       }
     }
     for (List<Hash> some : Chunks.of(new ArrayList<>(new TreeSet<>(bundles)), MAX_LISTED_IDS)) {
-      workspace.recorder.record(space, new Action.Admit(some), Wrapping.NONE, new Batch());
+      Hash admission =
+          workspace.recorder.record(space, new Action.Admit(some), Wrapping.NONE, new Batch());
+      Recalls.publish(admission, some, access(), workspace);
     }
   }
 

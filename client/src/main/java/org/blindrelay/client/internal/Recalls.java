@@ -1,5 +1,6 @@
 package org.blindrelay.client.internal;
 
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
@@ -7,6 +8,7 @@ import java.util.TreeSet;
 import org.blindrelay.access.AccessRecord;
 import org.blindrelay.access.Action;
 import org.blindrelay.access.SpaceAccess;
+import org.blindrelay.format.BundleHeader;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.Notice;
 import org.blindrelay.format.PublicKey;
@@ -14,8 +16,9 @@ import org.blindrelay.store.Batch;
 import org.blindrelay.sync.Outbox;
 
 /**
- * Calls back devices whose removal has failed after all. A device stops following a space when it
- * learns of its removal, so only a new notice in its inbox makes it look again.
+ * Calls back devices whose removal has failed after all, or whose work was admitted. A device stops
+ * following a space when it learns of its removal, so only a new notice in its inbox makes it look
+ * again.
  */
 final class Recalls {
   private Recalls() {}
@@ -36,6 +39,21 @@ final class Recalls {
           devices.forEach(
               device -> outbox.publish(new Notice(device, access.space(), winner), new Batch()));
         });
+  }
+
+  /** Tells the removed authors of some bundles that this record has admitted them. */
+  static void publish(Hash admission, List<Hash> bundles, SpaceAccess access, Workspace workspace) {
+    Set<PublicKey> authors = new TreeSet<>();
+    for (Hash bundle : bundles) {
+      byte[] body = workspace.holdings.store().space(access.space()).body(bundle);
+      if (body != null) {
+        authors.add(BundleHeader.ofStored(access.space(), body).context().author());
+      }
+    }
+    authors.removeIf(access::isMember);
+    authors.forEach(
+        author ->
+            workspace.outbox.publish(new Notice(author, access.space(), admission), new Batch()));
   }
 
   /** Adds the devices whose grants rest on those of the given ones. */
