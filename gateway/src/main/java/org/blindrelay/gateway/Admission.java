@@ -5,7 +5,6 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.TreeSet;
-import java.util.function.BooleanSupplier;
 import org.blindrelay.reconcile.Loop;
 
 /**
@@ -21,8 +20,11 @@ import org.blindrelay.reconcile.Loop;
 final class Admission {
   static final int PLACES = 64;
 
-  /** These are filled whatever the backlog, so that every line moves. */
+  /** These are filled whatever the backlog, so that the oldest line always moves. */
   static final int SURE_PLACES = 2;
+
+  /** Long enough for the replicas to show that the last doubling has swamped them. */
+  static final int DOUBLE_EVERY_MILLIS = 2 * ReplyTimes.SWAMPED_MILLIS;
 
   static final int MAX_WAITING = 4096;
   static final int LOOK_EVERY_MILLIS = 5;
@@ -38,23 +40,35 @@ final class Admission {
     boolean offerShorterLine(long waitedMillis);
   }
 
+  /** How this node's replicas are doing. */
+  interface Load {
+    boolean keepsUp();
+
+    /** Whether they are so slow that syncs which share them would end in no particular order. */
+    boolean isSwamped();
+
+    /** Whether a device that is clearly older than this waits for them at another gateway. */
+    boolean hasOlderElsewhere(long waitedMillis);
+  }
+
   private record Ticket(long sinceMillis, long number, Waiter waiter) {}
 
   private final Loop loop;
-  private final BooleanSupplier keepsUp;
+  private final Load load;
   private final Map<Waiter, Ticket> tickets = new HashMap<>();
   private final NavigableSet<Ticket> line =
       new TreeSet<>(
           Comparator.comparingLong(Ticket::sinceMillis).thenComparingLong(Ticket::number));
   private long lastNumber;
+  private int places = PLACES;
+  private long placesSince;
   private int busy;
   private boolean admitting;
   private boolean looking;
 
-  /** {@code keepsUp} says whether this node's replicas do. */
-  Admission(Loop loop, BooleanSupplier keepsUp) {
+  Admission(Loop loop, Load load) {
     this.loop = loop;
-    this.keepsUp = keepsUp;
+    this.load = load;
   }
 
   /** Returns false if the line is too long to join. A wait in another line counts in this one. */
@@ -105,7 +119,25 @@ final class Admission {
   }
 
   private boolean hasRoom() {
-    return busy < SURE_PLACES || (busy < PLACES && keepsUp.getAsBoolean());
+    countPlaces();
+    if (places < PLACES && load.hasOlderElsewhere(waitMillis())) {
+      placesSince = loop.nowMillis(); // Places that stand empty have not been tried.
+      return false;
+    }
+    return busy < SURE_PLACES || (busy < places && load.keepsUp());
+  }
+
+  /** Replicas that were swamped may be quick only because they have been given little to do. */
+  private void countPlaces() {
+    long now = loop.nowMillis();
+    if (load.isSwamped()) {
+      places = SURE_PLACES;
+      placesSince = now;
+    }
+    while (places < PLACES && now - placesSince >= DOUBLE_EVERY_MILLIS) {
+      places *= 2;
+      placesSince += DOUBLE_EVERY_MILLIS;
+    }
   }
 
   /** One device moves at a time, so that the other line is heard of again before it is swamped. */

@@ -70,7 +70,7 @@ public final class Gateway {
     this.verifier = verifier;
     this.loop = environment.gateway();
     this.events = environment.events();
-    this.admission = new Admission(loop, this::keepsUp);
+    this.admission = new Admission(loop, new OwnReplicas());
     this.room =
         new Room(loop, self, config.bufferBytes(), maps::current, nodes::isSuspect, this::spares);
     this.replyTimes = new ReplyTimes();
@@ -185,8 +185,21 @@ public final class Gateway {
     return allowances.computeIfAbsent(device, key -> RequestCost.allowance(loop.nowMillis()));
   }
 
-  private boolean keepsUp() {
-    return nodes.backlogFrames() < MAX_BACKLOG_FRAMES && !spares(self) && !room.isFull();
+  private final class OwnReplicas implements Admission.Load {
+    @Override
+    public boolean keepsUp() {
+      return nodes.backlogFrames() < MAX_BACKLOG_FRAMES && !spares(self) && !room.isFull();
+    }
+
+    @Override
+    public boolean isSwamped() {
+      return replyTimes.isSwamped(self, loop.nowMillis());
+    }
+
+    @Override
+    public boolean hasOlderElsewhere(long waitedMillis) {
+      return lines.haveOlder(waitedMillis, loop.nowMillis());
+    }
   }
 
   /** Whether to leave a node out of what others can do as well. */

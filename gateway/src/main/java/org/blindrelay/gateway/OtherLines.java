@@ -20,12 +20,25 @@ final class OtherLines {
   /** A gateway that is serving devices sends its partners many requests in this time. */
   static final int FRESH_MILLIS = 500;
 
+  /** Lines whose first devices are this close in age move side by side. */
+  static final int SAME_AGE_MILLIS = 500;
+
+  /** A swamped gateway's requests are far apart. */
+  static final int REMEMBERED_MILLIS = 3000;
+
   private record Heard(long waitMillis, long atMillis) {}
 
   private final Map<Integer, Heard> lines = new ConcurrentHashMap<>();
 
   void heard(int node, long waitMillis, long now) {
     lines.put(node, new Heard(waitMillis, now));
+  }
+
+  /** Whether a gateway that needs this node's replicas has a clearly older device waiting. */
+  boolean haveOlder(long waitedMillis, long now) {
+    return lines.values().stream()
+        .filter(line -> line.waitMillis > 0 && now - line.atMillis < REMEMBERED_MILLIS)
+        .anyMatch(line -> line.waitMillis + (now - line.atMillis) > waitedMillis + SAME_AGE_MILLIS);
   }
 
   /** The best of these nodes for a device that has waited so long, if it is worth the move. */

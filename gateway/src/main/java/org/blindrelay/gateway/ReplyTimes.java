@@ -29,6 +29,9 @@ final class ReplyTimes {
   /** A request that has been out this long was probably lost. */
   private static final int MAX_TIMED_MILLIS = 5000;
 
+  /** With replies this slow, more syncs at once would only make each outlast its leases. */
+  static final int SWAMPED_MILLIS = 500;
+
   private static final int MEDIAN_EVERY_MILLIS = 25;
 
   private record Timed(long session, long request, long sentAt) {}
@@ -38,6 +41,7 @@ final class ReplyTimes {
     double meanMillis;
     long meanUntil = Long.MIN_VALUE;
     long behindUntil = Long.MIN_VALUE;
+    long swampedUntil = Long.MIN_VALUE;
 
     /** For how long the timed request has been out, if there is one. */
     long outMillis(long now) {
@@ -92,6 +96,19 @@ final class ReplyTimes {
         || node.outMillis(now) > hedgeMillis(now)
         || (node.hasMean(now)
             && node.meanMillis > Math.max(TOLERATED_MILLIS, SLOW_RATIO * medianMillis(now)));
+  }
+
+  /**
+   * Whether a node is too slow for more work, however slow the others are. The verdict lasts for as
+   * long as the next slow reply would take.
+   */
+  boolean isSwamped(int number, long now) {
+    Node node = node(number);
+    long out = node.outMillis(now);
+    if (out > SWAMPED_MILLIS) {
+      node.swampedUntil = Math.max(node.swampedUntil, now + out);
+    }
+    return now < node.swampedUntil;
   }
 
   /** When an answer is late. */

@@ -8,10 +8,12 @@ import org.blindrelay.wire.Frame;
 import org.blindrelay.wire.Hello;
 import org.blindrelay.wire.Pulse;
 import org.blindrelay.wire.ShorterLine;
+import org.jspecify.annotations.Nullable;
 
 /** One device's wait in its gateway's line, by what its hello has said. */
 final class Wait implements Admission.Waiter {
-  private static final int MAX_EARLIER_WAIT_MILLIS = 120_000;
+  /** As long as a device stands in a line that does not move. */
+  private static final int MAX_EARLIER_WAIT_MILLIS = 15 * 60_000;
 
   /** A device on a slow link may prefer to stay. */
   private static final int OFFER_LINE_EVERY_MILLIS = 1000;
@@ -21,7 +23,11 @@ final class Wait implements Admission.Waiter {
   private final Runnable admit;
   private final List<Integer> alternatives;
   private boolean resumes;
-  private long earlierMillis;
+
+  /** When the sync began that the link was opened for, until that has joined the line. */
+  private @Nullable Long beganAt;
+
+  private long joinedAt;
   private long mayOfferLineAt;
 
   Wait(Gateway gateway, Hello hello, Consumer<Frame.Builder> device, Runnable admit) {
@@ -30,16 +36,18 @@ final class Wait implements Admission.Waiter {
     this.admit = admit;
     this.alternatives = hello.getAlternativesList().stream().limit(ClusterMap.REPLICAS).toList();
     this.resumes = hello.getResumes();
-    this.earlierMillis =
-        Math.min(Integer.toUnsignedLong(hello.getWaitedMs()), MAX_EARLIER_WAIT_MILLIS);
+    this.beganAt =
+        gateway.loop.nowMillis() - Math.min(Integer.toUnsignedLong(hello.getWaitedMs()), MAX_EARLIER_WAIT_MILLIS);
   }
 
-  /** Returns false if the line is full. A device that was being served elsewhere goes first. */
+  /** Returns false if the line is full. A subscriber whose link has just broken goes first. */
   boolean join() {
-    long waited = resumes ? gateway.admission.waitMillis() + 1 : earlierMillis;
+    joinedAt = gateway.loop.nowMillis();
+    long age = beganAt == null ? 0 : joinedAt - beganAt;
+    long waited = resumes ? Math.max(age, gateway.admission.waitMillis() + 1) : age;
     resumes = false;
-    earlierMillis = 0;
-    mayOfferLineAt = gateway.loop.nowMillis() + OtherLines.MIN_GAIN_MILLIS;
+    beganAt = null;
+    mayOfferLineAt = joinedAt + OtherLines.MIN_GAIN_MILLIS;
     return gateway.admission.join(this, waited);
   }
 
@@ -60,7 +68,10 @@ final class Wait implements Admission.Waiter {
     if (shorter != null) {
       mayOfferLineAt = now + OFFER_LINE_EVERY_MILLIS;
       gateway.events.measured(Measure.DEVICES_SENT_ON, 1);
-      device.accept(Frame.newBuilder().setPulse(Pulse.newBuilder().setShorterLine(shorter)));
+      // The oldest would head any line, but has lost no more to this one than its time here.
+      int gain = (int) Math.min(shorter.getByMs(), now - joinedAt);
+      Pulse.Builder offer = Pulse.newBuilder().setShorterLine(shorter.toBuilder().setByMs(gain));
+      device.accept(Frame.newBuilder().setPulse(offer));
     }
     return shorter != null;
   }

@@ -12,9 +12,28 @@ class AdmissionTest {
   private final ManualLoop loop = new ManualLoop();
   private boolean keepsUp = true;
   private long otherLineMillis = Long.MAX_VALUE;
-  private final Admission admission = new Admission(loop, () -> keepsUp);
+  private boolean swamped;
+  private long oldestElsewhereMillis;
+  private final Admission admission = new Admission(loop, new Replicas());
   private final List<Integer> admitted = new ArrayList<>();
   private final List<Integer> moved = new ArrayList<>();
+
+  private final class Replicas implements Admission.Load {
+    @Override
+    public boolean keepsUp() {
+      return keepsUp;
+    }
+
+    @Override
+    public boolean isSwamped() {
+      return swamped;
+    }
+
+    @Override
+    public boolean hasOlderElsewhere(long waitedMillis) {
+      return oldestElsewhereMillis > waitedMillis;
+    }
+  }
 
   private Admission.Waiter waiter(int number) {
     return new Admission.Waiter() {
@@ -91,6 +110,44 @@ class AdmissionTest {
     assertThat(moved).containsExactly(102);
     loop.advance(100);
     assertThat(moved).containsExactly(102, 101);
+  }
+
+  @Test
+  void aNodeThatWasSwampedTakesItsPlacesBackStepByStep() {
+    swamped = true;
+    IntStream.range(0, 100).forEach(number -> admission.join(waiter(number), 0));
+    loop.advance(5000);
+    swamped = false;
+
+    for (int places = Admission.SURE_PLACES; places <= Admission.PLACES; places *= 2) {
+      assertThat(admitted).hasSize(places);
+      loop.advance(Admission.DOUBLE_EVERY_MILLIS);
+    }
+    assertThat(admitted).hasSize(Admission.PLACES);
+  }
+
+  @Test
+  void aSwampedNodeLetsAnOlderDeviceAtAnotherGatewayGoFirst() {
+    swamped = true;
+    oldestElsewhereMillis = 60_000;
+    IntStream.range(0, 10).forEach(number -> admission.join(waiter(number), 0));
+    swamped = false;
+    loop.advance(20_000);
+    assertThat(admitted).isEmpty();
+
+    admission.join(waiter(100), 60_000);
+    assertThat(admitted).containsExactly(100);
+
+    oldestElsewhereMillis = 0;
+    loop.advance(Admission.LOOK_EVERY_MILLIS);
+    assertThat(admitted).containsExactly(100, 0);
+  }
+
+  @Test
+  void aNodeWithTimeToSpareWaitsForNoOtherLine() {
+    oldestElsewhereMillis = 60_000;
+    IntStream.range(0, 10).forEach(number -> admission.join(waiter(number), 0));
+    assertThat(admitted).hasSize(10);
   }
 
   @Test

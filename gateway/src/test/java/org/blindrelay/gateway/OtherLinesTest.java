@@ -34,6 +34,17 @@ class OtherLinesTest {
   }
 
   @Test
+  void onlyALineWithAClearlyOlderDeviceIsWaitedForAndOnlyWhileItIsHeardOf() {
+    lines.heard(1, 0, 0);
+    assertThat(lines.haveOlder(0, 2000)).isFalse();
+
+    lines.heard(1, 9000, 0);
+    assertThat(lines.haveOlder(9000, 0)).isFalse();
+    assertThat(lines.haveOlder(9000, 2000)).isTrue();
+    assertThat(lines.haveOlder(0, OtherLines.REMEMBERED_MILLIS)).isFalse();
+  }
+
+  @Test
   void aGatewayThatHasFallenSilentIsNotOffered() {
     lines.heard(1, 0, 0);
     assertThat(lines.shorter(List.of(1, 2), 2000, OtherLines.FRESH_MILLIS)).isNull();

@@ -45,6 +45,18 @@ class ReplyTimesTest {
   }
 
   @Test
+  void aNodeIsSwampedThoughAllAreAsSlowUntilAnotherSuchReplyCouldHaveCome() {
+    Frame request = request();
+    IntStream.range(0, 3).forEach(node -> times.sent(node, request, 0));
+    assertThat(times.isSwamped(0, ReplyTimes.SWAMPED_MILLIS)).isFalse();
+    assertThat(times.isSwamped(0, 2000)).isTrue();
+
+    times.replied(0, request, 2000);
+    assertThat(times.isSwamped(0, 3900)).isTrue();
+    assertThat(times.isSwamped(0, 4000)).isFalse();
+  }
+
+  @Test
   void aNodeThatStallsIsSlowBeforeItHasRepliedHoweverOftenItIsAsked() {
     replies(2, 2);
     for (int i = 0; i < 100; i++) {

@@ -1,6 +1,7 @@
 package org.blindrelay.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.withinPercentage;
 import static org.blindrelay.simulation.Quay.sends;
 import static org.blindrelay.simulation.Scenario.Host.HONEST;
 import static org.blindrelay.simulation.machine.Scheduler.MILLI;
@@ -124,6 +125,34 @@ class DiallingStoriesTest {
       assertThat(last().hello.getResumes()).isTrue();
       assertThat(last().hello.getInsist()).isFalse();
     }
+  }
+
+  @Test
+  void aSyncTellsEachGatewayItsWholeAgeAndAsksForNoMore() {
+    setOut(3);
+    quay.world.network.place(quay.anna.run().program.host(), 100 * MILLI);
+    quay.edit(quay.anna, space, 1);
+    var greeting = quay.loses;
+    quay.loses =
+        (from, frame) -> {
+          if (frame.hasRead() && sends(quay.anna, from) && links.size() < 3) {
+            from.abort();
+          }
+          return greeting.test(from, frame);
+        };
+    long start = quay.scheduler.now();
+
+    quay.upToDate(quay.anna);
+
+    assertThat(links)
+        .hasSize(3)
+        .allSatisfy(
+            link -> {
+              assertThat(link.hello.getResumes()).isFalse();
+              assertThat(link.hello.getWaitedMs() * MILLI)
+                  .isGreaterThan(200 * MILLI)
+                  .isCloseTo(link.at - start, withinPercentage(10));
+            });
   }
 
   @Test

@@ -145,7 +145,9 @@ class SizeLimitsTest {
     Set<Socket> lateLinks = new LinkedHashSet<>();
     quay.loses =
         (from, frame) -> {
-          if (frame.hasPut() && late.stream().anyMatch(one -> Quay.sends(one, from))) {
+          if (frame.hasPut()
+              && from.other().program().host().equals(Server.host(0))
+              && late.stream().anyMatch(one -> Quay.sends(one, from))) {
             lateLinks.add(from.other());
           }
           return frame.hasAnswer() && frame.getSession() != 0;

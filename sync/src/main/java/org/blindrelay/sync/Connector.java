@@ -119,12 +119,14 @@ final class Connector implements Link.Listener {
    */
   void rest(boolean alone) {
     monitor.rest(alone);
+    dialling.setResting(true);
     send(Frame.newBuilder().setRelease(Release.newBuilder().setIdle(true)));
   }
 
   /** A sync is about to start. */
   void wake() {
     monitor.wake();
+    dialling.setResting(false);
   }
 
   long bytesSent() {

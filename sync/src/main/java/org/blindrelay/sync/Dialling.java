@@ -32,7 +32,7 @@ final class Dialling {
   private static final int OUTAGE_FRACTION = 32;
   private static final int MAX_RESUMED_OUTAGE_MILLIS = 10_000;
 
-  record Attempt(Rotation.Turn turn, long startedAt) {
+  record Attempt(Rotation.Turn turn, long startedAt, Frame hello) {
     int node() {
       return turn.node();
     }
@@ -52,8 +52,9 @@ final class Dialling {
   private int hedges;
   private int failuresInARow;
   private long offlineSince;
-  private long inLineSince;
-  private boolean isInLine;
+  private long syncingSince;
+  private boolean isResting;
+  private boolean hasRested;
   private boolean wasServed;
 
   /** {@code listener} hears every link, and {@code retire} is given each that does not win. */
@@ -64,6 +65,7 @@ final class Dialling {
     this.listener = listener;
     this.retire = retire;
     this.rotation = new Rotation(host);
+    this.syncingSince = loop.nowMillis();
     this.scout = new Scout(new Search(), loop, dialer, SCOUT_EVERY_MILLIS);
   }
 
@@ -97,10 +99,22 @@ final class Dialling {
     if (attempt != null) {
       stop();
       rotation.won(attempt.turn);
-      inLineSince = isInLine ? inLineSince : loop.nowMillis();
-      isInLine = true;
+      greet(link, attempt);
     }
     return attempt;
+  }
+
+  /** Not before the link is open, since a handshake with a swamped node is part of the wait. */
+  private void greet(Link link, Attempt attempt) {
+    long now = loop.nowMillis();
+    Frame.Builder hello = attempt.hello.toBuilder();
+    hello.setHello(
+        hello.getHello().toBuilder()
+            .setInsist(attempt.turn.insists())
+            .setResumes(wasServed && hasRested && now - offlineSince < MAX_RESUMED_OUTAGE_MILLIS)
+            .setWaitedMs(isResting ? 0 : (int) Math.min(now - syncingSince, Integer.MAX_VALUE))
+            .addAllAlternatives(rotation.alternatives()));
+    link.send(hello.setMapVersion(host.map().version()).build());
   }
 
   /** If that link was an attempt, returns it, and dials the next node soon. */
@@ -115,10 +129,16 @@ final class Dialling {
     return attempt;
   }
 
-  /** The device has had its wait in line, so after a short outage it asks to go first. */
+  /** The device has had its wait in line. If it stays online, it asks to skip the next. */
   void served() {
     wasServed = true;
-    isInLine = false;
+  }
+
+  /** A sync's age is its place in every line, however many links it takes. */
+  void setResting(boolean now) {
+    syncingSince = isResting ? loop.nowMillis() : syncingSince;
+    isResting = now;
+    hasRested |= now;
   }
 
   /** The sync got somewhere, so the next failure is retried at once. */
@@ -141,23 +161,11 @@ final class Dialling {
     if (++unopened > ATTEMPTS_BEFORE_SCOUTING) {
       scout.start();
     }
-    ClusterMap map = host.map();
     Rotation.Turn turn = rotation.next();
-    ClusterMap.Node target = map.nodes().get(turn.node());
+    ClusterMap.Node target = host.map().nodes().get(turn.node());
     Link link = dialer.dial(target.address(), target.tlsPin(), listener);
-    attempts.put(link, new Attempt(turn, loop.nowMillis()));
-    boolean isBrief = loop.nowMillis() - offlineSince < MAX_RESUMED_OUTAGE_MILLIS;
-    isInLine &= isBrief;
-    boolean resumes = wasServed && isBrief;
-    Frame.Builder hello =
-        Hellos.ofDevice(host.credential(), host.signer(), target.tlsPin()).toBuilder();
-    hello.setHello(
-        hello.getHello().toBuilder()
-            .setInsist(turn.insists())
-            .setResumes(resumes)
-            .setWaitedMs(isInLine ? (int) (loop.nowMillis() - inLineSince) : 0)
-            .addAllAlternatives(rotation.alternatives()));
-    link.send(hello.setMapVersion(map.version()).build());
+    Frame hello = Hellos.ofDevice(host.credential(), host.signer(), target.tlsPin());
+    attempts.put(link, new Attempt(turn, loop.nowMillis(), hello));
     cancelTimer();
     timer = loop.after(doubled(HEDGE_MILLIS, hedges), this::hedge);
   }
