@@ -31,6 +31,7 @@ final class Moves {
     this.dice = world.scheduler;
     this.authority = new Authority(world);
     this.operator = new Operator(world, authority);
+    world.network.tap(new MapChecks(world));
   }
 
   void start(Workload workload) {
