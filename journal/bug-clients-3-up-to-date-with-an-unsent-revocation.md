@@ -10,3 +10,5 @@ question as the device's status ([record-5](bug-record-5-one-copy-called-saved.m
 saw the script only pass.
 
 `BackgroundSyncTest.aRemovalEndsUpToDateAtOnce` shows it.
+
+A later check took the fix out of a scratch copy: with a state that asks only about edits, the test failed.

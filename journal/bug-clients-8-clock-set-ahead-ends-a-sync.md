@@ -9,3 +9,5 @@ have their own timer ([libraries-6](bug-libraries-6-clock-set-back-during-a-leas
 JVM a timeout no longer counts sleep, which `TimeLimit` never did. On Android it still does.
 
 `LeaseClockTest.settingTheWallClockAheadEndsNoTimeout` shows it.
+
+A later check took the fix out of a scratch copy: with the loop on the leases' clock, the test failed.

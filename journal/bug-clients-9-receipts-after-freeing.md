@@ -14,3 +14,5 @@ On the way we saw that a shipmate's sound copy of a damaged item reset its entry
 entry is now kept.
 
 `BehindStoriesTest.receiptsSaveFreedWorkThatAShipmateBringsBackUnlessItIsKnownToBeLost` shows both ways.
+
+A later check took the fix out of a scratch copy: with the old receipts kept, the test failed.

@@ -18,4 +18,7 @@ stays a plain refusal.
 Cost: one more fsync after a failed one.
 
 Test: `FailedCommitTest`. Java cannot make SQLite's fsync fail, so it puts real frames into the log, taken
-from a copy of the store, and fails the commit in the driver. Android's path has no test of its own.
+from a copy of the store, and fails the commit in the driver.
+
+Android's `FailedCommitTest` came later. It fails the commit in a shadow of `SQLiteDatabase`, and demands that the log is written to before the caller hears of
+it, and an unknown outcome if that fails too. Both cases failed with the second commit taken out. It plants no frames, so it shows less than the desktop's.

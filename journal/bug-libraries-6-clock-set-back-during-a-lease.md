@@ -15,3 +15,5 @@ and a setting back between two readings cancel out.
   no such file and no platform clock, that one case is left: the JVM has no third clock.
 
 It costs two reads of that file for each round. Two tests in `LeaseClockTest` show it.
+
+A later check took the fix out of a scratch copy: with a lease timer that ignores jumps and the uptime, both tests failed.

@@ -11,3 +11,5 @@ Status: fixed.
 **Cost.** `doc put s --help` exits with 2, after the synopsis.
 
 **Test.** `DocCommandTest.aWordThatLooksLikeTheHelpOptionIsRefusedOrTakenAsText`.
+
+A later check took the fix out of a scratch copy: with clustered options, and help allowed after a name, the test failed.

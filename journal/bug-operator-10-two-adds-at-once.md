@@ -7,3 +7,5 @@ Status: fixed.
 **Fix.** An addition locks the cluster's folder from before it reads the map until the order is decided. The second is refused before it writes anything.
 
 **Test.** `OrdersTest.ofTwoAdditionsAtOnceOneIsRefusedBeforeItWritesAnything`.
+
+A later check took the fix out of a scratch copy: with no lock, the test failed.

@@ -8,3 +8,5 @@ Status: fixed.
 no longer count towards a majority.
 
 **Tests.** `ControllerTest.theCommandForTwoDeadVotersOfThreeNamesBoth`, and `OrdersTest.aClusterWhosePartitionsAllWaitIsNotSettled`.
+
+A later check took the fix out of a scratch copy: the first test failed with advice that names one node. The second failed with a `wait` that ignores waiting partitions, and again with lost voters counted.

@@ -16,3 +16,5 @@ The command still sends the second order, which then changes nothing: a voter th
 **Left.** `rotate --node 0,1,2` is still a loop in the command, since each step needs the operator's key.
 
 **Test.** `ControllerTest.aNodeThatIsToDepartIsRetiredWithNoFurtherOrder`.
+
+A later check took the fix out of a scratch copy: with a controller that retires nobody, the test failed.

@@ -10,3 +10,5 @@ Status: fixed.
 A node that somebody else started is not signalled: a service manager would only start it again.
 
 **Test.** `OrdersTest.aNodeThatSomebodyElseRunsIsNeitherStoppedNorDown`. The interrupted start was checked with the tester's script alone.
+
+A later check took the fix out of a scratch copy: with a stop that does not wait for the lock, the test failed.

@@ -12,3 +12,5 @@ the address counts as its own only if the charter names it as this node's succes
 The old node is drained meanwhile, and stays in the map.
 
 **Tests.** `ControllerTest.aReplacedNodeStaysUntilItsSuccessorHasCome`, and `OrdersTest.anAdditionWhoseCommandEndedIsCompletedAndReplacesNoOtherNode`.
+
+A later check took the fix out of a scratch copy: the first test failed with a departure that ignores its successor, and the second with a command that takes any node at the address.

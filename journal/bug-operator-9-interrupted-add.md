@@ -9,3 +9,5 @@ Status: fixed.
 **Fix.** They are written by whichever command first learns a map with that node's key, before it stores that map. So the operator's folder never has a map whose nodes' folders are incomplete.
 
 **Test.** `OrdersTest.anAdditionWhoseCommandEndedIsCompletedAndReplacesNoOtherNode`.
+
+A later check took the fix out of a scratch copy: with nothing that completes the folder, the test failed, since the node could not start.

@@ -14,3 +14,5 @@ kept `cluster lost` from working for ever.
 **Cost.** Status takes half a second more while a node is silent.
 
 **Test.** `OrdersTest.aNodeThatSomebodyElseRunsIsNeitherStoppedNorDown`.
+
+A later check took the fix out of a scratch copy: with no look at the port, the test failed on the state.

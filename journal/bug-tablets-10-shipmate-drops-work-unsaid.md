@@ -11,3 +11,5 @@ ignores them.
 
 `StorageControlTest.aShipmateTakesNoBundleWithoutItsAttachmentButTakesTheRest` now dials both ways.
 `NewerFormatStoriesTest` now expects both sides to fail, where it expected one.
+
+A later check took the fix out of a scratch copy: with no problems in the last `Share`, the first test failed at the sync that is dialled the other way.

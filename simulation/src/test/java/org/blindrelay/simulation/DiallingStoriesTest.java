@@ -89,6 +89,17 @@ class DiallingStoriesTest {
   }
 
   @Test
+  void aNodeThatSendsOnADeviceThatInsistsIsNotAskedAgainBeforeTheOthers() {
+    setOut(3);
+    sendsOn = link -> !link.hello.getInsist() || links.size() == 4;
+
+    quay.upToDate(quay.anna);
+
+    assertThat(links).hasSize(7);
+    assertThat(links.subList(3, 6)).map(Opened::host).doesNotHaveDuplicates();
+  }
+
+  @Test
   void insistingInVainDoesNotKeepItFromTheOtherNodes() {
     setOut(4);
     sendsOn = link -> !link.host().equals(Server.host(3));
