@@ -198,6 +198,9 @@ final class Faults {
   }
 
   private void treatDisk(Kind kind, int node) {
+    if (firstVotes != null && (kind == Kind.WIPE || kind == Kind.ROLL_BACK)) {
+      firstVotes.diskReplaced(node);
+    }
     if (kind == Kind.WIPE) {
       cluster.wipe(node);
       lostDataAt.put(node, record.now());

@@ -4,8 +4,10 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import org.blindrelay.chaos.load.Waiting;
@@ -24,8 +26,9 @@ import org.blindrelay.wire.NodeStatus;
  * later audit lets off a node that votes too soon and then copies quickly. The spaces must not
  * move.
  *
- * <p>A process that has resumed votes while it is behind. It must then hold all that was acked
- * before its disk last lost anything, and the rest by the time it says that it has caught up.
+ * <p>A process that has resumed votes while it is behind. It must then hold all that it had {@link
+ * Fsynced} and all that was acked before its disk last lost anything, and the rest by the time it
+ * says that it has caught up.
  */
 final class FirstVotes implements AutoCloseable {
   private static final Duration POLL = Duration.ofMillis(5);
@@ -35,30 +38,42 @@ final class FirstVotes implements AutoCloseable {
   private final Path clusterDir;
   private final RecordFile record;
   private final List<CompletableFuture<Void>> watches = new ArrayList<>();
+  private final List<Fsynced> fsynced = new ArrayList<>();
   private volatile boolean over;
 
   FirstVotes(LocalCluster cluster, Path clusterDir, RecordFile record) {
     this.cluster = cluster;
     this.clusterDir = clusterDir;
     this.record = record;
+    for (int node = 0; node < cluster.map().nodes().size(); node++) {
+      fsynced.add(new Fsynced(node, inspector(node), record));
+    }
+  }
+
+  private Inspector inspector(int node) {
+    return new Inspector(cluster.map(), node, ClusterLayout.node(clusterDir, node));
+  }
+
+  /** Call it while the node is down. */
+  void diskReplaced(int node) {
+    fsynced.get(node).diskReplaced();
   }
 
   /** Call it once the process runs, with 0 if its disk never lost anything. Thread-safe. */
   synchronized void started(int node, long since, long lostDataAt) {
     long pid = cluster.pid(node);
-    watches.add(Waiting.inBackground(() -> watch(node, pid, since, status -> !status.getBehind())));
-    if (lostDataAt > 0) {
-      watches.add(Waiting.inBackground(() -> watch(node, pid, lostDataAt, status -> true)));
-    }
+    Set<Hash> kept = fsynced.get(node).items();
+    watches.add(
+        Waiting.inBackground(() -> watch(node, pid, since, kept, status -> !status.getBehind())));
+    watches.add(Waiting.inBackground(() -> watch(node, pid, lostDataAt, kept, status -> true)));
   }
 
-  private void watch(int node, long pid, long since, Predicate<NodeStatus> when) {
+  private void watch(int node, long pid, long since, Set<Hash> kept, Predicate<NodeStatus> when) {
     Map<Founded, List<Hash>> due = new HashMap<>();
     record.events(Founded.class).stream()
         .filter(space -> space.replicas().contains(node))
-        .forEach(space -> due.put(space, Audit.acked(record, space, since)));
-    try (Inspector inspector =
-        new Inspector(cluster.map(), node, ClusterLayout.node(clusterDir, node))) {
+        .forEach(space -> due.put(space, due(space, since, kept)));
+    try (Inspector inspector = inspector(node)) {
       while (!over && runs(node, pid)) {
         List<Audited> audits = auditIfVoting(inspector, node, since, due, when);
         if (!audits.isEmpty() && runs(node, pid)) {
@@ -68,6 +83,12 @@ final class FirstVotes implements AutoCloseable {
         Waiting.sleep(POLL);
       }
     }
+  }
+
+  private List<Hash> due(Founded space, long since, Set<Hash> kept) {
+    Set<Hash> due = new LinkedHashSet<>(Audit.acked(record, space, since));
+    Audit.acked(record, space, record.now()).stream().filter(kept::contains).forEach(due::add);
+    return List.copyOf(due);
   }
 
   private List<Audited> auditIfVoting(
@@ -107,5 +128,6 @@ final class FirstVotes implements AutoCloseable {
   public synchronized void close() {
     over = true;
     watches.forEach(CompletableFuture::join);
+    fsynced.forEach(Fsynced::close);
   }
 }

@@ -13,6 +13,7 @@ import java.util.zip.ZipInputStream;
 import org.blindrelay.client.Device;
 import org.blindrelay.client.DeviceOptions;
 import org.blindrelay.client.Document;
+import org.blindrelay.client.SnapshotInfo;
 import org.blindrelay.client.SyncOptions;
 import org.blindrelay.client.Unlock;
 import org.blindrelay.server.LocalCluster;
@@ -56,7 +57,12 @@ class StoredFormatsTest {
     assertThat(survey.read().toString())
         .isEqualTo("{\"findings\":[1.50],\"hours\":10500,\"notes\":\"rust\"}");
     assertThat(survey.warnings()).isEmpty();
-    // The newcomer's upkeep may have published one of today's version by now.
+    // The newcomer's upkeep may have published one of today's version by now, and no more.
+    assertThat(survey.snapshots())
+        .noneMatch(each -> each.verdict() == SnapshotInfo.Verdict.FALSE)
+        .map(SnapshotInfo::author)
+        .doesNotHaveDuplicates()
+        .isSubsetOf("writer", "newcomer");
     assertThat(survey.snapshots()).filteredOn(each -> each.author().equals("writer")).hasSize(1);
     ByteArrayOutputStream photo = new ByteArrayOutputStream();
     survey.attachment("photo", photo);

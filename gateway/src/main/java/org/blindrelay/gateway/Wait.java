@@ -37,7 +37,8 @@ final class Wait implements Admission.Waiter {
     this.alternatives = hello.getAlternativesList().stream().limit(ClusterMap.REPLICAS).toList();
     this.resumes = hello.getResumes();
     this.beganAt =
-        gateway.loop.nowMillis() - Math.min(Integer.toUnsignedLong(hello.getWaitedMs()), MAX_EARLIER_WAIT_MILLIS);
+        gateway.loop.nowMillis()
+            - Math.min(Integer.toUnsignedLong(hello.getWaitedMs()), MAX_EARLIER_WAIT_MILLIS);
   }
 
   /** Returns false if the line is full. A subscriber whose link has just broken goes first. */

@@ -176,7 +176,7 @@ final class Shard {
       List<Hash> missing = new ArrayList<>(Wire.hashes(frame.getInspect().getItems()));
       missing.removeIf(replica(space).holdings.store().space(space)::holds);
       NodeStatus.Builder status = NodeStatus.newBuilder().setMissingItems(Wire.bytes(missing));
-      reply.accept(Frame.newBuilder().setNodeStatus(status));
+      disk.whenDurable(() -> reply.accept(Frame.newBuilder().setNodeStatus(status)));
     } else {
       PublicKey device = standingDevice(frame);
       if (!frame.getLocate().getRevoked().isEmpty() || !frame.getLocate().getRecord().isEmpty()) {

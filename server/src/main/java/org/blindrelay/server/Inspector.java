@@ -51,7 +51,7 @@ public final class Inspector implements AutoCloseable {
     return ask(Inspect.newBuilder().setTotals(true).build(), limit).getTotalsMap();
   }
 
-  /** Which of a space's items the node lacks. */
+  /** Which of a space's items the node lacks. It has fsynced the others. */
   public List<Hash> missing(Hash space, List<Hash> ids) {
     List<Hash> missing = new ArrayList<>();
     for (int from = 0; from < ids.size(); from += MAX_IDS_PER_QUESTION) {

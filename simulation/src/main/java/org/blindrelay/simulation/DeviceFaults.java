@@ -91,6 +91,7 @@ final class DeviceFaults {
     for (ByteString body : disk.bodies()) {
       if (dice.chance(0.15) && FaultModel.mayRot(world, body)) {
         world.note("device body rots", tablet + " " + world.ledger.nameOf(body));
+        world.rottedOnTablets.add(body);
         disk.rot(body, Disk.Rot.FAILS_CHECKSUM);
       }
     }

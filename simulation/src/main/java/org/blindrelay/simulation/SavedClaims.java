@@ -2,7 +2,10 @@ package org.blindrelay.simulation;
 
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.Item;
 import org.blindrelay.simulation.check.Ledger;
@@ -20,22 +23,30 @@ final class SavedClaims {
     this.world = run.tablet().world;
   }
 
-  /** P1: two servers must have fsynced whatever counts as saved. */
+  /** P1: two replicas of its partition must have fsynced whatever counts as saved. */
   void checkSaved() {
     if (!world.scenario.host().keepsAcks()) {
       return;
     }
     for (Hash space : world.spaces) {
       BitSet unsaved = unsaved(space);
+      List<Server> replicas = everReplicasOf(space);
       for (LogEntry each : stored(space).log(0, Integer.MAX_VALUE)) {
         Ledger.Entry entry = world.ledger.get(each.id());
-        if (entry != null
-            && !unsaved.get(Math.toIntExact(each.position()))
-            && world.servers.stream().filter(one -> one.everFsynced(entry.body())).count() < 2) {
+        if (entry == null) {
+          throw new Violation("P2: " + run.tablet() + " holds " + each.id().brief() + " unseen");
+        } else if (!unsaved.get(Math.toIntExact(each.position()))
+            && replicas.stream().filter(one -> one.everFsynced(entry.body())).count() < 2) {
           throw new Violation("P1: " + run.tablet() + " calls " + entry.name() + " saved too soon");
         }
       }
     }
+  }
+
+  private List<Server> everReplicasOf(Hash space) {
+    Set<Integer> nodes = new HashSet<>();
+    world.maps.forEach(map -> nodes.addAll(map.partitionOf(space).members()));
+    return world.servers.stream().filter(server -> nodes.contains(server.node())).toList();
   }
 
   /** The length of each space's log. */
@@ -57,6 +68,10 @@ final class SavedClaims {
         }
       }
     }
+  }
+
+  boolean isStored(Hash space, Hash item) {
+    return stored(space).position(item) != 0;
   }
 
   boolean isSaved(Item item) {

@@ -127,6 +127,7 @@ final class Tablet {
       Engine engine = gathersWrites ? new BufferedEngine(disk) : disk;
       core = Core.open(engine, world.newRandom(), bundleLimit);
       user = new TaskLoop(program, turn -> survivingDiskFailure(turn, () -> {}));
+      survivingDiskFailure(core::holdings, () -> {}); // The first use may write to mend the store.
       Holdings holdings = core.holdings();
       holdings.observe(item -> stored(holdings, item));
       Hash tlsPin = Hash.fromBytes(world.scheduler.bytes(Hash.BYTES));

@@ -2,7 +2,7 @@ package org.blindrelay.simulation;
 
 import static java.util.Objects.requireNonNull;
 
-import java.util.List;
+import java.time.Instant;
 import java.util.function.Consumer;
 import org.blindrelay.client.SyncOptions;
 import org.blindrelay.client.SyncResult;
@@ -77,11 +77,11 @@ final class Uplink {
   }
 
   private void finished(SyncResult result, Consumer<SyncResult> done) {
-    if (result.problems().equals(List.of(ClusterSync.SLOW_LINK))
-        || result.problems().equals(List.of(ClusterSync.SLOW_ROUNDS))) {
-      witness.endedLate();
+    Instant currentAsOf = result.currentAsOf();
+    if (!result.upToDate() && currentAsOf != null) {
+      witness.endedLate(currentAsOf, result.problems());
     }
-    witness.answered(result.upToDate());
+    witness.answered(currentAsOf != null);
     run.syncing = false;
     if (live == null) {
       close();

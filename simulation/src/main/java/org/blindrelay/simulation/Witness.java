@@ -1,6 +1,8 @@
 package org.blindrelay.simulation;
 
 import com.google.protobuf.ByteString;
+import java.time.Instant;
+import java.time.temporal.ChronoField;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -38,7 +40,12 @@ final class Witness implements SyncListener {
 
   ClusterSync.Environment environment(Loop loop) {
     return new ClusterSync.Environment(
-        loop, world.network.dialer(run.program), this::completing, () -> world.date);
+        loop, world.network.dialer(run.program), this::completing, this::dateRound);
+  }
+
+  /** The nanoseconds count the acks so far, so that a result says which of them it must have. */
+  private Instant dateRound() {
+    return world.date.plusNanos(world.ledger.acked().size());
   }
 
   /** The user asks for a sync, which must save every edit made so far. */
@@ -48,9 +55,10 @@ final class Witness implements SyncListener {
     heldWhenAsked = onlyAccess ? Map.of() : claims.held();
   }
 
-  void answered(boolean upToDate) {
+  /** A sync that is only current as of some moment must have saved as much as any other. */
+  void answered(boolean current) {
     claims.checkSaved();
-    claims.checkAllSaved(upToDate ? heldWhenAsked : Map.of());
+    claims.checkAllSaved(current ? heldWhenAsked : Map.of());
     accessOnly = false;
     mustBeAcked.clear();
   }
@@ -63,13 +71,26 @@ final class Witness implements SyncListener {
   /** P2, as a listener sees it. Only what was damaged may come after an item that needs it. */
   @Override
   public void stored(Item item) {
-    if (needsOfHeard.contains(item.id())
-        && world.scenario.host() == Scenario.Host.HONEST
-        && !world.durability.hasSeenRot()
-        && !world.counts.containsKey("device body rots")) {
-      throw new Violation("P2: " + tablet + " hears of " + item.id().brief() + " too late");
+    if (world.scenario.host() == Scenario.Host.HONEST) {
+      if (needsOfHeard.contains(item.id()) && !hasRotted(item.id())) {
+        throw new Violation("P2: " + tablet + " hears of " + item.id().brief() + " too late");
+      }
+      for (Hash need : item.needs()) {
+        if (!claims.isStored(item.space(), need) && !hasRotted(need)) {
+          throw new Violation("P2: " + tablet + " hears of an item without " + need.brief());
+        }
+      }
     }
     needsOfHeard.addAll(item.needs());
+  }
+
+  /** Whether any copy of the item, or of one of its parts, ever has. */
+  private boolean hasRotted(Hash id) {
+    Ledger.Entry entry = world.ledger.get(id);
+    return entry != null
+        && entry.bodies().stream()
+            .anyMatch(
+                body -> world.durability.hasRotted(body) || world.rottedOnTablets.contains(body));
   }
 
   /** Inside the fault model, only rot can leave two voting replicas without an acked item. */
@@ -84,7 +105,7 @@ final class Witness implements SyncListener {
   /** A sync asks for its moment of completion once, as it decides that it is up to date. */
   private ClusterSync.Moment completing() {
     world.note("sync completed", tablet);
-    Set<Edits.Edit> due = world.scenario.host().keepsAcks() ? checkDisk(true) : Set.of();
+    Set<Edits.Edit> due = world.scenario.host().keepsAcks() ? checkDisk(acksDueNow()) : Set.of();
     if (world.scenario.host() == Scenario.Host.FORGETFUL && run.lastReadAt > world.rolledBackAt) {
       checkNothingIsLost();
     }
@@ -92,11 +113,21 @@ final class Witness implements SyncListener {
     return new ClusterSync.Moment(world.date, world.scheduler.now() * 1000);
   }
 
-  /** A sync that ends on a round too slow for its lease must have all that was acked before it. */
-  void endedLate() {
+  /** A gateway that lies can end a lease early, which is no worse than a broken clock. */
+  private int acksDueNow() {
+    return tablet.hasBrokenClock || world.scenario.host().lies()
+        ? run.acksBeforeLastRead
+        : world.ledger.acked().size();
+  }
+
+  /** A sync with a round too slow for its lease must have all that was acked before that round. */
+  void endedLate(Instant currentAsOf, List<String> problems) {
     world.note("sync ended as of its last round", tablet);
     if (world.scenario.host().keepsAcks()) {
-      checkDisk(false);
+      boolean wasLast =
+          problems.equals(List.of(ClusterSync.SLOW_LINK))
+              || problems.equals(List.of(ClusterSync.SLOW_ROUNDS));
+      checkDisk(wasLast ? run.acksBeforeLastRead : currentAsOf.get(ChronoField.NANO_OF_SECOND));
     }
   }
 
@@ -129,7 +160,7 @@ final class Witness implements SyncListener {
   }
 
   /** Returns the edits that the device must now show. */
-  private Set<Edits.Edit> checkDisk(boolean leased) {
+  private Set<Edits.Edit> checkDisk(int acksDue) {
     List<Ledger.Entry> acked = new ArrayList<>(world.ledger.acked());
     mustBeAcked.removeAll(world.edits.within(acked));
     if (!mustBeAcked.isEmpty()) {
@@ -138,10 +169,7 @@ final class Witness implements SyncListener {
     if (!mustBeAcked.isEmpty()) {
       throw new Violation("P1: " + tablet + " is up to date with edits that were never acked");
     }
-    // A gateway that lies can end a lease early, which is no worse than a broken clock.
-    if (!leased || tablet.hasBrokenClock || world.scenario.host().lies()) {
-      acked.subList(run.acksBeforeLastRead, acked.size()).clear();
-    }
+    acked.subList(acksDue, acked.size()).clear();
     Set<ByteString> onDisk = run.image.disk().bodies();
     List<Ledger.Entry> due =
         Freshness.due(world.ledger, acked, tablet.id, run.image.disk().everFsynced());

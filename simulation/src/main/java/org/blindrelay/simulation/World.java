@@ -2,12 +2,15 @@ package org.blindrelay.simulation;
 
 import static org.blindrelay.simulation.machine.Scheduler.MILLI;
 
+import com.google.protobuf.ByteString;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Random;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.blindrelay.format.ClusterMap;
@@ -55,6 +58,7 @@ final class World {
   final Ledger ledger = new Ledger();
   final Edits edits = new Edits();
   final Durability durability = new Durability(this::replicasOf);
+  final Set<ByteString> rottedOnTablets = new HashSet<>();
 
   /** How often each thing of note happened. */
   final Map<String, Long> counts = new TreeMap<>();

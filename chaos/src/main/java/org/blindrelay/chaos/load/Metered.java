@@ -2,14 +2,19 @@ package org.blindrelay.chaos.load;
 
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import org.blindrelay.chaos.load.Reports.Copy;
 import org.blindrelay.chaos.record.Event.Viewed;
 import org.blindrelay.client.SyncOptions;
 import org.blindrelay.client.SyncResult;
 import org.blindrelay.client.internal.Core;
 import org.blindrelay.format.BlindrelayException;
+import org.blindrelay.format.Item;
+import org.blindrelay.reconcile.Holdings;
+import org.blindrelay.sync.Coverage;
 
 /** Mostly syncs on a metered link, and fetches some of the attachments that this leaves out. */
 final class Metered extends Extra {
@@ -18,7 +23,7 @@ final class Metered extends Extra {
   private static final Pattern LEFT_OUT =
       Pattern.compile(
           "everything else was copied, but on the other device, item (\\w+) of space \\S+ was left"
-              + " out: the source lacks one of its attachments");
+              + " out: the source lacks one of its attachments(?: \\(and (\\d+) more\\))?");
 
   Metered(Setting setting) {
     super(setting, setting.open(NAME));
@@ -48,18 +53,30 @@ final class Metered extends Extra {
       visitShipmate(random);
     } catch (BlindrelayException failure) {
       Matcher leftOut = LEFT_OUT.matcher(String.valueOf(failure.getMessage()));
-      if (!leftOut.find() || !lacksAttachmentsOf(leftOut.group(1))) {
+      Set<String> bare = bareBundles();
+      if (!leftOut.find()
+          || !bare.contains(leftOut.group(1))
+          || (leftOut.group(2) != null && Integer.parseInt(leftOut.group(2)) >= bare.size())) {
         throw failure;
       }
     }
   }
 
-  private boolean lacksAttachmentsOf(String item) {
+  /** Those that the tablet lists as bare, and of which it really lacks a part. */
+  private Set<String> bareBundles() {
     Core core = tablet.device().core();
-    return core
-        .transact(() -> core.following().coverage().bareAfter(null, Integer.MAX_VALUE))
-        .stream()
-        .anyMatch(bare -> bare.bundle().toString().equals(item));
+    return core.transact(
+        () ->
+            core.following().coverage().bareAfter(null, Integer.MAX_VALUE).stream()
+                .filter(bare -> lacksParts(core.holdings(), bare))
+                .map(bare -> bare.bundle().toString())
+                .collect(Collectors.toSet()));
+  }
+
+  private static boolean lacksParts(Holdings holdings, Coverage.Bare bare) {
+    long position = holdings.store().space(bare.space()).position(bare.bundle());
+    Item bundle = holdings.item(bare.space(), position);
+    return bundle != null && !holdings.missingParts(bundle).isEmpty();
   }
 
   /** Whether a warning says only that no server answered for what was left for later. */

@@ -11,16 +11,21 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import org.blindrelay.client.Device;
 import org.blindrelay.client.Document;
+import org.blindrelay.client.DocumentStatus;
 import org.blindrelay.client.PeerServer;
 import org.blindrelay.client.Space;
 import org.blindrelay.client.SyncListener;
 import org.blindrelay.client.SyncResult;
 import org.blindrelay.format.BlindrelayException;
+import org.blindrelay.format.Item;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.MethodOrderer;
 import org.junit.jupiter.api.Order;
@@ -103,21 +108,21 @@ class StorageControlTest extends WithPort {
   }
 
   @Test
-  void freeingDuringASyncLeavesNoCursorPastWhatWasDeleted() throws InterruptedException {
+  void freeingDuringASyncLeavesNoCursorPastWhatWasDeleted() {
     Device author = port.writer("race");
     Device tablet = port.writer("race");
     tablet.subscribe(new SyncListener() {});
     AtomicBoolean done = new AtomicBoolean();
-    Thread freer =
-        new Thread(
+    CompletableFuture<Void> freer =
+        CompletableFuture.runAsync(
             () -> {
               while (!done.get()) {
                 freeOnceConfirmed(tablet, "race");
                 tablet.space("race").follow();
                 sync(tablet);
               }
-            });
-    freer.start();
+            },
+            task -> new Thread(task).start());
     for (int i = 0; i < 15; i++) {
       author.space("race").document("d" + i).attach("photo", PHOTO);
       sync(author);
@@ -130,14 +135,52 @@ class StorageControlTest extends WithPort {
     assertThat(tablet.space("race").documents()).hasSize(15);
   }
 
+  @Test
+  void aSpaceThatIsFreedInMidDownloadComesBackWhole() {
+    Device author = port.writer("midway");
+    Device tablet = port.writer("midway");
+    for (int i = 0; i < 8; i++) {
+      byte[] film = new byte[FILM.length];
+      new Random(i).nextBytes(film);
+      author.space("midway").document("d" + i).attach("film", film);
+      sync(author);
+    }
+    sync(tablet);
+    Space space = tablet.space("midway");
+    long whole = space.itemCount();
+    space.freeStorage();
+    space.follow();
+    List<Long> heldWhenFreed = new ArrayList<>();
+    SyncListener freesOnce =
+        new SyncListener() {
+          @Override
+          public void stored(Item item) {
+            if (heldWhenFreed.isEmpty()) {
+              heldWhenFreed.add(space.itemCount());
+              space.unfollow();
+              space.freeStorage();
+              space.follow();
+            }
+          }
+        };
+
+    assertThatThrownBy(() -> tablet.sync(SYNC.withListener(freesOnce)))
+        .hasMessageContaining("sync again");
+
+    assertThat(heldWhenFreed).singleElement().matches(held -> held < whole);
+    sync(tablet);
+    assertThat(space.documents()).hasSize(8);
+  }
+
   /** An item that is just arriving may so far be known to be on one replica only. */
   private static void freeOnceConfirmed(Device device, String space) {
-    while (true) {
+    for (int refusals = 1; ; refusals++) {
       try {
         device.space(space).freeStorage();
         return;
       } catch (BlindrelayException e) {
         assertThat(e).hasMessageContaining("nothing was deleted");
+        assertThat(refusals).as("refusals in a row").isLessThan(50);
         sync(device);
       }
     }
@@ -226,6 +269,8 @@ class StorageControlTest extends WithPort {
     assertThat(bare.problems()).isEmpty();
     assertThat(bare.warnings()).anyMatch(warning -> warning.contains("has lost an attachment"));
     assertThat(bare.leftOut()).contains("some attachments");
+    assertThat(bare.upToDate()).isTrue();
+    assertThat(metered.space("heal").document("own").status()).isEqualTo(DocumentStatus.SAVED);
     assertThatThrownBy(() -> metered.fetchAttachment("heal", "log", "photo", SYNC))
         .hasMessageContaining("could not download the attachment");
     sync(author);

@@ -34,6 +34,10 @@ public final class Durability {
     rotted.add(body);
   }
 
+  public boolean hasRotted(ByteString body) {
+    return rotted.contains(body);
+  }
+
   public boolean hasSeenRot() {
     return !rotted.isEmpty();
   }

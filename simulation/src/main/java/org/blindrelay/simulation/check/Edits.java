@@ -32,6 +32,9 @@ public final class Edits {
   private final Map<String, Edit> byMark = new HashMap<>();
   private final Map<Hash, Edit> byChange = new HashMap<>();
 
+  /** By mark, the containers of marks that the edit's author had in the value, with those marks. */
+  private final Map<String, Map<String, Set<String>>> startedFrom = new HashMap<>();
+
   /** The marks that all of a device's removals and demotions must keep. */
   private final Map<Removal, Set<String>> removals = new HashMap<>();
 
@@ -41,6 +44,7 @@ public final class Edits {
   public Edit begin(Place place, PublicKey author, Shown before) {
     Edit edit = new Edit("e" + byMark.size(), place, author, before.marks());
     byMark.put(edit.mark, edit);
+    startedFrom.put(edit.mark, before.plain().containers());
     return edit;
   }
 
@@ -90,11 +94,7 @@ public final class Edits {
         }
       }
     }
-    for (String mark : shown.onlyOffered()) {
-      if (!mayBeCovered(requireNonNull(byMark.get(mark)))) {
-        throw new Violation("saved work: " + device + " shows " + mark + " only in a conflict");
-      }
-    }
+    checkOffered(device, shown);
     Set<String> untrailed = new TreeSet<>(marks);
     for (List<String> trail : shown.trails()) {
       if (new HashSet<>(trail).size() != trail.size()) {
@@ -125,10 +125,33 @@ public final class Edits {
     return unshown;
   }
 
-  /** Only work that was held can be written over unseen, with whatever was built into it. */
-  private boolean mayBeCovered(Edit edit) {
-    return mayBeHeld(edit)
-        || edit.saw.stream().anyMatch(earlier -> mayBeHeld(byMark.getOrDefault(earlier, edit)));
+  private void checkOffered(String device, Shown shown) {
+    Map<String, Set<String>> all = shown.containers();
+    Map<String, Set<String>> plain = shown.plain().containers();
+    all.forEach(
+        (pointer, marks) -> {
+          for (String mark : pointer.equals(Shown.MARKS) ? Set.<String>of() : marks) {
+            if (!plain.getOrDefault(pointer, Set.of()).contains(mark)
+                && !mayBeCovered(mark, pointer, all)
+                && (pointer.equals(Shown.TRAIL) || !mayBeCovered(mark, Shown.MARKS, all))) {
+              throw new Violation(
+                  "saved work: " + device + " shows " + mark + " only in a conflict");
+            }
+          }
+        });
+  }
+
+  /**
+   * Only work that was held can be written over unseen, with whatever was built into it. That takes
+   * another edit, which found no such container and so made it anew.
+   */
+  private boolean mayBeCovered(String mark, String pointer, Map<String, Set<String>> containers) {
+    Set<String> builtInto = new HashSet<>(Set.of(mark));
+    builtInto.addAll(requireNonNull(startedFrom.get(mark)).getOrDefault(pointer, Set.of()));
+    return builtInto.stream().map(byMark::get).anyMatch(this::mayBeHeld)
+        && requireNonNull(containers.get(pointer)).stream()
+            .filter(other -> !builtInto.contains(other))
+            .anyMatch(other -> !requireNonNull(startedFrom.get(other)).containsKey(pointer));
   }
 
   private boolean mayBeHeld(Edit edit) {

@@ -4,7 +4,9 @@ import com.google.gson.JsonElement;
 import com.google.gson.JsonObject;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 
 /**
@@ -26,33 +28,46 @@ public record Shown(JsonObject value, List<Offer> offers) {
 
   public Set<String> marks() {
     Set<String> marks = new TreeSet<>();
-    for (JsonElement groups : versionsOf(MARKS)) {
-      groups
-          .getAsJsonObject()
-          .asMap()
-          .values()
-          .forEach(group -> marks.addAll(group.getAsJsonObject().keySet()));
-    }
-    offers.stream()
-        .filter(offer -> offer.pointer.matches(MARKS + "/[^/]+"))
-        .forEach(offer -> marks.addAll(offer.value.getAsJsonObject().keySet()));
+    groups().forEach(group -> marks.addAll(group.value.getAsJsonObject().keySet()));
     return marks;
   }
 
   /** Whether some edit is visible only in a conflict. */
   public boolean offersMarks() {
-    return !marks().equals(new Shown(value, List.of()).marks());
+    return !marks().equals(plain().marks());
   }
 
-  /** The marks that a conflict offers, and that the value lacks in their group or in its trail. */
-  Set<String> onlyOffered() {
-    Shown plain = new Shown(value, List.of());
-    Set<String> whole = new TreeSet<>();
-    plain.trails().forEach(whole::addAll);
-    whole.retainAll(plain.marks());
-    Set<String> offered = marks();
-    offered.removeAll(whole);
-    return offers.isEmpty() ? Set.of() : offered;
+  /** The same without its conflicts. */
+  Shown plain() {
+    return new Shown(value, List.of());
+  }
+
+  /** The marks in each place that the first edit to need it creates, by its pointer. */
+  Map<String, Set<String>> containers() {
+    Map<String, Set<String>> containers = new TreeMap<>();
+    for (Offer group : groups()) {
+      for (String pointer : List.of(MARKS, group.pointer)) {
+        containers
+            .computeIfAbsent(pointer, unused -> new TreeSet<>())
+            .addAll(group.value.getAsJsonObject().keySet());
+      }
+    }
+    for (List<String> trail : trails()) {
+      containers.computeIfAbsent(TRAIL, unused -> new TreeSet<>()).addAll(trail);
+    }
+    return containers;
+  }
+
+  private List<Offer> groups() {
+    List<Offer> groups = new ArrayList<>();
+    for (JsonElement version : versionsOf(MARKS)) {
+      version
+          .getAsJsonObject()
+          .asMap()
+          .forEach((name, group) -> groups.add(new Offer(MARKS + "/" + name, group)));
+    }
+    offers.stream().filter(offer -> offer.pointer.matches(MARKS + "/[^/]+")).forEach(groups::add);
+    return groups;
   }
 
   List<List<String>> trails() {

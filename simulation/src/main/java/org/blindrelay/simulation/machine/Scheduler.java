@@ -40,6 +40,7 @@ public final class Scheduler {
     // Random's first draws are alike for neighbouring seeds.
     this.random = new Random(new Random(seed * 0x9E3779B97F4A7C15L).nextLong());
     this.log = log;
+    Violation.beginRun();
   }
 
   public long now() {
@@ -69,6 +70,7 @@ public final class Scheduler {
       now = next.time;
       mix(now);
       next.action.run();
+      Violation.throwFirst();
     }
     return true;
   }

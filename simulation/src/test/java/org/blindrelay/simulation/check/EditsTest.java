@@ -91,8 +91,25 @@ class EditsTest {
 
     edits.removed(Hash.ZERO, ana, Set.of());
     assertThat(edits.unshown(Set.of(first), hull, json(covering, mark), Set.of())).isEmpty();
-    assertThatCode(() -> show(covering, mark, trail)).doesNotThrowAnyException();
-    assertThatThrownBy(() -> show(covering, mark)).hasMessageContaining("hides part of [e0]");
+    assertThatThrownBy(() -> show(covering, mark, trail))
+        .as("e1 saw e0, so it cannot have covered it")
+        .hasMessageContaining("only in a conflict");
+
+    edits.begin(hull, ben, json("{}"));
+    String blind = "{marks: {g: {e2: true}}, trail: [e2]}";
+    assertThatCode(() -> show(blind, mark, trail)).doesNotThrowAnyException();
+    assertThatThrownBy(() -> show(blind, mark)).hasMessageContaining("hides part of [e0]");
+  }
+
+  @Test
+  void havingSeenHeldWorkExcusesNothingThatWasWrittenElsewhere() {
+    edits.removed(Hash.ZERO, ana, Set.of());
+    edits.begin(hull, ben, json("{marks: {g: {e0: true}}, trail: [e0]}"));
+    Shown.Offer aside = new Shown.Offer("/marks/h", JsonParser.parseString("{e1: true}"));
+
+    assertThatThrownBy(
+            () -> show("{marks: {g: {e0: true}, h: {e2: true}}, trail: [e0, e1, e2]}", aside))
+        .hasMessageContaining("e1 only in a conflict");
   }
 
   private void show(String value, Shown.Offer... offers) {

@@ -1,0 +1,32 @@
+# Checks that were weaker than their promises
+
+Second readers, all of them models, compared the checks that had changed since 0.2.0 with the promises. This is what became of their findings outside merging and access.
+
+## The simulation could lose a violation
+
+Widening `Witness` made seed 84 fail as "a sync outlasts its timeout". The real failure had been thrown 180 simulated seconds before. Events run inside whichever program is waiting for an fsync,
+so a `Violation` travelled up through another tablet's transaction. There something else took its place, which the simulation expects of a tablet's faults, and the run went on.
+It was noticed only because a sync was left unfinished. The run's thread now remembers its first violation, and the scheduler throws it after the event. `ViolationTest` shows it.
+Earlier sweeps may have lost some. The first 600 seeds and 60 with moves hid none.
+
+The violation itself was the new check's mistake: a sync that times out may be current as of an earlier round than its last.
+
+## What each now demands
+
+| Check | Before | Now |
+| --- | --- | --- |
+| `Shown`, in `Edits` | An edit could show only in a conflict if its author had ever seen work that might be held. | It must be such work, or lie in a container that held it. And another edit must have made that container anew, not having it. |
+| `Witness`, `currentAsOf` | Checked for two of the reasons to end late, and not for "all is saved". | Checked for every result that has it, against the acks before that round, and all that was held must be saved. |
+| `Witness`, needs | Noticed a need that came late to the same listener. Any rot turned it off. | A need must also be stored by then. Only the rot of that need excuses it. |
+| `SavedClaims` | Any two servers; unknown items were skipped. | Two nodes that are or were replicas of its partition; an unknown item fails. It already ran at each of a user's actions. |
+| `CATCH_UP` | A resumed node was audited once it said that it had caught up. | Each node is asked five times a second what it has fsynced, and must hold all that at its next process's first vote. A node now answers that question only after the fsync. |
+| `StoredFormatsTest` | Counted only the writer's snapshots. | No false snapshot, and at most one more, by the newcomer. |
+| `StorageControlTest` | Retried a refused freeing for ever, and missed a failure on its second thread. | Both fail it. A new case frees in mid-download. The metered tablet's own work must be saved while the host lacks a photo. |
+| `Metered`, in `chaos` | Trusted the tablet's list of bare bundles, and excused any number of further problems. | The bundle must really lack a part, and there may be no more problems than such bundles. |
+| `release/mixed-fleet` | An old tablet's work had all gone by file before a link was tried. | Some goes by link. A space that this release founded must stop the old tablet too. |
+
+## Left
+
+- A peer sync names only its first problem, so `Metered` can only count the others.
+- With `--moves`, `chaos` audits no first votes, as before.
+- A simulated tablet that was restored onto a failing disk crashed the run (seed 457), since its first use writes. The simulated app now survives that error, as it does any other failed write.

@@ -1,0 +1,22 @@
+package org.blindrelay.simulation;
+
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
+
+import org.blindrelay.simulation.machine.Scheduler;
+import org.blindrelay.simulation.machine.Violation;
+import org.junit.jupiter.api.Test;
+
+class ViolationTest {
+  @Test
+  void oneThatIsLostOnItsWayUpStillEndsTheRun() {
+    Scheduler scheduler = new Scheduler(1, null);
+    scheduler.after(1, () -> catchThrowable(ViolationTest::breakPromise));
+
+    assertThatThrownBy(() -> scheduler.sleep(10)).hasMessage("P4");
+  }
+
+  private static void breakPromise() {
+    throw new Violation("P4");
+  }
+}
