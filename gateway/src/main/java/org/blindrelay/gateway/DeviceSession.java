@@ -98,7 +98,8 @@ final class DeviceSession implements Link.Listener, Room.Tenant {
     this.reading = new ReadAhead(link, loop, this::stopped);
     this.relay = new Relay(gateway, this::send);
     this.pulses = new Pulses(loop, this::pulse, this::beat);
-    this.wait = new Wait(gateway, hello.getHello(), this::send, this::admit);
+    this.wait =
+        new Wait(gateway, hello.getHello(), link.millisSinceHandshake(), this::send, this::admit);
   }
 
   private void beat() {

@@ -30,7 +30,13 @@ final class Wait implements Admission.Waiter {
   private long joinedAt;
   private long mayOfferLineAt;
 
-  Wait(Gateway gateway, Hello hello, Consumer<Frame.Builder> device, Runnable admit) {
+  /** A swamped node may read a hello seconds after it was written. */
+  Wait(
+      Gateway gateway,
+      Hello hello,
+      long helloAgeMillis,
+      Consumer<Frame.Builder> device,
+      Runnable admit) {
     this.gateway = gateway;
     this.device = device;
     this.admit = admit;
@@ -38,6 +44,7 @@ final class Wait implements Admission.Waiter {
     this.resumes = hello.getResumes();
     this.beganAt =
         gateway.loop.nowMillis()
+            - helloAgeMillis
             - Math.min(Integer.toUnsignedLong(hello.getWaitedMs()), MAX_EARLIER_WAIT_MILLIS);
   }
 

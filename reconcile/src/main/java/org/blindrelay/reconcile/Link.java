@@ -60,6 +60,14 @@ public interface Link {
    */
   default void readUpTo(long limit, Runnable reached) {}
 
+  /**
+   * On a node's link, the time since it sent its part of the handshake. The other side's first
+   * frame is about that old, however long it then waited to be read.
+   */
+  default long millisSinceHandshake() {
+    return 0;
+  }
+
   /** Bytes written to the socket so far, or to the stream where the socket is out of reach. */
   long bytesSent();
 

@@ -10,6 +10,7 @@ import java.nio.channels.SelectionKey;
 import java.nio.channels.SocketChannel;
 import java.util.List;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import javax.net.ssl.SSLEngine;
 import javax.net.ssl.SSLEngineResult;
@@ -78,6 +79,7 @@ final class ChannelLink extends FramedLink {
   private boolean opened;
   private boolean released;
   private int unpacedBytes;
+  private volatile long firstSentNanos = System.nanoTime();
 
   private ChannelLink(Reactor reactor, SSLEngine tls, Supplier<Hash> tlsPin, Listener listener) {
     super(listener);
@@ -286,7 +288,15 @@ final class ChannelLink extends FramedLink {
     }
   }
 
+  @Override
+  public long millisSinceHandshake() {
+    return TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - firstSentNanos);
+  }
+
   private void transmit(ByteBuffer out) throws IOException {
+    if (bytesSent() == 0) {
+      firstSentNanos = System.nanoTime();
+    }
     if (out.hasRemaining() && !unsent.hasRemaining()) {
       countSent(requireNonNull(channel).write(out));
     }

@@ -15,6 +15,7 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.security.Provider;
 import java.security.Security;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -135,6 +136,22 @@ class LinkTest {
   private static void assertAllCameBeforeTheEnd(Heard heard) throws Exception {
     await(heard.reason);
     assertThat(heard.frames).hasSize(200).map(Frame::getRequest).isSorted();
+  }
+
+  @Test
+  void aNodeDatesAFirstFrameFromItsHandshakeHoweverLateItReadsIt() throws Exception {
+    listen(Pair.DEVICE_TO_NODE);
+    long before = System.nanoTime();
+    Link link = dialer(Pair.DEVICE_TO_NODE).dial("127.0.0.1:" + port, NODE.pin(), dialling);
+    resources.add(link::abort);
+    await(dialling.link);
+    Thread.sleep(200);
+    link.send(frame(0, 10));
+    Heard listening = next(accepted);
+    next(listening.frames);
+
+    long age = await(listening.link).millisSinceHandshake();
+    assertThat(age).isBetween(200L, Duration.ofNanos(System.nanoTime() - before).toMillis());
   }
 
   @ParameterizedTest
