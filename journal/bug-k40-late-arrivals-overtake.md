@@ -17,7 +17,7 @@ of one core. A device counts as overtaken if it ends 5 s after one that came 2 s
 
 **Fix.**
 
-- Every hello is written once its link is open, and tells the sync's whole age. Only a subscriber that has been up to date still asks to go first.
+- Every hello is written once its link is open, and tells the sync's whole age. The node adds the time since its own part of the handshake. Only a subscriber that has been up to date still asks to go first.
 - A node whose own replicas leave a request unanswered for 500 ms keeps two places, and doubles them each second afterwards.
 - Until it has them all again, it starts no sync while another gateway that uses its replicas has one waiting that is 500 ms older.
 - The oldest device would head any line, and so would be sent from one to the next. The gain that it is offered is now at most its time in this line.
@@ -32,14 +32,17 @@ of one core. A device counts as overtaken if it ends 5 s after one that came 2 s
 | Two places while swamped | 85 |
 | Giving way to an older line | 67: in order, but for one burst of 35 when the verdict lapsed |
 | Places return by doubling | 26, 1: they also doubled while the gateway gave way, untried |
-| They double only while it does not | 0, 1 |
+| They double only while it does not | 0, 1, 1, 22, 7, 9 |
+| The age includes the time that the hello waited to be read | 0, 0, 0, 0 |
 
+After three good runs I took it for fixed. The log of a bad one then showed hellos that a node read 7 s after they were written.
 My first guess, that one arrival time would do, was wrong: alone it changed little.
 
 **Cost.** After one stall of its own replicas, a node that has a line needs 5 s to have all its places again, and meanwhile may wait for another gateway's line. I did not measure that in a
-full-size surge. A sync that loses its gateway now waits behind older ones. The longest wait in the script was 37 s, against 45 s.
+full-size surge. A sync that loses its gateway now waits behind older ones. The longest wait in the script was 29 to 45 s, against 45 and 46.
 
 **Left.** The age is the device's own word, as "goes first" was. A node that is not swamped waits for no other line; there, sending on keeps the lines even.
 
-**Tests.** `DiallingStoriesTest.aSyncTellsEachGatewayItsWholeAgeAndAsksForNoMore`, and the cases for a swamped node in `AdmissionTest`, `OtherLinesTest` and `ReplyTimesTest`. SEEN40
+**Tests.** `DiallingStoriesTest.aSyncTellsEachGatewayItsWholeAgeAndAsksForNoMore`, and the cases for a swamped node in `AdmissionTest`, `OtherLinesTest` and `ReplyTimesTest`. `LinkTest` dates a late hello.
+I saw the story, the `LinkTest` case and two of `AdmissionTest` fail with their part of the fix taken out.
 `known-bugs/shown/k40-late-arrivals-overtake-under-overload.py` shows the whole on real processes.

@@ -25,6 +25,8 @@ The violation itself was the new check's mistake: a sync that times out may be c
 | `Metered`, in `chaos` | Trusted the tablet's list of bare bundles, and excused any number of further problems. | The bundle must really lack a part, and there may be no more problems than such bundles. |
 | `release/mixed-fleet` | An old tablet's work had all gone by file before a link was tried. | Some goes by link. A space that this release founded must stop the old tablet too. |
 
+The last change to `Rotation` had no test, and now has one: `DiallingStoriesTest.aNodeThatSendsOnADeviceThatInsistsIsNotAskedAgainBeforeTheOthers` failed with d41179bb taken out.
+
 ## Left
 
 - A peer sync names only its first problem, so `Metered` can only count the others.

@@ -3,7 +3,6 @@ package org.blindrelay.android;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.blindrelay.store.Engine.Table.INDEX;
-import static org.robolectric.util.ReflectionHelpers.ClassParameter.from;
 
 import android.database.sqlite.SQLiteDatabase;
 import android.database.sqlite.SQLiteDiskIOException;
@@ -29,6 +28,7 @@ import org.robolectric.annotation.Implementation;
 import org.robolectric.annotation.Implements;
 import org.robolectric.annotation.RealObject;
 import org.robolectric.shadow.api.Shadow;
+import org.robolectric.util.ReflectionHelpers.ClassParameter;
 
 /** An fsync that fails leaves its commit's frames in the log, until another commit covers them. */
 @RunWith(RobolectricTestRunner.class)
@@ -75,7 +75,8 @@ public class FailedCommitTest {
     }
 
     private void reallyRun(String sql) {
-      Shadow.directlyOn(real, SQLiteDatabase.class, "execSQL", from(String.class, sql));
+      Shadow.directlyOn(
+          real, SQLiteDatabase.class, "execSQL", ClassParameter.from(String.class, sql));
     }
   }
 

@@ -1,7 +1,6 @@
 package org.blindrelay.simulation;
 
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.catchThrowable;
 
 import org.blindrelay.simulation.machine.Scheduler;
 import org.blindrelay.simulation.machine.Violation;
@@ -11,7 +10,7 @@ class ViolationTest {
   @Test
   void oneThatIsLostOnItsWayUpStillEndsTheRun() {
     Scheduler scheduler = new Scheduler(1, null);
-    scheduler.after(1, () -> catchThrowable(ViolationTest::breakPromise));
+    scheduler.after(1, () -> assertThatThrownBy(ViolationTest::breakPromise));
 
     assertThatThrownBy(() -> scheduler.sleep(10)).hasMessage("P4");
   }
