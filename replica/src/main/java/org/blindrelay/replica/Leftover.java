@@ -30,7 +30,7 @@ final class Leftover {
   private final int partition;
   private final Quorums quorums;
   private final long process;
-  private final Holdings holdings;
+  final Holdings holdings;
   private final FeedServer feed;
 
   /** The replicas that have yet to say that they have taken it. */

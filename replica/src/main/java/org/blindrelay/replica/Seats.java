@@ -1,5 +1,6 @@
 package org.blindrelay.replica;
 
+import org.blindrelay.reconcile.Holdings;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -37,6 +38,7 @@ final class Seats {
   private final Map<Integer, Long> calledOffAt = new HashMap<>();
   private ClusterMap map;
   private long incarnationsMade;
+ private boolean adopted;
 
   Seats(Shard shard, ClusterMap map) {
     this.shard = shard;
@@ -45,6 +47,22 @@ final class Seats {
 
   ClusterMap map() {
     return map;
+  }
+
+  boolean hasAdopted(long generation) {
+    return adopted && map.generation() >= generation;
+  }
+
+  /** All that it has on disk. */
+  Set<Integer> partitions() {
+    return partitions;
+  }
+
+  /** Null if the partition is being erased. */
+  @Nullable Holdings holdings(int partition) {
+    Replica replica = replicas.get(partition);
+    Leftover left = leftovers.get(partition);
+    return replica != null ? replica.holdings : left == null ? null : left.holdings;
   }
 
   Collection<Replica> replicas() {
@@ -58,6 +76,7 @@ final class Seats {
   /** Takes a map that is durable, and the partitions that have become this shard's with it. */
   void adopt(ClusterMap newer, List<Integer> more) {
     map = newer;
+ adopted = true;
     for (int partition : more) {
       if (partitions.add(partition) && Erasure.hasBegun(shard.disk, partition)) {
         erase(partition);

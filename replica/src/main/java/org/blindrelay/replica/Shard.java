@@ -48,7 +48,8 @@ final class Shard {
       BooleanSupplier pullsAreHeld,
       Standing standing,
       Verifier verifier,
-      KnownRevocations revocations) {}
+      KnownRevocations revocations,
+ GrantSurvey grants) {}
 
   final Host host;
   final Loop loop;
@@ -154,7 +155,9 @@ final class Shard {
     Consumer<Frame.Builder> reply =
         message -> disk.whenDurable(() -> unsyncedReply.accept(message));
     Replica replica = frame.hasReplica() ? seats.replica(frame.getReplica().getPartition()) : null;
-    if (replica != null) {
+    if (frame.hasNotices()) {
+      calls.deliver(frame);
+    } else if (replica != null) {
       replica.fromPeer(frame, reply);
     } else if (frame.getReplica().hasOutsider()) {
       seats.fromReplica(frame, reply);

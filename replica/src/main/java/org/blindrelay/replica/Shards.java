@@ -56,6 +56,7 @@ public final class Shards {
   private final Maps maps;
   private final List<Shard> shards = new ArrayList<>();
   private final Map<Integer, Shard> owners = new ConcurrentHashMap<>();
+  private final GrantSurvey grants = new GrantSurvey(shards);
   private final AtomicInteger adopting = new AtomicInteger();
   private Set<Integer> leftOver = Set.of();
   private @Nullable DiskSyncer syncer;
@@ -85,7 +86,8 @@ public final class Shards {
             pullsAreHeld,
             standing,
             verifier,
-            revocations);
+ revocations,
+ grants);
     DiskSyncer syncer = new DiskSyncer(engine, environment.disk());
     this.syncer = syncer;
     environment.shards().forEach(loop -> shards.add(new Shard(host, loop, engine, syncer)));
@@ -188,7 +190,12 @@ public final class Shards {
             ? stamped
             : new MeasuredReplies(environment.events(), environment.gateway(), frame, stamped);
     try {
-      if (frame.hasReplica()) {
+      if (frame.hasAskNotices()) {
+        grants.answer(
+            frame.getReplica().getPartition(),
+            frame.getAskNotices(),
+            page -> reply.accept(page.setReplica(frame.getReplica())));
+      } else if (frame.hasReplica()) {
         owner(frame.getReplica().getPartition()).offer(frame, reply);
       } else if (frame.hasNews()) {
         for (Frame growth : frame.getNews().getPartitionsList()) {

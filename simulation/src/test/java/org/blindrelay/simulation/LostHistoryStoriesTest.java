@@ -1,5 +1,6 @@
 package org.blindrelay.simulation;
 
+import org.blindrelay.format.ClusterMap;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.blindrelay.simulation.machine.Scheduler.SECOND;
 
@@ -119,6 +120,25 @@ class LostHistoryStoriesTest {
 
     quay.upToDate(quay.admin);
     quay.upToDate(quay.anna);
+    assertThat(Quay.isMember(quay.anna, space)).isTrue();
+  }
+
+  @Test
+  void aRestoredClusterMakesLostNoticesAgainBeforeItAnswers() {
+    Hash space = quay.found(quay.anna);
+    quay.upToDate(quay.admin);
+    quay.scheduler.sleep(3 * SECOND);
+    quay.eraseFromHost(Notice.inboxOf(quay.anna.id));
+    Runnable restore = quay.backUp();
+    ClusterMap old = quay.world.map;
+    long next = old.version() + 1;
+    List<ClusterMap.Partition> placed = List.of(new ClusterMap.Partition(next, List.of(0, 1, 2)));
+    quay.world.decided(new ClusterMap(old.cluster(), next, old.nodes(), placed, old.seeds(), next));
+    quay.world.servers.forEach(Server::configure);
+    restore.run();
+
+    quay.upToDate(quay.anna);
+
     assertThat(Quay.isMember(quay.anna, space)).isTrue();
   }
 
