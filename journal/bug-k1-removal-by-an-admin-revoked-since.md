@@ -14,3 +14,5 @@ admins remove honest members.
 
 What holds: her device names each such decision and says to have it repeated, a shipmate who had her removal can carry it in, and it then suspends the tablet. An
 admin who is merely leaving should be removed, not revoked, which lets her work arrive.
+
+Her device's notice reached nobody who could act on it. So `org revoke` now tells the revoker, whenever its target ever administered anything, that such decisions are lost and whom to ask. It cannot say whether there are any.

@@ -1,6 +1,6 @@
 # A revoked admin's backdated removal put the real admin out
 
-Status: partly fixed. It changes nothing once the thief's own removal is recorded. If it arrives before that, it still takes a third admin or the recovery key.
+Status: fixed, for the revoker. Other admins are [suspended](bug-k6-revoked-edits-through-a-shipmate.md) like any member.
 
 The threat model had listed this, and the tester of access showed it: the thief removes its revoker, a shipmate who has not heard carries that in, and both are out.
 
@@ -16,9 +16,19 @@ Such a removal beats any plain one that opposes it, and that one suspends nobody
 much for a record in every space. Signing a short one for the occasion would have let anyone publish it after a reinstatement. So a long revocation
 comes with a short entry in the list, and is annulled with it.
 
-**What remains.** An admin whom the thief's removal reaches first is no member, and can neither ask for the cutoff nor record anything. A stolen *organization*
+**What remained.** An admin whom the thief's removal reaches first is no member, and can neither ask for the cutoff nor record anything. A stolen *organization*
 administrator with a modified client can cite a revocation of its own, which makes the old cycle. And an annulled revocation can still be cited.
 
 **Cost.** About 300 bytes in each such removal, and a new tag, so nodes must be upgraded first.
 
 **Tests.** `RightsTest.aRemovalThatCitesItsTargetsRevocation…`, `RemovalTest.aRevokedAdminsBackdatedRemoval…`, and a new case in `RightsPropertyTest`.
+
+## When the thief's removal comes first
+
+The rules already let a removal that cites the revocation win, whenever it was made. What was missing was a way to make it. Replicas now date the revocation for its issuer even if that is no longer a member.
+If only late records have put it out or demoted it, it records the removal under its old grant.
+
+Only the issuer may. Any admin could else undo an honest removal of itself, which the first fix [did allow](bug-rights-2-thief-cites-a-revocation.md). A stolen organization administrator with a modified client can
+still cite a revocation of its own. The records cannot say which of two revocations came first, so both are then out, and told.
+
+**Tests.** `LateWorkStoriesTest.aRevokerThatALateRecordReachesFirst…`, which I saw fail without the fix, and `aRevokerThatWasRemovedInTimeStaysOut`.
