@@ -200,6 +200,11 @@ public final class RevocationList {
     return inForce.containsKey(device);
   }
 
+  public boolean isInForce(RevocationEntry revocation) {
+    return revocation.content() instanceof Revoke revoke
+        && revocationsOf(revoke.device()).stream().anyMatch(each -> each.id().equals(revocation.id()));
+  }
+
   /** The revocations of a device that are in force. */
   public List<RevocationEntry> revocationsOf(PublicKey device) {
     return Collections.unmodifiableList(inForce.getOrDefault(device, List.of()));

@@ -108,6 +108,14 @@ public final class OrganizationView {
     return core.with(parts -> parts.revoker().revoke(deviceName, erase));
   }
 
+  /**
+   * Whether a device could have removed or revoked others. Revoking it loses any such decision that
+   * it has not sent.
+   */
+  public boolean administered(String deviceName) {
+    return core.with(parts -> parts.revoker().administered(deviceName));
+  }
+
   /** The other administrators whom a device appointed. Revoking it leaves them in place. */
   public List<String> appointedBy(String deviceName) {
     return core.with(parts -> parts.revoker().appointedBy(deviceName));

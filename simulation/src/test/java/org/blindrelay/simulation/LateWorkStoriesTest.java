@@ -1,5 +1,11 @@
 package org.blindrelay.simulation;
 
+import org.blindrelay.store.MemoryEngine;
+import org.blindrelay.client.internal.Core;
+import org.blindrelay.access.RevocationEntry.Revoke;
+import org.blindrelay.access.RevocationEntry.Reinstate;
+import org.blindrelay.access.Credential;
+import java.util.Random;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.blindrelay.simulation.Quay.core;
 import static org.blindrelay.simulation.Scenario.Host.HONEST;
@@ -173,6 +179,30 @@ class LateWorkStoriesTest {
         .extracting(Member::name)
         .contains(mate.name);
     assertThat(core(admin).status().notices()).anyMatch(each -> each.contains("came too late"));
+  }
+
+  @Test
+  void whatAReinstatedAdministratorDidBeforeItsNextRevocationIsNotLate() {
+    String kit = core(admin).with(parts -> parts.administration().exportRecoveryKey());
+    Core root = Core.recover(new MemoryEngine(), new Random(1), 1, kit);
+    core(admin).with(parts -> parts.administration().promote(thief.name));
+    syncAll();
+    revoke(thief);
+    List.of(admin, mate).forEach(quay::upToDate);
+    List<RevocationEntry> first = core(mate).transact(() -> core(mate).revocations().list().entries());
+    List<RevocationEntry> later =
+        List.of(
+            signed(root, 1, new Reinstate(thief.id, first.stream().map(RevocationEntry::id).toList())),
+            signed(core(thief), 2, Revoke.brief(other.id)),
+            signed(root, 3, Revoke.brief(thief.id)));
+
+    core(mate).run(() -> core(mate).revocations().take(later));
+
+    assertThat(core(mate).revocations().list().isRevoked(other.id)).isTrue();
+  }
+
+  private static RevocationEntry signed(Core by, int sequence, RevocationEntry.Content content) {
+    return RevocationEntry.sign(by.organization(), by.signer(), Credential.decode(by.credential()), sequence, content);
   }
 
   @Test

@@ -118,7 +118,7 @@ public final class RevocationStore implements RevocationSync.Holder {
     List<Hash> late = new ArrayList<>();
     for (RevocationEntry entry : news) {
       RevocationEntry against = known.against(entry);
-      if (against != null && !recent.contains(against.id()) && grown.against(entry) != null) {
+      if (against != null && !recent.contains(against.id()) && grown.isInForce(against)) {
         late.add(entry.id());
         put(batch, LATE_HERE, entry.id());
       }

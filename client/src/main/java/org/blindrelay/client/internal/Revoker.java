@@ -1,5 +1,6 @@
 package org.blindrelay.client.internal;
 
+import org.blindrelay.access.Role;
 import static java.util.stream.Collectors.toList;
 
 import java.util.ArrayList;
@@ -76,6 +77,16 @@ public final class Revoker {
   private boolean isOwn(RevocationEntry revocation, Erase erase) {
     return revocation.issuer().equals(workspace.identity.id())
         && ((Revoke) revocation.content()).erase().compareTo(erase) >= 0;
+  }
+
+  /** Whether a device could have removed or revoked others. */
+  public boolean administered(String name) {
+    DirectoryEntry entry = directory.find(name);
+    return entry != null
+        && (entry.appointment() != null
+            || workspace.spaces.all().stream()
+                .map(state -> workspace.holdings.access(state.id()))
+                .anyMatch(access -> Recorder.everHad(access, entry.keys().id(), Role.ADMIN)));
   }
 
   /** The other administrators whom a device appointed. Its revocation leaves them in place. */
