@@ -202,7 +202,8 @@ public final class RevocationList {
 
   public boolean isInForce(RevocationEntry revocation) {
     return revocation.content() instanceof Revoke revoke
-        && revocationsOf(revoke.device()).stream().anyMatch(each -> each.id().equals(revocation.id()));
+        && revocationsOf(revoke.device()).stream()
+            .anyMatch(each -> each.id().equals(revocation.id()));
   }
 
   /** The revocations of a device that are in force. */

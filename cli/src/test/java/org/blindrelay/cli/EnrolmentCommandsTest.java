@@ -182,7 +182,7 @@ class EnrolmentCommandsTest {
             as safe sync
             """);
     assertThat(said).contains("admin created the organization", "recovery key");
- assertThat(said).contains("that admin made at sea, and has not sent, is lost");
+    assertThat(said).contains("that admin made at sea, and has not sent, is lost");
   }
 
   private void anInviteToAnotherClusterIsRefused() throws IOException {

@@ -29,7 +29,7 @@ final class GrantSurvey {
 
   private final List<Shard> shards;
   private @Nullable Run run;
- private long runs;
+  private long runs;
 
   GrantSurvey(List<Shard> shards) {
     this.shards = shards;
@@ -51,7 +51,8 @@ final class GrantSurvey {
         ids.add(notice.grantedSpace());
         ids.add(notice.grant());
       }
-      Notices.Builder page = Notices.newBuilder().setIds(Wire.bytes(ids)).setMore(to < all.size()).setSurvey(run.name);
+      Notices.Builder page =
+          Notices.newBuilder().setIds(Wire.bytes(ids)).setMore(to < all.size()).setSurvey(run.name);
       reply.accept(Frame.newBuilder().setNotices(page));
     }
   }
@@ -62,7 +63,7 @@ final class GrantSurvey {
 
   private final class Run {
     final long generation;
- final long name = shards.get(0).host.process() + runs++;
+    final long name = shards.get(0).host.process() + runs++;
     final Map<Integer, List<Notice>> found = new HashMap<>();
     int shardsLeft = shards.size();
 

@@ -52,7 +52,7 @@ final class LostNotices {
     private final Calls.Group calls;
     private int taken;
     private int open;
- private long survey;
+    private long survey;
 
     Inquiry(int node) {
       this.node = node;
@@ -70,9 +70,16 @@ final class LostNotices {
       }
       int from = taken;
       AskNotices request =
-          AskNotices.newBuilder().setGeneration(replica.quorums().generation()).setFrom(from).build();
+          AskNotices.newBuilder()
+              .setGeneration(replica.quorums().generation())
+              .setFrom(from)
+              .build();
       if (node == replica.shard.host.config().self()) {
-        replica.shard.host.grants().answer(replica.partition, request, reply -> take(from, reply.getNotices()));
+        replica
+            .shard
+            .host
+            .grants()
+            .answer(replica.partition, request, reply -> take(from, reply.getNotices()));
       } else {
         calls.ask(
             Frame.newBuilder().setAskNotices(request),

@@ -1,6 +1,5 @@
 package org.blindrelay.replica;
 
-import org.blindrelay.reconcile.Holdings;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -14,6 +13,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import org.blindrelay.format.ClusterMap;
+import org.blindrelay.reconcile.Holdings;
 import org.blindrelay.reconcile.Quorums;
 import org.blindrelay.reconcile.Refused;
 import org.blindrelay.replica.PartitionReport.Phase;
@@ -38,7 +38,7 @@ final class Seats {
   private final Map<Integer, Long> calledOffAt = new HashMap<>();
   private ClusterMap map;
   private long incarnationsMade;
- private boolean adopted;
+  private boolean adopted;
 
   Seats(Shard shard, ClusterMap map) {
     this.shard = shard;
@@ -76,7 +76,7 @@ final class Seats {
   /** Takes a map that is durable, and the partitions that have become this shard's with it. */
   void adopt(ClusterMap newer, List<Integer> more) {
     map = newer;
- adopted = true;
+    adopted = true;
     for (int partition : more) {
       if (partitions.add(partition) && Erasure.hasBegun(shard.disk, partition)) {
         erase(partition);

@@ -49,7 +49,7 @@ final class Shard {
       Standing standing,
       Verifier verifier,
       KnownRevocations revocations,
- GrantSurvey grants) {}
+      GrantSurvey grants) {}
 
   final Host host;
   final Loop loop;

@@ -86,8 +86,8 @@ public final class Shards {
             pullsAreHeld,
             standing,
             verifier,
- revocations,
- grants);
+            revocations,
+            grants);
     DiskSyncer syncer = new DiskSyncer(engine, environment.disk());
     this.syncer = syncer;
     environment.shards().forEach(loop -> shards.add(new Shard(host, loop, engine, syncer)));

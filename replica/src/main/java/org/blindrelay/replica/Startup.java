@@ -29,13 +29,14 @@ import org.blindrelay.replica.PartitionReport.Phase;
  *
  * <p>A store that is restored or began empty may lack what only a former replica still has, and so
  * may its peers'. Unless they all vote, it first takes in what every other node holds of the
- * partition. So does any store in a new generation of the map, which no move has led to. That one also gets the {@link LostNotices}.
+ * partition. So does any store in a new generation of the map, which no move has led to. That one
+ * also gets the {@link LostNotices}.
  */
 final class Startup {
   private final Replica replica;
   private final List<Follower> followers;
   private final Runnable vote;
- private final LostNotices notices;
+  private final LostNotices notices;
   private List<Integer> outsiders = List.of();
   private boolean waitingOutLeases;
   private boolean oldLeasesOver;
@@ -44,7 +45,7 @@ final class Startup {
   Startup(Replica replica, List<Follower> followers, Runnable vote) {
     this.replica = replica;
     this.followers = followers;
- this.notices = new LostNotices(replica);
+    this.notices = new LostNotices(replica);
     List<Integer> peers = followers.stream().map(Follower::node).toList();
     this.vote = () -> onceProven(() -> replica.cutoffs.redating.run(peers, vote));
   }

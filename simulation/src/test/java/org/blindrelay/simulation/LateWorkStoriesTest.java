@@ -1,11 +1,5 @@
 package org.blindrelay.simulation;
 
-import org.blindrelay.store.MemoryEngine;
-import org.blindrelay.client.internal.Core;
-import org.blindrelay.access.RevocationEntry.Revoke;
-import org.blindrelay.access.RevocationEntry.Reinstate;
-import org.blindrelay.access.Credential;
-import java.util.Random;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.blindrelay.simulation.Quay.core;
 import static org.blindrelay.simulation.Scenario.Host.HONEST;
@@ -14,16 +8,25 @@ import static org.blindrelay.simulation.machine.Scheduler.SECOND;
 
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
+import org.blindrelay.access.Credential;
 import org.blindrelay.access.RevocationEntry;
 import org.blindrelay.access.RevocationEntry.Erase;
+import org.blindrelay.access.RevocationEntry.Reinstate;
+import org.blindrelay.access.RevocationEntry.Revoke;
 import org.blindrelay.access.Role;
 import org.blindrelay.client.HeldEdits;
 import org.blindrelay.client.Member;
+import org.blindrelay.client.SyncOptions;
+import org.blindrelay.client.internal.Core;
 import org.blindrelay.format.Hash;
+import org.blindrelay.format.Item;
+import org.blindrelay.format.Statement;
 import org.blindrelay.reconcile.RevocationRows;
 import org.blindrelay.simulation.machine.Program;
 import org.blindrelay.store.Batch;
 import org.blindrelay.store.Engine;
+import org.blindrelay.store.MemoryEngine;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -157,6 +160,78 @@ class LateWorkStoriesTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void savedWorkThatTheHostHasLostStaysThroughADemotionOrARevocation(boolean demotes) {
+    Quay forgetful = new Quay(Scenario.Host.FORGETFUL);
+    Hash ship = forgetful.found(forgetful.anna);
+    forgetful.world.tablets.forEach(forgetful::upToDate);
+    Runnable restore = forgetful.backUp();
+    forgetful.edit(forgetful.anna, ship, 1);
+    List.of(forgetful.anna, forgetful.admin, forgetful.admin).forEach(forgetful::upToDate);
+    restore.run();
+    Core office = core(forgetful.admin);
+    if (demotes) {
+      office.grant(ship, Map.of(forgetful.anna.name, Role.READER));
+    } else {
+      office.with(parts -> parts.revoker().revoke(forgetful.anna.name, Erase.NO));
+    }
+
+    forgetful.upToDate(forgetful.admin);
+
+    assertThat(office.status().heldChanges()).isZero();
+  }
+
+  @Test
+  void aClosingKeepsWhatTheDemoterHadSeenThoughTheCloserLacksIt() {
+    quay.edit(thief, space, 2);
+    quay.meet(thief, admin);
+    core(admin).grant(space, Map.of(thief.name, Role.READER));
+    for (Item item : Quay.inOrder(admin, space)) {
+      if (item instanceof Statement) {
+        core(chief).run(() -> core(chief).outbox().publish(item, new Batch()));
+      }
+    }
+    quay.upToDate(chief);
+
+    quay.upToDate(admin);
+
+    assertThat(held(admin)).isEmpty();
+  }
+
+  @Test
+  void revokingASuspendedDeviceKeepsItsSavedWorkThatAShipmateBrought() {
+    core(chief).remove(space, thief.name);
+    core(admin).remove(space, chief.name);
+    quay.upToDate(admin);
+    quay.edit(thief, space, 1);
+    quay.meet(thief, mate);
+    quay.upToDate(thief);
+    quay.sync(chief);
+    quay.sync(admin, SyncOptions.defaults().withAccessOnly(true));
+    quay.meet(mate, admin);
+    revoke(thief);
+
+    quay.upToDate(admin);
+
+    assertThat(held(admin)).isEmpty();
+  }
+
+  @Test
+  void aRevokedAdminsRemovalHidesNoSavedWorkAtSeaEither() {
+    give(thief, Role.ADMIN);
+    quay.edit(other, space, 2);
+    quay.upToDate(other);
+    revokeWithoutRemoving(thief);
+    quay.upToDate(other);
+    core(thief).remove(space, other.name);
+    quay.meet(thief, mate);
+
+    quay.meet(mate, other);
+
+    assertThat(held(other)).isEmpty();
+  }
+
   @Test
   void aThiefsRevocationThatTheHostPassesOffAsTimelyIsLateWhereTheTheftWasKnown() {
     core(admin).with(parts -> parts.administration().promote(thief.name));
@@ -189,10 +264,12 @@ class LateWorkStoriesTest {
     syncAll();
     revoke(thief);
     List.of(admin, mate).forEach(quay::upToDate);
-    List<RevocationEntry> first = core(mate).transact(() -> core(mate).revocations().list().entries());
+    List<RevocationEntry> first =
+        core(mate).transact(() -> core(mate).revocations().list().entries());
     List<RevocationEntry> later =
         List.of(
-            signed(root, 1, new Reinstate(thief.id, first.stream().map(RevocationEntry::id).toList())),
+            signed(
+                root, 1, new Reinstate(thief.id, first.stream().map(RevocationEntry::id).toList())),
             signed(core(thief), 2, Revoke.brief(other.id)),
             signed(root, 3, Revoke.brief(thief.id)));
 
@@ -202,7 +279,8 @@ class LateWorkStoriesTest {
   }
 
   private static RevocationEntry signed(Core by, int sequence, RevocationEntry.Content content) {
-    return RevocationEntry.sign(by.organization(), by.signer(), Credential.decode(by.credential()), sequence, content);
+    return RevocationEntry.sign(
+        by.organization(), by.signer(), Credential.decode(by.credential()), sequence, content);
   }
 
   @Test

@@ -1,6 +1,5 @@
 package org.blindrelay.simulation;
 
-import org.blindrelay.format.ClusterMap;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.blindrelay.simulation.machine.Scheduler.SECOND;
 
@@ -8,6 +7,7 @@ import java.util.List;
 import org.blindrelay.client.SyncOptions;
 import org.blindrelay.client.SyncResult;
 import org.blindrelay.client.internal.Core;
+import org.blindrelay.format.ClusterMap;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.Notice;
 import org.blindrelay.store.Cursor;

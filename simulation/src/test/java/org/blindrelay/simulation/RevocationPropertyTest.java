@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.blindrelay.simulation.Quay.core;
 import static org.blindrelay.simulation.Scenario.Host.HONEST;
 import static org.blindrelay.simulation.machine.Scheduler.MILLI;
-import static org.blindrelay.simulation.machine.Scheduler.SECOND;
+
 import java.util.ArrayList;
 import java.util.List;
 import org.blindrelay.access.RevocationEntry.Erase;
@@ -16,8 +16,8 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
 /**
- * Nodes are cut off, restarted and rebuilt, one at a time, before and after a revocation. Once it is
- * acked the device is never served. In the end just its later edits are held.
+ * Nodes are cut off, restarted and rebuilt, one at a time, before and after a revocation. Once it
+ * is acked the device is never served. In the end just its later edits are held.
  */
 class RevocationPropertyTest {
   private static final int SEEDS = Integer.getInteger("seeds", 12);
@@ -61,7 +61,7 @@ class RevocationPropertyTest {
       }
       acked = true;
       quay.edit(quay.anna, space, 1);
-      
+
       quay.meet(quay.anna, quay.ben);
       quay.sync(quay.anna);
       finish(quay.ben);
@@ -73,7 +73,7 @@ class RevocationPropertyTest {
       finish(quay.admin);
 
       assertThat(served).isEmpty();
-      
+
       assertThat(core(quay.admin).status().heldChanges()).isEqualTo(1);
     }
 
@@ -104,7 +104,8 @@ class RevocationPropertyTest {
       if (!mayRemove && frame.hasLocate() && Quay.sends(quay.admin, from)) {
         return true;
       }
-      boolean thiefs = acked && (Quay.sends(quay.anna, from) || Quay.sends(quay.anna, from.other()));
+      boolean thiefs =
+          acked && (Quay.sends(quay.anna, from) || Quay.sends(quay.anna, from.other()));
       boolean atCutOff =
           cutOff != null
               && List.of(from.program(), from.other().program()).contains(cutOff.program());

@@ -1,5 +1,6 @@
 package org.blindrelay.sync;
 
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -31,6 +32,7 @@ final class RevocationRound {
   private boolean comparedAgain;
   private Predicate<Removals.Due> mayAsk = each -> false;
   private List<Removals.Due> due = List.of();
+  private int beforeRemovals;
   private int started;
   private int ended;
 
@@ -102,12 +104,19 @@ final class RevocationRound {
           each -> read.contains(each.space()) || !round.host.following().isMember(each.space());
       due = removals.due();
       due.removeIf(mayAsk.negate());
+      // A removal makes lasting whatever the other cases hold, so those are dated first.
+      due.sort(Comparator.comparing(each -> each.record() == null));
+      beforeRemovals = (int) due.stream().filter(each -> each.record() != null).count();
     }
     askNext(done);
   }
 
   private void askNext(Runnable done) {
-    while (started < due.size() && started - ended < MAX_QUERIES_AT_ONCE) {
+    if (beforeRemovals > 0 && ended == beforeRemovals && !round.troubles.isEmpty()) {
+      due = due.subList(0, ended);
+    }
+    while (started < (ended < beforeRemovals ? beforeRemovals : due.size())
+        && started - ended < MAX_QUERIES_AT_ONCE) {
       Removals.Due next = due.get(started++);
       Runnable answered =
           () -> {

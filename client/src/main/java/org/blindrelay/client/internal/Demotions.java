@@ -2,9 +2,7 @@ package org.blindrelay.client.internal;
 
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.List;
-import java.util.function.Predicate;
 import org.blindrelay.access.AccessRecord;
 import org.blindrelay.access.Action;
 import org.blindrelay.access.DeviceKeys;
@@ -17,7 +15,6 @@ import org.blindrelay.format.FormatException;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.PublicKey;
 import org.blindrelay.store.Batch;
-import org.blindrelay.store.SpaceStore;
 
 /**
  * Records what a demotion keeps, and finds those that this device must close, as any admin does at
@@ -31,24 +28,20 @@ final class Demotions {
   private Demotions() {}
 
   /**
-   * Names the unsaved bundles of devices that were just demoted, since an upload brings those after
-   * the grant. It is a note, which earlier releases store and pass over.
+   * Names the bundles of devices that were just demoted, since an upload, or one that mends a loss,
+   * brings them after the grant. It is a note, which earlier releases store and pass over.
    */
   static void noteSeen(Workspace workspace, SpaceAccess access, List<PublicKey> demoted) {
     Hash space = access.space();
     if (demoted.isEmpty() || space.equals(workspace.organization.directory())) {
       return;
     }
-    SpaceStore store = workspace.holdings.store().space(space);
-    BitSet unsaved = workspace.outbox.saved().unsavedPositions(space);
-    Predicate<Hash> isUnsaved =
-        id -> !id.equals(space) && unsaved.get(Math.toIntExact(store.position(id)));
     new KeptBundles(workspace, space)
         .of(demoted)
         .forEach(
             (device, kept) -> {
               List<AccessRecord> grants = access.rights().allGrants(device);
-              if (kept.stream().anyMatch(isUnsaved)) {
+              if (!kept.isEmpty()) {
                 byte[] seen =
                     subject(grants.get(grants.size() - 1).id(), device).ids(kept).toBytes();
                 Action note = new Action.Note(List.of(space), seen);

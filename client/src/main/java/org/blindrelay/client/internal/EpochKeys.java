@@ -66,7 +66,7 @@ final class EpochKeys {
     List<Hash> newest = new ArrayList<>();
     Set<Hash> reached = new HashSet<>();
     List<AccessRecord> epochs = access.epochs();
-    for (int i = epochs.size() - 1; i >= 0 && newest.size() < Action.MAX_EPOCHS; i--) {
+    for (int i = epochs.size() - 1; i >= 0; i--) {
       AccessRecord epoch = epochs.get(i);
       if (!reached.contains(epoch.id())) {
         if (key(access.space(), epoch.id()) == null || !allowed.test(epoch)) {

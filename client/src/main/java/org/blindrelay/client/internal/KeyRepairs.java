@@ -41,7 +41,7 @@ final class KeyRepairs {
   /** Publishes what this device, a member, can mend, and asks for what it lacks. */
   void run() {
     SafeEpochs safeEpochs = workspace.recorder.safeEpochs;
-    List<Hash> newest = safeEpochs.toHandOn(access);
+    List<Hash> newest = safeEpochs.allToHandOn(access);
     Set<Hash> asked = new HashSet<>();
     for (AccessRecord record : new ArrayList<>(access.records())) {
       if (record.action() instanceof Action.Add) {
@@ -102,7 +102,8 @@ final class KeyRepairs {
       List<PublicKey> devices = new ArrayList<>();
       grant.grants().forEach(each -> devices.add(each.device().id()));
       devices.remove(workspace.identity.id());
-      send(grant, missed, Recorder.currentKeys(access, devices));
+      Chunks.of(missed, Action.MAX_EPOCHS)
+          .forEach(some -> send(grant, some, Recorder.currentKeys(access, devices)));
     }
   }
 

@@ -2,8 +2,10 @@ package org.blindrelay.client.internal;
 
 import static org.blindrelay.store.Engine.Table.PRIVATE;
 
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
+import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
@@ -123,6 +125,38 @@ final class LateBundles {
             .findFirst()
             .orElse(NONE);
     save(space, open, new Dating(firstUndated, all));
+  }
+
+  /**
+   * Notes what is saved as this device revokes another. Should the host lose it, it is not late.
+   */
+  void revoking(Hash space, PublicKey device, BitSet unsaved) {
+    SpaceStore store = holdings.store().space(space);
+    Set<Hash> ids = new TreeSet<>();
+    unsaved.stream().forEach(at -> ids.add(store.entry(at).id()));
+    byte[] key = savedKey(space, device);
+    if (engine.get(PRIVATE, key) == null) {
+      engine.write(
+          new Batch().put(PRIVATE, key, encode(new Dating(store.end().position() + 1, ids))));
+    }
+  }
+
+  /** Those of some items that were not saved by then, as far as this device knew. */
+  List<Hash> unlessSavedBefore(Hash space, PublicKey device, Collection<Hash> items) {
+    byte[] row = engine.get(PRIVATE, savedKey(space, device));
+    List<Hash> rest = new ArrayList<>(items);
+    if (row != null) {
+      Dating then = decode(row);
+      SpaceStore store = holdings.store().space(space);
+      rest.removeIf(
+          id ->
+              store.knows(id) && store.position(id) < then.firstUndated && !then.late.contains(id));
+    }
+    return rest;
+  }
+
+  private byte[] savedKey(Hash space, PublicKey device) {
+    return Rows.LATE.key(space, new Encoder().id(trust.list().term(device)).string("saved").hash());
   }
 
   /** Of a bundle or an access record. */

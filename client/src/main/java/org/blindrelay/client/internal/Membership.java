@@ -122,12 +122,12 @@ public final class Membership {
       Set<Hash> records = new TreeSet<>();
       cases.of(device).forEach(open -> records.addAll(cases.late(open)));
       records.removeIf(id -> !access().has(id));
-      late.put(device, lastOf(new ArrayList<>(records), MAX_LISTED_IDS));
+      late.put(device, new ArrayList<>(records));
     }
     recordRemovals(
         closed.keySet(),
         (device, kept) ->
-            Action.Remove.closing(
+            closing(
                 device,
                 kept,
                 requireNonNull(late.get(device)),
@@ -135,6 +135,21 @@ public final class Membership {
     recordGrants(demoted);
     workspace.recorder.rotate(space);
     return true;
+  }
+
+  /** It also keeps what the demotion's author had seen, which may not be here yet. */
+  private Action closing(
+      PublicKey device, List<Hash> own, List<Hash> late, Action.Demotion demotion) {
+    Set<Hash> kept = new LinkedHashSet<>(own);
+    kept.addAll(
+        lastOf(
+            Demotions.seen(access(), access().record(demotion.grant()), device),
+            MAX_LISTED_IDS / 2));
+    if (own.isEmpty() && !kept.isEmpty()) {
+      kept.add(space); // Or nothing would be held until one of those had come.
+    }
+    return Action.Remove.closing(
+        device, new ArrayList<>(kept), lastOf(late, MAX_LISTED_IDS / 2), demotion);
   }
 
   private void recordGrants(List<Grantee> grantees) {

@@ -9,6 +9,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.blindrelay.access.AccessRecord;
 import org.blindrelay.access.Rights;
 import org.blindrelay.access.SpaceAccess;
 import org.blindrelay.client.internal.LateBundles.Dating;
@@ -19,8 +20,8 @@ import org.blindrelay.store.SpaceStore;
 
 /**
  * A space's {@link OpenCase open cases} at one moment, with what is known of each, and the rights
- * that are left once the records that came late are discounted. Those rights decide only what is
- * held here, and never who is a member.
+ * that are left once the records that came late, and the removals that may have, are discounted.
+ * Those rights decide only what is held here, and never who is a member.
  */
 final class OpenCases {
   /** Finds the bundles of a device, from a position on, that did not come from the cluster. */
@@ -44,11 +45,23 @@ final class OpenCases {
     this.rights = access.rights();
     Set<Hash> discounted = new HashSet<>();
     trust.unremoved(access).forEach(device -> add(OpenCase.revoked(device), late, discounted));
+    for (AccessRecord removal : rights.removals()) {
+      AccessRecord grant = access.record(removal.authority());
+      if (isUndated(removal)
+          || (isUndated(grant) && trust.strangers(access).contains(removal.author()))) {
+        discounted.add(removal.id());
+      }
+    }
     for (int before = -1; before != discounted.size(); ) {
       before = discounted.size();
       rights = access.rightsWithout(discounted);
       OpenCase.in(rights).forEach(open -> add(open, late, discounted));
     }
+  }
+
+  /** Whether a revoked device's record has come since the news, and may be late. */
+  private boolean isUndated(AccessRecord record) {
+    return of(record.author()).stream().anyMatch(open -> mayBeLate(open, record.id()));
   }
 
   private void add(OpenCase open, LateBundles late, Set<Hash> discounted) {

@@ -137,6 +137,16 @@ final class RevokedMembers implements Removals {
     return due;
   }
 
+  /** Call it as this device revokes another. */
+  void revoking(PublicKey device) {
+    for (Due due : unremoved()) {
+      if (due.device().equals(device)) {
+        late()
+            .revoking(due.space(), device, workspace.outbox.saved().unsavedPositions(due.space()));
+      }
+    }
+  }
+
   /** The removals that this device is to record. */
   List<Due> removals() {
     List<Due> due = unremoved();
@@ -200,7 +210,11 @@ final class RevokedMembers implements Removals {
   }
 
   @Override
-  public void complete(Due due, Collection<Hash> late, Collection<Hash> heads) {
+  public void complete(Due due, Collection<Hash> calledLate, Collection<Hash> heads) {
+    Collection<Hash> late =
+        due.record() == null
+            ? late().unlessSavedBefore(due.space(), due.device(), calledLate)
+            : calledLate;
     SpaceAccess access = workspace.holdings.access(due.space());
     if (workspace.holdings.isAccessDamaged(due.space())) {
       return;

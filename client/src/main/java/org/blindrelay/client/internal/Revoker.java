@@ -1,6 +1,5 @@
 package org.blindrelay.client.internal;
 
-import org.blindrelay.access.Role;
 import static java.util.stream.Collectors.toList;
 
 import java.util.ArrayList;
@@ -15,6 +14,7 @@ import org.blindrelay.access.RevocationEntry;
 import org.blindrelay.access.RevocationEntry.Erase;
 import org.blindrelay.access.RevocationEntry.Revoke;
 import org.blindrelay.access.RevocationList;
+import org.blindrelay.access.Role;
 import org.blindrelay.access.SpaceAccess;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.Hash;
@@ -43,12 +43,16 @@ public final class Revoker {
       throw new BlindrelayException("A device cannot revoke itself. Ask another administrator.");
     }
     if (list().revocationsOf(device).stream().noneMatch(each -> isOwn(each, erase))) {
+      boolean isFirst = !list().isRevoked(device);
       Set<Hash> made = madeBy(device, true);
       List<Revoke> parts = Revoke.keeping(device, erase, made);
       if (made.size() > MAX_KEPT_IN_CITED) {
         parts.add(Revoke.brief(device));
       }
       publish(parts);
+      if (isFirst) {
+        workspace.revokedMembers.revoking(device);
+      }
     }
     return workspace.revokedMembers.removals().stream()
         .filter(due -> due.device().equals(device))

@@ -61,8 +61,13 @@ final class SafeEpochs {
         || !access.rights().isLive(epoch.author(), epoch.authority());
   }
 
-  /** The newest epochs whose keys may be handed on. */
+  /** The newest epochs whose keys may be handed on, as many as one record can name. */
   List<Hash> toHandOn(SpaceAccess access) {
+    List<Hash> all = allToHandOn(access);
+    return all.subList(0, Math.min(all.size(), Action.MAX_EPOCHS));
+  }
+
+  List<Hash> allToHandOn(SpaceAccess access) {
     return keys.newest(access, epoch -> mayHandOn(access, epoch));
   }
 

@@ -59,6 +59,29 @@ class RevokedKeysTest {
   }
 
   @Test
+  void aGrantBringsEveryKeyOfManyThatWereStartedAtOnce() {
+    List<Core> crew = new ArrayList<>();
+    for (int i = 0; i < 20; i++) {
+      crew.add(office.member("writer-" + i, Role.WRITER));
+    }
+    office.enrol("gone");
+    Office.revoke(office.admin, "gone");
+    List<Hash> epochs = new ArrayList<>();
+    for (Core writer : crew) {
+      Office.inform(office.admin, writer);
+      epochs.add(office.context(writer).epoch());
+    }
+    crew.forEach(writer -> office.carry(writer, office.admin));
+    Core newcomer = office.enrol("newcomer");
+    office.admin.grant(office.space, Map.of("newcomer", Role.READER));
+    office.admin.afterDownload();
+
+    office.carry(office.admin, newcomer);
+
+    assertThat(epochs).allMatch(epoch -> office.hasKey(newcomer, epoch));
+  }
+
+  @Test
   void anAdministratorInDoubtGetsNoKeyOfANewSpace() {
     Core doubted = office.administrator("doubted");
     Core revoked = office.administrator("revoked");
