@@ -7,7 +7,7 @@ It was a lead of the tester of device fixes, from the code. I showed it on the e
 A process is killed just after a checkpoint, before its log starts again, and a bit of that log rots. Salvage cut the log back to its sound start, and SQLite replayed that over a file which
 already had everything. The store went back from seven writes to four, with pages of both ages. Rot in the last commit would do the same with no salvage, since that looks like a torn write.
 
-**Fix.** If a log has a bad frame, and the file already has every page as the log leaves it, the store is refused, and salvage drops the whole log. Nothing is lost then, though its note still says that the device went back.
+**Fix.** If a log has a bad frame, and the file already has every page as the log leaves it, opening drops the whole log. At first it refused, which was [cabin-1](bug-cabin-1-two-power-cuts-shut-a-device.md).
 
 A checkpoint that was cut short, and rot in its log as well, leave no whole version to go back to.
 

@@ -138,6 +138,25 @@ class BehindStoriesTest {
   }
 
   @Test
+  void manyFreedSpacesDoNotKeepAThinLinkFromBeingUpToDate() {
+    List<Hash> spaces = new ArrayList<>();
+    while (spaces.size() < 60) {
+      spaces.add(quay.found(quay.anna));
+      quay.edit(quay.admin, spaces.get(spaces.size() - 1), 1);
+    }
+    List.of(quay.admin, quay.anna).forEach(quay::upToDate);
+    spaces.forEach(one -> quay.edit(quay.anna, one, 1));
+    quay.scheduler.sleep(3 * SECOND);
+    quay.upToDate(quay.anna);
+    spaces.forEach(one -> anna.run(new Freeing(anna.workspace(), one)::run));
+    quay.upToDate(quay.anna);
+    Line up = new Line(quay.scheduler, 64, SECOND);
+    quay.throttle(quay.anna, up, new Line(quay.scheduler, 64, SECOND));
+
+    assertThat(quay.syncPatiently(quay.anna).problems()).isEmpty();
+  }
+
+  @Test
   void workInAnUnfollowedSpaceIsSavedWithoutReadingItAndCanThenBeFreed() {
     quay.attach(quay.admin, space, 2_000_000);
     quay.upToDate(quay.admin);

@@ -77,6 +77,9 @@ public final class ClusterSync {
   private Stage stage = Stage.CONNECTING;
   private boolean onlyCaches;
 
+  /** Whether a restore may have come between the last complete sync and this link. */
+  private boolean checksFreed;
+
   /** Seals the device's changes, and connects. {@code done} is called once. */
   public static ClusterSync start(
       SyncHost host, Environment environment, SyncRequest options, Consumer<SyncOutcome> done) {
@@ -188,7 +191,7 @@ public final class ClusterSync {
     @Override
     public void connected() {
       acks.doubtConfirmed();
-      findings.checksFreed = !keptUp.getAsBoolean();
+      checksFreed = !keptUp.getAsBoolean();
       if (keptUp.getAsBoolean()) {
         acks.trustSpacesUnread();
       }
@@ -248,7 +251,10 @@ public final class ClusterSync {
 
     @Override
     public void completed() {
-      sendCaches();
+      enter(Stage.CACHES);
+      boolean checks = checksFreed && !options.accessOnly();
+      new FreedCheck(rounds.next(), acks, ClusterSync.this::sendCaches)
+          .start(checks ? host.following().coverage().spacesBehind() : List.of());
     }
 
     @Override

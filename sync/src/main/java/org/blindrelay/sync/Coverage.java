@@ -4,9 +4,7 @@ import static org.blindrelay.store.Engine.Table.PRIVATE;
 
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.blindrelay.format.Decoder;
 import org.blindrelay.format.Encoder;
@@ -162,19 +160,9 @@ public final class Coverage {
     engine.write(new Batch().put(PRIVATE, key(FREED_HEADS).id(space).toBytes(), row));
   }
 
-  /** By space. None is empty. */
-  public Map<Hash, List<Hash>> freedHeads() {
-    Map<Hash, List<Hash>> heads = new LinkedHashMap<>();
-    engine.scan(
-        PRIVATE,
-        key(FREED_HEADS).toBytes(),
-        (key, row) -> {
-          if (row.length > 1) {
-            heads.put(ids(key).hash(), new Decoder(row).hashes());
-          }
-          return true;
-        });
-    return heads;
+  public List<Hash> freedHeads(Hash space) {
+    byte[] row = engine.get(PRIVATE, key(FREED_HEADS).id(space).toBytes());
+    return row == null || row.length == 0 ? List.of() : new Decoder(row).hashes();
   }
 
   /** Whether the outbox has the {@link Heads} of a space's log, as that was when it ended here. */

@@ -20,9 +20,6 @@ final class Findings {
    */
   boolean asksAll;
 
-  /** Whether a restore may have come between the last complete sync and this link. */
-  boolean checksFreed;
-
   /** The spaces that turned the device away in the last round. */
   final Set<Hash> closedSpaces = new LinkedHashSet<>();
 

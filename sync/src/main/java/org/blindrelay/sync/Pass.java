@@ -29,8 +29,6 @@ final class Pass implements Download.Events {
 
   private static final int FAST_LEASED_FETCH_BYTES = 4 * 1024 * 1024;
 
-  private static final int FREED_PATIENCE_MILLIS = 200;
-
   /** Hears how the round ended. */
   interface Events {
     /** The sync is up to date at this very moment. {@link #completed} follows. */
@@ -62,12 +60,11 @@ final class Pass implements Download.Events {
   private final Download download;
   private final Upload upload;
   private final RevocationRound revocations;
-  private final FreedCheck freed;
   private final int leaseMillis;
   private LongSupplier sinceSent = () -> Long.MAX_VALUE;
   private long fetchedBytes;
   private boolean leased;
-  private int jobsLeft = 4;
+  private int jobsLeft = 3;
 
   /** Begins the next round. {@code topic} limits what is read. */
   Pass(Rounds rounds, Findings findings, @Nullable Topic topic, Events events) {
@@ -87,7 +84,6 @@ final class Pass implements Download.Events {
     download = new Download(round, intake, spaces, topic, !findings.asksAll, this);
     upload = new Upload(round, acks, pending, rounds.manner(round, false), this::jobDone);
     revocations = new RevocationRound(round, topic == null);
-    freed = new FreedCheck(round, acks);
     boolean mayBeLast = pending.isEmpty() && damage.isEmpty();
     leaseMillis = mayBeLast ? rounds.pacing.leaseMillis(round, spaces.size()) : 0;
   }
@@ -104,7 +100,6 @@ final class Pass implements Download.Events {
     sinceSent = round.leaseTimer();
     round.onEnd(this::release);
     revocations.start();
-    freed.start(findings.checksFreed && topic == null ? spaces : Set.of());
     download.start(leaseMillis, watch);
     upload.start();
     new Repairs(round, intake, this::jobDone).start(damage);
@@ -130,7 +125,6 @@ final class Pass implements Download.Events {
 
   @Override
   public void done() {
-    freed.finish(FREED_PATIENCE_MILLIS + round.roundTripMillis, this::jobDone);
     revocations.afterDownload(leaseMillis > 0 ? download.spaces() : List.of(), this::jobDone);
   }
 
@@ -209,6 +203,11 @@ final class Pass implements Download.Events {
       Hash lacking = coverage.freedOwnBundle(host.holdings().store().space(space));
       if (lacking != null) {
         acks.lostAfterFreeing(space, lacking);
+      }
+      for (Hash head : coverage.freedHeads(space)) {
+        if (!host.holdings().store().space(space).knows(head)) {
+          acks.lostAfterFreeing(space, head);
+        }
       }
       coverage.readFromCluster(space);
     }

@@ -90,8 +90,7 @@ public final class Freeing {
 
   /** The device's own last bundle is always among them, since it has that one's receipts. */
   private void rememberHeads(@Nullable Hash own) {
-    Set<Hash> heads =
-        Heads.of(workspace.holdings, space, coverage.freedHeads().getOrDefault(space, List.of()));
+    Set<Hash> heads = Heads.of(workspace.holdings, space, coverage.freedHeads(space));
     if (own != null) {
       heads.remove(own);
       heads.add(own);

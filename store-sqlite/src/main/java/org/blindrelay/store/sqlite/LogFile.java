@@ -39,6 +39,9 @@ public final class LogFile {
 
   private boolean hasBadFrame;
 
+  /** Whether the file needs none of it, and its sound start would put old pages over newer ones. */
+  private boolean spent;
+
   /** Where each page's last frame lies, or -1 if that is bad. */
   private final Map<Integer, Long> lastFrames = new HashMap<>();
 
@@ -53,15 +56,15 @@ public final class LogFile {
       int pageBytes = firstPage.getChar(FILE_PAGE_BYTES);
       if (pageBytes >= MIN_PAGE_BYTES && Integer.bitCount(pageBytes) == 1) {
         readFrames(log, pageBytes);
-        if (hasBadFrame && !stamps.isEmpty() && isCheckpointed(file, log, pageBytes)) {
-          cutShort = true; // Its sound start would put old pages over newer ones.
-          soundBytes = 0;
-        }
+        spent = hasBadFrame && !stamps.isEmpty() && isCheckpointed(file, log, pageBytes);
+        cutShort &= !spent;
       }
     }
   }
 
-  /** Throws, and changes nothing, unless SQLite's recovery would give all that was committed. */
+  /**
+   * Sees that SQLite's recovery will give all that was committed, or throws and changes nothing.
+   */
   public static void requireSound(Path store) {
     LogFile log = read(store);
     if (log.isAnothers()) {
@@ -75,6 +78,18 @@ public final class LogFile {
                   + of(store)
                   + " is damaged, and hides the latest writes. Nothing was changed.")
               + " Try again; if it lasts, 'device salvage' gives those up and keeps the rest.");
+    } else if (log.spent) {
+      drop(store);
+    }
+  }
+
+  private static void drop(Path store) {
+    try (RandomAccessFile file = new RandomAccessFile(store.toFile(), "rw");
+        RandomAccessFile log = new RandomAccessFile(of(store), "rw")) {
+      file.getFD().sync();
+      log.setLength(0);
+    } catch (IOException e) {
+      throw new StoreException(SqliteTrouble.OTHER.explain(store, e.toString()), e);
     }
   }
 

@@ -10,9 +10,10 @@ import org.blindrelay.store.Engine.Table;
 public final class SqliteSchema {
   /**
    * Since version 2, a row may stand for a body in another file. Since version 3, there are items
-   * that an earlier release would take for damage. Older files need no change.
+   * that an earlier release would take for damage. Since version 4, each row must be written with
+   * its mirror. Older files need no change.
    */
-  public static final int VERSION = 3;
+  public static final int VERSION = 4;
 
   /** Goes with the first write to an older file, so that a full disk does not keep that shut. */
   public static final String SET_VERSION = "PRAGMA user_version = " + VERSION;

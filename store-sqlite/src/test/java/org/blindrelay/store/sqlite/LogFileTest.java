@@ -149,8 +149,6 @@ class LogFileTest {
           log.write(0x55);
         }
 
-        assertRefused(rotten, "device salvage");
-        LogFile.giveUpDamagedEnd(rotten);
         assertThat(countIn(rotten)).isEqualTo(7);
       }
     }
