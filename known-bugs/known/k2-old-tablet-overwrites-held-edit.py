@@ -8,9 +8,9 @@ with Rig(cli=CLI if CONTROL else released()) as rig:
     ada.put("survey", {"hull": "unchecked"})
     settle(ada, bo, rig.admin)
     ada.edit("survey", set_to("/hull", "CRACKED"))
-    rig.admin("space", "remove", rig.space, "ada")
+    ada.sync()  # A node of 0.1.0 would refuse it after the removal.
+    rig.admin("space", "remove", rig.space, "ada", "--offline")
     rig.admin.sync()
-    ada.try_sync(30)  # It hands in its work, and is told that it was removed.
     bo.sync()
     need(bo.get("survey") == {"hull": "unchecked"}, "the edit is not held")
     bo.edit("survey", set_to("/hull", "sound"))
@@ -18,6 +18,8 @@ with Rig(cli=CLI if CONTROL else released()) as rig:
     rig.stop_cluster()
     rig.cli = rig.admin.cli = CLI
     rig.start_cluster()
+    history = json.loads(rig.admin("doc", "history", rig.space, "survey", "--json").stdout)
+    need([change["held"] for change in history].count(True) == 1, f"the office has no held edit: {history}")
     rig.admin("space", "admit", rig.space, "--all")
     rig.admin.sync()
     value, open_ones = rig.admin.get("survey"), conflicts(rig.admin, "survey")
