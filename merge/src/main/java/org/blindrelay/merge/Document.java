@@ -214,6 +214,11 @@ public final class Document {
     return state().crossings.hasHeld();
   }
 
+  /** Whether any change in effect was made while others were held. */
+  public boolean hasBlindEdits() {
+    return !state().blind.isEmpty();
+  }
+
   /** A copy of the value, with its keys in order. A deleted document keeps its value. */
   public JsonObject value() {
     return state().wholeValue().toJson();

@@ -181,7 +181,7 @@ final class Committer {
       Set<Hash> held,
       LoadedDocument document,
       @Nullable SeenVersion seen) {
-    new VersionNames(document.source).noteEdit(edit.id(), held);
+    new VersionNames(document.source).noteEdit(edit.id(), held, document);
     LoadedDocument current = document;
     for (int i = 0; i < edit.changes().size(); i++) {
       Change change = edit.changes().get(i);

@@ -35,7 +35,9 @@ final class SeenVersion {
     }
 
     boolean names(Document document, Set<Hash> itsHeld) {
-      return isAt(document, heads) && (held == null || held.equals(VersionNames.tokenOf(itsHeld)));
+      return (bareOn == null || !document.hasBlindEdits())
+          && isAt(document, heads)
+          && (held == null || held.equals(VersionNames.tokenOf(itsHeld)));
     }
   }
 

@@ -21,7 +21,8 @@ import org.jspecify.annotations.Nullable;
  * <p>Heads alone do not say what was shown: that also depends on which changes before them were
  * held. So a name is a list of heads and perhaps a <em>token</em>, which stands for the held
  * changes. Without one, none was held, unless a head is an edit that this device made while some
- * were. A name keeps its meaning, whatever is held or admitted later.
+ * were. A name keeps its meaning, whatever is held or admitted later. Once a document has such
+ * edits, no name is given out bare, so that a bare one can be checked against the history.
  */
 final class VersionNames {
   /** A version's heads, the token of its held changes, and whether its name gave none. */
@@ -58,7 +59,8 @@ final class VersionNames {
   List<Hash> of(LoadedDocument loaded) {
     List<Hash> name = loaded.merged().heads();
     Hash token = keep(loaded.held());
-    if (!read(name).held.equals(token)) {
+    Version implied = read(name);
+    if (!implied.held.equals(token) || (implied.isBare && loaded.merged().hasBlindEdits())) {
       name.add(token);
     }
     return name;
@@ -80,8 +82,8 @@ final class VersionNames {
   }
 
   /** Lets a new change's id name the version that its author saw, with that change. */
-  void noteEdit(Hash change, Set<Hash> held) {
-    if (!held.isEmpty()) {
+  void noteEdit(Hash change, Set<Hash> held, LoadedDocument document) {
+    if (!held.isEmpty() || document.replay().merged().hasBlindEdits()) {
       engine.write(put(new Batch(), change, List.of(change, keep(held))));
     }
   }

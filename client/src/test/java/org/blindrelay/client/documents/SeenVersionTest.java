@@ -14,6 +14,8 @@ import org.blindrelay.format.Hash;
 import org.blindrelay.merge.Transaction;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SeenVersionTest {
   private final Office office = new Office(1);
@@ -118,11 +120,16 @@ class SeenVersionTest {
     assertThat(ours.report().held()).isNotEmpty();
   }
 
-  @Test
-  void andIsRefusedOnABackupFromBeforeIt() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void andIsRefusedOnABackupFromBeforeIt(boolean isAdmitted) {
     holdTheirTypingAfterBuildingOnIt();
     Tablet restored = ours.backup();
     Hash made = ours.report().edit(edit -> edit.splice("/notes", 0, 0, "A "));
+    if (isAdmitted) {
+      office.carry(ours.core, office.admin);
+      office.admitAll(office.admin);
+    }
     restored.pullFrom(ours);
     assertThatThrownBy(
             () ->
@@ -130,10 +137,13 @@ class SeenVersionTest {
                     .report()
                     .editAt(List.of(made), edit -> edit.splice("/notes", 2, 4, "deck")))
         .hasMessageContaining("which edits were held");
-    restored
-        .report()
-        .editAt(restored.report().heads(), edit -> edit.splice("/notes", 2, 4, "deck"));
-    assertThat(restored.report().json()).contains("A deck sound");
+    int at = restored.report().get("/notes").orElseThrow().getAsString().indexOf("hull");
+    Hash next =
+        restored
+            .report()
+            .editAt(restored.report().heads(), edit -> edit.splice("/notes", at, 4, "deck"));
+    restored.report().editAt(List.of(next), edit -> edit.splice("/notes", at + 4, 0, "s"));
+    assertThat(restored.report().json()).contains("decks sound");
   }
 
   @Test
