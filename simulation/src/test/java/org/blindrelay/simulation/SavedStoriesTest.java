@@ -20,6 +20,7 @@ import org.blindrelay.client.internal.Freeing;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.Notice;
 import org.blindrelay.format.Verified;
+import org.blindrelay.reconcile.Wire;
 import org.blindrelay.simulation.check.Edits;
 import org.blindrelay.store.Batch;
 import org.blindrelay.store.MemoryEngine;
@@ -172,6 +173,25 @@ class SavedStoriesTest {
     quay.meet(quay.anna, quay.ben);
 
     assertThat(ben.status().unackedChanges()).isEqualTo(1);
+  }
+
+  @Test
+  void aRemovedDeviceConfirmsWhatItHoldsThoughANoticeNamesAGrantThatNeverCame() {
+    quay.edit(quay.ben, space, 1);
+    List.of(quay.ben, quay.admin).forEach(quay::upToDate);
+    long last = ben.holdings().store().space(space).end().position();
+    Verified pushed = anna.holdings().verifier().verify(ben.holdings().item(space, last));
+    anna.run(() -> anna.holdings().add(pushed, new Batch()));
+    core(quay.admin).remove(space, quay.anna.name);
+    quay.upToDate(quay.admin);
+    quay.grant(space, quay.anna);
+    quay.loses =
+        (from, frame) ->
+            Quay.sends(quay.admin, from) && frame.getPut().getSpace().equals(Wire.bytes(space));
+    assertThat(quay.sync(quay.admin).upToDate()).isFalse();
+
+    quay.upToDate(quay.anna);
+    assertThat(anna.status().unackedChanges()).isZero();
   }
 
   @Test

@@ -29,6 +29,9 @@ final class Acks {
   /** Spaces whose replicas will not take what is left, and why. */
   final Map<Hash, String> refused = new LinkedHashMap<>();
 
+  /** Spaces that the device has left, and asks about only because a notice says to. */
+  final Set<Hash> turnedAwayFrom = new LinkedHashSet<>();
+
   private final SyncHost host;
   private final Tally tally;
   private final SyncObserver listener;
@@ -302,6 +305,7 @@ final class Acks {
   Set<Hash> spacesLeft() {
     Set<Hash> left = host.outbox().saved().spacesEverGranted();
     left.removeAll(host.following().spaces());
+    left.addAll(turnedAwayFrom);
     return left;
   }
 

@@ -151,6 +151,10 @@ final class Pass implements Download.Events {
     }
     download.spaces().forEach(this::settleWhatWasHeld);
     download.spaces().forEach(this::noteIfReadInFull);
+    acks.turnedAwayFrom.clear();
+    download.spaces().stream()
+        .filter(each -> each.isTurnedAway() && each.isComplete())
+        .forEach(each -> acks.turnedAwayFrom.add(each.space()));
     confirmInSpacesLeft();
     acks.spacesUnread().forEach(space -> Heads.keepOffering(host, space));
     findings.closedSpaces.clear();
