@@ -22,13 +22,21 @@ The violation itself was the new check's mistake: a sync that times out may be c
 | `CATCH_UP` | A resumed node was audited once it said that it had caught up. | Each node is asked five times a second what it has fsynced, and must hold all that at its next process's first vote. A node now answers that question only after the fsync. |
 | `StoredFormatsTest` | Counted only the writer's snapshots. | No false snapshot, and at most one more, by the newcomer. |
 | `StorageControlTest` | Retried a refused freeing for ever, and missed a failure on its second thread. | Both fail it. A new case frees in mid-download. The metered tablet's own work must be saved while the host lacks a photo. |
-| `Metered`, in `chaos` | Trusted the tablet's list of bare bundles, and excused any number of further problems. | The bundle must really lack a part, and there may be no more problems than such bundles. |
+| `Metered`, in `chaos` | Trusted the tablet's list of bare bundles, and excused any number of further problems. | The bundle must really lack a part, and there may be no more problems than such bundles and those built on them. A first form forgot the latter, and raised a false alarm. |
 | `release/mixed-fleet` | An old tablet's work had all gone by file before a link was tried. | Some goes by link. A space that this release founded must stop the old tablet too. |
 
 The last change to `Rotation` had no test, and now has one: `DiallingStoriesTest.aNodeThatSendsOnADeviceThatInsistsIsNotAskedAgainBeforeTheOthers` failed with d41179bb taken out.
 
+## A wait that the simulated operator did not end
+
+Of the 102 runs with a whole rollback among the first 1,500 with moves, two ended "a replica never votes" (100000865 and 100001372). In both, restored replicas waited for a dead node that was no member,
+which is the [documented wait](../docs/backup.md), in a calm with the authority down. A cluster that was rolled back and has a dead node now always gets its operator, and both pass. The rule by which he may give a node up is unchanged.
+
 ## Left
 
+- Seed 100000328 fails, and I found it too late to mend it. A tablet had stored a space's founding record but not yet its own grant, and the host was then rolled back to before both. The tablet is up to date,
+  and does not call that one record saved. It has no work there, and no grant to upload under. Either such a record should not count, or the sync should not be up to date.
+- No planted fault shows that the new part of `CATCH_UP` can fail by itself.
 - A peer sync names only its first problem, so `Metered` can only count the others.
 - With `--moves`, `chaos` audits no first votes, as before.
 - A simulated tablet that was restored onto a failing disk crashed the run (seed 457), since its first use writes. The simulated app now survives that error, as it does any other failed write.

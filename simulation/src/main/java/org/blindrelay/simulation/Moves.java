@@ -60,12 +60,18 @@ final class Moves {
   void stormEnded(Patience patience) {
     if (world.servers.stream().noneMatch(Server::isMissed)
         && !nodesMissSomeone()
-        && dice.chance(0.5)) {
+        && dice.chance(0.5)
+        && !isRestoredWithoutANode()) {
       world.note("calm with the authority down", "");
       authority.downUntil(Long.MAX_VALUE);
     } else {
       settle(patience);
     }
+  }
+
+  /** Restored replicas then wait until the operator declares that node lost. */
+  private boolean isRestoredWithoutANode() {
+    return world.rolledBackAt >= 0 && world.servers.stream().anyMatch(Server::isDead);
   }
 
   /** The end of a dead node's replacement may be known only to the authority. */

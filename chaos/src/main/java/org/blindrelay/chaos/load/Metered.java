@@ -1,20 +1,21 @@
 package org.blindrelay.chaos.load;
 
+import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.stream.Collectors;
 import org.blindrelay.chaos.load.Reports.Copy;
 import org.blindrelay.chaos.record.Event.Viewed;
 import org.blindrelay.client.SyncOptions;
 import org.blindrelay.client.SyncResult;
 import org.blindrelay.client.internal.Core;
 import org.blindrelay.format.BlindrelayException;
+import org.blindrelay.format.Bundle;
+import org.blindrelay.format.Hash;
 import org.blindrelay.format.Item;
 import org.blindrelay.reconcile.Holdings;
-import org.blindrelay.sync.Coverage;
 
 /** Mostly syncs on a metered link, and fetches some of the attachments that this leaves out. */
 final class Metered extends Extra {
@@ -53,30 +54,32 @@ final class Metered extends Extra {
       visitShipmate(random);
     } catch (BlindrelayException failure) {
       Matcher leftOut = LEFT_OUT.matcher(String.valueOf(failure.getMessage()));
-      Set<String> bare = bareBundles();
-      if (!leftOut.find()
-          || !bare.contains(leftOut.group(1))
-          || (leftOut.group(2) != null && Integer.parseInt(leftOut.group(2)) >= bare.size())) {
+      Core core = tablet.device().core();
+      if (!leftOut.find() || !core.transact(() -> explains(core, leftOut))) {
         throw failure;
       }
     }
   }
 
-  /** Those that the tablet lists as bare, and of which it really lacks a part. */
-  private Set<String> bareBundles() {
-    Core core = tablet.device().core();
-    return core.transact(
-        () ->
-            core.following().coverage().bareAfter(null, Integer.MAX_VALUE).stream()
-                .filter(bare -> lacksParts(core.holdings(), bare))
-                .map(bare -> bare.bundle().toString())
-                .collect(Collectors.toSet()));
-  }
-
-  private static boolean lacksParts(Holdings holdings, Coverage.Bare bare) {
-    long position = holdings.store().space(bare.space()).position(bare.bundle());
-    Item bundle = holdings.item(bare.space(), position);
-    return bundle != null && !holdings.missingParts(bundle).isEmpty();
+  /** The named bundle must lack a part. Any further problem takes another, or one built on one. */
+  private static boolean explains(Core core, Matcher leftOut) {
+    Holdings holdings = core.holdings();
+    Set<Hash> bare = new HashSet<>();
+    Set<Hash> stuck = new HashSet<>();
+    for (Hash space : holdings.store().spaces()) {
+      long end = holdings.store().space(space).end().position();
+      for (long position = 1; position <= end; position++) {
+        Item item = holdings.item(space, position);
+        if (item instanceof Bundle && !holdings.missingParts(item).isEmpty()) {
+          bare.add(item.id());
+          stuck.add(item.id());
+        } else if (item != null && item.needs().stream().anyMatch(stuck::contains)) {
+          stuck.add(item.id());
+        }
+      }
+    }
+    int more = leftOut.group(2) == null ? 0 : Integer.parseInt(leftOut.group(2));
+    return bare.contains(Hash.fromHex(leftOut.group(1))) && more < stuck.size();
   }
 
   /** Whether a warning says only that no server answered for what was left for later. */
