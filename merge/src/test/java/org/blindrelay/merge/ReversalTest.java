@@ -29,6 +29,10 @@ class ReversalTest {
   private boolean lies;
   private boolean settles;
   private boolean goesBack;
+
+  /** Whether devices go on editing and choosing in a crossed document, as they do at sea. */
+  private boolean delaysCorrections;
+
   private boolean undoes = true;
 
   static IntStream seeds() {
@@ -61,6 +65,15 @@ class ReversalTest {
   @MethodSource("seeds")
   void goingBackCanBeUndoneAndGivesOneStateInAnyOrder(int seed) {
     goesBack = true;
+    whenEveryoneHasUndoneEverythingTheStartIsBack(seed);
+    conflictsAreTheSameInAnyOrderAndThroughASnapshot(seed);
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void editsAndChoicesInACrossedDocumentCanBeUndoneAndGiveOneState(int seed) {
+    delaysCorrections = true;
+    settles = true;
     whenEveryoneHasUndoneEverythingTheStartIsBack(seed);
     conflictsAreTheSameInAnyOrderAndThroughASnapshot(seed);
   }
@@ -175,7 +188,13 @@ class ReversalTest {
     for (int step = 0; step < 40; step++) {
       Device device = any(random);
       switch (undoes ? random.nextInt(10) : 6 * random.nextInt(2)) {
-        case 0, 1, 2 -> pull(device, any(random));
+        case 0, 1, 2 -> {
+          if (delaysCorrections && random.nextInt(4) > 0) {
+            device.pull(any(random));
+          } else {
+            pull(device, any(random));
+          }
+        }
         case 3, 4 -> flip(device, done, undone);
         case 5 -> flip(device, undone, done);
         default -> edit(device, random);
