@@ -40,9 +40,9 @@ compares the order with and without the file, on random histories.
 | 13 | Opening takes the same time whatever a device holds | Rights cannot be judged without the grants. A change of passphrase or a freeing that was cut off has left data that should be gone, and must be finished first. The Javadoc now says that no document is read otherwise. |
 | 15 | No device keeps the recovery key, and its file is locked | A founder of 0.1.0, or of the call that names no file, has the only copy, which cannot be deleted unasked. A keystore's key would be lost with the device, so it cannot lock the file. `recovery export` could use the passphrase, but never promised to, and files are used today without one. |
 
-## Still open, as bugs of their own
+## Fixed as bugs of their own
 
-| # | What | Where |
+| # | What was taken back | Where |
 | --: | --- | --- |
 | 4 | A removed device's edit can show, with a warning, while the bundles that the removal names are missing | [K25](bug-k25-edits-before-the-kept-bundles-arrive.md) |
 | 7 | A "saved" edit can be unreadable if its key's sheets were left out and every holder is lost | [K23](bug-k23-epoch-acked-without-its-sheets.md) |
