@@ -29,3 +29,6 @@ A gateway of 0.2.0 acks without waiting, so this holds once all nodes are upgrad
 
 **Tests.** In `RevocationStoriesTest`: `aNodeThatIsStillCutOff…`, `aNodeThatLostItsDisk…` and `itIsNotAckedWhileTwoReplicas…`. I saw each fail without the fix.
 `RevocationPropertyTest` cuts off, restarts and rebuilds nodes at random around a revocation. It fails without this fix and that of access-7. With them it passed 150 seeds, of which CI runs 12.
+
+I feared that a node on a slow link could get no lease, and so never rebuild, and let it copy from any peer with the same list. In the simulation that changed nothing: at 2 Mbit/s it rebuilt either way, and at 1 Mbit/s it had not within 400 s,
+as before the lease. So I took that out again. Lease requests do queue behind uploads between nodes; nobody has yet shown that to cost a lease.

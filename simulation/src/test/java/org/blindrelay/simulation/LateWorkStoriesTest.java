@@ -164,11 +164,12 @@ class LateWorkStoriesTest {
   @ValueSource(booleans = {true, false})
   void savedWorkThatTheHostHasLostStaysThroughADemotionOrARevocation(boolean demotes) {
     Quay forgetful = new Quay(Scenario.Host.FORGETFUL);
-    Hash ship = forgetful.found(forgetful.anna);
+    Hash ship = forgetful.found(forgetful.anna, forgetful.ben);
     forgetful.world.tablets.forEach(forgetful::upToDate);
     Runnable restore = forgetful.backUp();
     forgetful.edit(forgetful.anna, ship, 1);
-    List.of(forgetful.anna, forgetful.admin, forgetful.admin).forEach(forgetful::upToDate);
+    List.of(forgetful.anna, forgetful.ben, forgetful.admin, forgetful.admin)
+        .forEach(forgetful::upToDate);
     restore.run();
     Core office = core(forgetful.admin);
     if (demotes) {
@@ -176,6 +177,10 @@ class LateWorkStoriesTest {
     } else {
       office.with(parts -> parts.revoker().revoke(forgetful.anna.name, Erase.NO));
     }
+    forgetful.loses = (from, frame) -> frame.hasLocate();
+    forgetful.sync(forgetful.admin);
+    forgetful.loses = (from, frame) -> false;
+    forgetful.upToDate(forgetful.ben);
 
     forgetful.upToDate(forgetful.admin);
 
@@ -276,6 +281,28 @@ class LateWorkStoriesTest {
     core(mate).run(() -> core(mate).revocations().take(later));
 
     assertThat(core(mate).revocations().list().isRevoked(other.id)).isTrue();
+  }
+
+  @Test
+  void norIsWhatOneDidBeforeAnEarlierReleaseRevokedItAtSea() {
+    core(admin).with(parts -> parts.administration().promote(chief.name));
+    syncAll();
+    core(chief).with(parts -> parts.revoker().revoke(thief.name, Erase.NO));
+    quay.upToDate(chief);
+    revoke(chief);
+    core(admin)
+        .run(
+            () -> {
+              Engine engine = core(admin).holdings().store().engine();
+              Batch unnoted = new Batch();
+              unnoted.deleteAll(engine, Engine.Table.PRIVATE, new byte[] {'V', 'n'});
+              engine.write(unnoted);
+              core(admin).revocations().reload();
+            });
+
+    quay.upToDate(admin);
+
+    assertThat(core(admin).revocations().list().isRevoked(thief.id)).isTrue();
   }
 
   private static RevocationEntry signed(Core by, int sequence, RevocationEntry.Content content) {

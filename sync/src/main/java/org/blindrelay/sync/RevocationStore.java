@@ -35,6 +35,9 @@ public final class RevocationStore implements RevocationSync.Holder {
   /** The entries that have come since this list and the cluster's were last the same. */
   private static final byte[] RECENT = {'V', 'n'};
 
+  /** There once they have been. An earlier release noted neither, so all its entries are recent. */
+  private static final byte[] WAS_LEVEL = {'V', 'w'};
+
   private static final byte[] LATE_HERE = {'V', 'l'};
 
   private final Holdings holdings;
@@ -56,6 +59,9 @@ public final class RevocationStore implements RevocationSync.Holder {
       recent.clear();
       recent.addAll(idsUnder(RECENT));
       list = RevocationRows.load(engine, holdings.organization()).takingAsLate(idsUnder(LATE_HERE));
+      if (engine.get(PRIVATE, WAS_LEVEL) == null) {
+        list.entries().forEach(entry -> recent.add(entry.id()));
+      }
     }
     return list;
   }
@@ -71,7 +77,7 @@ public final class RevocationStore implements RevocationSync.Holder {
     if (unacked().isEmpty() && !recent.isEmpty()) {
       Batch batch = new Batch();
       recent.forEach(id -> batch.delete(PRIVATE, key(RECENT, id)));
-      engine.write(batch);
+      engine.write(batch.put(PRIVATE, WAS_LEVEL, new byte[] {1}));
       recent.clear();
     }
   }
