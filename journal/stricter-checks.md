@@ -32,8 +32,20 @@ The last change to `Rotation` had no test, and now has one: `DiallingStoriesTest
 Of the 102 runs with a whole rollback among the first 1,500 with moves, two ended "a replica never votes" (100000865 and 100001372). In both, restored replicas waited for a dead node that was no member,
 which is the [documented wait](../docs/backup.md), in a calm with the authority down. A cluster that was rolled back and has a dead node now always gets its operator, and both pass. The rule by which he may give a node up is unchanged.
 
+## The planted faults, run again
+
+Three patches no longer applied, and were refitted. The runs were made at several commits up to 6d57f593, with few seeds, on a loaded machine.
+
+| Faults | Caught | Not caught |
+| --- | --- | --- |
+| The simulation's 32 of the protocol | 31, all by seed 562 | `incarnations-ignored`, in 500 seeds. It took 4,256 last time. |
+| Its 9 of moves | 8, all by seed 100000525 | `finish-before-lease-cap`, in 500 seeds. A first run seemed to catch it, but as "a replica never votes", and no longer once the restored cluster had its operator. |
+| 3 of the 11 of `chaos` | `any-disk-resumes` and `vote-at-once`, by `CATCH_UP` | `freeing-ignores-the-outbox`, in two runs. I did not find out why. |
+
 ## Left
 
+- **One run of `chaos --extras --faults 12 --seed 1` broke P3:** the courier's tablet and the live guest showed different values for the same changes and access records. It was one of the two with the freeing
+  fault planted, which neither of those tablets uses, so it may be a real bug. `chaos/plant` had deleted its record. Five runs with no planted fault, and the other with it, did not show it.
 - Seed 100000328 fails, and I found it too late to mend it. A tablet had stored a space's founding record but not yet its own grant, and the host was then rolled back to before both. The tablet is up to date,
   and does not call that one record saved. It has no work there, and no grant to upload under. Either such a record should not count, or the sync should not be up to date.
 - No planted fault shows that the new part of `CATCH_UP` can fail by itself.
