@@ -182,6 +182,15 @@ final class AndroidEngine implements Engine {
   }
 
   @Override
+  public synchronized void reindexPrivateRows() {
+    use(
+        database -> {
+          database.write(SqliteSchema.REINDEX_PRIVATE);
+          return true;
+        });
+  }
+
+  @Override
   public boolean hasRoom() {
     return room.hasRoom();
   }

@@ -20,6 +20,7 @@ import org.blindrelay.access.Role;
 import org.blindrelay.app.http.LocalServer;
 import org.blindrelay.app.http.Pages;
 import org.blindrelay.app.http.Routes;
+import org.blindrelay.app.http.Scarcity;
 import org.blindrelay.client.Document;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -56,6 +57,19 @@ class EveryCallTest {
         assertThat(socket.getInputStream().readAllBytes()).asString(UTF_8).contains(" 404 ");
       }
     }
+  }
+
+  @Test
+  void aReadThatWaitsForRoomHoldsUpNoEdit() throws Exception {
+    api.ok("PUT", SURVEY, "{'notes': '" + "x".repeat(100_000) + "'}");
+    CompletableFuture<?> read;
+    try (Scarcity unused = new Scarcity()) {
+      read = CompletableFuture.runAsync(() -> api.ok("GET", SURVEY, ""));
+      Thread.sleep(1000); // If the read has not begun by then, this only proves less.
+      api.ok("PUT", SURVEY + "-2", "{}");
+      assertThat(read).isNotDone();
+    }
+    read.get();
   }
 
   @Test

@@ -1,5 +1,6 @@
 package org.blindrelay.client;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.blindrelay.store.Engine.Table.INDEX;
 
@@ -20,6 +21,7 @@ import org.blindrelay.format.Hash;
 import org.blindrelay.store.Batch;
 import org.blindrelay.store.Engine;
 import org.blindrelay.store.sqlite.SqliteEngine;
+import org.blindrelay.store.sqlite.SqliteSchema;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -29,6 +31,9 @@ import org.junit.jupiter.api.io.TempDir;
 class RottenKeyTest {
   private static final Unlock KEY = Unlock.key(new byte[32]);
   private static final DeviceOptions OPTIONS = DeviceOptions.defaults().withoutFsync();
+
+  /** The seventh page is the index of the private table. */
+  private static final int PRIVATE_KEYS = 6 * SqliteSchema.PAGE_BYTES;
 
   private final Random random = new Random(1);
   @TempDir Path dir;
@@ -104,6 +109,38 @@ class RottenKeyTest {
     }
     assertThat(rows).hasSizeGreaterThan(30);
     assertThat(String.join("\n", wrong)).isEmpty();
+  }
+
+  /** Such a key is out of order, and misleads the search for its neighbours. */
+  @Test
+  void inAPrivateKeyWhereItLiesInTheFileASalvageLosesNothing() throws IOException {
+    Path home = sail();
+    String right = reads(home);
+    byte[] file = Files.readAllBytes(home.resolve("store.db"));
+    String page = new String(file, PRIVATE_KEYS, SqliteSchema.PAGE_BYTES, ISO_8859_1);
+    List<Integer> places = new ArrayList<>();
+    try (Engine rows = SqliteEngine.open(home.resolve("store.db"), false)) {
+      rows.scanKeys(
+          Engine.Table.PRIVATE,
+          new byte[1],
+          new byte[] {-1},
+          key -> places.add(page.indexOf(new String(key, ISO_8859_1))));
+    }
+    assertThat(places).hasSizeGreaterThan(20).doesNotContain(-1);
+    for (int place : places) {
+      Path rotten = copy(home, new Batch());
+      byte[] flipped = file.clone();
+      flipped[PRIVATE_KEYS + place] ^= (byte) (place % 2 == 0 ? 0x40 : 0x80);
+      Files.write(rotten.resolve("store.db"), flipped);
+      try {
+        assertThat(reads(rotten)).isEqualTo(right);
+      } catch (BlindrelayException e) {
+        assertThat(e).hasMessageContaining("salvage");
+      }
+
+      assertThat(Device.salvage(rotten, KEY, OPTIONS).notes()).isEmpty();
+      assertThat(reads(rotten)).isEqualTo(right);
+    }
   }
 
   private byte[] flip(byte[] bytes) {

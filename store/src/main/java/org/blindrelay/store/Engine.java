@@ -78,6 +78,12 @@ public interface Engine extends AutoCloseable {
     sync();
   }
 
+  /**
+   * Makes the search tree of the private rows again from the rows, as a write. One rotten key in it
+   * hides its neighbours too.
+   */
+  default void reindexPrivateRows() {}
+
   /** Whether the disk has room to take new data safely. Cheap enough to ask before each write. */
   boolean hasRoom();
 

@@ -47,6 +47,11 @@ public abstract class ForwardingEngine implements Engine {
   }
 
   @Override
+  public void reindexPrivateRows() {
+    engine.reindexPrivateRows();
+  }
+
+  @Override
   public boolean hasRoom() {
     return engine.hasRoom();
   }

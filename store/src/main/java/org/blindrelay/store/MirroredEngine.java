@@ -8,6 +8,7 @@ import static org.bouncycastle.util.Arrays.compareUnsigned;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import org.blindrelay.format.FormatException;
 import org.jspecify.annotations.Nullable;
@@ -17,8 +18,9 @@ import org.jspecify.annotations.Nullable;
  * row whose key has changed would otherwise just be absent.
  *
  * <p>Each such row has a {@link Mirror} with a checksum. A row of the index is read from its mirror
- * if that is sound. A private row that is absent though it has a mirror is damaged. Not
- * thread-safe.
+ * if that is sound. A private row that is absent though it has a mirror stops the call, since
+ * nothing may be written through a tree that is out of order. Only a salvage may treat it as
+ * damaged. Not thread-safe.
  */
 public final class MirroredEngine extends ForwardingEngine {
   private static final int FILL_ROWS = 8192;
@@ -29,15 +31,17 @@ public final class MirroredEngine extends ForwardingEngine {
   /** Whether every row has been given its mirror. */
   private boolean filled;
 
+  private boolean salvaging;
+
   public MirroredEngine(Engine rows) {
     super(rows);
     this.rows = rows;
   }
 
   /** Mirrors the rows that an earlier version wrote, in durable steps, while there is room. */
-  public void fill() {
+  public void fill(BooleanSupplier roomToSpare) {
     if (rows.get(INDEX, Mirror.FILLED) == null) {
-      if (!fill(INDEX) || !fill(PRIVATE)) {
+      if (!fill(INDEX, roomToSpare) || !fill(PRIVATE, roomToSpare)) {
         return;
       }
       rows.write(new Batch().put(INDEX, Mirror.FILLED, new byte[0]));
@@ -46,8 +50,8 @@ public final class MirroredEngine extends ForwardingEngine {
     filled = true;
   }
 
-  private boolean fill(Table table) {
-    for (byte[] from = {0}; rows.hasRoom(); ) {
+  private boolean fill(Table table, BooleanSupplier roomToSpare) {
+    for (byte[] from = {0}; rows.hasRoom() && roomToSpare.getAsBoolean(); ) {
       List<Batch.Write> page = new ArrayList<>();
       rows.scan(
           table,
@@ -84,19 +88,31 @@ public final class MirroredEngine extends ForwardingEngine {
 
   @Override
   public void scan(Table table, byte[] from, byte[] to, Visitor visitor) {
-    merge(
-        table,
-        from,
-        to,
-        visitor,
-        key -> {
-          throw vanished();
-        });
+    merge(table, from, to, visitor, this::stop);
   }
 
   @Override
   public void scanKeys(Table table, byte[] from, byte[] to, Predicate<byte[]> visitor) {
-    merge(table, from, to, (key, value) -> visitor.test(key), visitor);
+    merge(table, from, to, (key, value) -> visitor.test(key), salvaging ? visitor : this::stop);
+  }
+
+  private boolean stop(byte[] vanishedKey) {
+    throw vanished();
+  }
+
+  /**
+   * Finds the private rows again that a rotten key hides, and returns whether any had vanished. One
+   * that stays away counts as damaged from now on.
+   */
+  public boolean beginSalvage() {
+    salvaging = true;
+    Mirror.Range mirrors = new Mirror.Range(rows, PRIVATE, new byte[1], END);
+    boolean any = !mirrors.visitBefore(END, (key, none) -> rows.get(PRIVATE, key) != null);
+    if (any) {
+      rows.reindexPrivateRows();
+      rows.sync();
+    }
+    return any;
   }
 
   private void merge(
@@ -160,11 +176,13 @@ public final class MirroredEngine extends ForwardingEngine {
     return false;
   }
 
-  private static DamagedException vanished() {
-    return new DamagedException(
+  private StoreException vanished() {
+    String message =
         "A row of this device's store is damaged. Run 'device salvage' to keep all that can still"
-            + " be read.",
-        new FormatException("the row has vanished"));
+            + " be read.";
+    return salvaging
+        ? new DamagedException(message, new FormatException("the row has vanished"))
+        : new StoreException(message);
   }
 
   @Override

@@ -59,6 +59,17 @@ class MirroredEngineTest {
     IntStream.range(0, 200).forEach(seed -> voyage(new Random(seed)));
   }
 
+  @Test
+  void olderRowsGetNoMirrorsWhileThereIsNoRoomToSpare() {
+    MemoryEngine disk = new MemoryEngine();
+    disk.write(writes(new Random(1)));
+    List<String> before = scan(disk, INDEX, new byte[1], END, 1000);
+
+    new MirroredEngine(disk).fill(() -> false);
+
+    assertThat(scan(disk, INDEX, new byte[1], END, 1000)).isEqualTo(before);
+  }
+
   private static void voyage(Random random) {
     MemoryEngine model = new MemoryEngine();
     MemoryEngine disk = new MemoryEngine();
@@ -69,7 +80,7 @@ class MirroredEngineTest {
       model.write(batch);
     }
     List.of(INDEX, PRIVATE).forEach(table -> assertReadsAlike(engine, model, table, random));
-    engine.fill();
+    engine.fill(() -> true);
     List.of(INDEX, PRIVATE).forEach(table -> assertReadsAlike(engine, model, table, random));
 
     List<Batch.Write> rows = new ArrayList<>();

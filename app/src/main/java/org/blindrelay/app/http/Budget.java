@@ -2,6 +2,7 @@ package org.blindrelay.app.http;
 
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /** Something of which calls may hold only so much at once. They wait for it in turn. */
 final class Budget {
@@ -30,6 +31,14 @@ final class Budget {
     long units = Runtime.getRuntime().maxMemory() / heapBytesPerUnit;
     total = (int) Math.max(1, Math.min(units, Integer.MAX_VALUE));
     free = new Semaphore(total, true);
+  }
+
+  /** As {@link #take}, but null if it would have to wait. */
+  @Nullable Share takeIfFree(long wanted) {
+    int amount = (int) Math.min(wanted, total);
+    return amount == 0 || (!free.hasQueuedThreads() && free.tryAcquire(amount))
+        ? new Share(amount)
+        : null;
   }
 
   /** Takes so much, or all if that is less. Taking nothing never waits. */

@@ -105,27 +105,46 @@ public final class Routes {
     throw new HttpError(Code.WRONG_METHOD, "this path takes " + String.join(", ", allowed));
   }
 
-  /** A slow caller holds no turn while its JSON comes or goes. */
+  /**
+   * A slow caller holds no turn while its JSON comes or goes, nor does a read that waits for one.
+   */
   private static void run(Route route, HttpExchange exchange, Call call) throws IOException {
-    byte[] answer;
-    Budget.Share room;
-    try (Budget.Share unusedBody = route.load == Load.FILE ? null : call.receive();
-        Budget.Share unusedTurn = route.load.awaitTurn()) {
-      if (route.method.equals("GET") || route.method.equals("DELETE")) {
-        call.fields(); // None of them takes a body.
+    Budget.Share room = Load.ANSWERS.take(0);
+    try {
+      byte[] answer;
+      try (Budget.Share unusedBody = route.load == Load.FILE ? null : call.receive()) {
+        if (route.method.equals("GET") || route.method.equals("DELETE")) {
+          call.fields(); // None of them takes a body.
+        }
+        // Only a call that reads may be run again, or still be told that it is busy.
+        boolean reads = route.method.equals("GET") || route.load == Load.QUERY;
+        int lacking = 0;
+        try (Budget.Share unusedTurn = route.load.awaitTurn()) {
+          answer = route.action.run(call);
+          int bytes =
+              reads && answer != null && answer.length > Load.SMALL_BYTES ? answer.length : 0;
+          Budget.Share free = Load.ANSWERS.takeIfFree(bytes);
+          if (free == null) {
+            lacking = bytes;
+            answer = null;
+          } else {
+            room = free;
+          }
+        }
+        if (lacking > 0) {
+          room = Load.ANSWERS.take(lacking);
+          try (Budget.Share unusedTurn = route.load.awaitTurn()) {
+            answer = route.action.run(call);
+          }
+        }
+      } finally {
+        call.dropBody();
       }
-      answer = route.action.run(call);
-      if (answer == null) {
-        return;
+      if (answer != null) {
+        Replies.send(exchange, 200, Replies.JSON, answer);
       }
-      // Only a call that reads may still be told that it is busy.
-      boolean reads = route.method.equals("GET") || route.load == Load.QUERY;
-      room = Load.ANSWERS.take(reads && answer.length > Load.SMALL_BYTES ? answer.length : 0);
     } finally {
-      call.dropBody();
-    }
-    try (room) {
-      Replies.send(exchange, 200, Replies.JSON, answer);
+      room.close();
     }
   }
 

@@ -1,5 +1,6 @@
 package org.blindrelay.client.internal;
 
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -31,6 +32,10 @@ import org.jspecify.annotations.Nullable;
  */
 public final class DeviceHome implements AutoCloseable {
   private static final String STORE_FILE = "store.db";
+
+  /** Mirrors must leave the reserve, and room for edits above that. */
+  private static final long SPARE_BYTES = 64L << 20;
+
   private static final String CUT_MARK = "store.db-cut";
   private static final Set<String> OWN_FILES =
       Set.of(
@@ -56,6 +61,7 @@ public final class DeviceHome implements AutoCloseable {
   private final Mode mode;
   private final HomeLock lock;
   private final KeyFile keyFile;
+  private final MirroredEngine mirrored;
   private final EncryptedEngine encrypted;
   private final Engine engine;
 
@@ -65,7 +71,6 @@ public final class DeviceHome implements AutoCloseable {
     this.keyFile = keyFile;
     this.lock = HomeLock.acquire(directory, mode.lockWait);
     List<ContentKey> keys;
-    MirroredEngine mirrored;
     LargeBodyEngine bodies;
     try {
       Path path = directory.resolve(STORE_FILE);
@@ -90,7 +95,8 @@ public final class DeviceHome implements AutoCloseable {
       throw e;
     }
     try {
-      mirrored.fill();
+      File store = directory.resolve(STORE_FILE).toFile();
+      mirrored.fill(() -> store.getUsableSpace() > store.length() + SPARE_BYTES);
       if (keys.size() > 1) {
         dropOldKeys();
       }
@@ -149,7 +155,11 @@ public final class DeviceHome implements AutoCloseable {
       }
       SalvageReport report;
       try (DeviceHome opened = new DeviceHome(directory, mode, keyFile, random)) {
+        boolean reindexed = opened.mirrored.beginSalvage();
         report = Salvage.run(opened.engine, random, Files.exists(cutMark));
+        if (reindexed && report.damagedRows() == 0) {
+          report = new SalvageReport(1, report.notes(), report.toEnterAgain());
+        }
       }
       Files.deleteIfExists(cutMark);
       return report;

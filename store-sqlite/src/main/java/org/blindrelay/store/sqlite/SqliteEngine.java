@@ -202,6 +202,18 @@ public final class SqliteEngine implements Engine {
   }
 
   @Override
+  public synchronized void reindexPrivateRows() {
+    try {
+      if (!dirty) {
+        begin();
+      }
+      execute(SqliteSchema.REINDEX_PRIVATE);
+    } catch (SQLException e) {
+      throw failed(e);
+    }
+  }
+
+  @Override
   public boolean hasRoom() {
     return room.hasRoom();
   }

@@ -36,6 +36,8 @@ public final class SqliteSchema {
 
   public static final String EMPTY_LOG = "PRAGMA wal_checkpoint(TRUNCATE)";
 
+  public static final String REINDEX_PRIVATE = "REINDEX " + nameOf(Table.PRIVATE);
+
   private static final long RESERVE_BYTES = 4L * LOG_BYTES;
   private static final int CACHE_KIB = 8192;
 
