@@ -58,11 +58,11 @@ public final class Backups {
           stores.list().forEach(earlier -> requireSame(earlier.label(), name));
           CheckpointRequest request = new CheckpointRequest(node);
           try {
-            request.make();
+            Path checkpoint = request.make();
             files.copyFrom(node.path());
-            return describe(stores.add(request.checkpoint(), name, keep, bytesPerSecond));
+            return describe(stores.add(checkpoint, name, keep, bytesPerSecond));
           } finally {
-            Disk.deleteTree(request.checkpoint());
+            request.discard();
           }
         };
     return exclusively(() -> Disk.locked(node.path().resolve("backup.lock"), "a backup", copy));

@@ -7,6 +7,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Optional;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.store.rocksdb.RocksEngine;
 
@@ -19,7 +20,7 @@ record CheckpointRequest(NodeDirectory node) {
   /** The node may be busy compacting its store. */
   private static final Duration LIMIT = Duration.ofHours(1);
 
-  Path checkpoint() {
+  private Path checkpoint() {
     return node.store().checkpoint();
   }
 
@@ -32,20 +33,26 @@ record CheckpointRequest(NodeDirectory node) {
     return node.path().resolve("checkpoint.request");
   }
 
-  /** Returns once the checkpoint exists. Makes it here if the node does not run. */
-  void make() {
-    Disk.deleteTree(checkpoint());
+  /** Returns the checkpoint, once it exists. Makes it here if the node does not run. */
+  Path make() {
+    discard();
     Disk.deleteTree(failure());
     Disk.write(file(), "");
     boolean served = Polling.until(LIMIT, this::isServed);
     withdraw();
-    if (!served || !Files.exists(checkpoint())) {
+    Optional<Path> made = node.store().checkpoints().stream().filter(Files::exists).findFirst();
+    if (!served || made.isEmpty()) {
       throw new BlindrelayException(
           "the node in "
               + node.path()
               + " made no checkpoint of its store"
               + (Files.exists(failure()) ? ": " + Disk.read(failure()) : "; see its log"));
     }
+    return made.get();
+  }
+
+  void discard() {
+    node.store().checkpoints().forEach(Disk::deleteTree);
   }
 
   private boolean isServed() {

@@ -30,6 +30,11 @@ record StoreFolder(Path path) {
     return aside("checkpoint");
   }
 
+  /** Where a node may have put its checkpoint. One of version 0.2 always puts it beside. */
+  List<Path> checkpoints() {
+    return List.of(checkpoint(), path.resolveSibling("data.checkpoint"));
+  }
+
   /** Where a restore makes its store. */
   Path partial() {
     return aside("partial");

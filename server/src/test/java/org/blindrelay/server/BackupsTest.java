@@ -7,7 +7,9 @@ import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.blindrelay.store.Batch;
 import org.blindrelay.store.Engine.Table;
@@ -70,6 +72,27 @@ class BackupsTest {
     try (RocksEngine engine = RocksEngine.open(node.data())) {
       assertThat(engine.get(Table.BODIES, new byte[] {0})).hasSize(5000);
     }
+  }
+
+  @Test
+  void aLinkedStoreIsBackedUpThoughItsNodePutsTheCheckpointWhereVersion02Does() throws IOException {
+    Files.createSymbolicLink(node.data(), Files.createDirectory(dir.resolve("store")));
+    backUp(7);
+    Path request = node.path().resolve("checkpoint.request");
+    Path beside = node.path().resolve("data.checkpoint");
+    try (FileChannel unusedLock = node.tryLock().orElseThrow();
+        RocksEngine engine = RocksEngine.open(node.data())) {
+      engine.write(new Batch().put(Table.BODIES, new byte[] {(byte) rows++}, new byte[5000]));
+      engine.sync();
+      CompletableFuture<?> backup = CompletableFuture.runAsync(() -> backups.create(node, 7, 0));
+      assertThat(Polling.until(Duration.ofMinutes(1), () -> Files.exists(request))).isTrue();
+      engine.checkpoint(beside);
+      Files.delete(request);
+      backup.join();
+    }
+
+    assertThat(restoredRows(null)).isEqualTo(2);
+    assertThat(beside).doesNotExist();
   }
 
   /** Another file system than that of the other folders, on Linux. */
