@@ -44,6 +44,7 @@ final class Neighbours implements Nodes {
   private final Scout scout;
   private final Farewells farewells;
   private final Random random;
+  volatile ClusterMap scouted;
   private boolean started;
   private boolean checking;
   private long checks;
@@ -54,6 +55,7 @@ final class Neighbours implements Nodes {
     this.loop = environment.gateway();
     this.events = environment.events();
     this.maps = maps;
+    this.scouted = maps.current();
     this.shards = shards;
     this.self = config.self();
     this.gateway =
@@ -81,6 +83,9 @@ final class Neighbours implements Nodes {
 
     @Override
     public void found(ClusterMap map, int node) {
+      if (map.version() > scouted.version()) {
+        scouted = map;
+      }
       news.adopt(map);
     }
   }

@@ -56,6 +56,11 @@ public final class Node {
     return maps.current();
   }
 
+  /** The newest map that a search for the cluster has found, adopted or not. Any thread may call. */
+  public ClusterMap scouted() {
+    return neighbours.scouted;
+  }
+
   /** Where this node stands in each partition that it holds. Any thread may call. */
   public List<PartitionReport> report() {
     return shards.standing.reports();

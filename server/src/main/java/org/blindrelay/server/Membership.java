@@ -151,6 +151,7 @@ final class Membership implements Steward.Host, AutoCloseable {
   public boolean isServing() {
     takeConfirmed();
     supervisor.node().map(Node::map).ifPresent(knowledge::learn);
+    supervisor.node().map(Node::scouted).ifPresent(knowledge::sight);
     List<PartitionReport> reports = supervisor.node().map(Node::report).orElse(List.of());
     boolean serving =
         !reports.isEmpty()

@@ -125,6 +125,41 @@ class RestoredClusterTest {
     await(laptop, status -> status.serving() == 3);
   }
 
+  private void rotate(List<Integer> nodes) {
+    try (Operator operator = new Operator(dir)) {
+      Order.Builder order = Order.newBuilder();
+      for (int node : nodes) {
+        order.addPut(operator.endorse(node, Administration.withNewKeys(operator, node), 2));
+      }
+      operator.order(order);
+    }
+  }
+
+  @Test
+  void aLaterNodeJoinsThoughItKnowsTheOthersOnlyByKeysThatTheyNoLongerHave() {
+    FOUNDERS.forEach(node -> backups(node).create(node(node), 1, 0));
+    rotate(FOUNDERS);
+    await(dir, status -> status.serving() == 3 && status.canChangeMap());
+    try (Operator operator = new Operator(dir)) {
+      Administration admin = new Administration(operator, line -> {}, PATIENCE);
+      String address = "127.0.0.1:" + (basePort + 3);
+      admin.add(List.of(new Host(address, address, "")), List.of());
+      cluster.refresh();
+      cluster.start(3);
+      admin.awaitJoined(List.of(3));
+    }
+    backups(3).create(node(3), 1, 0);
+    cluster.down();
+    List.of(0, 1, 2, 3).forEach(this::restore);
+
+    new Confirmation(node(0)).give(null);
+    List.of(0, 1, 2, 3).forEach(cluster::start);
+
+    Polling.until(
+        PATIENCE.multipliedBy(2), () -> CharterFile.read(node(3).path()).map().generation() > 0);
+    await(dir, status -> status.serving() == 4);
+  }
+
   @Test
   void aDamagedStoreIsSetAsideAndRebuiltButOnlyOnceBothPeersVote() throws IOException {
     backups(0).create(node(0), 1, 0); // That writes the index to its files.

@@ -53,12 +53,11 @@ public final class Caller implements Calls {
 
   @Override
   public void call(int node, Note.Builder request, long timeoutMillis, Consumer<Note> reply) {
-    List<ClusterMap.Node> nodes = knowledge.map().nodes();
-    if (node >= nodes.size()) {
+    if (node >= knowledge.map().nodes().size()) {
       loop.execute(() -> reply.accept(Calls.failure("the restored cluster lacks it").build()));
       return;
     }
-    ClusterMap.Node entry = nodes.get(node);
+    ClusterMap.Node entry = knowledge.host(node);
     Line line = lines.get(node);
     if (line == null || !line.entry.isSameHostAs(entry)) {
       if (line != null) {

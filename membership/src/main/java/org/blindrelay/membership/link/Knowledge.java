@@ -1,5 +1,6 @@
 package org.blindrelay.membership.link;
 
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import org.blindrelay.format.ClusterMap;
@@ -16,6 +17,7 @@ public final class Knowledge {
   private final UnaryOperator<Charter> meet;
   private volatile Charter charter;
   private volatile ClusterMap map;
+  private volatile ClusterMap sighted;
 
   /** Takes what makes a newer charter durable. */
   public Knowledge(Charter charter, Consumer<Charter> keep) {
@@ -27,6 +29,7 @@ public final class Knowledge {
     this.meet = meet;
     this.charter = charter;
     this.map = charter.map();
+    this.sighted = charter.map();
     this.keep = keep;
   }
 
@@ -42,6 +45,21 @@ public final class Knowledge {
 
   public synchronized void learn(ClusterMap newer) {
     map = newer.version() > map.version() ? newer : map;
+  }
+
+  /**
+   * Takes a vouched-for map only as word of where nodes answer. A generation that lacks nodes
+   * cannot be adopted, but its members must be called for the two to meet.
+   */
+  public void sight(ClusterMap found) {
+    sighted = found;
+  }
+
+  /** The address and keys that the operator has last endorsed for a node of {@link #map}. */
+  ClusterMap.Node host(int node) {
+    ClusterMap.Node known = map.nodes().get(node);
+    List<ClusterMap.Node> seen = sighted.nodes();
+    return node < seen.size() && seen.get(node).serial() > known.serial() ? seen.get(node) : known;
   }
 
   public void learn(Charter newer) {
