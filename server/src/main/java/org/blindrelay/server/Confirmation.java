@@ -7,8 +7,10 @@ import java.util.Map;
 import java.util.TreeMap;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.ClusterMap;
+import org.blindrelay.format.Signer;
 import org.blindrelay.membership.Charter;
 import org.blindrelay.membership.Generation;
+import org.blindrelay.membership.link.Caller;
 import org.blindrelay.membership.link.Knowledge;
 import org.blindrelay.membership.steward.Watch;
 import org.blindrelay.wire.control.Note;
@@ -69,9 +71,10 @@ public final class Confirmation {
   /** A key that is given is used even if the node no longer waits. */
   public Outcome give(@Nullable Path keyFile) {
     RestoreMark mark = new RestoreMark(node);
-    Watch watch;
-    try (Enquiries others = new Enquiries(self, node.signer(), knowledge)) {
-      watch = others.survey();
+    Path key = keyFile == null ? keyBeside() : keyFile;
+    Watch watch = survey(self, node.signer());
+    if (key != null && node.numberIn(knowledge.charter().map()) != self) {
+      watch = survey(Caller.OPERATOR, Operator.readKey(key)); // Nobody answers retired keys.
     }
     Charter newest = knowledge.charter();
     boolean outdated = node.numberIn(newest.map()) != self;
@@ -81,12 +84,15 @@ public final class Confirmation {
     } else if (outdated && watch.census().answers(self)) {
       throw new BlindrelayException(
           "node " + self + " runs elsewhere under other keys, so this copy must stay down");
+    } else if (outdated && livesOnWithout(newest.map(), watch)) {
+      throw new BlindrelayException(
+          ("the cluster lives on, and has rotated this node's keys since its backup. The other")
+              + (" replicas hold its data; run 'cluster replace --node " + self + "' instead"));
     }
     boolean vouched = watch.replies().values().stream().anyMatch(Confirmation::vouches);
     if (keyFile == null && !outdated && (vouched || !mark.isDue())) {
       return Outcome.NEEDLESS;
     }
-    Path key = keyFile == null ? keyBeside() : keyFile;
     if (key == null && outdated) {
       throw new BlindrelayException(
           "this node's backup is from before its keys were rotated; give --operator-key FILE");
@@ -94,6 +100,27 @@ public final class Confirmation {
     begin(newest, key, watch);
     mark.confirm();
     return key == null ? Outcome.UNSIGNED : Outcome.SIGNED;
+  }
+
+  private Watch survey(int caller, Signer signer) {
+    try (Enquiries others = new Enquiries(caller, signer, knowledge)) {
+      return others.survey();
+    }
+  }
+
+  /**
+   * Whether the running cluster itself rotated this node's keys, and has both other replicas of all
+   * its partitions. A generation would gain nothing there, and stop it while any node is down.
+   */
+  private boolean livesOnWithout(ClusterMap map, Watch watch) {
+    return map.nodes().get(self).serial() > map.generation()
+        && watch.replies().values().stream().anyMatch(Confirmation::vouches)
+        && map.partitions().stream()
+            .filter(partition -> partition.members().contains(self))
+            .flatMap(partition -> partition.replicas().stream())
+            .filter(other -> other != self)
+            .map(other -> watch.replies().getOrDefault(other, Note.getDefaultInstance()))
+            .allMatch(Confirmation::vouches);
   }
 
   private static boolean vouches(Note reply) {

@@ -186,6 +186,6 @@ public final class ServerMain {
     return new BlindrelayException(
         "the keys in "
             + directory.path()
-            + " are not in its map; copy the right files. If it was restored from before a rotation, run 'backup confirm' for it, with --operator-key");
+            + " are not in its map; copy the right files. If it was restored from before a rotation, use 'cluster replace'. Only if the whole cluster was restored, run 'backup confirm' for it, with --operator-key");
   }
 }

@@ -161,6 +161,22 @@ class RestoredClusterTest {
   }
 
   @Test
+  void aBackupFromBeforeItsRotationBeginsNoGenerationInAClusterThatLivesOn() {
+    backups(0).create(node(0), 1, 0);
+    rotate(List.of(0));
+    await(dir, status -> status.serving() == 3 && status.mapVersion() == 2);
+    cluster.stop(0);
+    restore(0);
+    CharterFile.write(node(0).path(), CharterFile.read(dir));
+    Disk.write(node(0).started(), "0");
+
+    assertThatThrownBy(() -> new Confirmation(node(0)).give(dir.resolve("operator.key")))
+        .hasMessageContainingAll("lives on", "cluster replace");
+
+    assertThat(CharterFile.read(node(0).path()).map().generation()).isZero();
+  }
+
+  @Test
   void aDamagedStoreIsSetAsideAndRebuiltButOnlyOnceBothPeersVote() throws IOException {
     backups(0).create(node(0), 1, 0); // That writes the index to its files.
     cluster.stop(0);
