@@ -1,5 +1,7 @@
 package org.blindrelay.store.rocksdb;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -90,6 +92,7 @@ final class RocksIndex implements Closeable {
     List<Family> wanted;
     try {
       requireIndexOrNothing(dir);
+      requireManifest(dir);
       wanted = upgrade ? List.of(Family.values()) : Family.in(dir);
       if (!wanted.contains(Family.POSITION)) {
         throw new BlindrelayException(
@@ -125,11 +128,23 @@ final class RocksIndex implements Closeable {
       }
       try (Stream<Path> files = Files.list(folder)) {
         if (files.map(Path::toString).anyMatch(DATA_FILE.asPredicate())) {
-          String cause = "it has data, but the file CURRENT of its index is gone";
-          throw new RocksDBException(cause, new Status(Status.Code.Corruption, null, cause));
+          throw damage("it has data, but the file CURRENT of its index is gone");
         }
       }
     }
+  }
+
+  /** RocksDB would take this for a fault of the disk, which might pass. */
+  private static void requireManifest(Path dir) throws RocksDBException, IOException {
+    Path current = dir.resolve("CURRENT");
+    String name = Files.exists(current) ? Files.readString(current, ISO_8859_1).strip() : "";
+    if (name.matches("MANIFEST-\\d+") && Files.notExists(dir.resolve(name))) {
+      throw damage("the file " + name + " of its index is gone");
+    }
+  }
+
+  private static RocksDBException damage(String cause) {
+    return new RocksDBException(cause, new Status(Status.Code.Corruption, null, cause));
   }
 
   /** Calling it runs this class's initializer. */

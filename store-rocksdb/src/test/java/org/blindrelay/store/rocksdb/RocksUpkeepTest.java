@@ -159,6 +159,18 @@ class RocksUpkeepTest {
   }
 
   @Test
+  void anIndexThatHasLostItsManifestIsDamaged() throws IOException {
+    try (RocksEngine engine = open()) {
+      put(engine, 0, 10);
+    }
+    Path data = dir.resolve("data");
+
+    Files.delete(data.resolve(Files.readString(data.resolve("CURRENT")).strip()));
+
+    assertThat(RocksEngine.hasDamagedIndex(data)).isTrue();
+  }
+
+  @Test
   void aBackupBesideAWriterHoldsWholeBatches() throws IOException {
     try (RocksEngine engine = open()) {
       put(engine, 0, 10);
