@@ -144,7 +144,8 @@ public final class Controller {
           && charter.loads()[node] == 0
           && !charter.voters().contains(node)
           && departure.isDue(charter.map())
-          && (successor == null || census.answers(successor))) {
+          && (successor == null || census.answers(successor))
+          && !Endangered.byRetiring(node, charter.map(), census)) {
         MapEdit edit = charter.map().edit();
         edit.setState(node, State.RETIRED);
         return with(charter, edit, charter.absent());

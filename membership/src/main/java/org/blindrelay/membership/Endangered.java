@@ -55,6 +55,13 @@ public final class Endangered {
     return awaited || (noneVotes && placement.epoch() > 1 && !present.isEmpty());
   }
 
+  /** Whether a node that holds no partition is silent, and may yet have the only copy of one. */
+  public static boolean byRetiring(int node, ClusterMap map, Census census) {
+    return !census.answers(node)
+        && !map.isGone(node)
+        && !new Endangered(map, census, List.of(node)).reasons().isEmpty();
+  }
+
   /** Why acked changes could be lost, in words. Empty if none can. */
   public List<String> reasons() {
     List<String> reasons = new ArrayList<>();

@@ -111,6 +111,27 @@ class ControllerTest {
   }
 
   @Test
+  void aSilentNodeIsNotRetiredWhileRestoredReplicasWaitForIt() {
+    order(Order.newBuilder().addDrain(2));
+    settle();
+    silent.add(2);
+    pass(Controller.ABORT_AFTER_MILLIS);
+    order(Order.newBuilder().addDrain(2).addDepart(new Charter.Departure(2, null).toWire()));
+    for (int node : List.of(0, 1, 3, 4, 5)) {
+      census.heard(
+          node,
+          IntStream.range(0, 120)
+              .mapToObj(p -> new PartitionReport(p, charter.version(), Phase.COPYING, List.of(2)))
+              .toList());
+    }
+
+    assertThat(controller.next(charter, census, now)).isNull();
+
+    settle();
+    assertThat(charter.map().isGone(2)).isTrue();
+  }
+
+  @Test
   void anOrderToRemoveANodeThatHasJustLeftIsDone() {
     Order.Builder remove =
         Order.newBuilder().addDrain(2).addDepart(new Charter.Departure(2, null).toWire());

@@ -116,11 +116,14 @@ public final class Administration {
   /** Waits for draining nodes to empty, and takes them out for good. They then stop. */
   public void retire(List<Integer> nodes) {
     awaitEmpty(nodes);
-    await(
-        s ->
-            nodes.stream().allMatch(n -> s.node(n).standing().isGone() || !s.voters().contains(n)));
+    await(status -> nodes.stream().allMatch(node -> mayRetire(node, status)));
     operator.order(Order.newBuilder().addAllRetire(nodes));
     nodes.forEach(operator::tell);
+  }
+
+  private boolean mayRetire(int node, ClusterStatus status) {
+    return (status.node(node).standing().isGone() || !status.voters().contains(node))
+        && !Endangered.byRetiring(node, operator.charter().map(), operator.census());
   }
 
   /**
