@@ -209,6 +209,11 @@ public record ClusterMap(
     return generation + 1;
   }
 
+  /** For devices. Those before 0.3.0 cannot read a generation, and receipts do not need it. */
+  public ClusterMap withoutGeneration() {
+    return new ClusterMap(cluster, version, nodes, partitions, seeds);
+  }
+
   /** Starts the next version. */
   public MapEdit edit() {
     return new MapEdit(this);

@@ -112,10 +112,8 @@ public final class Maps {
     if (map.generation() == 0 || !Build.claimed(release).matches("0\\.[12]\\..*")) {
       return update(since);
     }
-    ClusterMap plain =
-        new ClusterMap(map.cluster(), map.version(), map.nodes(), map.partitions(), map.seeds());
     return Frame.newBuilder()
-        .setMapUpdate(Wire.bytes(MapCodec.encode(plain)))
+        .setMapUpdate(Wire.bytes(MapCodec.encode(map.withoutGeneration())))
         .setMapVersion(map.version());
   }
 

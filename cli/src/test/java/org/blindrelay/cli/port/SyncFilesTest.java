@@ -42,6 +42,7 @@ import org.blindrelay.client.files.FrameWriter;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.ClusterMap;
 import org.blindrelay.format.Hash;
+import org.blindrelay.format.MapCodec;
 import org.blindrelay.format.Notice;
 import org.blindrelay.format.Signer;
 import org.blindrelay.reconcile.Link;
@@ -113,6 +114,22 @@ class SyncFilesTest extends WithPort {
       ClusterMap map = ClusterMapJson.parse(port.cluster.clusterJson());
       return new Delivery(tap, map, out, Duration.ofMinutes(2)).run(written(author));
     }
+  }
+
+  @Test
+  void receiptsNameNoGenerationWhichDevicesBefore03CouldNotRead() {
+    Device author = port.writer("restored");
+    author.space("restored").document("log").put("{\"n\": 1}");
+    ClusterMap map = ClusterMapJson.parse(port.cluster.clusterJson());
+    ClusterMap restored =
+        new ClusterMap(map.cluster(), map.version(), map.nodes(), map.partitions(), map.seeds(), 1);
+    Path receipts = next();
+
+    Courier.deliver(written(author), ClusterMapJson.print(restored), receipts, null);
+
+    assertThat(FrameReader.firstOfSound(receipts).getMapUpdate().toByteArray())
+        .isEqualTo(MapCodec.encode(map));
+    assertThat(author.files().read(receipts).problems()).isEmpty();
   }
 
   @Test

@@ -113,7 +113,8 @@ public final class Delivery {
   private void writeMap() {
     if (writtenVersion != map.version()) {
       writtenVersion = map.version();
-      out.accept(Frame.newBuilder().setMapUpdate(Wire.bytes(MapCodec.encode(map))).build());
+      byte[] plain = MapCodec.encode(map.withoutGeneration());
+      out.accept(Frame.newBuilder().setMapUpdate(Wire.bytes(plain)).build());
     }
   }
 
