@@ -16,6 +16,7 @@ that lacks nodes. The generation that merges the two begins only in a call.
 **Cost.** None in normal running. Such a node joins only once its search has found a founder, which takes some tens of seconds.
 
 **Test.** `RestoredClusterTest.aLaterNodeJoinsThoughItKnowsTheOthersOnlyByKeysThatTheyNoLongerHave`. I saw it fail without the fix.
+Its first form ended when four nodes served, and failed once with the fix: that is briefly true just before the founders start afresh in the merged generation. It now also waits for the moves.
 
 **Not checked.** The tester once saw `backup confirm --operator-key` on the waiting node begin a second generation that never met the first. The node now joins without that,
 but I did not change what the command does if it is run there first.

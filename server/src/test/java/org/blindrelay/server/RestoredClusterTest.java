@@ -157,7 +157,7 @@ class RestoredClusterTest {
 
     Polling.until(
         PATIENCE.multipliedBy(2), () -> CharterFile.read(node(3).path()).map().generation() > 0);
-    await(dir, status -> status.serving() == 4);
+    await(dir, status -> status.serving() == 4 && status.movesLeft() == 0);
   }
 
   @Test
