@@ -12,6 +12,6 @@ Only the leaver knows that it keeps a copy. The fix of [depot-7](bug-depot-7-rem
 
 **To try.** Record in the charter that a leaver has said that it keeps a copy, and from then on retire it only once it answers empty, or by `cluster lost --accept-data-loss`.
 
-**Until then.** If a node that is being removed logs that a partition "is kept", resume it before you touch its disk.
+**Until then.** If a node that is being removed logs that a partition "is kept", call its draining off (`cluster drain --undo`) before you touch its disk.
 
 **Script.** `known-bugs/depot/depot-9-leaver-with-the-only-copy-is-retired.py`, also with `--restart`.
