@@ -60,7 +60,7 @@ final class RevocationLease {
   private int renewedBy;
   private int other;
   private long renewedAt = Long.MIN_VALUE;
-  private boolean awaitsAdministrator;
+  private volatile boolean awaitsAdministrator;
 
   RevocationLease(
       int self,

@@ -111,6 +111,11 @@ public final class RevocationService implements RevocationSync.Holder {
     return null;
   }
 
+  /** Whether it serves no device until an administrator has synced. Any thread may call. */
+  public boolean awaitsAdministrator() {
+    return lease.awaitsAdministrator();
+  }
+
   /** Why this node serves no device now, or null if it does. */
   @Nullable String hindrance() {
     if (known.isCurrent()) {

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.TreeSet;
+import java.util.stream.IntStream;
 import org.blindrelay.format.Build;
 import org.blindrelay.format.ClusterMap;
 import org.blindrelay.replica.PartitionReport;
@@ -23,6 +24,16 @@ import org.blindrelay.wire.control.Condition.Hindrance;
  */
 public record Trouble(
     boolean waiting, List<Integer> partitions, String reason, String remedy, String command) {
+
+  /** The replicas vote, and yet every device is turned away. */
+  public static Trouble awaitingAdministrator(ClusterMap map) {
+    return new Trouble(
+        true,
+        IntStream.range(0, map.partitions().size()).boxed().toList(),
+        "the cluster was restored, and cannot know which devices were revoked since its backups",
+        "have an administrator of the organization sync, best the one who last revoked a device",
+        "");
+  }
 
   /** Explains every such partition, those that wait first. */
   public static List<Trouble> find(Charter charter, Census census) {

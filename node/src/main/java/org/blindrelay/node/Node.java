@@ -56,9 +56,16 @@ public final class Node {
     return maps.current();
   }
 
-  /** The newest map that a search for the cluster has found, adopted or not. Any thread may call. */
+  /**
+   * The newest map that a search for the cluster has found, adopted or not. Any thread may call.
+   */
   public ClusterMap scouted() {
     return neighbours.scouted;
+  }
+
+  /** Whether it serves no device until an administrator has synced. Any thread may call. */
+  public boolean awaitsAdministrator() {
+    return neighbours.gateway.revocations.awaitsAdministrator();
   }
 
   /** Where this node stands in each partition that it holds. Any thread may call. */

@@ -138,6 +138,10 @@ public record ClusterStatus(
               condition.getDiskTotalBytes()));
     }
     List<Trouble> troubles = Trouble.find(charter, census);
+    if (count(troubles, true) == 0
+        && replies.values().stream().anyMatch(one -> one.getCondition().getAwaitsAdministrator())) {
+      troubles = List.of(Trouble.awaitingAdministrator(map));
+    }
     return new ClusterStatus(
         (int) members.stream().filter(member -> member.state == State.SERVING).count(),
         members,

@@ -200,6 +200,19 @@ class RestoredClusterTest {
   }
 
   @Test
+  void aClusterThatTurnsDevicesAwayUntilAnAdministratorSyncsIsNotCalledSettled() {
+    FOUNDERS.forEach(node -> backups(node).create(node(node), 1, 0));
+    cluster.down();
+    FOUNDERS.forEach(this::restore);
+    new Confirmation(node(0)).give(null);
+    FOUNDERS.forEach(cluster::start);
+
+    ClusterStatus status = await(dir, now -> now.serving() == 3 && now.waiting() > 0);
+
+    assertThat(status.troubles()).allMatch(each -> each.remedy().contains("administrator"));
+  }
+
+  @Test
   void nodesThatLostTheirStoresVouchForNobodyAndWaitForTheOperator() {
     backups(0).create(node(0), 1, 0);
     ClusterMap founded = cluster.map();
