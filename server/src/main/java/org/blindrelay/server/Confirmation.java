@@ -86,7 +86,7 @@ public final class Confirmation {
           "node " + self + " runs elsewhere under other keys, so this copy must stay down");
     } else if (outdated && livesOnWithout(newest.map(), watch)) {
       throw new BlindrelayException(
-          ("the cluster lives on, and has rotated this node's keys since its backup. The other")
+          "the cluster lives on, and has rotated this node's keys since its backup. The other"
               + (" replicas hold its data; run 'cluster replace --node " + self + "' instead"));
     }
     boolean vouched = watch.replies().values().stream().anyMatch(Confirmation::vouches);
