@@ -27,6 +27,7 @@ import org.blindrelay.simulation.machine.Program;
 import org.blindrelay.store.Batch;
 import org.blindrelay.store.Engine;
 import org.blindrelay.store.MemoryEngine;
+import org.blindrelay.simulation.check.Edits;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -145,6 +146,25 @@ class LateWorkStoriesTest {
     List.of(admin, mate).forEach(quay::upToDate);
     assertThat(held(mate)).containsExactly(thief.name);
     assertThat(roleOf(mate, other)).isEqualTo(Role.WRITER);
+  }
+
+  @Test
+  void aMemberThatCannotYetDateADemotedDevicesEditSaysSo() {
+    quay.upToDate(other);
+    core(admin).grant(space, Map.of(thief.name, Role.READER));
+    quay.meet(admin, mate);
+    quay.upToDate(mate);
+    quay.edit(thief, space, 1);
+    quay.sync(thief);
+    quay.upToDate(mate);
+    quay.meet(other, mate);
+    Edits.Place report = new Edits.Place(space, "report");
+
+    assertThat(held(mate)).containsExactly(thief.name);
+    assertThat(Reader.open(other.run(), report).warnings()).anyMatch(w -> w.contains("demotion"));
+    quay.upToDate(other);
+    assertThat(held(other)).containsExactly(thief.name);
+    assertThat(Reader.open(other.run(), report).warnings()).noneMatch(w -> w.contains("demotion"));
   }
 
   @Test

@@ -43,7 +43,7 @@ final class HeldWork {
       if (!authors.isEmpty()) {
         warnings.add(
             ("it shows edits by " + String.join(", ", authors) + " that may have been made after")
-                + " a removal; a full sync settles that, or else an admin of the space");
+                + " a removal or demotion; a full sync settles that, or else an admin of the space");
       }
     }
     return warnings;

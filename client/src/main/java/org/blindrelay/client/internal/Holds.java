@@ -141,12 +141,12 @@ final class Holds {
   /** Whether any bundle of the space can be {@linkplain #isUnsettled unsettled}. */
   boolean hasUnsettled(Hash space) {
     SpaceAccess access = holdings.access(space);
-    return !access.rights().removals().isEmpty() && view(access).hasUnsettled;
+    return !isPlain(access) && view(access).hasUnsettled;
   }
 
   /**
    * Whether a bundle has effect although a removal may have meant to hold it: one that cannot be
-   * traced here yet, or one that failed and suspends the author.
+   * traced here yet, or one that failed and suspends the author. So is one that the replicas have yet to date against a demotion, since members who have asked them may hold it.
    */
   boolean isUnsettled(Hash bundle, BundleHeader header) {
     ChangeContext context = header.context();
@@ -165,7 +165,17 @@ final class Holds {
 
       removals.add(suspension.removal());
     }
-    return removals.stream().anyMatch(removal -> !keeps(access.space(), removal.id(), bundle));
+    return removals.stream().anyMatch(removal -> !keeps(access.space(), removal.id(), bundle))
+        || cases(access).of(context.author()).stream()
+            .anyMatch(open -> awaitsDating(access, open, bundle));
+  }
+
+  private boolean awaitsDating(SpaceAccess access, OpenCase open, Hash bundle) {
+    Hash space = access.space();
+    return open.kind() == OpenCase.Kind.DEMOTED
+        && open.concernsBundles(access)
+        && !keeps(space, requireNonNull(open.record()), bundle)
+        && !late.isDated(space, open, holdings.store().space(space).position(bundle));
   }
 
   private boolean holds(SpaceAccess access, Hash removal, Hash bundle) {
@@ -304,7 +314,9 @@ final class Holds {
         untraced,
         carried,
         cases,
-        !untraced.isEmpty() || !rights.suspended().isEmpty());
+        !untraced.isEmpty()
+            || !rights.suspended().isEmpty()
+            || cases.all().stream().anyMatch(open -> open.kind() == OpenCase.Kind.DEMOTED));
   }
 
   private List<Hash> carriedSince(SpaceStore store, long position, PublicKey author) {

@@ -106,6 +106,10 @@ final class LateBundles {
     return !wasEverDated(space, open) || (first != NONE && !unsaved.get(Math.toIntExact(first)));
   }
 
+  boolean isDated(Hash space, OpenCase open, long position) {
+    return wasEverDated(space, open) && position < of(space, open).firstUndated;
+  }
+
   private boolean wasEverDated(Hash space, OpenCase open) {
     return engine.get(PRIVATE, key(space, open)) != null;
   }
