@@ -146,7 +146,8 @@ final class Holds {
 
   /**
    * Whether a bundle has effect although a removal may have meant to hold it: one that cannot be
-   * traced here yet, or one that failed and suspends the author. So is one that the replicas have yet to date against a demotion, since members who have asked them may hold it.
+   * traced here yet, or one that failed and suspends the author. So is one that the replicas have
+   * yet to date against a demotion, since members who have asked them may hold it.
    */
   boolean isUnsettled(Hash bundle, BundleHeader header) {
     ChangeContext context = header.context();
