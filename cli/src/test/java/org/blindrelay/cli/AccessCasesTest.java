@@ -120,7 +120,7 @@ class AccessCasesTest {
     sync(admin, mate);
     assertThat(report(mate, space)).isEqualTo("{\"leaver\":1,\"mate\":2}");
     sync(leaver);
-    assertThat(leaver.space("at-sea").document("report").exists()).isFalse();
+    assertThat(report(leaver, space)).as("its own admitted edit alone").isEqualTo("{\"leaver\":1}");
     assertThat(space.inspect(space.held().get(0).bundle()))
         .singleElement()
         .asString()
