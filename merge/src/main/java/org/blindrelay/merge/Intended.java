@@ -50,8 +50,7 @@ final class Intended {
   private final Withdrawals withdrawals = new Withdrawals();
   private final Set<Withdrawal> contested;
 
-  /** The undone edits that stay, since a {@link Rollback} has dealt with them. */
-  private final Set<Hash> overtaken;
+  private final EditedRepairs repairs;
 
   private final BitSet cancelled = new BitSet();
 
@@ -91,17 +90,17 @@ final class Intended {
 
   private static Intended of(
       UndoHistory history, Set<Hash> undone, @Nullable Predicate<Operation> concerns) {
-    Set<Hash> overtaken = new HashSet<>();
-    Intended intended = new Intended(history, undone, concerns, overtaken, List.of(), Set.of());
-    if (!overtaken.isEmpty()) {
+    EditedRepairs repairs = new EditedRepairs();
+    Intended intended = new Intended(history, undone, concerns, repairs, List.of(), Set.of());
+    if (repairs.decide(intended.now.history, intended.switches)) {
       intended = null;
-      intended = new Intended(history, undone, concerns, overtaken, List.of(), Set.of());
+      intended = new Intended(history, undone, concerns, repairs, List.of(), Set.of());
     }
     List<BuiltOn.Write> needed = intended.builtOn.neededIn(intended.wanted.state());
     Set<Withdrawal> crossed = intended.withdrawals.crossedIn(intended, intended.switches);
     if (!needed.isEmpty() || !crossed.isEmpty()) {
       intended = null; // A tablet has no room for both.
-      intended = new Intended(history, undone, concerns, overtaken, needed, crossed);
+      intended = new Intended(history, undone, concerns, repairs, needed, crossed);
     }
     return intended;
   }
@@ -110,10 +109,10 @@ final class Intended {
       UndoHistory history,
       Set<Hash> undone,
       @Nullable Predicate<Operation> concerns,
-      Set<Hash> overtaken,
+      EditedRepairs repairs,
       List<BuiltOn.Write> spared,
       Set<Withdrawal> contested) {
-    this.overtaken = overtaken;
+    this.repairs = repairs;
     this.history = history;
     this.undone = undone;
     this.concerns = concerns;
@@ -126,7 +125,7 @@ final class Intended {
     wanted.state().keepsVeils = true;
     translation = new Translation(now, wanted, twins, this::applyToWanted);
     Set<Hash> held = history.cancelledWith(undone);
-    held.removeAll(overtaken);
+    held.removeAll(repairs.overtaken());
     for (Change change : history.changes) {
       Change bare = Change.of(change.id(), change.author(), change.dependencies(), new byte[0]);
       int node = now.changeCount();
@@ -220,6 +219,9 @@ final class Intended {
     }
     origin = Origin.of(operations);
     real.origin = origin;
+    if (marked == null) {
+      operations.forEach(operation -> noteEditOfRepair(operation, real.node));
+    }
     if (concerns != null && marked == null) {
       operations.removeIf(concerns.negate());
     }
@@ -249,11 +251,23 @@ final class Intended {
     }
   }
 
+  private void noteEditOfRepair(Operation operation, int editor) {
+    if (operation.kind().editsText()) {
+      for (long letter : new long[] {operation.place().element(), operation.subject()}) {
+        int node = letter == Ids.START ? editor : Ids.node(letter);
+        if (node != editor && (edits.containsKey(node) || twins.isChoice(node))) {
+          repairs.edited(node, editor);
+        }
+      }
+    }
+  }
+
   private boolean isTypedTwice(Operation operation, Context real) {
     if (operation.kind() != Kind.TYPE
         || !twins.isChoice(real.node)
         || real.held
-        || isCancelled(real.node)) {
+        || isCancelled(real.node)
+        || !repairs.mayPair(real.node)) {
       return false;
     }
     Copies here = copies.at(operation.path());
@@ -261,6 +275,7 @@ final class Intended {
     if (text == null || !twins.pairTyping(operation, here, text, real)) {
       return false;
     }
+    repairs.paired(real.node, Ids.node(here.original(operation.id())));
     noteReach(operation);
     addWithAllAbove(here.path, twinned);
     return true;
@@ -281,7 +296,7 @@ final class Intended {
           && showed(edit, rollback)
           && !HeldRun.anyHas(missed, edit, now.history)
           && version.stream().noneMatch(head -> now.history.saw(head, edit))) {
-        overtaken.add(now.history.ids.id(edit));
+        repairs.wentBackOver(edit, rollback.node);
       }
     }
   }

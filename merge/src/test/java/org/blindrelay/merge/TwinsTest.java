@@ -205,6 +205,31 @@ class TwinsTest {
     assertAllEndWith(whole);
   }
 
+  @ParameterizedTest
+  @CsvSource({"back,0", "back,1", "undo,1"})
+  void aCorrectionInsideARepairOutlivesTheSameRepairOfAShipmate(String repair, int corrector) {
+    ada.edit(edit -> edit.set("/t", ""));
+    ada.edit(edit -> edit.splice("/t", 0, 0, "Bow sound. Plate is 12 mm thick. Aft fine."));
+    Rollback back = new Rollback(Device.replay(ada.log.values()));
+    bo.pull(ada);
+    Change erasure = bo.edit(edit -> edit.splice("/t", 11, 22, ""));
+    ada.pull(bo);
+    ada.edit(back);
+    if (repair.equals("back")) {
+      bo.edit(back);
+    } else {
+      bo.undo(erasure);
+    }
+    devices.get(corrector).edit(edit -> edit.splice("/t", 20, 2, "9"));
+    for (int round = 0; round < 3; round++) {
+      Device.syncAll(devices);
+      List.of(ada, bo).forEach(Device::correct);
+    }
+    Device.syncAll(devices);
+
+    assertThat(office.json()).contains("Plate is 9 mm thick.");
+  }
+
   @Test
   void anUndoStillCountsOnceGoingBackIsUndone() {
     String whole = ada.json();
