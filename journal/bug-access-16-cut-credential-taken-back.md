@@ -14,3 +14,6 @@ The revoked administrator's removal from the directory also overrules its grants
 **Cost.** None measured.
 
 **Test.** `DirectoryTest.aCutAppointmentIsNeitherTakenBackNorInTheWayOfANewOne`.
+
+**The tester's script was replaced.** It first demands that the tablet is shut out. Since [rights-9](bug-rights-9-cut-promotion-shuts-out-a-tablet.md), a tablet whose promotion is cut falls back on its enrolment, so the
+script could no longer tell. The replacement demands that the tablet was an administrator and no longer is, and then all that the old one did. It and its control hold.

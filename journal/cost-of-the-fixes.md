@@ -15,6 +15,16 @@ nothing else. Its host was shared. No run had a violation.
 The runs differ more with the host's load than with the commit. Only the second sync's median p99, 357 ms against 310, lies outside the old range. So no cost is shown here, and one
 of a tenth could hide. This workload has no revocation, no restore and no upgraded store, where the larger costs lie; each bug's file names its own.
 
+## The lease on revocations, and dating
+
+`workloads/port-small.json`, three times at ac9f765e and three times at 9a9ff28e, alternately, on the same kind of machine. No run had a violation, and no cost shows above the runs' spread.
+
+| Each run, in order | ac9f765e | 9a9ff28e |
+| --- | --- | --- |
+| Returning device, to up to date: p50, ms | 78, 57, 55 | 66, 63, 66 |
+| p99, ms | 324, 122, 130 | 143, 120, 373 |
+| Server CPU a device, ms | 98.6, 82.2, 82.5 | 86.9, 80.1, 91.2 |
+
 ## A device's mirrored index
 
 The first six steps of `timing/run 200000`, three times at ac9f765e and three times at a1682332, alternately, on the same machine. These are medians, in ms.

@@ -145,7 +145,7 @@ three rounds of a sync are overtaken (b3bb239). The price is that an edit in a f
 
 ### The records
 
-[promises.md](../docs/promises.md#results) has the `chaos` runs. A further one was stopped early, for lack of disk space. At 4940a54, 1,500 seeds
+[Another file](earlier-fault-runs.md) has the `chaos` runs. A further one was stopped early, for lack of disk space. At 4940a54, 1,500 seeds
 from 9,000,000 and 300 from 109,000,000 passed. At b3bb239 so did 180 of `GarbledFramesTest`.
 
 The recorder was written anew, with three nodes. It also checks each photo's bytes, and that all three replicas end with every acked item.
