@@ -76,11 +76,16 @@ final class ClusterStatusText {
               + ", or name the dead in 'cluster lost'.");
     }
     for (Member node : status.nodes()) {
-      if (status.movesLeft() == 0 && node.copies() > node.partitions()) {
+      if (node.needed()) {
+        lines.add(
+            ("Node " + node.node() + " cannot hand over its copies, and may have the only one of")
+                + " something that the replicas lack. Bring it back, or give that up: stop it, and"
+                + (" run 'cluster lost --node " + node.node() + "', which says what is at risk."));
+      } else if (status.movesLeft() == 0 && node.copies() > node.partitions()) {
         lines.add(
             ("Node " + node.node() + " still hands over copies. If that lasts, upgrade any replica")
                 + " of an earlier release, or see its log: it keeps what it cannot read. Mend its"
-                + " disk, or give that up by stopping and removing it.");
+                + " disk, or give that up: stop it, and declare it lost.");
       }
     }
     if (status.troubles().isEmpty()) {

@@ -117,6 +117,12 @@ public final class Census {
     return reports.getOrDefault(node, Map.of()).get(partition);
   }
 
+  /** Whether the node says that it knows of an object there that it has no sound copy of. */
+  boolean lacks(int node, int partition) {
+    PartitionReport report = report(node, partition);
+    return report != null && report.lacking();
+  }
+
   /** How many partitions the node says that it has a copy of. */
   public int holds(int node) {
     return reports.getOrDefault(node, Map.of()).size();

@@ -11,28 +11,40 @@ import org.blindrelay.format.ClusterMap;
  *
  * <p>An acked change is on two of three replicas. So one replica can be given up safely only while
  * both others vote: one that does not may come back with an empty or old disk, and nobody can tell.
- * Where none votes, as after a restore, any other node may hold more than they do.
+ * Where fewer than two vote, as after a restore, any other node may hold more than they do.
+ *
+ * <p>A replica that lacks an object may get it from any node that ever held the partition. The map
+ * does not say which those are, and a silent node cannot say what it has kept.
  */
 public final class Endangered {
   private final SortedSet<Integer> silent = new TreeSet<>();
   private final SortedSet<Integer> behind = new TreeSet<>();
   private int losingTwo;
   private int leftInDoubt;
+  private final SortedSet<Integer> lacking = new TreeSet<>();
   private int mayInherit;
+  private int incomplete;
 
   public Endangered(ClusterMap map, Census census, List<Integer> lost) {
+    List<Integer> present = lost.stream().filter(node -> !map.isGone(node)).toList();
     for (int number = 0; number < map.partitions().size(); number++) {
       int partition = number;
       List<Integer> replicas = map.partitions().get(partition).replicas();
-      if (replicas.stream().noneMatch(node -> lost.contains(node) && !map.isGone(node))) {
-        mayInherit += mayNeedAnyOf(lost, map, census, partition) ? 1 : 0;
-        continue;
-      }
       List<Integer> left =
           replicas.stream().filter(node -> !lost.contains(node) && !map.isGone(node)).toList();
+      boolean losesReplica = replicas.stream().anyMatch(present::contains);
+      boolean mayHaveHeld = map.partitions().get(partition).epoch() > 1 && !present.isEmpty();
+      List<Integer> needy = left.stream().filter(node -> census.lacks(node, partition)).toList();
+      if ((losesReplica || mayHaveHeld) && !needy.isEmpty()) {
+        incomplete++;
+        lacking.addAll(needy);
+      }
       List<Integer> doubtful =
           left.stream().filter(node -> !census.votes(node, partition, map)).toList();
-      if (left.size() < 2) {
+      if (!losesReplica) {
+        boolean fewVote = left.size() - doubtful.size() < 2;
+        mayInherit += (mayHaveHeld && fewVote) || awaits(left, present, census, partition) ? 1 : 0;
+      } else if (left.size() < 2) {
         losingTwo++;
       } else if (!doubtful.isEmpty()) {
         leftInDoubt++;
@@ -41,23 +53,21 @@ public final class Endangered {
     }
   }
 
-  private static boolean mayNeedAnyOf(
-      List<Integer> outsiders, ClusterMap map, Census census, int partition) {
-    List<Integer> present = outsiders.stream().filter(node -> !map.isGone(node)).toList();
-    ClusterMap.Partition placement = map.partitions().get(partition);
-    boolean awaited =
-        placement.replicas().stream()
-            .map(node -> census.report(node, partition))
-            .anyMatch(
-                report -> report != null && report.waitsFor().stream().anyMatch(present::contains));
-    boolean noneVotes =
-        placement.replicas().stream().noneMatch(node -> census.votes(node, partition, map));
-    return awaited || (noneVotes && placement.epoch() > 1 && !present.isEmpty());
+  private static boolean awaits(
+      List<Integer> replicas, List<Integer> outsiders, Census census, int partition) {
+    return replicas.stream()
+        .map(node -> census.report(node, partition))
+        .anyMatch(
+            report -> report != null && report.waitsFor().stream().anyMatch(outsiders::contains));
   }
 
-  /** Whether a node that holds no partition is silent, and may yet have the only copy of one. */
+  /**
+   * Whether a node that is in no partition cannot hand over its copies, being silent or stuck, and
+   * may have the only one of something.
+   */
   public static boolean byRetiring(int node, ClusterMap map, Census census) {
-    return !census.answers(node)
+    boolean unable = !census.answers(node) || (census.holds(node) > 0 && !census.handsOver(node));
+    return unable
         && !map.isGone(node)
         && !new Endangered(map, census, List.of(node)).reasons().isEmpty();
   }
@@ -74,6 +84,12 @@ public final class Endangered {
       reasons.add(
           ("in " + mayInherit + " partitions the replicas may be empty or restored, and the node")
               + " that you give up may hold more than they do");
+    }
+    if (incomplete > 0) {
+      reasons.add(
+          ("in " + incomplete + " partitions objects are damaged or missing at ")
+              + Trouble.name(List.copyOf(lacking))
+              + ", and the node that you give up may have the only sound copy");
     }
     List<String> doubts = new ArrayList<>();
     if (!silent.isEmpty()) {

@@ -25,6 +25,7 @@ class ControllerTest {
   private final Set<Integer> silent = new HashSet<>();
   private final Set<Integer> copying = new HashSet<>();
   private final Set<Integer> settling = new HashSet<>();
+  private final Set<Integer> lacking = new HashSet<>();
   private Charter charter = Maps.ring(6, 120);
   private long now;
 
@@ -152,6 +153,57 @@ class ControllerTest {
     census.setHindrance(2, Hindrance.STUCK);
 
     assertThat(controller.next(charter, census, now)).matches(next -> next.map().isGone(2));
+  }
+
+  @Test
+  void aSilentOrStuckLeaverStaysWhileAReplicaLacksSomething() {
+    order(Order.newBuilder().addDrain(2));
+    settle();
+    lacking.add(3);
+    silent.add(2);
+    order(Order.newBuilder().addDrain(2).addDepart(new Charter.Departure(2, null).toWire()));
+    pass(LONG_MILLIS);
+    assertThat(charter.map().isGone(2)).isFalse();
+    assertThat(new Endangered(charter.map(), census, List.of(2)).reasons()).hasSize(1);
+
+    census.heard(2, List.of(new PartitionReport(0, 1, Phase.LEAVING, List.of())));
+    census.setHindrance(2, Hindrance.STUCK);
+    assertThat(controller.next(charter, census, now)).isNull();
+
+    census.heard(2, List.of());
+    assertThat(controller.next(charter, census, now)).matches(next -> next.map().isGone(2));
+
+    lacking.clear();
+    settle();
+    pass(Controller.ABORT_AFTER_MILLIS);
+    assertThat(charter.map().isGone(2)).isTrue();
+  }
+
+  @Test
+  void oneReplicasWordIsTooLittleToRetireASilentLeaver() {
+    charter = Maps.ring(4, 12);
+    order(Order.newBuilder().addDrain(2));
+    settle();
+    silent.addAll(List.of(2, 3));
+    copying.add(1);
+    order(Order.newBuilder().addDrain(2).addDepart(new Charter.Departure(2, null).toWire()));
+    pass(Controller.ABORT_AFTER_MILLIS);
+    assertThat(charter.map().isGone(2)).isFalse();
+
+    copying.clear();
+    settle();
+    assertThat(charter.map().isGone(2)).isTrue();
+  }
+
+  @Test
+  void losingAReplicaIsARiskWhileAnotherLacksSomething() {
+    silent.add(2);
+    settle();
+    assertThat(new Endangered(charter.map(), census, List.of(2)).reasons()).isEmpty();
+
+    lacking.add(3);
+    settle();
+    assertThat(new Endangered(charter.map(), census, List.of(2)).reasons()).hasSize(1);
   }
 
   @Test
@@ -348,7 +400,8 @@ class ControllerTest {
     for (int p = 0; p < charter.map().partitions().size(); p++) {
       ClusterMap.Partition partition = charter.map().partitions().get(p);
       if (partition.members().contains(node)) {
-        reports.add(new PartitionReport(p, partition.epoch(), phase, List.of()));
+        reports.add(
+            new PartitionReport(p, partition.epoch(), phase, List.of(), lacking.contains(node)));
       }
     }
     if (silent.contains(node)) {

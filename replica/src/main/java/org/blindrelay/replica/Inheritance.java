@@ -45,7 +45,7 @@ final class Inheritance {
       boolean taken = hasRead(node);
       if (taken || !replica.shard.disk.hasRoom()) {
         ReplicaHeader.Builder own = header.toBuilder().setSlot(replica.slot());
-        boolean lacking = taken && replica.holdings.store().damageCount() > 0;
+        boolean lacking = taken && replica.isLacking();
         Handover.Builder answer = Handover.newBuilder().setFull(!taken).setLacking(lacking);
         reply.accept(Frame.newBuilder().setReplica(own).setHandover(answer));
         if (lacking) {

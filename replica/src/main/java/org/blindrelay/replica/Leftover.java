@@ -132,7 +132,7 @@ final class Leftover {
     if (!warned) {
       warned = true;
       String what = "partition " + partition + " is kept, since it cannot all be read and may be";
-      shard.host.events().log(what + " the only copy; mend the disk, or stop this node to give up");
+      shard.host.events().log(what + " the only copy; mend the disk, or see 'cluster status'");
     }
   }
 

@@ -8,8 +8,14 @@ import org.blindrelay.format.ClusterMap;
  *
  * @param epoch the epoch that it has durably adopted
  * @param waitsFor the nodes that it must still hear from, or copy from
+ * @param lacking whether it knows of an object that it has no sound copy of
  */
-public record PartitionReport(int partition, long epoch, Phase phase, List<Integer> waitsFor) {
+public record PartitionReport(
+    int partition, long epoch, Phase phase, List<Integer> waitsFor, boolean lacking) {
+  public PartitionReport(int partition, long epoch, Phase phase, List<Integer> waitsFor) {
+    this(partition, epoch, phase, waitsFor, false);
+  }
+
   /** The steps of a replica that starts, or that joins a partition, in order. */
   public enum Phase {
     /** Its peers have yet to record its incarnation, or nobody has vouched for a restored map. */

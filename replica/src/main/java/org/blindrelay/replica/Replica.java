@@ -71,6 +71,7 @@ final class Replica {
   private boolean voting;
   private boolean behind;
   private boolean tidyDue;
+  private boolean reportedLacking;
 
   /** {@code process} is a name that no other incarnation has. */
   Replica(Shard shard, int partition, Quorums quorums, long process) {
@@ -388,6 +389,7 @@ final class Replica {
     if (!voting) {
       startup.advance();
     }
+    reportDamage();
   }
 
   private void vote() {
@@ -409,7 +411,20 @@ final class Replica {
     if (running) {
       Phase phase = voting ? Phase.VOTING : startup.phase();
       List<Integer> waitsFor = voting ? List.of() : startup.waitsFor();
-      shard.report(new PartitionReport(partition, quorums.epoch(), phase, waitsFor));
+      reportedLacking = isLacking();
+      shard.report(
+          new PartitionReport(partition, quorums.epoch(), phase, waitsFor, reportedLacking));
+    }
+  }
+
+  /** Whether it knows of an object that it has no sound copy of. */
+  boolean isLacking() {
+    return holdings.store().damageCount() > 0;
+  }
+
+  private void reportDamage() {
+    if (isLacking() != reportedLacking) {
+      report();
     }
   }
 
@@ -438,5 +453,6 @@ final class Replica {
   void tidy() {
     tidyDue = false;
     holdings.store().tidy();
+    reportDamage();
   }
 }

@@ -93,6 +93,7 @@ public final class Shards {
     environment.shards().forEach(loop -> shards.add(new Shard(host, loop, engine, syncer)));
     leftOver = new HashSet<>(Erasure.partitionsOn(engine));
     standing.adopt(maps.current());
+    leftOver.forEach(partition -> standing.found(partition, maps.current()));
   }
 
   /** Starts, moves and stops replicas. One thread only may call, with each map in turn. */

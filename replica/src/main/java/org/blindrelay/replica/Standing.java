@@ -42,6 +42,15 @@ public final class Standing {
     update();
   }
 
+  /** A copy on the disk counts before its shard reports, or the node would seem to be empty. */
+  synchronized void found(int partition, ClusterMap map) {
+    if (partition < map.partitions().size()) {
+      ClusterMap.Partition placement = map.partitions().get(partition);
+      Phase phase = placement.members().contains(self) ? Phase.ANNOUNCING : Phase.LEAVING;
+      reports.put(partition, new PartitionReport(partition, placement.epoch(), phase, List.of()));
+    }
+  }
+
   synchronized void put(PartitionReport report) {
     reports.put(report.partition(), report);
     update();

@@ -115,15 +115,13 @@ public final class Administration {
 
   /** Waits for draining nodes to empty, and takes them out for good. They then stop. */
   public void retire(List<Integer> nodes) {
-    awaitEmpty(nodes);
-    await(status -> nodes.stream().allMatch(node -> mayRetire(node, status)));
+    await(status -> areEmpty(nodes, status) && nodes.stream().noneMatch(n -> sits(n, status)));
     operator.order(Order.newBuilder().addAllRetire(nodes));
     nodes.forEach(operator::tell);
   }
 
-  private boolean mayRetire(int node, ClusterStatus status) {
-    return (status.node(node).standing().isGone() || !status.voters().contains(node))
-        && !Endangered.byRetiring(node, operator.charter().map(), operator.census());
+  private static boolean sits(int node, ClusterStatus status) {
+    return !status.node(node).standing().isGone() && status.voters().contains(node);
   }
 
   /**
@@ -223,20 +221,23 @@ public final class Administration {
     }
   }
 
-  /** Waits until no partition names these nodes, and those that run have dropped their copies. */
+  /** Waits until no partition names these nodes, and they have no copy that may be needed. */
   public void awaitEmpty(List<Integer> nodes) {
-    await(
-        status -> {
-          Charter charter = operator.charter();
-          int[] loads = charter.loads();
-          List<Integer> left = nodes.stream().filter(node -> loads[node] > 0).toList();
-          if (!left.isEmpty() && Plan.of(charter.map()).movesLeft(charter.map()) == 0) {
-            throw new BlindrelayException(
-                ("partitions of " + Trouble.name(left) + " have nowhere to go; ")
-                    + "add a node in a zone that their other replicas are not in");
-          }
-          return left.isEmpty() && nodes.stream().noneMatch(operator.census()::handsOver);
-        });
+    await(status -> areEmpty(nodes, status));
+  }
+
+  private boolean areEmpty(List<Integer> nodes, ClusterStatus status) {
+    Charter charter = operator.charter();
+    int[] loads = charter.loads();
+    List<Integer> left = nodes.stream().filter(node -> loads[node] > 0).toList();
+    if (!left.isEmpty() && Plan.of(charter.map()).movesLeft(charter.map()) == 0) {
+      throw new BlindrelayException(
+          ("partitions of " + Trouble.name(left) + " have nowhere to go; ")
+              + "add a node in a zone that their other replicas are not in");
+    }
+    return left.isEmpty()
+        && nodes.stream().noneMatch(operator.census()::handsOver)
+        && nodes.stream().noneMatch(node -> status.node(node).needed());
   }
 
   private void await(Predicate<ClusterStatus> done) {
@@ -275,6 +276,12 @@ public final class Administration {
             .toList();
     if (status.movesLeft() == 0 && !keeping.isEmpty()) {
       line.append("; handing over the copies on ").append(Trouble.name(keeping));
+      line.append(", see 'cluster status'");
+    }
+    List<Integer> needed =
+        status.nodes().stream().filter(Member::needed).map(Member::node).toList();
+    if (!needed.isEmpty()) {
+      line.append("; the only copy of something may be on ").append(Trouble.name(needed));
       line.append(", see 'cluster status'");
     }
     if (status.waiting() > 0) {

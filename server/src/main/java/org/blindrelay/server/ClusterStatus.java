@@ -9,6 +9,7 @@ import org.blindrelay.format.Build;
 import org.blindrelay.format.ClusterMap;
 import org.blindrelay.membership.Census;
 import org.blindrelay.membership.Charter;
+import org.blindrelay.membership.Endangered;
 import org.blindrelay.membership.Plan;
 import org.blindrelay.membership.Trouble;
 import org.blindrelay.membership.link.Caller;
@@ -50,6 +51,8 @@ public record ClusterStatus(
    * @param pid 0 unless it runs in the background on this machine
    * @param partitions of how many it is a replica
    * @param copies how many it has data of, those arriving and leaving included
+   * @param needed whether it is in no partition, cannot hand over its copies, and may have the only
+   *     one of something
    * @param mayStop whether every partition that it is in has a quorum of other nodes that can ack
    * @param lagMs the longest time since one of its replicas had all that a peer had
    */
@@ -65,6 +68,7 @@ public record ClusterStatus(
       int partitions,
       int voting,
       int copies,
+      boolean needed,
       boolean mayStop,
       long lagMs,
       long diskFreeBytes,
@@ -99,6 +103,7 @@ public record ClusterStatus(
             .boxed()
             .toList();
     List<Member> members = new ArrayList<>();
+    int[] loads = charter.loads();
     int ready = 0;
     for (int node = 0; node < held.length; node++) {
       ClusterMap.Node entry = map.nodes().get(node);
@@ -132,6 +137,7 @@ public record ClusterStatus(
               held[node],
               voting[node],
               census.holds(node),
+              loads[node] == 0 && Endangered.byRetiring(node, map, census),
               mayStop(node, map, census),
               condition.getLagMillis(),
               condition.getDiskFreeBytes(),

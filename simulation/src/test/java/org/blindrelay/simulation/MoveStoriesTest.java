@@ -1,5 +1,6 @@
 package org.blindrelay.simulation;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.blindrelay.simulation.machine.Scheduler.MILLI;
 import static org.blindrelay.simulation.machine.Scheduler.SECOND;
@@ -22,6 +23,8 @@ import org.blindrelay.format.MapEdit;
 import org.blindrelay.format.Notice;
 import org.blindrelay.format.Signer;
 import org.blindrelay.format.Verifier;
+import org.blindrelay.membership.Census;
+import org.blindrelay.membership.Endangered;
 import org.blindrelay.replica.PartitionReport;
 import org.blindrelay.replica.PartitionReport.Phase;
 import org.blindrelay.simulation.machine.Disk;
@@ -414,10 +417,32 @@ class MoveStoriesTest {
 
     quay.scheduler.sleep(20 * SECOND);
     assertThat(leaver.disk().bodies()).contains(body);
+    assertThat(endangeredWithout(leaver)).isTrue();
 
     leaver.disk().recover(body);
     await(() -> leaver.disk().bodies().isEmpty());
     await(() -> world.replicasOf(space).stream().allMatch(one -> one.disk().holdsIntact(body)));
+    await(() -> !endangeredWithout(leaver));
+  }
+
+  private boolean endangeredWithout(Server silent) {
+    Census census = new Census();
+    world.replicasOf(space).forEach(one -> census.heard(one.node(), requireNonNull(one.report())));
+    return Endangered.byRetiring(silent.node(), world.map, census);
+  }
+
+  @Test
+  void aLeaverThatRestartsIsNeverTakenToBeEmpty() {
+    Server leaver = world.servers.get(2);
+    quay.loses = (from, frame) -> frame.hasHandover();
+    replace(2);
+    leaver.kill(quay.scheduler.now() + SECOND);
+
+    for (int step = 0; step < 30_000; step++) {
+      quay.scheduler.sleep(SECOND / 10_000);
+      assertThat(leaver.report()).isNotEqualTo(List.of());
+    }
+    assertThat(leaver.report()).hasSize(1);
   }
 
   @Test

@@ -52,7 +52,8 @@ public final class Watch {
               .setPartition(report.partition())
               .setEpoch(report.epoch())
               .setPhase(PHASES.indexOf(report.phase()))
-              .addAllWaitsFor(report.waitsFor()));
+              .addAllWaitsFor(report.waitsFor())
+              .setLacking(report.lacking()));
     }
     return condition;
   }
@@ -112,6 +113,6 @@ public final class Watch {
   private static PartitionReport read(Condition.Share share) {
     Phase phase = PHASES.get(Integer.remainderUnsigned(share.getPhase(), PHASES.size()));
     return new PartitionReport(
-        share.getPartition(), share.getEpoch(), phase, share.getWaitsForList());
+        share.getPartition(), share.getEpoch(), phase, share.getWaitsForList(), share.getLacking());
   }
 }
