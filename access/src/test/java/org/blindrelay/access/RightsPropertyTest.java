@@ -1,5 +1,7 @@
 package org.blindrelay.access;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -84,8 +86,9 @@ class RightsPropertyTest {
     assertThat(cycles).as("histories with a cycle").isGreaterThan(SEEDS / 20);
   }
 
-  @Test
-  void soDoRemovalsThatCiteARevocationOrCloseAHistoryOrADemotion() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void soDoRemovalsThatCiteARevocationOrCloseAHistoryOrADemotion(boolean overruling) {
     for (int seed = 0; seed < SEEDS; seed++) {
       History history = new History(seed);
       Scene scene = history.scene;
@@ -93,15 +96,17 @@ class RightsPropertyTest {
         Power power = history.any(history.powers);
         String target = history.any(NAMES);
         PublicKey id = scene.id(target);
+        List<Hash> overruled = overruling ? List.of(history.any(scene.records).id()) : List.of();
+        byte[] revocation = scene.revocation(overruling ? history.any(NAMES) : "ann", target);
         Action removal =
             history.any(
                 List.of(
                     Action.Remove.closing(
                         id,
                         List.of(),
-                        List.of(),
+                        overruled,
                         new Action.Demotion(history.any(scene.records).id(), Role.WRITER)),
-                    Action.Remove.ofRevoked(id, List.of(), List.of(), scene.revocation(target)),
+                    Action.Remove.ofRevoked(id, List.of(), overruled, revocation),
                     new Action.Remove(id, List.of(), List.of(scene.founding.id()), false)));
         scene.sign(power.device, power.grant, removal, history.any(scene.records));
         history.act(history.any(history.powers), history.any(NAMES));
@@ -142,6 +147,37 @@ class RightsPropertyTest {
       assertThat(history.unendedGrants()).as("seed %d", seed).isEqualTo(unended);
       assertThat(history.roles()).as("seed %d", seed).isEqualTo(before).doesNotContainKey(thief);
     }
+  }
+
+  /** Its removals may have been honest ones, made at sea. */
+  @Test
+  void afterTheRecoveryKeyRemovesADeviceBackdatingCanOnlySuspend() {
+    int suspensions = 0;
+    for (int seed = 0; seed < SEEDS; seed++) {
+      History history = new History(seed);
+      Scene scene = history.scene;
+      String thief = history.any(history.powers).device;
+      scene.remove("root", scene.founding, thief, scene.records.toArray(Statement[]::new));
+      Map<String, Role> before = history.roles();
+      List<Hash> unended = history.unendedGrants();
+      history.powers.removeIf(power -> !power.device.equals(thief));
+      for (int step = 0; step < 12; step++) {
+        history.act(history.any(history.powers), history.any(NAMES));
+      }
+      Map<String, Role> after = history.roles();
+      assertThat(history.unendedGrants()).as("seed %d", seed).isEqualTo(unended);
+      assertThat(after).as("seed %d", seed).doesNotContainKey(thief);
+      assertThat(before.keySet()).as("seed %d", seed).containsAll(after.keySet());
+      for (String name : before.keySet()) {
+        if (after.containsKey(name)) {
+          assertThat(before.get(name).includes(after.get(name))).as("seed %d", seed).isTrue();
+        } else {
+          assertThat(scene.suspended()).as("seed %d", seed).contains(name);
+          suspensions++;
+        }
+      }
+    }
+    assertThat(suspensions).isGreaterThan(SEEDS / 20);
   }
 
   @Test

@@ -1,5 +1,7 @@
 package org.blindrelay.access;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.blindrelay.access.Role.ADMIN;
@@ -91,6 +93,26 @@ class RightsTest {
     PublicKey other = scene.id("ann");
     scene.sign("thief", thief, Action.Remove.ofRevoked(other, List.of(), List.of(), revocation));
     assertThatThrownBy(scene::members).hasMessageContaining("its target's revocation");
+  }
+
+  /** These are also the records of a thief who cites the revocation of its honest remover. */
+  @ParameterizedTest
+  @ValueSource(strings = {"root", "bob"})
+  void citingAnothersRevocationPutsTheTargetOutAndItsAnswerOnlySuspendsTheCiter(String revoker) {
+    byte[] revocation = scene.revocation(revoker, "thief");
+    Action citing = Action.Remove.ofRevoked(scene.id("thief"), List.of(), List.of(), revocation);
+    Statement removal = scene.sign("ann", first, citing, bob);
+    assertThat(scene.members()).containsExactly("ann", "bob");
+
+    Statement answer = scene.remove("thief", thief, "ann", bob);
+    Statement puppets = scene.remove("puppet", scene.add("thief", thief, "puppet", ADMIN), "ann", bob);
+    assertThat(scene.members()).containsExactly("bob");
+    assertThat(scene.suspended()).containsExactly("ann");
+
+    scene.add("root", first, "ann", ADMIN, removal, answer, puppets);
+    assertThat(scene.members()).containsExactly("ann", "bob");
+    scene.remove("thief", thief, "ann", thief);
+    assertThat(scene.members()).as("after a further answer").containsExactly("ann", "bob");
   }
 
   @Test

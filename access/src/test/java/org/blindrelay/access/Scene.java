@@ -54,8 +54,13 @@ final class Scene {
   }
 
   byte[] revocation(String device) {
+    return revocation("ann", device);
+  }
+
+  byte[] revocation(String by, String device) {
+    Credential issuer = by.equals("root") ? Credential.OF_RECOVERY_KEY : credential(by, true);
     RevocationEntry.Revoke revoke = RevocationEntry.Revoke.brief(id(device));
-    return RevocationEntry.sign(organization, signer("ann"), credential("ann", true), 0, revoke)
+    return RevocationEntry.sign(organization, signer(by), issuer, 0, revoke)
         .encoded();
   }
 

@@ -1,5 +1,9 @@
 package org.blindrelay.simulation;
 
+import org.blindrelay.simulation.machine.Scheduler;
+import org.blindrelay.reconcile.Vouching;
+import java.util.Map;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
@@ -13,8 +17,8 @@ import org.blindrelay.wire.Frame;
 import org.blindrelay.wire.Receipt;
 
 /**
- * Two rules that keep a changing map safe. A breach of either needs several more faults to lose
- * anything, so they are checked for themselves, in the frames to and from tablets.
+ * Rules that keep a changing map safe. A breach of one needs several more faults to lose anything,
+ * so they are checked for themselves, in the maps and in the frames to and from tablets.
  */
 final class MapChecks implements Network.Tap {
   private record Signed(int partition, long epoch, long incarnation) {}
@@ -22,8 +26,28 @@ final class MapChecks implements Network.Tap {
   private final World world;
   private final Set<Signed> signed = new HashSet<>();
 
+  /** By partition, when its latest move began. */
+  private final Map<Integer, Long> moveBegan = new HashMap<>();
+
   MapChecks(World world) {
     this.world = world;
+  }
+
+  /** Until a move begins, its old replicas may give leases that the newcomer knows nothing of. */
+  void checkNewestMap() {
+    List<ClusterMap.Partition> before = world.maps.get(world.maps.size() - 2).partitions();
+    for (int number = 0; number < before.size(); number++) {
+      ClusterMap.Partition old = before.get(number);
+      ClusterMap.Partition now = world.map.partitions().get(number);
+      long lasted = world.scheduler.now() - moveBegan.getOrDefault(number, 0L);
+      if (!now.replicas().equals(old.replicas())
+          && lasted * (1 + World.MAX_DRIFT) < Vouching.LEASE_CAP_MILLIS * Scheduler.MILLI) {
+        throw new Violation("map: a move of partition " + number + " ends under older leases");
+      }
+      if (now.move() != null && !now.move().equals(old.move())) {
+        moveBegan.put(number, world.scheduler.now());
+      }
+    }
   }
 
   @Override

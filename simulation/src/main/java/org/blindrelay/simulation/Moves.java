@@ -20,6 +20,7 @@ final class Moves {
   }
 
   private static final int MIN_ACTIVE_NODES = 4;
+  private static final long OPERATOR_WAITS = 30 * SECOND;
 
   private final World world;
   private final Scheduler dice;
@@ -31,7 +32,9 @@ final class Moves {
     this.dice = world.scheduler;
     this.authority = new Authority(world);
     this.operator = new Operator(world, authority);
-    world.network.tap(new MapChecks(world));
+    MapChecks checks = new MapChecks(world);
+    world.network.tap(checks);
+    world.afterDecision = checks::checkNewestMap;
   }
 
   void start(Workload workload) {
@@ -60,18 +63,30 @@ final class Moves {
   void stormEnded(Patience patience) {
     if (world.servers.stream().noneMatch(Server::isMissed)
         && !nodesMissSomeone()
-        && dice.chance(0.5)
-        && !isRestoredWithoutANode()) {
+        && dice.chance(0.5)) {
       world.note("calm with the authority down", "");
       authority.downUntil(Long.MAX_VALUE);
+      if (waitsAsARestoredClusterMay(patience)) {
+        world.note("restored replicas wait for a dead node", "");
+        settle(patience);
+      }
     } else {
       settle(patience);
     }
   }
 
-  /** Restored replicas then wait until the operator declares that node lost. */
-  private boolean isRestoredWithoutANode() {
-    return world.rolledBackAt >= 0 && world.servers.stream().anyMatch(Server::isDead);
+  /** Restored replicas wait for a dead node until it is declared lost. All others must vote. */
+  private boolean waitsAsARestoredClusterMay(Patience patience) {
+    long giveUpAt = dice.now() + OPERATOR_WAITS;
+    BooleanSupplier allVote = () -> world.servers.stream().allMatch(Server::isVoting);
+    patience.await(
+        () ->
+            allVote.getAsBoolean()
+                || (dice.now() > giveUpAt
+                    && world.rolledBackAt >= 0
+                    && world.servers.stream().anyMatch(this::isAwaitedInVain)),
+        () -> "a replica never votes: " + reports());
+    return !allVote.getAsBoolean();
   }
 
   /** The end of a dead node's replacement may be known only to the authority. */
@@ -108,7 +123,7 @@ final class Moves {
     while (activeNodes() < MIN_ACTIVE_NODES) {
       operator.add();
     }
-    long giveUpAt = dice.now() + 30 * SECOND;
+    long giveUpAt = dice.now() + OPERATOR_WAITS;
     patience.await(
         () -> {
           if (dice.now() > giveUpAt) {

@@ -28,6 +28,7 @@ final class Witness implements SyncListener {
   private final Set<Edits.Edit> mustBeAcked = new HashSet<>();
   private final Set<Hash> needsOfHeard = new HashSet<>();
   private final SavedClaims claims;
+  private final ReceiptPairs receipts = new ReceiptPairs();
   private Map<Hash, Long> heldWhenAsked = Map.of();
   private boolean accessOnly;
 
@@ -40,7 +41,7 @@ final class Witness implements SyncListener {
 
   ClusterSync.Environment environment(Loop loop) {
     return new ClusterSync.Environment(
-        loop, world.network.dialer(run.program), this::completing, this::dateRound);
+        loop, receipts.watching(world.network.dialer(run.program)), this::completing, this::dateRound);
   }
 
   /** The nanoseconds count the acks so far, so that a result says which of them it must have. */
@@ -66,6 +67,9 @@ final class Witness implements SyncListener {
   @Override
   public void acked(Item item) {
     world.acked(tablet, item);
+    if (world.scenario.host() == Scenario.Host.HONEST && !receipts.hasPair(item.id())) {
+      throw new Violation("P1: " + tablet + " counts receipts that disagree on an incarnation");
+    }
   }
 
   /** P2, as a listener sees it. Only what was damaged may come after an item that needs it. */

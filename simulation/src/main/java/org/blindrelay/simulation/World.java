@@ -38,7 +38,7 @@ final class World {
   private static final String SEED_HOST = "cluster";
 
   /** The most that a sound clock runs fast or slow. The lease's margin covers two such clocks. */
-  private static final double MAX_DRIFT = 0.05;
+  static final double MAX_DRIFT = 0.05;
 
   final Scheduler scheduler;
   final Scenario scenario;
@@ -77,6 +77,9 @@ final class World {
 
   /** What else happens then. */
   Runnable afterRollback = () -> {};
+
+  /** Runs when {@link #map} has changed. */
+  Runnable afterDecision = () -> {};
 
   /** Told of a breach of P4. Only the measurement of life without leases carries on after one. */
   Consumer<String> staleSync =
@@ -134,6 +137,7 @@ final class World {
     map = next;
     maps.add(next);
     scheduler.log(() -> "map " + next.version() + ": " + next.partitions());
+    afterDecision.run();
     checkAckedItemsSurvive();
   }
 

@@ -251,14 +251,16 @@ class SavedStoriesTest {
     long backAt = quay.scheduler.now() + 50 * SECOND;
     quay.world.servers.subList(1, 3).forEach(server -> server.kill(backAt));
     quay.attach(quay.anna, space, 100);
-    // The third serves alone only for a few seconds.
+    // The third serves alone only for a few seconds, so Ben syncs while Anna still tries.
     List<SyncResult> results = new ArrayList<>();
     Uplink.sync(
-        quay.anna.run(), SyncOptions.defaults().withTimeout(Duration.ofSeconds(2)), results::add);
-    quay.scheduler.await(5 * SECOND, () -> !results.isEmpty());
-    assertThat(results.get(0).upToDate()).isFalse();
+        quay.anna.run(), SyncOptions.defaults().withTimeout(Duration.ofSeconds(20)), results::add);
+    quay.scheduler.sleep(2 * SECOND);
     quay.edit(quay.ben, bensOwn, 1);
     assertThat(quay.sync(quay.ben).changesReceived()).isEqualTo(1);
+    assertThat(results).singleElement().matches(annas -> annas.currentAsOf() == null);
+    assertThat(results.get(0).upToDate()).isFalse();
+    assertThat(status(quay.anna)).isEqualTo(DocumentStatus.ON_DEVICE);
   }
 
   /** Of the document with Anna's photo. */
