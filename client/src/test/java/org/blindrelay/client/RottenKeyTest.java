@@ -74,13 +74,7 @@ class RottenKeyTest {
   void inAnyKeyOrAnyValueOfTheIndex() throws IOException {
     Path home = sail();
     String right = reads(home);
-    List<Batch.Write> rows = new ArrayList<>();
-    try (Engine file = SqliteEngine.open(home.resolve("store.db"), false)) {
-      for (Engine.Table table : Engine.Table.values()) {
-        file.scan(
-            table, new byte[1], new byte[] {-1}, (k, v) -> rows.add(new Batch.Write(table, k, v)));
-      }
-    }
+    List<Batch.Write> rows = rows(home);
     List<String> wrong = new ArrayList<>();
     for (Batch.Write row : rows) {
       List<Batch> rots = new ArrayList<>();
@@ -141,6 +135,49 @@ class RottenKeyTest {
       assertThat(Device.salvage(rotten, KEY, OPTIONS).notes()).isEmpty();
       assertThat(reads(rotten)).isEqualTo(right);
     }
+  }
+
+  /** The catalog's progress row and the space's head are among the rows that its id names. */
+  @Test
+  void inTheIdOfASpaceASalvageBringsBackItsListAndItsUnsentWork() throws IOException {
+    Path home = sail();
+    String right = reads(home);
+    String space;
+    long unsent;
+    try (Device tablet = Device.open(home, KEY, OPTIONS)) {
+      space = tablet.space("aurora").id().toString();
+      unsent = tablet.status().unackedChanges();
+    }
+    List<Batch.Write> named = rows(home);
+    named.removeIf(
+        row -> row.key().length > Hash.BYTES + 2 || !HexFormat.of().formatHex(row.key()).endsWith(space));
+    assertThat(named).anyMatch(row -> new String(row.key(), ISO_8859_1).startsWith("qc"));
+    assertThat(named).anyMatch(row -> row.table() == INDEX);
+    for (Batch.Write row : named) {
+      byte[] key = row.key().clone();
+      key[key.length - 1] ^= 1;
+      Path rotten =
+          copy(home, new Batch().delete(row.table(), row.key()).put(row.table(), key, row.value()));
+
+      Device.salvage(rotten, KEY, OPTIONS);
+
+      String where = row.table() + " " + HexFormat.of().formatHex(row.key());
+      assertThat(reads(rotten)).as(where).isEqualTo(right);
+      try (Device tablet = Device.open(rotten, KEY, OPTIONS)) {
+        assertThat(tablet.status().unackedChanges()).as(where).isGreaterThanOrEqualTo(unsent);
+      }
+    }
+  }
+
+  private static List<Batch.Write> rows(Path home) {
+    List<Batch.Write> rows = new ArrayList<>();
+    try (Engine file = SqliteEngine.open(home.resolve("store.db"), false)) {
+      for (Engine.Table table : Engine.Table.values()) {
+        file.scan(
+            table, new byte[1], new byte[] {-1}, (k, v) -> rows.add(new Batch.Write(table, k, v)));
+      }
+    }
+    return rows;
   }
 
   private byte[] flip(byte[] bytes) {

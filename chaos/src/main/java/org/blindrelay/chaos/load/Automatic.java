@@ -32,6 +32,10 @@ final class Automatic extends Extra {
                       .withBackOff(Duration.ofMillis(100), Duration.ofSeconds(2))
                       .withListener(tablet.listener(record.now())));
     }
+    if (random.nextInt(4) == 0) {
+      // The background hears of an edit only some milliseconds later.
+      write(random, copy -> setting.reports().edit(copy, random));
+    }
     long since = record.now();
     SyncState state = background.state();
     long at = record.now();

@@ -92,7 +92,7 @@ abstract class Extra {
     }
   }
 
-  private void write(Random random, Consumer<Copy> change) {
+  void write(Random random, Consumer<Copy> change) {
     List<Copy> copies = openReports();
     copies.removeIf(copy -> Reports.isInDoubt(copy.document()));
     if (!copies.isEmpty()) {
@@ -132,11 +132,15 @@ abstract class Extra {
     Tablet peer = pick(setting.shipmates, random);
     if (peer.turn.tryLock()) {
       try {
-        tablet.syncWith(peer);
+        syncWith(peer);
       } finally {
         peer.turn.unlock();
       }
     }
+  }
+
+  void syncWith(Tablet peer) {
+    tablet.syncWith(peer);
   }
 
   /** The newest reports that it has of each space. */

@@ -1,5 +1,6 @@
 package org.blindrelay.chaos.load;
 
+import org.blindrelay.chaos.load.Reports.Copy;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -53,6 +54,7 @@ final class Frugal extends Extra {
       end();
     } else if (percent < 75) {
       compareViews();
+      write(random, copy -> freeAfterEditing(copy, random));
     } else if (record.now() > freeingDue) {
       free(pick(spaces, random));
     }
@@ -67,6 +69,7 @@ final class Frugal extends Extra {
     Map<String, Long> before = new HashMap<>();
     tablet.spaces().forEach((name, space) -> before.put(name, space.itemCount()));
     visitShipmate(random);
+    List<String> grown = new ArrayList<>();
     before.forEach(
         (name, count) -> {
           List<String> bundles = carried.computeIfAbsent(name, unused -> new ArrayList<>());
@@ -78,9 +81,18 @@ final class Frugal extends Extra {
                   item -> {
                     if (item instanceof Bundle) {
                       bundles.add(item.id().toString());
+                      grown.add(name);
                     }
                   });
         });
+    grown.stream().findFirst().ifPresent(this::free);
+  }
+
+  /** Chance seldom has it free a space whose work is sealed, and waits in the outbox. */
+  private void freeAfterEditing(Copy copy, Random random) {
+    setting.reports().edit(copy, random);
+    tablet.device().core().seal();
+    free(copy.space());
   }
 
   private void free(String space) {

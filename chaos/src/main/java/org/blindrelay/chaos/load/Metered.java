@@ -1,21 +1,15 @@
 package org.blindrelay.chaos.load;
 
-import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
-import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.blindrelay.chaos.load.Reports.Copy;
 import org.blindrelay.chaos.record.Event.Viewed;
 import org.blindrelay.client.SyncOptions;
 import org.blindrelay.client.SyncResult;
-import org.blindrelay.client.internal.Core;
 import org.blindrelay.format.BlindrelayException;
-import org.blindrelay.format.Bundle;
 import org.blindrelay.format.Hash;
-import org.blindrelay.format.Item;
-import org.blindrelay.reconcile.Holdings;
 
 /** Mostly syncs on a metered link, and fetches some of the attachments that this leaves out. */
 final class Metered extends Extra {
@@ -42,44 +36,29 @@ final class Metered extends Extra {
           .limit(1)
           .forEach(this::fetch);
     } else if (percent < 90) {
-      visit(random);
+      visitShipmate(random);
     } else {
       compareViews();
     }
   }
 
   /** A shipmate cannot take a bundle without its attachments, and the sync must then say so. */
-  private void visit(Random random) {
+  @Override
+  void syncWith(Tablet peer) {
+    Handover handover = new Handover(tablet.device().core(), peer.device().core());
     try {
-      visitShipmate(random);
+      super.syncWith(peer);
+      handover.requireCopied(false);
     } catch (BlindrelayException failure) {
       Matcher leftOut = LEFT_OUT.matcher(String.valueOf(failure.getMessage()));
-      Core core = tablet.device().core();
-      if (!leftOut.find() || !core.transact(() -> explains(core, leftOut))) {
+      if (!leftOut.find()
+          || !handover.explains(
+              Hash.fromHex(leftOut.group(1)),
+              leftOut.group(2) == null ? 0 : Integer.parseInt(leftOut.group(2)))) {
         throw failure;
       }
+      handover.requireCopied(true);
     }
-  }
-
-  /** The named bundle must lack a part. Any further problem takes another, or one built on one. */
-  private static boolean explains(Core core, Matcher leftOut) {
-    Holdings holdings = core.holdings();
-    Set<Hash> bare = new HashSet<>();
-    Set<Hash> stuck = new HashSet<>();
-    for (Hash space : holdings.store().spaces()) {
-      long end = holdings.store().space(space).end().position();
-      for (long position = 1; position <= end; position++) {
-        Item item = holdings.item(space, position);
-        if (item instanceof Bundle && !holdings.missingParts(item).isEmpty()) {
-          bare.add(item.id());
-          stuck.add(item.id());
-        } else if (item != null && item.needs().stream().anyMatch(stuck::contains)) {
-          stuck.add(item.id());
-        }
-      }
-    }
-    int more = leftOut.group(2) == null ? 0 : Integer.parseInt(leftOut.group(2));
-    return bare.contains(Hash.fromHex(leftOut.group(1))) && more < stuck.size();
   }
 
   /** Whether a warning says only that no server answered for what was left for later. */

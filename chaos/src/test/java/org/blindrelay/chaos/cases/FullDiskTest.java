@@ -1,5 +1,11 @@
 package org.blindrelay.chaos.cases;
 
+import static org.blindrelay.store.Engine.Table.INDEX;
+import org.blindrelay.store.sqlite.SqliteEngine;
+import org.blindrelay.store.Engine;
+import org.blindrelay.store.Batch;
+import org.blindrelay.client.Space;
+import org.blindrelay.client.DeviceOptions;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -37,6 +43,11 @@ class FullDiskTest {
   @Test
   void aSpaceThatIsLargerThanTheDiskCanBeReadAndFreed(@TempDir Path dir) throws Exception {
     play(TooLargeASpace.class, dir);
+  }
+
+  @Test
+  void anUpgradeLeavesTheRoomForEdits(@TempDir Path dir) throws Exception {
+    play(NearlyFullUpgrade.class, dir);
   }
 
   private static void play(Class<?> main, Path dir) throws Exception {
@@ -127,6 +138,52 @@ class FullDiskTest {
         sync(again);
         again.spaces().get(0).freeStorage();
         assertThat(vessel.home("tablet").toFile().getUsableSpace()).isGreaterThan(45_000_000);
+      }
+    }
+  }
+
+  static final class NearlyFullUpgrade {
+    /** Half of the small disk. */
+    private static final long RESERVE = 24 << 20;
+
+    private static final int ROOM_FOR_EDITS = 400_000;
+
+    private NearlyFullUpgrade() {}
+
+    public static void main(String[] args) throws Exception {
+      Path home = Path.of(args[0], "tablet");
+      DeviceOptions options = DeviceOptions.defaults();
+      mountSmallDisk(home);
+      try (Device tablet = Device.createOrganization(home, Harbour.UNLOCK, "Tests", options)) {
+        Space space = tablet.createSpace("aurora");
+        for (int i = 0; i < 3000; i++) {
+          space.document("r" + i).put("{}");
+          tablet.core().seal();
+        }
+      }
+      dropMirrors(home.resolve("store.db"));
+      long filler = home.toFile().getUsableSpace() - RESERVE - ROOM_FOR_EDITS;
+      Files.write(home.resolve("filler"), new byte[Math.toIntExact(filler)]);
+
+      try (Device upgraded = Device.open(home, Harbour.UNLOCK, options)) {
+        upgraded.space("aurora").document("hull").put("{\"sound\":true}");
+        assertThat(upgraded.space("aurora").documents()).hasSize(3001);
+      }
+    }
+
+    /** Leaves the rows that an earlier release wrote. */
+    private static void dropMirrors(Path store) {
+      try (Engine file = SqliteEngine.open(store, false)) {
+        Batch mirrors = new Batch();
+        byte[] end = {(byte) 0xff};
+        file.scanKeys(
+            INDEX,
+            new byte[] {(byte) 0xfc},
+            end,
+            key -> mirrors.writes().add(new Batch.Write(INDEX, key, null)));
+        assertThat(mirrors.writes()).hasSizeGreaterThan(3000);
+        file.write(mirrors);
+        file.shrink();
       }
     }
   }

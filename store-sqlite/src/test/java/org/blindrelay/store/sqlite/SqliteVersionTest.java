@@ -1,5 +1,7 @@
 package org.blindrelay.store.sqlite;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.blindrelay.store.Engine.Table.BODIES;
@@ -28,6 +30,20 @@ class SqliteVersionTest {
       sql.execute(statement);
       return sql.executeQuery("PRAGMA user_version").getInt(1);
     }
+  }
+
+  /** Builds that know version 3 at most write rows without their mirrors. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 2, 3})
+  void aWrittenFileIsTooNewForABuildWithoutMirrors(int versionBefore) throws SQLException {
+    if (versionBefore > 0) {
+      open().close();
+      versionAfter("PRAGMA user_version = " + versionBefore);
+    }
+    try (SqliteEngine engine = open()) {
+      engine.write(new Batch().put(BODIES, KEY, KEY));
+    }
+    assertThat(versionAfter("SELECT 1")).isGreaterThan(3);
   }
 
   @Test
