@@ -145,17 +145,20 @@ class RottenKeyTest {
     String space;
     long unsent;
     try (Device tablet = Device.open(home, KEY, OPTIONS)) {
-      space = tablet.space("aurora").id().toString();
+      space = latin(tablet.space("aurora").id().toBytes());
       unsent = tablet.status().unackedChanges();
     }
     List<Batch.Write> named = rows(home);
-    named.removeIf(
-        row -> row.key().length > Hash.BYTES + 2 || !HexFormat.of().formatHex(row.key()).endsWith(space));
-    assertThat(named).anyMatch(row -> new String(row.key(), ISO_8859_1).startsWith("qc"));
+    named.removeIf(row -> !latin(row.key()).contains(space) || row.key().length > Hash.BYTES + 3);
+    assertThat(named).anyMatch(row -> latin(row.key()).startsWith("qc"));
     assertThat(named).anyMatch(row -> row.table() == INDEX);
     for (Batch.Write row : named) {
       byte[] key = row.key().clone();
-      key[key.length - 1] ^= 1;
+      int at = latin(key).indexOf(space);
+      while (key[at] == -1) {
+        at++;
+      }
+      key[at] |= (byte) (key[at] + 1); // Its lowest zero becomes a one.
       Path rotten =
           copy(home, new Batch().delete(row.table(), row.key()).put(row.table(), key, row.value()));
 
@@ -167,6 +170,10 @@ class RottenKeyTest {
         assertThat(tablet.status().unackedChanges()).as(where).isGreaterThanOrEqualTo(unsent);
       }
     }
+  }
+
+  private static String latin(byte[] bytes) {
+    return new String(bytes, ISO_8859_1);
   }
 
   private static List<Batch.Write> rows(Path home) {
