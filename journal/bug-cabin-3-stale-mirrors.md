@@ -7,4 +7,5 @@ the stale mirrors: syncs never ended, and an unsent edit showed as saved.
 
 **Fix.** The version is 4, which that build refuses.
 
-`SqliteVersionTest` checks that a newer version is refused. It has no case of its own, which would only repeat the number; the tester's script shows it with both builds.
+Test: `SqliteVersionTest.aWrittenFileIsTooNewForABuildWithoutMirrors`, for a new file and for those of versions 2 and 3. A second reader added it, and saw all three fail with the version back at 3.
+The test beside it checks that a newer version is refused. Only the tester's script runs both builds.

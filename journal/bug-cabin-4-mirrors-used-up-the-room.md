@@ -8,4 +8,5 @@ Found by the tester of the newest device fixes. Older rows got their mirrors for
 
 Cost: on a disk that never has that much, older rows stay without a second copy.
 
-Test: `MirroredEngineTest.olderRowsGetNoMirrorsWhileThereIsNoRoomToSpare` checks the engine's side. It cannot be built without the fix, so only the tester's script was seen to fail.
+Test: `FullDiskTest.anUpgradeLeavesTheRoomForEdits` opens a store without mirrors on a real file system, 400 KB above the reserve, and edits. A second reader added it, and saw it fail with
+"the disk is full" when the mirrors were made regardless. `MirroredEngineTest.olderRowsGetNoMirrorsWhileThereIsNoRoomToSpare` checks the engine's side.
