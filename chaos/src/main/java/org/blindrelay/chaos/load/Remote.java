@@ -1,5 +1,12 @@
 package org.blindrelay.chaos.load;
 
+import org.blindrelay.wire.Frame;
+import org.blindrelay.reconcile.Wire;
+import org.blindrelay.format.Hash;
+import org.blindrelay.client.files.FrameReader;
+import org.blindrelay.chaos.record.Event.Viewed;
+import java.util.Set;
+import java.util.HashSet;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -104,11 +111,28 @@ final class Remote extends Extra {
             int first = positions.nextSetBit(0);
             List<Item> items = new ArrayList<>();
             space.inventory(first - 1L, items::add);
-            positions.stream()
-                .mapToObj(position -> items.get(position - first).id().toString())
-                .forEach(id -> record.add(new Acked(at, trip.since, NAME, name, id)));
+            List<Hash> saved =
+                positions.stream().mapToObj(position -> items.get(position - first).id()).toList();
+            saved.forEach(id -> record.add(new Acked(at, trip.since, NAME, name, id.toString())));
+            record.add(new Viewed(at, NAME, name, "receipts", withoutTwoSigners(saved, trip)));
           }
         });
+  }
+
+  /** The second replica is seldom slow enough for a reader to miss what only one has signed. */
+  private static List<String> withoutTwoSigners(List<Hash> saved, Trip trip) {
+    Map<Hash, Set<Integer>> signers = new HashMap<>();
+    try (FrameReader file = new FrameReader(trip.receipts)) {
+      for (Frame frame = file.next(); frame != null; frame = file.next()) {
+        for (Hash id : Wire.hashes(frame.getReceipt().getIds())) {
+          signers.computeIfAbsent(id, unused -> new HashSet<>()).add(frame.getNode());
+        }
+      }
+    }
+    return saved.stream()
+        .filter(id -> signers.getOrDefault(id, Set.of()).size() < 2)
+        .map(id -> id.brief() + " is saved without two replicas' receipts")
+        .toList();
   }
 
   private BitSet unsaved(Space space) {
