@@ -1,7 +1,5 @@
 package org.blindrelay.access;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.blindrelay.access.Role.ADMIN;
@@ -13,6 +11,8 @@ import org.blindrelay.format.Hash;
 import org.blindrelay.format.PublicKey;
 import org.blindrelay.format.Statement;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RightsTest {
   private final Scene scene = new Scene();
@@ -105,7 +105,8 @@ class RightsTest {
     assertThat(scene.members()).containsExactly("ann", "bob");
 
     Statement answer = scene.remove("thief", thief, "ann", bob);
-    Statement puppets = scene.remove("puppet", scene.add("thief", thief, "puppet", ADMIN), "ann", bob);
+    Statement puppets =
+        scene.remove("puppet", scene.add("thief", thief, "puppet", ADMIN), "ann", bob);
     assertThat(scene.members()).containsExactly("bob");
     assertThat(scene.suspended()).containsExactly("ann");
 

@@ -60,8 +60,7 @@ final class Scene {
   byte[] revocation(String by, String device) {
     Credential issuer = by.equals("root") ? Credential.OF_RECOVERY_KEY : credential(by, true);
     RevocationEntry.Revoke revoke = RevocationEntry.Revoke.brief(id(device));
-    return RevocationEntry.sign(organization, signer(by), issuer, 0, revoke)
-        .encoded();
+    return RevocationEntry.sign(organization, signer(by), issuer, 0, revoke).encoded();
   }
 
   Statement found(String founder, Credential credential) {

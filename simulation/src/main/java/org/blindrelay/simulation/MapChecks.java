@@ -1,16 +1,16 @@
 package org.blindrelay.simulation;
 
-import org.blindrelay.simulation.machine.Scheduler;
-import org.blindrelay.reconcile.Vouching;
-import java.util.Map;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import org.blindrelay.format.ClusterMap;
+import org.blindrelay.reconcile.Vouching;
 import org.blindrelay.reconcile.Wire;
 import org.blindrelay.simulation.machine.Network;
+import org.blindrelay.simulation.machine.Scheduler;
 import org.blindrelay.simulation.machine.Socket;
 import org.blindrelay.simulation.machine.Violation;
 import org.blindrelay.wire.Frame;

@@ -40,7 +40,8 @@ final class ReceiptPairs {
                     new Signed(
                         frame.getReceipt().getPlacementList().indexOf(frame.getNode()),
                         frame.getReceipt()))
-            .filter(signed -> signed.slot >= 0 && signed.slot < signed.receipt.getIncarnationsCount())
+            .filter(
+                signed -> signed.slot >= 0 && signed.slot < signed.receipt.getIncarnationsCount())
             .toList();
     return all.stream().anyMatch(one -> all.stream().anyMatch(one::pairsWith));
   }

@@ -41,7 +41,10 @@ final class Witness implements SyncListener {
 
   ClusterSync.Environment environment(Loop loop) {
     return new ClusterSync.Environment(
-        loop, receipts.watching(world.network.dialer(run.program)), this::completing, this::dateRound);
+        loop,
+        receipts.watching(world.network.dialer(run.program)),
+        this::completing,
+        this::dateRound);
   }
 
   /** The nanoseconds count the acks so far, so that a result says which of them it must have. */
@@ -68,7 +71,7 @@ final class Witness implements SyncListener {
   public void acked(Item item) {
     world.acked(tablet, item);
     if (world.scenario.host() == Scenario.Host.HONEST && !receipts.hasPair(item.id())) {
-      throw new Violation("P1: " + tablet + " counts receipts that disagree on an incarnation");
+      throw new Violation("P1: " + tablet + " has no two receipts that agree on incarnations");
     }
   }
 

@@ -34,7 +34,8 @@ class LostGrantStoriesTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void workThatItMayNotUploadKeepsItFromBeingUpToDateUntilTheGrantIsBack(boolean hostKeepsFounding) {
+  void workThatItMayNotUploadKeepsItFromBeingUpToDateUntilTheGrantIsBack(
+      boolean hostKeepsFounding) {
     leaveAnnaWithTheFirst(2, hostKeepsFounding);
 
     SyncResult refused = quay.sync(quay.anna);

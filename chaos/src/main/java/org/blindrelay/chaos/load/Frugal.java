@@ -1,6 +1,5 @@
 package org.blindrelay.chaos.load;
 
-import org.blindrelay.chaos.load.Reports.Copy;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -8,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.Random;
+import org.blindrelay.chaos.load.Reports.Copy;
 import org.blindrelay.chaos.record.Event.Access;
 import org.blindrelay.chaos.record.Event.Freed;
 import org.blindrelay.client.Device;

@@ -70,7 +70,8 @@ final class Handover {
     for (Item item : due.values()) {
       if (shared.containsKey(item.space())
           && !excused.contains(item.id())
-          && !device.transact(() -> device.holdings().store().space(item.space()).holds(item.id()))) {
+          && !device.transact(
+              () -> device.holdings().store().space(item.space()).holds(item.id()))) {
         throw new IllegalStateException("a peer sync left out item " + item.id() + " in silence");
       }
     }

@@ -1,12 +1,5 @@
 package org.blindrelay.chaos.load;
 
-import org.blindrelay.wire.Frame;
-import org.blindrelay.reconcile.Wire;
-import org.blindrelay.format.Hash;
-import org.blindrelay.client.files.FrameReader;
-import org.blindrelay.chaos.record.Event.Viewed;
-import java.util.Set;
-import java.util.HashSet;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -14,16 +7,23 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import org.blindrelay.chaos.record.Event.Acked;
+import org.blindrelay.chaos.record.Event.Viewed;
 import org.blindrelay.client.Courier;
 import org.blindrelay.client.Space;
+import org.blindrelay.client.files.FrameReader;
 import org.blindrelay.client.internal.Core;
+import org.blindrelay.format.Hash;
 import org.blindrelay.format.Item;
+import org.blindrelay.reconcile.Wire;
 import org.blindrelay.server.Disk;
 import org.blindrelay.transport.ClusterMapJson;
+import org.blindrelay.wire.Frame;
 
 /**
  * Seldom reaches the cluster. It sends its work, and its shipmates', by a courier whose map may be

@@ -1,15 +1,10 @@
 package org.blindrelay.chaos.cases;
 
-import static org.blindrelay.store.Engine.Table.INDEX;
-import org.blindrelay.store.sqlite.SqliteEngine;
-import org.blindrelay.store.Engine;
-import org.blindrelay.store.Batch;
-import org.blindrelay.client.Space;
-import org.blindrelay.client.DeviceOptions;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.blindrelay.chaos.cases.Vessel.sync;
+import static org.blindrelay.store.Engine.Table.INDEX;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.io.IOException;
@@ -20,9 +15,14 @@ import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
 import org.blindrelay.client.Device;
+import org.blindrelay.client.DeviceOptions;
+import org.blindrelay.client.Space;
 import org.blindrelay.client.SyncOptions;
 import org.blindrelay.client.SyncResult;
 import org.blindrelay.format.BlindrelayException;
+import org.blindrelay.store.Batch;
+import org.blindrelay.store.Engine;
+import org.blindrelay.store.sqlite.SqliteEngine;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 

@@ -1,7 +1,5 @@
 package org.blindrelay.store.sqlite;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.blindrelay.store.Engine.Table.BODIES;
@@ -14,6 +12,8 @@ import java.sql.Statement;
 import org.blindrelay.store.Batch;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SqliteVersionTest {
   private static final byte[] KEY = {1};
