@@ -214,6 +214,47 @@ public record ClusterMap(
     return new ClusterMap(cluster, version, nodes, partitions, seeds);
   }
 
+  /** For nodes before 0.3.0 it is no news, and it leads such a device to a gateway. */
+  public ClusterMap asFirstVersion() {
+    List<Node> plain = new ArrayList<>();
+    nodes.forEach(node -> plain.add(node.stamped(node.state, 1)));
+    List<Partition> placed = new ArrayList<>();
+    partitions.forEach(partition -> placed.add(new Partition(1, partition.replicas)));
+    return new ClusterMap(cluster, 1, plain, placed, seeds);
+  }
+
+  /** Whether it is of a later generation than the other, or a later version of the same. */
+  public boolean isAfter(ClusterMap other) {
+    return generation == other.generation ? version > other.version : generation > other.generation;
+  }
+
+  /**
+   * This map, with the other's endorsement wherever that is a later one of the same address and
+   * keys. Updates to this map do not fit the result, if it differs.
+   */
+  public ClusterMap withLaterEndorsementsOf(ClusterMap other) {
+    List<Node> kept = new ArrayList<>(nodes);
+    for (int number = 0; number < Math.min(nodes.size(), other.nodes.size()); number++) {
+      Node own = nodes.get(number);
+      Node known = other.nodes.get(number);
+      if (known.isSameHostAs(own) && known.serial() > own.serial()) {
+        kept.set(number, known.stamped(own.state, own.changed));
+      }
+    }
+    return new ClusterMap(cluster, version, kept, partitions, seeds, generation);
+  }
+
+  /**
+   * What the holder of this map keeps of another that it {@link #checkVouchesFor vouches for}. A
+   * restore may take a node back to an earlier serial. The later one is kept, or keys that were
+   * endorsed in between could come back.
+   */
+  public ClusterMap follow(ClusterMap other) {
+    ClusterMap kept = other.withLaterEndorsementsOf(this);
+    checkVouchesFor(kept);
+    return kept;
+  }
+
   /** Starts the next version. */
   public MapEdit edit() {
     return new MapEdit(this);

@@ -146,7 +146,7 @@ final class DeviceSession implements Link.Listener, Room.Tenant {
       shutOut = true;
       serveNoMore();
       if (mapVersion < gateway.maps.current().version()) {
-        link.send(gateway.maps.update(mapVersion).build()); // This node may have left.
+        link.send(gateway.maps.update(mapVersion, release).build()); // This node may have left.
       }
       Reception.sendOn(link, hindrance);
     }

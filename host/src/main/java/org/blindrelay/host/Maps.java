@@ -17,6 +17,7 @@ import org.blindrelay.store.Batch;
 import org.blindrelay.store.Engine;
 import org.blindrelay.store.Engine.Table;
 import org.blindrelay.wire.Frame;
+import org.blindrelay.wire.MapRequest;
 
 /**
  * The newest map that a node has. It lives in the same store as the data, and is fsynced before
@@ -112,12 +113,24 @@ public final class Maps {
     if (map.generation() == 0 || !Build.claimed(release).matches("0\\.[12]\\..*")) {
       return update(since);
     }
+    return whole(map.withoutGeneration());
+  }
+
+  /** The reply to a search for the cluster, which may come from a node or a device of 0.2.0. */
+  public Frame.Builder directions(MapRequest request) {
+    ClusterMap map = current;
+    return map.generation() == 0 || request.getReadsGeneration()
+        ? update(request.getSince())
+        : whole(map.asFirstVersion());
+  }
+
+  private static Frame.Builder whole(ClusterMap map) {
     return Frame.newBuilder()
-        .setMapUpdate(Wire.bytes(MapCodec.encode(map.withoutGeneration())))
+        .setMapUpdate(Wire.bytes(MapCodec.encode(map)))
         .setMapVersion(map.version());
   }
 
   private static boolean isNewer(ClusterMap one, ClusterMap other) {
-    return one.version() > other.version();
+    return one.version() > other.version() && one.generation() >= other.generation();
   }
 }

@@ -136,7 +136,10 @@ public final class Census {
   /** Whether the node counts in a partition's quorums, or will once it has heard of this map. */
   public boolean votes(int node, int partition, ClusterMap map) {
     PartitionReport report = report(node, partition);
-    return report != null && !map.isGone(node) && report.phase() == PartitionReport.Phase.VOTING;
+    return report != null
+        && !map.isGone(node)
+        && report.phase() == PartitionReport.Phase.VOTING
+        && report.epoch() >= map.generation(); // No vote is carried into one.
   }
 
   /** Those of these nodes that vote there, could sign a receipt now, and reach each other. */

@@ -28,7 +28,7 @@ public final class Generation {
   private static final int HEAD_START = 600;
 
   /** Nodes that begin one at the same moment get different versions. */
-  private static final int LANES = 64;
+  private static final int MIN_LANES = 64;
 
   private final Charter base;
   private final List<Node> nodes;
@@ -40,8 +40,8 @@ public final class Generation {
     check(ticks > 0 && ticks < ClusterMap.MAX_VERSION / 2, "this machine's clock is wrong; set it");
     this.base = base;
     this.nodes = new ArrayList<>(base.map().nodes());
-    this.version =
-        (Math.max(ticks, base.version() + HEAD_START) / LANES + 1) * LANES + self % LANES;
+    int lanes = Math.max(MIN_LANES, 2 * Integer.highestOneBit(Math.max(self, nodes.size() - 1)));
+    this.version = (Math.max(ticks, base.version() + HEAD_START) / lanes + 1) * lanes + self;
   }
 
   /**
@@ -52,22 +52,32 @@ public final class Generation {
     if (newer.map().generation() <= own.generation()) {
       return newer;
     }
-    List<Node> merged = new ArrayList<>(newer.map().nodes());
-    for (int number = 0; number < own.nodes().size(); number++) {
-      Node known = own.nodes().get(number);
+    boolean complete = merged(newer.map(), own).equals(newer.map().nodes());
+    return complete ? newer : join(newer, own, self, now);
+  }
+
+  /**
+   * Begins one that follows a charter, and has the nodes and later keys of another map too. That
+   * also unites two that began together, once the earlier has overtaken the other's version.
+   */
+  public static Charter join(Charter base, ClusterMap other, int self, Instant now) {
+    Generation next = new Generation(base, self, now);
+    next.nodes.clear();
+    next.nodes.addAll(merged(base.map(), other));
+    return next.build();
+  }
+
+  private static List<Node> merged(ClusterMap base, ClusterMap other) {
+    List<Node> merged = new ArrayList<>(base.nodes());
+    for (int number = 0; number < other.nodes().size(); number++) {
+      Node known = other.nodes().get(number);
       if (number == merged.size()) {
         merged.add(known);
       } else if (known.serial() > merged.get(number).serial()) {
         merged.set(number, known.stamped(merged.get(number).state(), known.changed()));
       }
     }
-    if (merged.equals(newer.map().nodes())) {
-      return newer;
-    }
-    Generation next = new Generation(newer, self, now);
-    next.nodes.clear();
-    next.nodes.addAll(merged);
-    return next.build();
+    return merged;
   }
 
   /** Gives a node the keys that it was restored with. They count once they are endorsed. */

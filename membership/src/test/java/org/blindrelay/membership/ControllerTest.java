@@ -3,6 +3,7 @@ package org.blindrelay.membership;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -204,6 +205,17 @@ class ControllerTest {
     lacking.add(3);
     settle();
     assertThat(new Endangered(charter.map(), census, List.of(2)).reasons()).hasSize(1);
+  }
+
+  @Test
+  void aVoteFromBeforeAGenerationIsNoVoteInIt() {
+    settle();
+
+    charter = new Generation(charter, 0, Instant.parse("2027-01-01T00:00:00Z")).build();
+
+    assertThat(Trouble.find(charter, census)).isNotEmpty().allMatch(Trouble::waiting);
+    IntStream.range(0, 6).forEach(this::survey);
+    assertThat(Trouble.find(charter, census)).isEmpty();
   }
 
   @Test

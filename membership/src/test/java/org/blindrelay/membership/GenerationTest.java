@@ -7,6 +7,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.IntStream;
 import org.blindrelay.format.ClusterMap;
 import org.blindrelay.format.Signer;
 import org.blindrelay.membership.link.Knowledge;
@@ -60,6 +61,14 @@ class GenerationTest {
           .extracting(ClusterMap.Node::key)
           .isEqualTo(newest.map().nodes().stream().map(ClusterMap.Node::key).toList());
     }
+  }
+
+  @Test
+  void noTwoNodesOfALargeClusterBeginTheSameGeneration() {
+    Charter large = Maps.ring(200, 8);
+
+    assertThat(IntStream.range(0, 200).mapToObj(n -> new Generation(large, n, NOW).build().version()))
+        .doesNotHaveDuplicates();
   }
 
   @Test

@@ -120,7 +120,7 @@ public final class Scout implements Link.Listener {
     try {
       map = MapCodec.decode(frame.getMapUpdate().toByteArray());
       map = map.version() > known.version() || presentNode(known, tlsPin) < 0 ? map : known;
-      known.checkVouchesFor(map);
+      known.checkVouchesFor(map.withLaterEndorsementsOf(known));
     } catch (FormatException e) {
       return; // Somebody else has the address now.
     }

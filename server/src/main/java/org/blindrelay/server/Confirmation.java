@@ -5,6 +5,8 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
+import org.blindrelay.membership.Census;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.ClusterMap;
 import org.blindrelay.format.Signer;
@@ -52,7 +54,7 @@ public final class Confirmation {
   }
 
   private Charter meet(Charter newer) {
-    return Generation.meet(knowledge.map(), newer, self, Instant.now());
+    return knowledge.meet(newer, self, Instant.now());
   }
 
   /** A node that has learnt of its own later keys is no longer found by its present ones. */
@@ -109,18 +111,26 @@ public final class Confirmation {
   }
 
   /**
-   * Whether the running cluster itself rotated this node's keys, and has both other replicas of all
-   * its partitions. A generation would gain nothing there, and stop it while any node is down.
+   * Whether the running cluster itself rotated this node's keys, and both other replicas vote in
+   * all its partitions. A generation would gain nothing there, and stop it while any node is down.
    */
   private boolean livesOnWithout(ClusterMap map, Watch watch) {
     return map.nodes().get(self).serial() > map.generation()
         && watch.replies().values().stream().anyMatch(Confirmation::vouches)
-        && map.partitions().stream()
-            .filter(partition -> partition.members().contains(self))
-            .flatMap(partition -> partition.replicas().stream())
-            .filter(other -> other != self)
-            .map(other -> watch.replies().getOrDefault(other, Note.getDefaultInstance()))
-            .allMatch(Confirmation::vouches);
+        && IntStream.range(0, map.partitions().size())
+            .allMatch(partition -> doesWithout(map, partition, watch.census()));
+  }
+
+  /** A replica whose map is vouched for may still be empty, and wait for this very node. */
+  private boolean doesWithout(ClusterMap map, int partition, Census census) {
+    ClusterMap.Partition placement = map.partitions().get(partition);
+    if (!placement.members().contains(self)) {
+      return placement.replicas().stream()
+          .map(other -> census.report(other, partition))
+          .noneMatch(report -> report != null && report.waitsFor().contains(self));
+    }
+    return placement.replicas().stream()
+        .allMatch(other -> other == self || census.votes(other, partition, map));
   }
 
   private static boolean vouches(Note reply) {

@@ -12,7 +12,6 @@ import org.blindrelay.format.ClusterMap;
 import org.blindrelay.format.FormatException;
 import org.blindrelay.host.NodeConfig;
 import org.blindrelay.membership.Charter;
-import org.blindrelay.membership.Generation;
 import org.blindrelay.membership.consensus.Voter;
 import org.blindrelay.membership.link.Caller;
 import org.blindrelay.membership.link.Knowledge;
@@ -105,7 +104,7 @@ final class Membership implements Steward.Host, AutoCloseable {
 
   private Charter meet(Charter newer) {
     supervisor.node().map(Node::map).ifPresent(knowledge::learn);
-    return Generation.meet(knowledge.map(), newer, config.self(), Instant.now());
+    return knowledge.meet(newer, config.self(), Instant.now());
   }
 
   private void keep(Charter charter) {

@@ -45,13 +45,13 @@ public final class Operator implements AutoCloseable {
     ClusterLayout.require(dir);
     this.dir = Disk.attempt("find", dir, dir::toRealPath);
     this.signer = readKey(keyFile);
-    this.knowledge = new Knowledge(CharterFile.read(dir), next -> keep(dir, next));
+    this.knowledge = Knowledge.ofOperator(CharterFile.read(dir), next -> keep(dir, next), (known, next) -> Endorsements.check(dir, known, next));
     this.nodes = new Enquiries(Caller.OPERATOR, signer, knowledge);
   }
 
   /** Another operator of the same directory may have got further. */
   static synchronized void keep(Path dir, Charter charter) {
-    if (CharterFile.read(dir).version() < charter.version()) {
+    if (charter.map().isAfter(CharterFile.read(dir).map())) {
       ClusterLayout.complete(dir, charter);
       CharterFile.publish(dir, charter);
     }

@@ -7,9 +7,12 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.function.Predicate;
 import org.blindrelay.format.ClusterMap;
+import org.blindrelay.membership.Charter;
+import org.blindrelay.membership.Generation;
 import org.blindrelay.server.ClusterLayout.Host;
 import org.blindrelay.server.ClusterStatus.Member;
 import org.blindrelay.server.LocalCluster.State;
@@ -174,6 +177,50 @@ class RestoredClusterTest {
         .hasMessageContainingAll("lives on", "cluster replace");
 
     assertThat(CharterFile.read(node(0).path()).map().generation()).isZero();
+  }
+
+  @Test
+  void aBackupFromBeforeItsRotationIsTakenIfTheOtherReplicasWaitForIt() {
+    backups(0).create(node(0), 1, 0);
+    rotate(List.of(0));
+    await(dir, status -> status.serving() == 3 && status.mapVersion() == 2);
+    cluster.stop(0);
+    cluster.wipe(1);
+    cluster.start(1);
+    await(dir, status -> status.node(1).answers() && !hasTrouble(status, "backup confirm"));
+    restore(0);
+    CharterFile.write(node(0).path(), CharterFile.read(dir));
+    Disk.write(node(0).started(), "0");
+    new RestoreMark(node(1)).settledIn();
+
+    new Confirmation(node(0)).give(dir.resolve("operator.key"));
+
+    assertThat(CharterFile.read(node(0).path()).map().generation()).isPositive();
+  }
+
+  private static boolean hasTrouble(ClusterStatus status, String remedy) {
+    return status.troubles().stream().anyMatch(each -> each.remedy().contains(remedy));
+  }
+
+  @Test
+  void aFolderThatKnowsASignedRestoreFollowsALaterUnsignedOne() {
+    Path laptop = copyOfFolder("laptop");
+    Generation lost = new Generation(CharterFile.read(dir), 0, Instant.now().minusSeconds(600));
+    lost.endorse(Operator.readKey(laptop.resolve("operator.key")));
+    CharterFile.publish(laptop, lost.build());
+    Charter second = new Generation(CharterFile.read(dir), 0, Instant.now()).build();
+    cluster.down();
+    FOUNDERS.forEach(node -> CharterFile.writeConfirmed(node(node).path(), second));
+    FOUNDERS.forEach(cluster::start);
+
+    await(laptop, status -> status.mapVersion() >= second.version());
+
+    ClusterMap.Node fresh = second.map().nodes().get(1);
+    ClusterMap.Node moved = new ClusterMap.Node("host:1", "", fresh.key(), fresh.tlsPin());
+    ClusterMap.Node early = moved.endorsed(Operator.readKey(laptop.resolve("operator.key")), 1, 2);
+    ClusterMap replayed = second.map().edit().putNode(1, early).build();
+    assertThatThrownBy(() -> Endorsements.check(laptop, second.map(), replayed))
+        .hasMessageContaining("not endorsed");
   }
 
   @Test

@@ -2,6 +2,7 @@ package org.blindrelay.simulation;
 
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.blindrelay.simulation.machine.Scheduler.MILLI;
 import static org.blindrelay.simulation.machine.Scheduler.SECOND;
 
@@ -24,7 +25,13 @@ import org.blindrelay.format.Notice;
 import org.blindrelay.format.Signer;
 import org.blindrelay.format.Verifier;
 import org.blindrelay.membership.Census;
+import org.blindrelay.membership.Charter;
 import org.blindrelay.membership.Endangered;
+import org.blindrelay.membership.Generation;
+import java.time.Instant;
+import org.blindrelay.format.MapCodec;
+import org.blindrelay.reconcile.Wire;
+import org.blindrelay.sync.FileReceipts;
 import org.blindrelay.replica.PartitionReport;
 import org.blindrelay.replica.PartitionReport.Phase;
 import org.blindrelay.simulation.machine.Disk;
@@ -367,6 +374,89 @@ class MoveStoriesTest {
     await(() -> replicas.stream().allMatch(one -> one.disk().bodies().size() == held + 1));
     quay.upToDate(quay.anna);
     assertThat(Quay.core(quay.anna).map()).isEqualTo(world.map);
+  }
+
+  @Test
+  void aDeviceFollowsASecondRestoreThatHasEarlierSerialsAndStillRefusesRotatedKeys() {
+    Charter backup = Charter.founding(world.map);
+    Instant now = Instant.parse("2027-01-01T00:00:00Z");
+    Generation first = new Generation(backup, 0, now);
+    first.endorse(world.operator);
+    ClusterMap signed = first.build().map();
+    List.of(quay.anna, quay.ben).forEach(tablet -> Quay.core(tablet).adopt(signed));
+    world.decided(new Generation(backup, 0, now.plusSeconds(600)).build().map());
+    world.servers.forEach(server -> server.adopt(world.map));
+    quay.scheduler.sleep(10 * SECOND);
+    List<Frame> receipts = new ArrayList<>();
+    receipts.add(Frame.newBuilder().setMapUpdate(Wire.bytes(MapCodec.encode(world.map))).build());
+    quay.loses =
+        (from, frame) ->
+            frame.hasReceipt() && Quay.sends(quay.anna, from.other()) && !receipts.add(frame);
+    quay.edit(quay.ben, space, 1);
+    quay.meet(quay.anna, quay.ben);
+
+    quay.upToDate(quay.anna);
+    assertThat(new FileReceipts(Quay.core(quay.ben)).read(() -> Quay.file(receipts)).changes())
+        .isOne();
+    replace(0);
+    quay.upToDate(quay.anna);
+
+    ClusterMap kept = Quay.core(quay.anna).map();
+    assertThat(kept.partitions()).isEqualTo(world.map.partitions());
+    ClusterMap.Node rotated =
+        world.newEntry(1, Signer.generate(new Random(1))).endorsed(world.operator, 1, 2);
+    ClusterMap replayed = world.map.edit().putNode(1, rotated).build();
+    assertThatThrownBy(() -> kept.checkVouchesFor(replayed)).hasMessageContaining("not endorsed");
+  }
+
+  @Test
+  void aSearchThatCannotReadAGenerationStillFindsARestoredCluster() {
+    Generation restored = new Generation(Charter.founding(world.map), 0, Instant.parse("2027-01-01T00:00:00Z"));
+    for (Server server : world.servers) {
+      Signer key = Signer.generate(quay.scheduler.random);
+      world.nodeKeys.set(server.node(), key);
+      restored.restoreKeys(server.node(), world.newEntry(server.node(), key));
+    }
+    restored.endorse(world.operator);
+    world.decided(restored.build().map());
+    for (Server server : world.servers) {
+      server.configure();
+      server.kill(quay.scheduler.now());
+    }
+    quay.scheduler.sleep(10 * SECOND);
+    List<ClusterMap> replies = new ArrayList<>();
+    world.network.tap(
+        (from, frame) -> {
+          if (frame.hasMapUpdate() && Quay.sends(quay.anna, from.other())) {
+            replies.add(MapCodec.decode(frame.getMapUpdate().toByteArray()));
+          }
+          Frame.Builder older = frame.toBuilder();
+          return List.of(
+              frame.hasMapRequest()
+                  ? older.setMapRequest(frame.getMapRequest().toBuilder().clearReadsGeneration()).build()
+                  : frame);
+        });
+
+    quay.upToDate(quay.anna);
+
+    assertThat(replies.get(0).generation()).isZero();
+    assertThat(replies.get(0).version()).as("no node would adopt it").isOne();
+    assertThat(Quay.core(quay.anna).map()).isEqualTo(world.map);
+  }
+
+  @Test
+  void aNodeTakesNoMapOfAnEarlierGenerationHoweverHighItsVersion() {
+    Charter backup = Charter.founding(world.map);
+    Instant now = Instant.parse("2027-01-01T00:00:00Z");
+    ClusterMap later = new Generation(backup, 1, now).build().map();
+    Server server = world.servers.get(1);
+    server.adopt(later);
+    quay.scheduler.sleep(SECOND);
+
+    server.adopt(new Generation(backup, 0, now).build().map().edit().build().edit().build());
+    quay.scheduler.sleep(SECOND);
+
+    assertThat(server.map()).isEqualTo(later);
   }
 
   @Test

@@ -219,7 +219,7 @@ final class Dialling {
 
     @Override
     public void found(ClusterMap map, int node) {
-      host.adopt(map);
+      host.adopt(map.withLaterEndorsementsOf(host.map()));
       scout.stop();
       rotation.goOnFrom(node);
       unopened = 0;

@@ -47,7 +47,8 @@ public final class FileReceipts {
       for (Frame frame = reader.next(); frame != null; frame = reader.next()) {
         int node = frame.getNode();
         if (frame.hasMapUpdate()) {
-          ClusterMap carried = MapCodec.decode(frame.getMapUpdate().toByteArray());
+          ClusterMap carried =
+              MapCodec.decode(frame.getMapUpdate().toByteArray()).withLaterEndorsementsOf(known);
           known.checkVouchesFor(carried, number -> isOutdated(known, carried, number));
           map = carried;
           NodeKeys.keep(keys, carried, known);

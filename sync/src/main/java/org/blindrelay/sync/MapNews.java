@@ -82,8 +82,7 @@ final class MapNews {
     if (frame.getMapVersion() > known.version() || mayGoBack) {
       ClusterMap map;
       try {
-        map = MapCodec.apply(known, update);
-        known.checkVouchesFor(map);
+        map = known.follow(MapCodec.apply(known, update));
       } catch (FormatException e) {
         if (MapCodec.isWhole(update)) {
           events.drop("its cluster map cannot be used: " + e.getMessage() + ADVICE);

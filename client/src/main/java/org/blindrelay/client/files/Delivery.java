@@ -51,7 +51,10 @@ public final class Delivery {
   /** The most that one trip has carried since anything was stored. */
   private long mostCarried;
 
+  /** As the cluster has it, so that updates fit; and with the latest endorsements seen. */
   private ClusterMap map;
+
+  private ClusterMap vouching;
   private long countedFrom = System.nanoTime();
   private long writtenVersion;
   private long changes;
@@ -60,6 +63,7 @@ public final class Delivery {
   public Delivery(Dialer dialer, ClusterMap map, FrameWriter out, @Nullable Duration timeout) {
     this.dialer = dialer;
     this.map = map;
+    this.vouching = map;
     this.out = out;
     this.timeout = timeout;
   }
@@ -104,8 +108,8 @@ public final class Delivery {
 
   void learn(Frame update) {
     ClusterMap newer = MapCodec.apply(map, update.getMapUpdate().toByteArray());
-    map.checkVouchesFor(newer);
     FormatException.check(newer.version() > map.version(), "its cluster map is older");
+    vouching = vouching.follow(newer);
     map = newer;
   }
 

@@ -103,13 +103,13 @@ public final class Callee implements Link.Listener {
         service.mayBeBehind();
       }
       // The map is public. With it, a node that was away learns that it has left, or has new keys.
-      turnAway(link, note.getVersion(), "the caller's key is not that of a node in the map");
+      turnAway(link, knowledge.sharedWith(note), "the caller's key is not that of a node in the map");
     }
   }
 
   private void serve(Link link, Note note, PublicKey key) {
     if (!key.equals(keyOf(caller))) {
-      turnAway(link, note.getVersion(), "the caller's key is no longer in the map");
+      turnAway(link, knowledge.sharedWith(note), "the caller's key is no longer in the map");
       return;
     }
     if (caller != Caller.OPERATOR || service.learnsFromOperator()) {
@@ -119,7 +119,7 @@ public final class Callee implements Link.Listener {
         caller,
         note,
         reply ->
-            Pieces.send(link, knowledge.stamp(reply.setCall(note.getCall()), note.getVersion())));
+            Pieces.send(link, knowledge.stamp(reply.setCall(note.getCall()), knowledge.sharedWith(note))));
   }
 
   private @Nullable PublicKey keyOf(int who) {

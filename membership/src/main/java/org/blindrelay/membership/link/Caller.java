@@ -154,7 +154,7 @@ public final class Caller implements Calls {
       if (note == null) {
         return;
       }
-      theirs = note.getVersion();
+      theirs = knowledge.sharedWith(note);
       knowledge.learnFrom(note);
       if (note.hasChallenge() && !proven) {
         prove(note);

@@ -1,11 +1,14 @@
 package org.blindrelay.membership.link;
 
+import java.time.Instant;
 import java.util.List;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import org.blindrelay.format.ClusterMap;
 import org.blindrelay.format.FormatException;
 import org.blindrelay.membership.Charter;
+import org.blindrelay.membership.Generation;
 import org.blindrelay.wire.control.Note;
 
 /**
@@ -15,6 +18,7 @@ import org.blindrelay.wire.control.Note;
 public final class Knowledge {
   private final Consumer<Charter> keep;
   private final UnaryOperator<Charter> meet;
+  private final BiConsumer<ClusterMap, ClusterMap> check;
   private volatile Charter charter;
   private volatile ClusterMap map;
   private volatile ClusterMap sighted;
@@ -26,11 +30,34 @@ public final class Knowledge {
 
   /** Also takes what a newer charter is turned into before it is checked. */
   public Knowledge(Charter charter, Consumer<Charter> keep, UnaryOperator<Charter> meet) {
+    this(charter, keep, meet, ClusterMap::checkVouchesFor);
+  }
+
+  private Knowledge(
+      Charter charter,
+      Consumer<Charter> keep,
+      UnaryOperator<Charter> meet,
+      BiConsumer<ClusterMap, ClusterMap> check) {
+    this.check = check;
     this.meet = meet;
     this.charter = charter;
     this.map = charter.map();
     this.sighted = charter.map();
     this.keep = keep;
+  }
+
+  /** Also takes what refuses the step from one map to the next. */
+  public static Knowledge ofOperator(
+      Charter charter, Consumer<Charter> keep, BiConsumer<ClusterMap, ClusterMap> check) {
+    return new Knowledge(charter, keep, newer -> newer, check);
+  }
+
+  /** What node {@code self} makes of a later charter. Its version never goes back. */
+  public Charter meet(Charter later, int self, Instant now) {
+    boolean overtaken = map.generation() < later.map().generation() && map.version() >= later.version();
+    return overtaken || charter.version() >= later.version()
+        ? Generation.join(charter, later.map(), self, now)
+        : Generation.meet(map, later, self, now);
   }
 
   /** Any thread may call. */
@@ -44,7 +71,7 @@ public final class Knowledge {
   }
 
   public synchronized void learn(ClusterMap newer) {
-    map = newer.version() > map.version() ? newer : map;
+    map = newer.isAfter(map) ? newer : map;
   }
 
   /**
@@ -63,9 +90,9 @@ public final class Knowledge {
   }
 
   public void learn(Charter newer) {
-    if (newer.version() > charter.version()) {
+    if (newer.map().isAfter(charter.map())) {
       Charter decided = meet.apply(newer);
-      charter.map().checkVouchesFor(decided.map());
+      check.accept(charter.map(), decided.map());
       keep.accept(decided);
       learn(decided.map());
       charter = decided;
@@ -76,7 +103,9 @@ public final class Knowledge {
    * Takes the charter that rides on a note. One that does not fit is sent again from our version.
    */
   void learnFrom(Note note) {
-    if (note.hasNews() && note.getVersion() > charter.version()) {
+    if (note.hasNews()
+        && (note.getVersion() > charter.version()
+            || note.getGeneration() > charter.map().generation())) {
       try {
         learn(Charter.apply(charter, note.getNews()));
       } catch (FormatException ignored) {
@@ -85,10 +114,15 @@ public final class Knowledge {
     }
   }
 
+  /** The version of our charter that a note's sender has. An earlier generation has none. */
+  long sharedWith(Note note) {
+    return note.getGeneration() < charter.map().generation() ? 0 : note.getVersion();
+  }
+
   /** Adds our version to a note, and what a receiver at an older one lacks. */
   Note.Builder stamp(Note.Builder note, long theirs) {
     Charter ours = charter;
-    note.setVersion(ours.version());
+    note.setVersion(ours.version()).setGeneration(ours.map().generation());
     return theirs < ours.version() ? note.setNews(ours.since(theirs)) : note;
   }
 }

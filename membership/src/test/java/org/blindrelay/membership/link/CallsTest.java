@@ -21,14 +21,22 @@ import org.blindrelay.wire.control.Note;
 import org.blindrelay.wire.control.Order;
 import org.blindrelay.wire.control.Raft;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import java.time.Instant;
+import org.blindrelay.membership.Generation;
 
 /** Calls to node 0, over links in memory. */
 class CallsTest implements Callee.Service {
+  private static final Instant NOW = Instant.parse("2027-01-01T00:00:00Z");
+
   private final TestLoop loop = new TestLoop();
   private final Random random = new Random(1);
   private final Charter founding = Maps.ring(4, 8);
-  private final Knowledge callee = new Knowledge(founding, charter -> {});
-  private final Knowledge caller = new Knowledge(founding, charter -> {});
+  private final Knowledge callee =
+      new Knowledge(founding, charter -> {}, later -> this.callee.meet(later, 0, NOW));
+  private final Knowledge caller =
+      new Knowledge(founding, charter -> {}, later -> this.caller.meet(later, 1, NOW));
   private final List<Integer> served = new ArrayList<>();
   private final List<Frame> overheard = new ArrayList<>();
 
@@ -62,6 +70,24 @@ class CallsTest implements Callee.Service {
     callee.learn(after(callee.charter(), Order.newBuilder().addResume(3)));
     call(1, Maps.signer(1), Calls.done());
     assertThat(caller.charter().version()).isEqualTo(3);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, true", "1, false", "5, true", "5, false"})
+  void generationsThatBeganTogetherEndAsOneThatKeepsTheDecisions(int decisions, boolean calling) {
+    Charter busy = new Generation(founding, 0, NOW).build();
+    for (int seconds = 1; seconds <= decisions; seconds++) {
+      busy = after(busy, Order.newBuilder().setReplaceAfterSeconds(seconds));
+    }
+    (calling ? caller : callee).learn(busy);
+    (calling ? callee : caller).learn(new Generation(founding, 1, NOW).build());
+
+    call(1, Maps.signer(1), Calls.done());
+    call(1, Maps.signer(1), Calls.done());
+
+    assertThat(callee.charter()).isEqualTo(caller.charter());
+    assertThat(callee.charter().map().generation()).isGreaterThan(busy.version());
+    assertThat(callee.charter().replaceAfterSeconds()).isEqualTo(decisions);
   }
 
   @Test
