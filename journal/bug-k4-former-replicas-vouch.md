@@ -23,7 +23,8 @@ A node with an empty store voted at once, and vouched for restored ones. Three t
 - A fresh copy of a node's keys has no such file, and cannot be told from a node of a new cluster. It is a *novice*: it votes, but vouches for nobody until it has met a node that was not restored.
   So it no longer lets two backups pass for the cluster.
 
-I first let novices vouch only once *all* whom they asked were unrestored. Then a new cluster that lost one disk in its first seconds would have had nobody to vouch, so I dropped that before running it.
+I first let novices vouch only once *all* whom they asked were unrestored. Then a new cluster that lost one disk in its first seconds would have had nobody to vouch, so I dropped that before running it. Two novices then vouched for
+each other, so [a later fix](bug-ops-13-unstarted-folders-vouch-for-a-backup.md) took that rule after all.
 
 The cost is one more command after all stores are lost, and up to three calls by each node at its first start. The test is
 `RestoredClusterTest.nodesThatLostTheirStoresVouchForNobodyAndWaitForTheOperator`. I saw it fail with the fix taken out.

@@ -54,6 +54,7 @@ final class Faults {
   private final Set<Integer> ranSinceBackup = ConcurrentHashMap.newKeySet();
   private final Map<Integer, Long> lostDataAt = new ConcurrentHashMap<>();
   private int lostData = -1;
+  private int wipes;
   private boolean repairing;
 
   Faults(
@@ -202,7 +203,12 @@ final class Faults {
       firstVotes.diskReplaced(node);
     }
     if (kind == Kind.WIPE) {
-      cluster.wipe(node);
+      // A node that knows of its loss starts in another way than one with bare keys.
+      if (wipes++ % 2 == 0) {
+        cluster.loseStore(node);
+      } else {
+        cluster.wipe(node);
+      }
       lostDataAt.put(node, record.now());
     } else if (kind == Kind.ROLL_BACK) {
       cluster.restore(node);

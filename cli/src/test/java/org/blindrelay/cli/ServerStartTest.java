@@ -35,6 +35,13 @@ class ServerStartTest {
   }
 
   @Test
+  void theDailyBackupNeverGoesToTheNodesOwnDiskForWantOfAMount() {
+    assertThat(Checkout.ROOT.resolve("deploy/blindrelay-backup.service"))
+        .content()
+        .contains("--to /var/backups/blindrelay\n", "AssertPathIsMountPoint=/var/backups/blindrelay\n");
+  }
+
+  @Test
   void noServerInheritsAPassphrase() throws IOException {
     Shell shell = new Shell(dir);
     shell.ok("export BLINDRELAY_NEW_PASSPHRASE=other\n" + Harbour.example());

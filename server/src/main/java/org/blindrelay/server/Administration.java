@@ -115,7 +115,7 @@ public final class Administration {
 
   /** Waits for draining nodes to empty, and takes them out for good. They then stop. */
   public void retire(List<Integer> nodes) {
-    await(status -> areEmpty(nodes, status) && nodes.stream().noneMatch(n -> sits(n, status)));
+    await(status -> areEmpty(nodes) && nodes.stream().noneMatch(n -> sits(n, status)));
     operator.order(Order.newBuilder().addAllRetire(nodes));
     nodes.forEach(operator::tell);
   }
@@ -223,10 +223,10 @@ public final class Administration {
 
   /** Waits until no partition names these nodes, and they have no copy that may be needed. */
   public void awaitEmpty(List<Integer> nodes) {
-    await(status -> areEmpty(nodes, status));
+    await(status -> areEmpty(nodes));
   }
 
-  private boolean areEmpty(List<Integer> nodes, ClusterStatus status) {
+  private boolean areEmpty(List<Integer> nodes) {
     Charter charter = operator.charter();
     int[] loads = charter.loads();
     List<Integer> left = nodes.stream().filter(node -> loads[node] > 0).toList();
@@ -237,7 +237,7 @@ public final class Administration {
     }
     return left.isEmpty()
         && nodes.stream().noneMatch(operator.census()::handsOver)
-        && nodes.stream().noneMatch(node -> status.node(node).needed());
+        && nodes.stream().noneMatch(node -> Endangered.byRetiring(node, charter.map(), operator.census()));
   }
 
   private void await(Predicate<ClusterStatus> done) {

@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.blindrelay.format.BlindrelayException;
+import org.blindrelay.format.ClusterMap;
 import org.blindrelay.host.NodeConfig;
 import org.blindrelay.store.rocksdb.RocksBackups;
 import org.jspecify.annotations.Nullable;
@@ -111,11 +112,13 @@ public final class Backups {
     if (!store.isEmpty()) {
       throw new BlindrelayException(node.data() + " is not empty; move it away first");
     }
-    if (Files.exists(node.path().resolve(NodeDirectory.IDENTITY_FILE))) {
+    boolean hasKeys = Files.exists(node.path().resolve(NodeDirectory.IDENTITY_FILE));
+    boolean heir = hasKeys && !backup.of.equals(nameOf(node)) && mayInherit(node);
+    if (hasKeys && !heir) {
       requireSame(backup.of, nameOf(node));
     }
     Path partial = store.partial();
-    Map<String, String> saved = files.read();
+    Map<String, String> saved = heir ? Map.of() : files.read();
     try {
       Disk.createFolder(partial);
       stores.restore(backup.id, partial);
@@ -131,6 +134,19 @@ public final class Backups {
       store.clearPartial();
     }
     return backup;
+  }
+
+  /**
+   * Whether these are of a node that a restored cluster has forgotten, and that one is new. The
+   * forgotten node cannot join once its number is given out again, but any node hands over a store.
+   */
+  private boolean mayInherit(NodeDirectory node) {
+    ClusterMap map = CharterFile.read(node.path()).map();
+    NodeDirectory forgotten = new NodeDirectory(dir.resolve("node"));
+    return map.generation() > 0
+        && !Files.exists(node.started())
+        && CharterFile.read(forgotten.path()).map().cluster().equals(map.cluster())
+        && forgotten.numberIn(map) < 0;
   }
 
   /** Old backups are cleared away by the names of their folders, so those must be its own. */

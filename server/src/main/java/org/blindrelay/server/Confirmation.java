@@ -43,6 +43,7 @@ public final class Confirmation {
   public Confirmation(NodeDirectory node) {
     this.node = node;
     this.knowledge = new Knowledge(CharterFile.read(node.path()), next -> {}, this::meet);
+    node.takeUpNextIdentity(knowledge.map());
     this.self = numberOf(node, knowledge.map());
     Path path = node.path().toAbsolutePath().normalize();
     Path parent = path.getParent();
@@ -75,6 +76,9 @@ public final class Confirmation {
     RestoreMark mark = new RestoreMark(node);
     Path key = keyFile == null ? keyBeside() : keyFile;
     Watch watch = survey(self, node.signer());
+    if (node.takeUpNextIdentity(knowledge.charter().map())) {
+      watch = survey(self, node.signer());
+    }
     if (key != null && node.numberIn(knowledge.charter().map()) != self) {
       watch = survey(Caller.OPERATOR, Operator.readKey(key)); // Nobody answers retired keys.
     }

@@ -6,10 +6,15 @@ import java.util.List;
 
 /** Empties a node's disk, or takes it back in time. The node must be down. */
 record DiskFaults(NodeDirectory node) {
-  /** Deletes its data, what it holds as a voter, and the sign that it ever had a store. */
-  void wipe() {
+  /** Deletes its data, and what it holds as a voter. */
+  void loseStore() {
     Disk.deleteTree(node.data());
     Disk.deleteTree(node.consensus());
+  }
+
+  /** Also deletes the sign that it ever had a store. */
+  void wipe() {
+    loseStore();
     Disk.deleteTree(node.started());
   }
 

@@ -286,6 +286,12 @@ public final class LocalCluster {
     new DiskFaults(directory(node)).wipe();
   }
 
+  /** The same, but it knows that it had a store, and so waits for another to vouch for its map. */
+  public void loseStore(int node) {
+    kill(node);
+    new DiskFaults(directory(node)).loseStore();
+  }
+
   /** Kills a node and copies its data, in place of any earlier backup. It stays down. */
   public void backup(int node) {
     kill(node);

@@ -119,8 +119,8 @@ public record NodeDirectory(Path path) {
         .build();
   }
 
-  /** Replaces the node's keys with the prepared ones, if the map names those. */
-  void takeUpNextIdentity(ClusterMap map) {
+  /** Replaces the node's keys with the prepared ones, if the map names those. Says if it did. */
+  boolean takeUpNextIdentity(ClusterMap map) {
     Path next = path.resolve(NEXT_IDENTITY_FILE);
     if (Files.exists(next)) {
       PublicKey key = signer(read(NEXT_IDENTITY_FILE, Identity.class)).publicKey();
@@ -128,8 +128,10 @@ public record NodeDirectory(Path path) {
         Path file = path.resolve(IDENTITY_FILE);
         Disk.attempt("replace", file, () -> Files.move(next, file, ATOMIC_MOVE));
         Log.line("took up the new key and certificate");
+        return true;
       }
     }
+    return false;
   }
 
   private Identity identityOnce(String name) {

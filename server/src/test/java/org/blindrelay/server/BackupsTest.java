@@ -9,6 +9,18 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.time.Instant;
+import org.blindrelay.format.ClusterMap;
+import org.blindrelay.format.PublicKey;
+import org.blindrelay.format.Signer;
+import org.blindrelay.membership.Census;
+import org.blindrelay.membership.Charter;
+import org.blindrelay.membership.Generation;
+import org.blindrelay.membership.Orders;
+import org.blindrelay.reconcile.Wire;
+import org.blindrelay.wire.control.Keys;
+import org.blindrelay.wire.control.Order;
+
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.blindrelay.store.Batch;
@@ -51,6 +63,62 @@ class BackupsTest {
     backups.restore(target, null);
 
     assertThat(target.data().resolve("segments/leftover")).doesNotExist();
+  }
+
+  @Test
+  void aBackupFromTheMiddleOfARotationIsConfirmedUnderItsNewKeys() {
+    Keys next = node.prepareNextIdentity();
+    Charter founded = CharterFile.read(node.path());
+    ClusterMap.Node old = founded.map().nodes().get(0);
+    PublicKey key = PublicKey.fromBytes(next.getKey().toByteArray());
+    ClusterMap.Node fresh = new ClusterMap.Node(old.address(), "", key, Wire.hash(next.getTlsPin()));
+    backUp(7);
+    NodeDirectory target = new NodeDirectory(dir.resolve("target"));
+    backups.restore(target, null);
+    CharterFile.write(target.path(), put(founded, 0, fresh, 2));
+
+    assertThat(new Confirmation(target).give(null)).isEqualTo(Confirmation.Outcome.UNSIGNED);
+
+    assertThat(target.numberIn(CharterFile.read(target.path()).map())).isZero();
+  }
+
+  @Test
+  void theBackupOfANodeWhoseNumberWasGivenOutAgainGoesIntoANewNode() {
+    Charter founded = CharterFile.read(node.path());
+    NodeDirectory founder = node;
+    node = laidOut("forgotten", founded, 1);
+    backUp(7);
+    Charter restored = new Generation(founded, 0, Instant.now()).build();
+    long serial = restored.map().firstSerial();
+    Charter grown = CharterFile.read(laidOut("successor", restored, serial).path());
+    NodeDirectory target = laidOut("target", grown, serial);
+    String keys = Disk.read(target.path().resolve(NodeDirectory.IDENTITY_FILE));
+    NodeDirectory mistaken = laidOut("mistaken", CharterFile.read(node.path()), 1);
+
+    backups.restore(target, null);
+
+    assertThat(target.store().exists()).isTrue();
+    assertThat(target.path().resolve(NodeDirectory.IDENTITY_FILE)).hasContent(keys);
+    for (NodeDirectory other : List.of(founder, mistaken)) {
+      assertThatThrownBy(() -> backups.restore(other, null)).hasMessageContaining("of its own");
+    }
+  }
+
+  /** The folder of one more node. */
+  private NodeDirectory laidOut(String name, Charter charter, long serial) {
+    NodeDirectory added = new NodeDirectory(dir.resolve(name));
+    ClusterMap.Node entry = added.create(ClusterLayout.Host.parse(name + ":1"));
+    CharterFile.publish(added.path(), put(charter, charter.map().nodes().size(), entry, serial));
+    Disk.write(
+        added.path().resolve(NodeDirectory.ORGANIZATION_FILE),
+        Disk.read(dir.resolve("c").resolve(NodeDirectory.ORGANIZATION_FILE)));
+    return added;
+  }
+
+  private Charter put(Charter charter, int number, ClusterMap.Node entry, long serial) {
+    Signer operator = Operator.readKey(dir.resolve("c/operator.key"));
+    Order.Entry put = Orders.entry(number, entry.endorsed(operator, number, serial));
+    return Orders.apply(charter, Order.newBuilder().addPut(put).build(), new Census());
   }
 
   @Test

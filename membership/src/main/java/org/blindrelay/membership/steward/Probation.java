@@ -2,9 +2,12 @@ package org.blindrelay.membership.steward;
 
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.blindrelay.format.ClusterMap;
+import org.blindrelay.membership.Charter;
 import org.blindrelay.membership.consensus.Voter;
 import org.blindrelay.wire.control.Note;
 
@@ -14,18 +17,21 @@ import org.blindrelay.wire.control.Note;
  * map refuses a caller that has left, and otherwise leaves it with a charter as new as its own.
  *
  * <p>A <em>novice</em>, whose folder never had a store, may be the bare keys of one more such node.
- * It votes, but vouches for nobody until it has met a node that was not restored.
+ * It votes, but vouches for nobody until it has met a node that does. In a new cluster there is
+ * none, so a voter also settles in once all that hold partitions have answered as novices.
  */
 final class Probation {
   private static final long ASK_EVERY_MILLIS = 500;
   private static final long NOVICE_ASKS_EVERY_MILLIS = 2000;
   private static final long ANSWER_MILLIS = 5000;
   private static final int ASKED_AT_ONCE = 3;
+  private static final int COUNTED_AT_ONCE = 64;
 
   private final int self;
   private final Voter.Surroundings world;
   private final Steward.Host host;
   private final Runnable passed;
+  private final Set<Integer> novices = new HashSet<>();
   private boolean over;
 
   Probation(int self, Voter.Surroundings world, Steward.Host host, Runnable passed) {
@@ -49,27 +55,53 @@ final class Probation {
     if (over && !host.isNovice()) {
       return;
     }
-    ClusterMap map = world.knowledge().map();
-    List<Integer> others = new ArrayList<>();
-    IntStream.range(0, map.nodes().size())
-        .filter(node -> node != self && !map.isGone(node))
-        .forEach(others::add);
-    Collections.shuffle(others, world.random());
-    for (int node : others.subList(0, Math.min(ASKED_AT_ONCE, others.size()))) {
-      world.calls().call(node, Note.newBuilder().setSurvey(true), ANSWER_MILLIS, this::heard);
+    Charter charter = world.knowledge().charter();
+    boolean votes = charter.voters().contains(self);
+    if (!over) {
+      askSome(IntStream.range(0, world.knowledge().map().nodes().size()).boxed().toList(), ASKED_AT_ONCE);
+    } else {
+      askSome(charter.voters(), 1);
+      askSome(votes ? uncounted() : List.of(), COUNTED_AT_ONCE);
     }
-    world.loop().after(over ? NOVICE_ASKS_EVERY_MILLIS : ASK_EVERY_MILLIS, this::ask);
+    world.loop().after(over && !votes ? NOVICE_ASKS_EVERY_MILLIS : ASK_EVERY_MILLIS, this::ask);
   }
 
-  private void heard(Note reply) {
+  private void askSome(List<Integer> nodes, int most) {
+    List<Integer> others = new ArrayList<>(nodes);
+    others.removeIf(node -> node == self || world.knowledge().map().isGone(node));
+    Collections.shuffle(others, world.random());
+    for (int node : others.subList(0, Math.min(most, others.size()))) {
+      Note.Builder survey = Note.newBuilder().setSurvey(true);
+      world.calls().call(node, survey, ANSWER_MILLIS, reply -> heard(node, reply));
+    }
+  }
+
+  /** The others that hold partitions, and have not answered as novices. */
+  private List<Integer> uncounted() {
+    Charter charter = world.knowledge().charter();
+    int[] loads = charter.loads();
+    return IntStream.range(0, loads.length)
+        .filter(node -> node != self && loads[node] > 0 && !charter.map().isGone(node))
+        .filter(node -> !novices.contains(node))
+        .boxed()
+        .toList();
+  }
+
+  private void heard(int node, Note reply) {
     ClusterMap known = world.knowledge().charter().map();
-    if (reply.hasCondition()
-        && !reply.getCondition().getRestored()
-        && reply.getVersion() <= known.version()
-        && !known.isGone(self)) {
+    if (!reply.hasCondition()
+        || reply.getCondition().getRestored()
+        || reply.getVersion() > known.version()
+        || known.isGone(self)) {
+      return;
+    }
+    if (!reply.getCondition().getNovice()) {
       host.settledIn();
-      if (!reply.getCondition().getNovice()) {
-        pass();
+      pass();
+    } else {
+      novices.add(node);
+      if (over && uncounted().isEmpty()) {
+        host.settledIn();
       }
     }
   }

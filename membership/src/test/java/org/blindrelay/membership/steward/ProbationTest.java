@@ -1,0 +1,119 @@
+package org.blindrelay.membership.steward;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import org.blindrelay.membership.Charter;
+import org.blindrelay.membership.Maps;
+import org.blindrelay.membership.TestLoop;
+import org.blindrelay.membership.consensus.Voter;
+import org.blindrelay.membership.link.Calls;
+import org.blindrelay.membership.link.Knowledge;
+import org.blindrelay.wire.control.Condition;
+import org.blindrelay.wire.control.Keys;
+import org.blindrelay.wire.control.Note;
+import org.junit.jupiter.api.Test;
+
+/** A node whose folder never had a store, among others that answer as they are told to. */
+class ProbationTest implements Steward.Host {
+  private static final Condition NOVICE = Condition.newBuilder().setNovice(true).build();
+  private static final Condition RESTORED = Condition.newBuilder().setRestored(true).build();
+  private static final Condition SETTLED = Condition.getDefaultInstance();
+
+  private final TestLoop loop = new TestLoop();
+  private final Map<Integer, Condition> running = new HashMap<>();
+  private final List<Integer> asked = new ArrayList<>();
+  private boolean novice = true;
+
+  @Test
+  void anotherNoviceDoesNotMakeItFitToVouchForABackup() {
+    running.put(2, NOVICE);
+    start(Maps.ring(3, 4), 1);
+    loop.run(10_000);
+    running.put(0, RESTORED);
+    loop.run(10_000);
+    assertThat(novice).isTrue();
+
+    running.put(0, SETTLED);
+    loop.run(1000);
+    assertThat(novice).isFalse();
+  }
+
+  @Test
+  void aVoterKnowsANewClusterOnceEveryNodeHasAnsweredAsANovice() {
+    for (int node = 1; node < 199; node++) {
+      running.put(node, NOVICE);
+    }
+    start(Maps.ring(200, 200), 0);
+    loop.run(10_000);
+    assertThat(novice).isTrue();
+
+    running.put(199, NOVICE);
+    loop.run(1000);
+    assertThat(novice).isFalse();
+  }
+
+  @Test
+  void anyOtherNoviceAsksOnlyTheVoters() {
+    Charter charter = Maps.ring(200, 200);
+    charter.voters().forEach(voter -> running.put(voter, NOVICE));
+    start(charter, 100);
+    loop.run(10_000);
+    assertThat(asked).isSubsetOf(charter.voters());
+
+    charter.voters().forEach(voter -> running.put(voter, SETTLED));
+    loop.run(3000);
+    assertThat(novice).isFalse();
+  }
+
+  private void start(Charter charter, int self) {
+    Calls calls =
+        (node, request, timeout, reply) -> {
+          asked.add(node);
+          Condition condition = running.get(node);
+          Note.Builder note =
+              condition == null ? Calls.failure("down") : Note.newBuilder().setCondition(condition);
+          loop.after(10, () -> reply.accept(note.setVersion(1).build()));
+        };
+    Knowledge knowledge = new Knowledge(charter, next -> {});
+    Voter.Surroundings world = new Voter.Surroundings(loop, calls, null, knowledge, new Random(1));
+    new Probation(self, world, this, () -> {}).ask();
+  }
+
+  @Override
+  public boolean isNovice() {
+    return novice;
+  }
+
+  @Override
+  public void settledIn() {
+    novice = false;
+  }
+
+  @Override
+  public boolean isRestored() {
+    return false;
+  }
+
+  @Override
+  public void vouchedFor(long version) {}
+
+  @Override
+  public Condition.Builder condition(boolean withLag) {
+    throw new AssertionError();
+  }
+
+  @Override
+  public boolean isServing() {
+    throw new AssertionError();
+  }
+
+  @Override
+  public Keys makeKeys() {
+    throw new AssertionError();
+  }
+}
