@@ -38,7 +38,8 @@ class ServerStartTest {
   void theDailyBackupNeverGoesToTheNodesOwnDiskForWantOfAMount() {
     assertThat(Checkout.ROOT.resolve("deploy/blindrelay-backup.service"))
         .content()
-        .contains("--to /var/backups/blindrelay\n", "AssertPathIsMountPoint=/var/backups/blindrelay\n");
+        .contains(
+            "--to /var/backups/blindrelay\n", "AssertPathIsMountPoint=/var/backups/blindrelay\n");
   }
 
   @Test

@@ -67,7 +67,8 @@ class GenerationTest {
   void noTwoNodesOfALargeClusterBeginTheSameGeneration() {
     Charter large = Maps.ring(200, 8);
 
-    assertThat(IntStream.range(0, 200).mapToObj(n -> new Generation(large, n, NOW).build().version()))
+    assertThat(
+            IntStream.range(0, 200).mapToObj(n -> new Generation(large, n, NOW).build().version()))
         .doesNotHaveDuplicates();
   }
 

@@ -137,7 +137,8 @@ final class Inbound implements Link.Listener {
 
   private void sendMap(Link link, MapRequest request) {
     if (request.getCluster().equals(Wire.bytes(config.map().cluster()))) {
-      link.send((nodeKey == null ? maps.directions(request) : maps.update(request.getSince())).build());
+      link.send(
+          (nodeKey == null ? maps.directions(request) : maps.update(request.getSince())).build());
     }
   }
 

@@ -237,7 +237,8 @@ public final class Administration {
     }
     return left.isEmpty()
         && nodes.stream().noneMatch(operator.census()::handsOver)
-        && nodes.stream().noneMatch(node -> Endangered.byRetiring(node, charter.map(), operator.census()));
+        && nodes.stream()
+            .noneMatch(node -> Endangered.byRetiring(node, charter.map(), operator.census()));
   }
 
   private void await(Predicate<ClusterStatus> done) {

@@ -18,7 +18,9 @@ final class Endorsements {
   static synchronized void check(Path dir, ClusterMap known, ClusterMap next) {
     Path file = dir.resolve(NAME);
     ClusterMap latest =
-        Files.exists(file) ? known.withLaterEndorsementsOf(ClusterMapJson.parse(Disk.read(file))) : known;
+        Files.exists(file)
+            ? known.withLaterEndorsementsOf(ClusterMapJson.parse(Disk.read(file)))
+            : known;
     ClusterMap kept = latest.follow(next);
     if (!kept.equals(next)) {
       Disk.write(file, ClusterMapJson.print(kept));

@@ -45,7 +45,11 @@ public final class Operator implements AutoCloseable {
     ClusterLayout.require(dir);
     this.dir = Disk.attempt("find", dir, dir::toRealPath);
     this.signer = readKey(keyFile);
-    this.knowledge = Knowledge.ofOperator(CharterFile.read(dir), next -> keep(dir, next), (known, next) -> Endorsements.check(dir, known, next));
+    this.knowledge =
+        Knowledge.ofOperator(
+            CharterFile.read(dir),
+            next -> keep(dir, next),
+            (known, next) -> Endorsements.check(dir, known, next));
     this.nodes = new Enquiries(Caller.OPERATOR, signer, knowledge);
   }
 

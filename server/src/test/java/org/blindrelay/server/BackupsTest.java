@@ -8,8 +8,10 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.List;
 import java.time.Instant;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.blindrelay.format.ClusterMap;
 import org.blindrelay.format.PublicKey;
 import org.blindrelay.format.Signer;
@@ -18,14 +20,11 @@ import org.blindrelay.membership.Charter;
 import org.blindrelay.membership.Generation;
 import org.blindrelay.membership.Orders;
 import org.blindrelay.reconcile.Wire;
-import org.blindrelay.wire.control.Keys;
-import org.blindrelay.wire.control.Order;
-
-import java.util.concurrent.CompletableFuture;
-import java.util.stream.IntStream;
 import org.blindrelay.store.Batch;
 import org.blindrelay.store.Engine.Table;
 import org.blindrelay.store.rocksdb.RocksEngine;
+import org.blindrelay.wire.control.Keys;
+import org.blindrelay.wire.control.Order;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -71,7 +70,8 @@ class BackupsTest {
     Charter founded = CharterFile.read(node.path());
     ClusterMap.Node old = founded.map().nodes().get(0);
     PublicKey key = PublicKey.fromBytes(next.getKey().toByteArray());
-    ClusterMap.Node fresh = new ClusterMap.Node(old.address(), "", key, Wire.hash(next.getTlsPin()));
+    ClusterMap.Node fresh =
+        new ClusterMap.Node(old.address(), "", key, Wire.hash(next.getTlsPin()));
     backUp(7);
     NodeDirectory target = new NodeDirectory(dir.resolve("target"));
     backups.restore(target, null);

@@ -8,6 +8,7 @@ import static org.blindrelay.simulation.machine.Scheduler.SECOND;
 
 import com.google.protobuf.ByteString;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -20,6 +21,7 @@ import org.blindrelay.client.SyncOptions;
 import org.blindrelay.client.SyncResult;
 import org.blindrelay.format.ClusterMap;
 import org.blindrelay.format.Hash;
+import org.blindrelay.format.MapCodec;
 import org.blindrelay.format.MapEdit;
 import org.blindrelay.format.Notice;
 import org.blindrelay.format.Signer;
@@ -28,10 +30,7 @@ import org.blindrelay.membership.Census;
 import org.blindrelay.membership.Charter;
 import org.blindrelay.membership.Endangered;
 import org.blindrelay.membership.Generation;
-import java.time.Instant;
-import org.blindrelay.format.MapCodec;
 import org.blindrelay.reconcile.Wire;
-import org.blindrelay.sync.FileReceipts;
 import org.blindrelay.replica.PartitionReport;
 import org.blindrelay.replica.PartitionReport.Phase;
 import org.blindrelay.simulation.machine.Disk;
@@ -41,6 +40,7 @@ import org.blindrelay.simulation.machine.Weather;
 import org.blindrelay.store.Batch;
 import org.blindrelay.store.Engine;
 import org.blindrelay.store.Store;
+import org.blindrelay.sync.FileReceipts;
 import org.blindrelay.transport.ClusterMapJson;
 import org.blindrelay.wire.Frame;
 import org.blindrelay.wire.Inspect;
@@ -411,7 +411,8 @@ class MoveStoriesTest {
 
   @Test
   void aSearchThatCannotReadAGenerationStillFindsARestoredCluster() {
-    Generation restored = new Generation(Charter.founding(world.map), 0, Instant.parse("2027-01-01T00:00:00Z"));
+    Generation restored =
+        new Generation(Charter.founding(world.map), 0, Instant.parse("2027-01-01T00:00:00Z"));
     for (Server server : world.servers) {
       Signer key = Signer.generate(quay.scheduler.random);
       world.nodeKeys.set(server.node(), key);
@@ -433,7 +434,9 @@ class MoveStoriesTest {
           Frame.Builder older = frame.toBuilder();
           return List.of(
               frame.hasMapRequest()
-                  ? older.setMapRequest(frame.getMapRequest().toBuilder().clearReadsGeneration()).build()
+                  ? older
+                      .setMapRequest(frame.getMapRequest().toBuilder().clearReadsGeneration())
+                      .build()
                   : frame);
         });
 

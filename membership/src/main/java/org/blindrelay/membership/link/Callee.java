@@ -103,7 +103,8 @@ public final class Callee implements Link.Listener {
         service.mayBeBehind();
       }
       // The map is public. With it, a node that was away learns that it has left, or has new keys.
-      turnAway(link, knowledge.sharedWith(note), "the caller's key is not that of a node in the map");
+      turnAway(
+          link, knowledge.sharedWith(note), "the caller's key is not that of a node in the map");
     }
   }
 
@@ -119,7 +120,8 @@ public final class Callee implements Link.Listener {
         caller,
         note,
         reply ->
-            Pieces.send(link, knowledge.stamp(reply.setCall(note.getCall()), knowledge.sharedWith(note))));
+            Pieces.send(
+                link, knowledge.stamp(reply.setCall(note.getCall()), knowledge.sharedWith(note))));
   }
 
   private @Nullable PublicKey keyOf(int who) {

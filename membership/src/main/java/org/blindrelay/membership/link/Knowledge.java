@@ -54,7 +54,8 @@ public final class Knowledge {
 
   /** What node {@code self} makes of a later charter. Its version never goes back. */
   public Charter meet(Charter later, int self, Instant now) {
-    boolean overtaken = map.generation() < later.map().generation() && map.version() >= later.version();
+    boolean overtaken =
+        map.generation() < later.map().generation() && map.version() >= later.version();
     return overtaken || charter.version() >= later.version()
         ? Generation.join(charter, later.map(), self, now)
         : Generation.meet(map, later, self, now);

@@ -58,7 +58,9 @@ final class Probation {
     Charter charter = world.knowledge().charter();
     boolean votes = charter.voters().contains(self);
     if (!over) {
-      askSome(IntStream.range(0, world.knowledge().map().nodes().size()).boxed().toList(), ASKED_AT_ONCE);
+      askSome(
+          IntStream.range(0, world.knowledge().map().nodes().size()).boxed().toList(),
+          ASKED_AT_ONCE);
     } else {
       askSome(charter.voters(), 1);
       askSome(votes ? uncounted() : List.of(), COUNTED_AT_ONCE);

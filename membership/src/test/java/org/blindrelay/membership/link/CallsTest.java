@@ -2,6 +2,7 @@ package org.blindrelay.membership.link;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -10,6 +11,7 @@ import org.blindrelay.format.Hash;
 import org.blindrelay.format.Signer;
 import org.blindrelay.membership.Census;
 import org.blindrelay.membership.Charter;
+import org.blindrelay.membership.Generation;
 import org.blindrelay.membership.Maps;
 import org.blindrelay.membership.Orders;
 import org.blindrelay.membership.TestLoop;
@@ -23,8 +25,6 @@ import org.blindrelay.wire.control.Raft;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import java.time.Instant;
-import org.blindrelay.membership.Generation;
 
 /** Calls to node 0, over links in memory. */
 class CallsTest implements Callee.Service {
