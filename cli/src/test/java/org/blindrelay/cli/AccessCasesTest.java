@@ -121,6 +121,8 @@ class AccessCasesTest {
     assertThat(report(mate, space)).isEqualTo("{\"leaver\":1,\"mate\":2}");
     sync(leaver);
     assertThat(report(leaver, space)).as("its own admitted edit alone").isEqualTo("{\"leaver\":1}");
+    assertThat(leaver.space("at-sea").document("unsent").exists()).as("still held").isFalse();
+    assertThat(leaver.status().heldChanges()).isOne();
     assertThat(space.inspect(space.held().get(0).bundle()))
         .singleElement()
         .asString()

@@ -69,6 +69,7 @@ final class Handover {
   private void requireHeld(Core device, Map<Hash, Item> due, Set<Hash> excused) {
     for (Item item : due.values()) {
       if (shared.containsKey(item.space())
+          && !item.isCache()
           && !excused.contains(item.id())
           && !device.transact(
               () -> device.holdings().store().space(item.space()).holds(item.id()))) {
@@ -110,7 +111,7 @@ final class Handover {
             SpaceStore stored = device.holdings().store().space(space);
             for (long position = 1; position <= stored.end().position(); position++) {
               Item item = device.holdings().item(space, position);
-              if (item != null && !item.isCache()) {
+              if (item != null) {
                 items.put(item.id(), item);
               }
             }
