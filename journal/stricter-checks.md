@@ -42,13 +42,42 @@ Three patches no longer applied, and were refitted. The runs were made at severa
 | Its 9 of moves | 8, all by seed 100000525 | `finish-before-lease-cap`, in 500 seeds. A first run seemed to catch it, but as "a replica never votes", and no longer once the restored cluster had its operator. |
 | 3 of the 11 of `chaos` | `any-disk-resumes` and `vote-at-once`, by `CATCH_UP` | `freeing-ignores-the-outbox`, in two runs. I did not find out why. |
 
+## A second pass
+
+Another model, which had written none of these checks, took up what was left, and what the second readers still called looser than before. No check that it made stricter showed a new bug in the product.
+
+| Check | Before | Now |
+| --- | --- | --- |
+| `Moves.stormEnded` | Any rolled-back cluster with a dead node got its operator at once. | The authority is down there too. He comes only if, after 30 s, replicas of a partition with two lost disks name that node. 1,500 seeds with moves pass. |
+| `Metered` | Counted the further problems of a peer sync. | `Handover` compares both stores. Each device must get all that the other had, but for bundles that are listed as bare, do lack a part, or build on such. A sync that succeeds has no excuse. |
+| `SavedStoriesTest.leaveOneCopyWithBen` | Anna's sync with one server lasted 2 s. | It lasts 20 s again, beside Ben's, and her work must then not be saved. |
+| `RightsPropertyTest` | Said nothing of backdating after the recovery key's plain removal. | It ends no grant and raises no role, and whoever is out is suspended. Closings and citing removals also overrule records. 1,500 seeds pass. |
+| `Scene.revocation` | Only the revoker ever cited a revocation. | Another admin does too. The thief and its puppet are out, the citer is only suspended, and one grant ends that for good. |
+| `release/mixed-fleet` | Had no removal. | After a demotion and a revocation, an old tablet must erase, and another must use a key that the thief lacks. An old deputy's undone removal must keep its target out. With ac9f765e as the new release it fails at the erase. |
+| The script of TABLETS-7 | Freed with 6 MB to spare, and accepted a refusal. | It accepts none. It also kills a download, reads, lists and exports with no byte left, and frees with 256 KiB. With no byte at all, freeing says that the disk is full. |
+| The script of rights-4 | Its control accepted a refusal. | It does not. |
+
+The two tests of rights cannot have their oldest assertions back. Those demanded the rules behind [rights-1](bug-rights-1-honest-removal-is-ignored.md) and [rights-2](bug-rights-2-thief-cites-a-revocation.md),
+where a thief's records are the same as an honest admin's.
+
+### The plants that were missed
+
+All 41 of the simulation's were then caught, and all 11 of `chaos`. Running the other eight of `chaos` had shown two more that it missed.
+
+| Plant | Why it was missed | What catches it |
+| --- | --- | --- |
+| `incarnations-ignored` | It takes several more faults to lose anything. | `ReceiptPairs` checks the rule itself, at seed 69. It looks at receipts, and not at answers. |
+| `finish-before-lease-cap` | The same. | `MapChecks` times each move, at the first seed. |
+| `freeing-ignores-the-outbox` | The tablet seems never to have freed while sealed work waited: 46 checks passed. | It now also tries right after it has sealed an edit, or taken a shipmate's. |
+| `up-to-date-with-unacked-edits` | The product had gained a second guard, so the patch changed nothing. | The patch takes out both, and the tablet also reads its state right after an edit. |
+| `courier-needs-one-receipt` | It broke every sync, an invariant ended the run, and `chaos/plant` called that "not caught". Confined to couriers, it passed, since the second replica is never far behind. | What a file of receipts saves must have two signers in it. `chaos/plant` now tells a run with no verdict apart. |
+
+The other eight of `chaos` were run at 9a9ff28e, before these changes to the load. Four runs with no planted fault had no violation.
+
 ## Left
 
-- **One run of `chaos --extras --faults 12 --seed 1` broke P3:** the courier's tablet and the live guest showed different values for the same changes and access records. It was one of the two with the freeing
-  fault planted, which neither of those tablets uses, so it may be a real bug. `chaos/plant` had deleted its record. Five runs with no planted fault, and the other with it, did not show it.
-- Seed 100000328 fails, and I found it too late to mend it. A tablet had stored a space's founding record but not yet its own grant, and the host was then rolled back to before both. The tablet is up to date,
-  and does not call that one record saved. It has no work there, and no grant to upload under. Either such a record should not count, or the sync should not be up to date.
-- No planted fault shows that the new part of `CATCH_UP` can fail by itself.
-- A peer sync names only its first problem, so `Metered` can only count the others.
+- No planted fault shows that the new part of `CATCH_UP` can fail by itself, and none that `Handover` can.
 - With `--moves`, `chaos` audits no first votes, as before.
 - A simulated tablet that was restored onto a failing disk crashed the run (seed 457), since its first use writes. The simulated app now survives that error, as it does any other failed write.
+
+The first pass also found [checks-1](bug-checks-1-up-to-date-with-an-unsaved-founding-record.md) and [checks-2](bug-checks-2-members-differ-during-a-demotion.md).
