@@ -22,6 +22,7 @@ import java.util.Set;
 import java.util.SortedSet;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.blindrelay.format.Encoder;
 import org.blindrelay.format.Hash;
 import org.blindrelay.merge.BlindEdits.Cover;
@@ -72,23 +73,43 @@ final class ConflictFinder {
     }
     Steps steps = Steps.of(past, history);
     if (state.isDeleted()) {
-      finder.examineDeletion(state, steps);
+      finder.examineDeletion(state, steps, () -> beneathDeletion(state, history, past));
+      for (Finding finding : state.reopened.findings(history, past)) {
+        if (finding.path().length == 0 && finder.found.isEmpty()) {
+          finder.found.add(finding);
+        }
+      }
     } else {
       finder.examineContent(state, steps);
+      finder.examineReopened(state, past);
     }
+    Discrepancies discrepancies = state.discrepancies(history, past);
+    if (discrepancies != null) {
+      finder.examineCrossedDeletion(discrepancies, state);
+      if (!state.isDeleted()) {
+        finder.examine(discrepancies, state);
+      }
+    }
+    return ConflictIds.nest(finder.found);
+  }
+
+  /** Those that a deleted document would have once it is restored. */
+  private static List<Finding> beneathDeletion(State state, History history, Past past) {
+    ConflictFinder finder = new ConflictFinder(state, history);
+    finder.examineContent(state, Steps.of(past, history));
     finder.examineReopened(state, past);
     Discrepancies discrepancies = state.discrepancies(history, past);
     if (discrepancies != null) {
       finder.examine(discrepancies, state);
     }
-    return ConflictIds.nest(finder.found);
+    return finder.found;
   }
 
   /** Those of a document's deletion and of its content, but none that are {@link Reopened}. */
   static List<Finding> findEvenIfDeleted(Document document, Steps steps) {
     ConflictFinder finder = new ConflictFinder(document.state(), document.history);
     finder.examineContent(document.state(), steps);
-    finder.examineDeletion(document.state(), steps);
+    finder.examineDeletion(document.state(), steps, () -> finder.found);
     return ConflictIds.nest(finder.found);
   }
 
@@ -139,13 +160,9 @@ final class ConflictFinder {
     List<Finding> files = new ArrayList<>();
     List<Map.Entry<Site, Conflict>> sites = new ArrayList<>();
     for (Finding finding : state.reopened.findings(history, past)) {
-      if (state.isDeleted() || finding.path().length == 0) {
-        if (state.isDeleted() && finding.path().length == 0 && found.isEmpty()) {
-          found.add(finding);
-        }
-      } else if (finding.file() != null) {
+      if (finding.file() != null) {
         files.add(finding);
-      } else {
+      } else if (finding.path().length > 0) {
         Site site = Site.of(finding.path(), state.value);
         if (site.path().equals(finding.path())) {
           sites.add(new SimpleEntry<>(site, finding.conflict()));
@@ -159,7 +176,7 @@ final class ConflictFinder {
     addUnlisted(files, state);
   }
 
-  private void examine(Discrepancies discrepancies, State state) {
+  private void examineCrossedDeletion(Discrepancies discrepancies, State state) {
     int undo = state.crossings.last(history);
     if (discrepancies.isDeletionWrong() && !(state.isDeleted() && !found.isEmpty())) {
       List<Conflict.Value> values =
@@ -167,9 +184,10 @@ final class ConflictFinder {
       Collections.rotate(values, state.isDeleted() ? 1 : 0);
       report(Kind.REMOVED, Path.ROOT, "", -1, values);
     }
-    if (state.isDeleted()) {
-      return;
-    }
+  }
+
+  private void examine(Discrepancies discrepancies, State state) {
+    int undo = state.crossings.last(history);
     discrepancies.returned().forEach((gone, copy) -> moveTo(gone, copy, state, undo));
     discrepancies
         .outcomes()
@@ -238,13 +256,13 @@ final class ConflictFinder {
     return null;
   }
 
-  private void examineDeletion(State state, Steps past) {
+  private void examineDeletion(State state, Steps past, Supplier<List<Finding>> beneath) {
     SortedSet<Integer> edits = Deletion.unseenEdits(state, history, past);
     if (!edits.isEmpty()) {
       Conflict.Value whole = candidate(state.wholeValue().toJson(), edits.last());
       List<Conflict.Value> values =
           new ArrayList<>(List.of(removal(history.latest(state.deleters())), whole));
-      values.addAll(hiddenBeneath(state, past, edits));
+      values.addAll(hiddenBeneath(state, beneath.get(), edits));
       Encoder name = ConflictIds.of(Kind.REMOVED, Path.ROOT, values, history);
       edits.forEach(edit -> name.id(history.ids.id(edit)));
       Conflict conflict = new Conflict(ConflictIds.print(name), Kind.REMOVED, "", -1, values);
@@ -252,26 +270,26 @@ final class ConflictFinder {
     }
   }
 
-  /** The whole value with each outcome that does not show, and is by one of these changes. */
-  private List<Conflict.Value> hiddenBeneath(State state, Steps past, Set<Integer> edits) {
+  /**
+   * The whole value with each outcome that does not show, those of these changes first. Any other
+   * may hold their work too: an undo or a correction writes it anew, and a text has many authors.
+   */
+  private List<Conflict.Value> hiddenBeneath(
+      State state, List<Finding> inside, Set<Integer> edits) {
     Set<Hash> changes = new HashSet<>();
     edits.forEach(edit -> changes.add(history.ids.id(edit)));
-    ConflictFinder content = new ConflictFinder(state, history);
-    content.examineContent(state, past);
     List<Conflict.Value> wholes = new ArrayList<>();
-    for (Finding inner : content.found) {
-      List<Conflict.Value> values = inner.conflict().values();
-      for (Conflict.Value each : values.subList(1, values.size())) {
-        if (!inner.isOfFile()
-            && !each.removed()
-            && changes.contains(each.change())
-            && wholes.size() < MAX_WHOLE_VALUES) {
-          wholes.add(
-              new Conflict.Value(
-                  Deletion.valueWith(state, inner.conflict(), each),
-                  false,
-                  each.author(),
-                  each.change()));
+    for (boolean isUnseen : List.of(true, false)) {
+      for (Finding inner : inside) {
+        List<Conflict.Value> values = inner.conflict().values();
+        for (Conflict.Value each : values.subList(1, values.size())) {
+          if (!inner.isOfFile()
+              && !each.removed()
+              && changes.contains(each.change()) == isUnseen
+              && wholes.size() < MAX_WHOLE_VALUES) {
+            JsonElement whole = Deletion.valueWith(state, inner.conflict(), each);
+            wholes.add(new Conflict.Value(whole, false, each.author(), each.change()));
+          }
         }
       }
     }

@@ -133,6 +133,8 @@ public final class Differ {
         editor.insert(list, next, listener == null ? wanted.get(i) : JsonNull.INSTANCE);
         if (listener != null) {
           listener.insert(pointer, next, wanted.get(i));
+        } else if (pairing.mayBeOld(i)) {
+          GuessMark.add(editor, list.item(next).path);
         }
         next++;
         continue;

@@ -11,13 +11,13 @@ import org.blindrelay.merge.SharedList.Item;
  * The items of a list, by index, that may be in conflict as a whole.
  *
  * @param guessed those whose {@link Guesses} are crossed
- * @param doubled those that resemble another with the same {@link Origin}
+ * @param doubled those that resemble another with the same {@link Origin}, and {@link Lookalikes}
  */
 record Doubts(BitSet guessed, BitSet doubled) {
   /** Of more items that replaced one, only so many are compared. */
-  private static final int MAX_COPIES = 16;
+  static final int MAX_COPIES = 16;
 
-  static Doubts among(List<Item> items) {
+  static Doubts among(List<Item> items, History history) {
     Doubts doubts = new Doubts(new BitSet(0), new BitSet(0));
     Map<Long, List<Integer>> byReplaced = new HashMap<>();
     for (int i = 0; i < items.size(); i++) {
@@ -35,6 +35,7 @@ record Doubts(BitSet guessed, BitSet doubled) {
         others.add(i);
       }
     }
+    Lookalikes.among(items, history, doubts.doubled::set);
     return doubts;
   }
 

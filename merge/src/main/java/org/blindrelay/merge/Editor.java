@@ -177,9 +177,14 @@ final class Editor {
 
   /** Edits a text after one of its elements without changing it, which settles a clash there. */
   void touch(Location text, long element) {
-    Place place = text.slot().text().sequence().placeAfter(element);
-    long typed = emit(Kind.TYPE, text.path, place, Ids.START, Value.string(" "));
+    long typed = typeAfter(text, element, " ");
     emit(Kind.ERASE_ONE, text.path, Place.after(typed), typed, Value.NULL);
+  }
+
+  /** The element may be hidden. Returns the id of the first new character. */
+  long typeAfter(Location text, long element, String typed) {
+    Place place = text.slot().text().sequence().placeAfter(element);
+    return emit(Kind.TYPE, text.path, place, Ids.START, Value.string(typed));
   }
 
   /** Erases the conflicting values that a splice would otherwise bring into the shown text. */

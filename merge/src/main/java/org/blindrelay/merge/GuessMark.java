@@ -3,8 +3,9 @@ package org.blindrelay.merge;
 import org.blindrelay.merge.Operation.Kind;
 
 /**
- * Says that a saved list's row was taken for an old one by its likeness alone, and may be another.
- * It is the removal of a member of that row whose name starts with NUL.
+ * Says that a saved list's row was taken for an old one by its likeness alone, and may be another;
+ * or, on a row that the same change inserts, that it may be an old one. It is the removal of a
+ * member of that row whose name starts with NUL.
  */
 public final class GuessMark {
   private static final String NAME = "\0guess";

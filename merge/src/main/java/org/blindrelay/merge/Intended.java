@@ -123,7 +123,7 @@ final class Intended {
     covered = now.changeCount();
     wanted.state().veils = veils;
     wanted.state().keepsVeils = true;
-    translation = new Translation(now, wanted, twins, this::applyToWanted);
+    translation = new Translation(now, wanted, twins, edits.keySet(), this::applyToWanted);
     Set<Hash> held = history.cancelledWith(undone);
     held.removeAll(repairs.overtaken());
     for (Change change : history.changes) {
@@ -241,7 +241,7 @@ final class Intended {
         edit(
             new Operation(Kind.SET, item, Place.START, Ids.START, operation.value(), Ids.START),
             change.held());
-      } else if (!isTypedTwice(operation, real)) {
+      } else if (!isTypedTwice(operation, real) && !marksTwin(operation, paired)) {
         edit(operation, change.held());
       }
       if (Recall.isClearing(operation) && !removesItem(operation) && !change.held()) {
@@ -249,6 +249,12 @@ final class Intended {
       }
       now.apply(operation, real);
     }
+  }
+
+  /** On the original, the mark of an inserted row would pass for a guess. */
+  private static boolean marksTwin(Operation operation, Map<Long, Long> paired) {
+    Path path = operation.path();
+    return GuessMark.is(operation) && paired.containsKey(path.prefix(path.length - 1).item);
   }
 
   private void noteEditOfRepair(Operation operation, int editor) {

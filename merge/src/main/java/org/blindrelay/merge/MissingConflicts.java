@@ -21,6 +21,8 @@ import org.jspecify.annotations.Nullable;
  * {@link Correction}. Its mark names their places as {@link Reopened}.
  */
 final class MissingConflicts {
+  private static final Object DOUBLED = new Object();
+
   private final Correction correction;
   private final Intended intended;
   private final State real;
@@ -120,6 +122,9 @@ final class MissingConflicts {
     Set<Object> sides = new HashSet<>(suspect.editors());
     if (suspect instanceof AtSlot at) {
       sides.addAll(values(at.slot()));
+      if (at.isDoubled()) {
+        sides.add(DOUBLED);
+      }
       TextReview review = at.review();
       if (review != null) {
         sides.addAll(review.versions());

@@ -9,17 +9,42 @@ import org.jspecify.annotations.Nullable;
 /**
  * What the change that inserted a list item says of it, until the item is overwritten.
  *
- * @param isRestored whether it had a {@link RestoreMark}
+ * @param source why it may be a row that the list has had before
  * @param replaced the item that it removed, if it had no mark and only put one item for another. So
  *     did the choices of earlier releases, which make no {@link Twins}.
  */
-record Origin(boolean isRestored, long replaced) {
-  static final Origin NONE = new Origin(false, Ids.START);
-  private static final Origin RESTORED = new Origin(true, Ids.START);
+record Origin(Source source, long replaced) {
+  /** By the mark: none, a {@link RestoreMark}, a {@link ChoiceMark} or a {@link GuessMark}. */
+  enum Source {
+    NEW,
+    RESTORED,
+    CHOSEN,
+    SAVED
+  }
+
+  static final Origin NONE = new Origin(Source.NEW, Ids.START);
+  private static final Origin RESTORED = new Origin(Source.RESTORED, Ids.START);
+  private static final Origin CHOSEN = new Origin(Source.CHOSEN, Ids.START);
+  private static final int REPLACES = Source.values().length;
+
+  boolean isRestored() {
+    return source == Source.RESTORED;
+  }
+
+  /** Whether an equal item with such an origin is its {@linkplain Twins twin}. */
+  boolean hasTwins() {
+    return isRestored() || source == Source.CHOSEN;
+  }
+
+  /** For an item that got a {@link GuessMark} as it was inserted. */
+  Origin guessed() {
+    return source == Source.NEW ? new Origin(Source.SAVED, replaced) : this;
+  }
 
   /** Of the items that a change inserts. */
   static Origin of(List<Operation> change) {
     int start = 0;
+    Origin origin = NONE;
     while (start < change.size() && change.get(start).isMark()) {
       start++;
     }
@@ -28,6 +53,9 @@ record Origin(boolean isRestored, long replaced) {
     for (Operation operation : change.subList(Math.min(start + 1, change.size()), change.size())) {
       if (RestoreMark.is(operation)) {
         return RESTORED;
+      } else if (ChoiceMark.is(operation)) {
+        origin = CHOSEN;
+        item = null;
       } else if (item != null
           && !operation.equals(change.get(start + 1))
           && operation.path().shared(item) < item.length
@@ -35,7 +63,7 @@ record Origin(boolean isRestored, long replaced) {
         item = null;
       }
     }
-    return item == null ? NONE : new Origin(false, change.get(start).path().item);
+    return item == null ? origin : new Origin(Source.NEW, change.get(start).path().item);
   }
 
   private static @Nullable Path replacement(Operation removal, Operation insertion) {
@@ -49,18 +77,17 @@ record Origin(boolean isRestored, long replaced) {
   }
 
   static Origin read(Decoder from, StateReader in) {
-    return switch (from.varint(2)) {
-      case 0 -> NONE;
-      case 1 -> RESTORED;
-      default -> new Origin(false, in.id(from));
-    };
+    int code = from.varint(2 * REPLACES - 1);
+    return code == 0
+        ? NONE
+        : new Origin(Source.values()[code % REPLACES], code < REPLACES ? Ids.START : in.id(from));
   }
 
   void write(Encoder to, StateWriter out) {
     if (replaced == Ids.START) {
-      to.varint(isRestored ? 1 : 0);
+      to.varint(source.ordinal());
     } else {
-      out.id(to.varint(2), replaced);
+      out.id(to.varint(REPLACES + source.ordinal()), replaced);
     }
   }
 }

@@ -170,7 +170,8 @@ public final class Resolution implements Consumer<Transaction> {
 
   /**
    * Splices by letters, not by words. That mostly only erases, so two devices that make the same
-   * choice agree, and typing elsewhere in the text still merges.
+   * choice agree, and typing elsewhere in the text still merges. No like letter stands in for one
+   * that the version has, since a shipmate's choice may erase that.
    */
   private static void settleText(Editor editor, Location text, String wanted) {
     SharedText shared = text.slot().text();
@@ -178,13 +179,16 @@ public final class Resolution implements Consumer<Transaction> {
     if (listed != null) {
       listed.clashes.forEach(clash -> editor.touch(text, clash.anchor));
     }
-    int[] letters = wanted.codePoints().toArray();
-    boolean hasTyped = false;
-    for (Alignment.Gap gap : Alignment.gapsFromEnd(letters(shared.content()), letters(wanted))) {
-      String typed = new String(letters, gap.newStart(), gap.newLength());
-      editor.splice(text, gap.oldStart(), gap.oldLength(), typed);
-      hasTyped |= !typed.isEmpty();
+    int touches = editor.operations().size();
+    if (listed == null || !listed.choose(wanted, editor, text)) {
+      int[] letters = wanted.codePoints().toArray();
+      for (Alignment.Gap gap : Alignment.gapsFromEnd(letters(shared.content()), letters(wanted))) {
+        String typed = new String(letters, gap.newStart(), gap.newLength());
+        editor.splice(text, gap.oldStart(), gap.oldLength(), typed);
+      }
     }
+    boolean hasTyped =
+        editor.operations().stream().skip(touches).anyMatch(each -> each.kind() == Kind.TYPE);
     settleClashes(editor, text);
     if (hasTyped) {
       ChoiceMark.add(editor);

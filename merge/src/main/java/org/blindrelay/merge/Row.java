@@ -25,7 +25,7 @@ final class Row {
   /** The row of the other list that is the same item. */
   @Nullable Row partner;
 
-  private Row(int index, JsonElement value) {
+  Row(int index, JsonElement value) {
     this.index = index;
     this.isScalar = !value.isJsonObject() && !value.isJsonArray();
     this.printed = Json.printByValue(value);
@@ -60,6 +60,16 @@ final class Row {
     return (id != null || other.id != null)
         ? hasId(other.id)
         : printed.equals(other.printed) || 2 * equal > Math.min(fields.size(), other.fields.size());
+  }
+
+  /** Whether they have no ids, and agree in most members, or in one that is a string. */
+  boolean mayBe(Row other) {
+    return id == null
+        && other.id == null
+        && (resembles(other)
+            || fields.entrySet().stream()
+                .filter(other.fields.entrySet()::contains)
+                .anyMatch(field -> field.getValue().startsWith("\"")));
   }
 
   private void addField(String column, JsonElement value) {

@@ -76,6 +76,9 @@ final class RowPairing {
   /** Rows that two equally telling columns would pair differently. */
   private final Set<Row> disputed = new HashSet<>();
 
+  /** The rows of the old list that found no partner. */
+  private List<Row> gone = List.of();
+
   private RowPairing(List<Row> before, List<Row> after) {
     this.all = new Group(before, after);
     this.columns = new Columns(before, after);
@@ -85,6 +88,7 @@ final class RowPairing {
   static RowPairing of(JsonArray before, JsonArray after) {
     RowPairing pairing = new RowPairing(Row.of(before), Row.of(after));
     pairing.pairAll();
+    pairing.gone = pairing.all.unpaired().before;
     return pairing;
   }
 
@@ -103,6 +107,14 @@ final class RowPairing {
                 field ->
                     !field.getValue().startsWith("[")
                         && !field.getValue().equals(row.fields.get(field.getKey())));
+  }
+
+  /** Whether an item of the new list that has no partner may yet be one of the rows that go. */
+  boolean mayBeOld(int index) {
+    Row row = all.after.get(index);
+    return gone.size() > MAX_COMPARED
+        ? row.id == null && !row.fields.isEmpty()
+        : gone.stream().anyMatch(row::mayBe);
   }
 
   /** For each item of the new list, its index in the old one, or {@link #NEW}. */

@@ -81,6 +81,10 @@ final class Run {
     return Ids.node(id);
   }
 
+  long lastId() {
+    return id + text.codePointCount(0, text.length()) - 1;
+  }
+
   boolean isShown() {
     return erasers.length == 0;
   }

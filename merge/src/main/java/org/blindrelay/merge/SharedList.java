@@ -140,7 +140,7 @@ final class SharedList implements Container {
               out.id(out.root, lost.getKey());
               lost.getValue().write(out.root, out.numbering);
             });
-    out.root.varint(doubts().isEmpty() ? 0 : 1);
+    out.root.varint(doubts(out.history).isEmpty() ? 0 : 1);
     out.detail(
         detail -> {
           SequenceCodec.write(sequence(), detail, out.numbering);
@@ -247,6 +247,9 @@ final class SharedList implements Container {
       requireNonNull(removed.get(id)).apply(operation, steps, context);
     }
     if (context.held || context.node == Ids.node(id)) {
+      if (item != null && !context.held && GuessMark.isAt(operation, steps)) {
+        item.origin = item.origin.guessed();
+      }
       return;
     }
     if (item != null) {
@@ -336,8 +339,8 @@ final class SharedList implements Container {
     lostEdits.compute(id, (key, old) -> editors.isEmpty() ? null : editors);
   }
 
-  Doubts doubts() {
-    return Doubts.among(body.isRead() || loadedDoubts ? shownItems() : List.of());
+  Doubts doubts(History history) {
+    return Doubts.among(body.isRead() || loadedDoubts ? shownItems() : List.of(), history);
   }
 
   /** The ids of the removed items that have some, in the same order on every device. */

@@ -3,10 +3,13 @@ package org.blindrelay.merge;
 import com.google.gson.JsonElement;
 import com.google.gson.JsonPrimitive;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.function.IntConsumer;
+import java.util.function.LongPredicate;
 import java.util.function.ObjIntConsumer;
 import java.util.function.Supplier;
 import org.blindrelay.format.Decoder;
@@ -111,6 +114,26 @@ final class SharedText implements Container {
 
   Sequence sequence() {
     return body.get().sequence();
+  }
+
+  /** Tests whether a character showed to a change's author. False once it is overwritten. */
+  LongPredicate showedTo(Context change) {
+    NavigableMap<Long, Erasures.Piece> erased = erasures.pieces(sequence(), change.history);
+    return id -> {
+      Span span = sequence().find(id);
+      Map.Entry<Long, Erasures.Piece> piece = erased.floorEntry(id);
+      return span != null
+          && change.saw(Ids.node(id))
+          && (span.visible
+              || (piece != null
+                  && id < piece.getKey() + piece.getValue().length
+                  && Arrays.stream(piece.getValue().erasers).noneMatch(change::saw)));
+    };
+  }
+
+  /** Keeps a change from adopting a string only because it follows held splices of that. */
+  void forgetHeldSplices(int seed, Context change) {
+    body.get().heldSeeds().removeIf(held -> held.seed() == seed && change.saw(held.namedBy()));
   }
 
   /** Applies a text operation. One that names an element which does not exist does nothing. */

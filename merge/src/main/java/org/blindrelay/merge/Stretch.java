@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 
 /** The part of a text around a place that several changes edited concurrently. */
 final class Stretch {
@@ -90,10 +91,14 @@ final class Stretch {
   }
 
   String versionOf(int side) {
-    int bit = 1 << sides.indexOf(side);
     StringBuilder text = new StringBuilder();
-    runs.stream().filter(run -> has(bit, run)).forEachOrdered(run -> text.append(run.text));
+    runs.stream().filter(inVersionOf(side)).forEachOrdered(run -> text.append(run.text));
     return text.toString();
+  }
+
+  Predicate<Run> inVersionOf(int side) {
+    int bit = 1 << sides.indexOf(side);
+    return run -> has(bit, run);
   }
 
   private ThreeWay compare(int first, int second) {

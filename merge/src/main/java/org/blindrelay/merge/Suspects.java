@@ -120,7 +120,7 @@ final class Suspects {
 
   private void visit(SharedList list, String pointer, Supplier<Path> path) {
     List<Slot> slots = new ArrayList<>(list.slots());
-    Doubts doubts = list.doubts();
+    Doubts doubts = list.doubts(history);
     for (int i = 0; i < slots.size(); i++) {
       int index = i;
       visit(

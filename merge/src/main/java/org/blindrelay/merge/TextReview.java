@@ -1,6 +1,7 @@
 package org.blindrelay.merge;
 
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -10,6 +11,7 @@ import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.blindrelay.format.PublicKey;
 import org.blindrelay.merge.Erasures.Piece;
 
@@ -253,6 +255,55 @@ final class TextReview {
 
   /** One for each author, and more for an author whose own edits clash. */
   List<Version> versions() {
+    List<Version> versions = new ArrayList<>();
+    sidesOfVersions().forEach(sides -> versions.add(version(sides)));
+    return versions;
+  }
+
+  /**
+   * Erases the very characters that one of the {@link #versions} lacks, and types those that it has
+   * and the text has not, each where it was erased. Returns false if this is no such version.
+   */
+  boolean choose(String version, Editor editor, Location text) {
+    for (Map<Stretch, Integer> sides : sidesOfVersions()) {
+      if (version(sides).text.equals(version)) {
+        BitSet changed = new BitSet();
+        sides.forEach(
+            (clash, side) -> {
+              Predicate<Run> has = clash.inVersionOf(side);
+              for (int i = clash.from; i < clash.to; i++) {
+                changed.set(i, has.test(runs.get(i)) != runs.get(i).isShown());
+              }
+            });
+        rewrite(changed, editor, text);
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Erases those of these runs that show, and types the others. */
+  private void rewrite(BitSet changed, Editor editor, Location text) {
+    int at = 0;
+    for (int from = 0, to = 0; from < runs.size(); from = to) {
+      boolean isShown = runs.get(from).isShown();
+      StringBuilder letters = new StringBuilder();
+      do {
+        letters.append(runs.get(to++).text);
+      } while (to < runs.size()
+          && changed.get(to) == changed.get(from)
+          && runs.get(to).isShown() == isShown);
+      int length = letters.codePointCount(0, letters.length());
+      if (changed.get(from) && isShown) {
+        editor.splice(text, at, length, "");
+      } else if (changed.get(from)) {
+        editor.typeAfter(text, runs.get(to - 1).lastId(), letters.toString());
+      }
+      at += isShown == changed.get(from) ? 0 : length;
+    }
+  }
+
+  private List<Map<Stretch, Integer>> sidesOfVersions() {
     Map<List<Object>, Map<Stretch, Integer>> sidesByAuthor = new LinkedHashMap<>();
     for (Stretch clash : clashes) {
       Map<PublicKey, Integer> counts = new LinkedHashMap<>();
@@ -265,11 +316,7 @@ final class TextReview {
             .put(clash, side);
       }
     }
-    List<Version> versions = new ArrayList<>();
-    sidesByAuthor.values().stream()
-        .limit(MAX_SIDES)
-        .forEachOrdered(sides -> versions.add(version(sides)));
-    return versions;
+    return sidesByAuthor.values().stream().limit(MAX_SIDES).collect(Collectors.toList());
   }
 
   private Version version(Map<Stretch, Integer> sides) {

@@ -3,6 +3,7 @@ package org.blindrelay.merge;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -10,6 +11,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
+import java.util.function.LongPredicate;
 import org.blindrelay.merge.Operation.Kind;
 import org.jspecify.annotations.Nullable;
 
@@ -24,14 +26,22 @@ final class Translation {
   private final Document now;
   private final Document intended;
   private final Twins twins;
+  private final Set<Integer> reversals;
   private final BiConsumer<Operation, Context> sink;
 
   /**
    * Both documents have all before the operation, and number it alike.
    *
+   * @param reversals those so far
    * @param sink applies an operation to the intended one
    */
-  Translation(Document now, Document intended, Twins twins, BiConsumer<Operation, Context> sink) {
+  Translation(
+      Document now,
+      Document intended,
+      Twins twins,
+      Set<Integer> reversals,
+      BiConsumer<Operation, Context> sink) {
+    this.reversals = reversals;
     this.twins = twins;
     this.sink = sink;
     this.now = now;
@@ -114,14 +124,14 @@ final class Translation {
     }
   }
 
-  /** A splice erases the rivals that it would bring into the text, as an editor's does. */
+  /** A splice brings nothing into the text that was no part of it for its author. */
   private void dropUnshown(Operation splice, Copies here, Context context) {
     Slot slot = slotAt(intended.state(), here.path);
     if (slot == null || slot.writes().isEmpty() || !context.saw(slot.winner().node())) {
       return;
     }
     if (slot.type() == ValueType.STRING && isSpliced(slot.winner(), splice, here)) {
-      eraseHiddenText(slot.text().sequence(), here.path, context);
+      eraseHiddenText(slot.text().sequence(), splice, here, context);
     }
     for (Slot.Write loser : slot.writes().subList(0, slot.writes().size() - 1)) {
       long seed = Ids.seed(loser.node());
@@ -129,25 +139,52 @@ final class Translation {
           && context.saw(loser.node())
           && (slot.text().sequence().contains(seed) || twins.areEqual(loser, slot.winner()))
           && !isSpliced(loser, splice, here)) {
-        long last = seed + Ids.SEED_LENGTH - 1;
-        sink.accept(
-            new Operation(Kind.ERASE, here.path, Place.after(seed), last, Value.NULL, Ids.START),
-            context);
+        if (twins.areEqual(loser, slot.winner())) {
+          erase(here.path, seed, seed + Ids.SEED_LENGTH - 1, context);
+        } else {
+          slot.text().forgetHeldSplices(loser.node(), context);
+        }
       }
     }
   }
 
-  /** A string that others have spliced meanwhile was no part of that text for this author. */
-  private void eraseHiddenText(Sequence text, Path path, Context context) {
-    List<Operation> erasures = new ArrayList<>();
+  private void erase(Path text, long first, long last, Context context) {
+    sink.accept(
+        new Operation(Kind.ERASE, text, Place.after(first), last, Value.NULL, Ids.START), context);
+  }
+
+  /**
+   * Erases what a reversal had hidden from the author, as an editor would. A string that others
+   * have spliced meanwhile was no part of that text for this author.
+   */
+  private void eraseHiddenText(Sequence text, Operation splice, Copies here, Context context) {
+    if (text.visibleLength() == 0) {
+      return;
+    }
+    Slot real = slotAt(now.state(), splice.path());
+    LongPredicate showed = real == null ? id -> false : real.text().showedTo(context);
+    int[] seen = reversals.stream().mapToInt(Integer::intValue).filter(context::saw).toArray();
+    List<long[]> ranges = new ArrayList<>();
     for (Span span = text.start; span != null; span = span.next) {
-      List<Integer> splicers = adopters.get(new Seed(path, Ids.seedNode(span.id)));
-      if (span.visible && (splicers == null || splicers.stream().anyMatch(context::saw))) {
-        Place first = Place.after(span.id);
-        erasures.add(new Operation(Kind.ERASE, path, first, span.lastId(), Value.NULL, Ids.START));
+      List<Integer> splicers = adopters.get(new Seed(here.path, Ids.seedNode(span.id)));
+      if (!span.visible || (splicers != null && splicers.stream().noneMatch(context::saw))) {
+        continue;
+      }
+      long[] range = null;
+      for (long id = span.id; id <= span.lastId(); id++) {
+        int typist = Ids.node(id);
+        if (here.family(id).stream().anyMatch(showed::test)
+            || Arrays.stream(seen).noneMatch(reversal -> now.history.saw(reversal, typist))) {
+          range = null;
+        } else if (range == null) {
+          range = new long[] {id, id};
+          ranges.add(range);
+        } else {
+          range[1] = id;
+        }
       }
     }
-    erasures.forEach(erasure -> sink.accept(erasure, context));
+    ranges.forEach(range -> erase(here.path, range[0], range[1], context));
   }
 
   /** Call it before any operation is applied to the intended document. */

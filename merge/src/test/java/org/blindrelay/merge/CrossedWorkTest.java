@@ -170,6 +170,49 @@ class CrossedWorkTest {
   }
 
   @Test
+  void aDeletionsConflictOffersWhatAnUndoMadeARival() {
+    cy.edit(Transaction::delete);
+    bo.edit(edit -> edit.splice("/n", 0, 0, "Unsafe. "));
+    ada.edit(edit -> edit.set("/n", "Sound."));
+    ada.undo(ada.edit(edit -> edit.splice("/n", 0, 0, "Very ")));
+    settleDown();
+
+    assertThat(ada.conflicts()).hasSize(1);
+    choose(ada, "", "Unsafe");
+    assertThat(ada.document.isDeleted()).isFalse();
+    assertThat(ada.string("/n")).isEqualTo("Unsafe. Hull is not sound.");
+    assertThat(ada.conflicts()).isEmpty();
+  }
+
+  @Test
+  void typingBesideAnUndoErasesNothingThatShowed() {
+    bo.edit(edit -> edit.splice("/n", 0, 0, "Unsafe. "));
+    cy.edit(edit -> edit.set("/n", "Sound."));
+    Change typing = cy.edit(edit -> edit.splice("/n", 0, 0, "Very "));
+    Device.syncAll(devices);
+    bo.edit(edit -> edit.splice("/n", 0, 0, "Bent. "));
+    cy.undo(typing);
+    settleDown();
+
+    assertThat(ada.json() + ada.conflicts()).contains("Unsafe", "Bent", "Sound");
+  }
+
+  @Test
+  void typingEndsNoConflictWithAStringWhoseSpliceWasUndone() {
+    cy.edit(edit -> edit.set("/n", "Unsafe."));
+    cy.undo(cy.edit(edit -> edit.splice("/n", 0, 0, "Very ")));
+    bo.edit(edit -> edit.set("/port", "Oslo"));
+    bo.edit(edit -> edit.set("/n", "Sound."));
+    settleDown();
+    cy.edit(edit -> edit.splice("/n", 0, 0, "Quite "));
+    ada.undo(ada.edit(edit -> edit.set("/port", "Bergen")));
+    settleDown();
+
+    assertThat(Device.offers(ada.conflicts()))
+        .containsOnly("/n \"Quite Sound.\"", "/n \"Unsafe.\"");
+  }
+
+  @Test
   void anErasureSettlesNoClashThatItsAuthorHadNotSeen() {
     ada.put("{'n':'is 25 mm'}");
     Device.syncAll(devices);

@@ -2,6 +2,7 @@ package org.blindrelay.merge;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.gson.JsonObject;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -27,6 +28,8 @@ import org.junit.jupiter.params.provider.MethodSource;
  */
 class NoEditIsLostTest {
   private static final int STEPS = 40;
+  private static final List<String> FIELDS =
+      List.of("a:[{'a':'#','b':['#']},'#']", "b:{'a':'#','b':[{'a':'#'}]}", "c:'#'");
 
   private enum Step {
     EDIT,
@@ -37,8 +40,13 @@ class NoEditIsLostTest {
     UNDO,
     REDO,
     HOLD,
-    ADMIT
+    ADMIT,
+    SAVE,
+    DELETE
   }
+
+  private static final Set<Step> WHILE_DELETED =
+      Set.of(Step.PULL, Step.RELOAD, Step.RESOLVE, Step.DELETE);
 
   /** An edit, and the change that an undo or a redo of it takes back. */
   private record Done(Hash edit, Hash last) {}
@@ -55,6 +63,12 @@ class NoEditIsLostTest {
   private final List<String> story = new ArrayList<>();
   private int letter = Ledger.FIRST_LETTER;
   private Random random;
+
+  /** Null unless the edits are a report's. */
+  private ReportEdits report;
+
+  /** The letters that someone had twice after a choice, or in the version they went back to. */
+  private final Set<Integer> chosenTwice = new HashSet<>();
 
   static IntStream seeds() {
     IntStream onceFailed = IntStream.of(1253, 5140);
@@ -92,6 +106,18 @@ class NoEditIsLostTest {
     run(seed, Step.RESOLVE, Step.GO_BACK, Step.GO_BACK);
   }
 
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void inOnePartOfAReport(int seed) {
+    Random setting = new Random(~seed * 0x9e3779b97f4a7c15L);
+    report = new ReportEdits(setting, this::nextLetter);
+    List<Step> steps = new ArrayList<>(List.of(Step.RESOLVE, Step.UNDO, Step.UNDO, Step.REDO));
+    for (Step step : List.of(Step.SAVE, Step.GO_BACK, Step.DELETE)) {
+      steps.addAll(Collections.nCopies(setting.nextInt(step == Step.SAVE ? 3 : 2), step));
+    }
+    run(seed, steps.toArray(Step[]::new));
+  }
+
   private void run(int seed, Step... more) {
     random = new Random(seed * 0x9e3779b97f4a7c15L);
     List<Step> steps = new ArrayList<>(List.of(more));
@@ -113,6 +139,9 @@ class NoEditIsLostTest {
     take(Step.ADMIT, devices.get(0));
     syncAll();
     Device last = any(devices);
+    if (report != null && last.conflicts().isEmpty() && !last.document.isDeleted()) {
+      checkWords(last.json());
+    }
     for (int left = 200; left > 0 && !last.conflicts().isEmpty(); left--) {
       resolve(last);
       check(last);
@@ -122,8 +151,10 @@ class NoEditIsLostTest {
 
   private void start() {
     Device first = devices.get(0);
-    for (String field :
-        List.of("a:[{'a':'#','b':['#']},'#']", "b:{'a':'#','b':[{'a':'#'}]}", "c:'#'")) {
+    if (report != null) {
+      write(first, report.start());
+    }
+    for (String field : report == null ? FIELDS : List.<String>of()) {
       String json = Pattern.compile("#").matcher(field.substring(2)).replaceAll(unused -> words());
       String pointer = "/" + field.charAt(0);
       write(first, new RandomEdits.Set(pointer, Json.parse(Device.quoted(json))));
@@ -143,10 +174,20 @@ class NoEditIsLostTest {
   }
 
   private void take(Step step, Device device) {
+    if (device.document.isDeleted() && !WHILE_DELETED.contains(step)) {
+      return;
+    }
     switch (step) {
+      case SAVE -> save(device);
+      case DELETE -> deleteOrRestore(device);
       case EDIT -> {
         IntSupplier letters = () -> random.nextInt(6) == 0 ? ' ' : nextLetter();
-        write(device, new RandomEdits(random, letters, 5).next(device.document.value()));
+        JsonObject value = device.document.value();
+        write(
+            device,
+            report == null
+                ? new RandomEdits(random, letters, 5).next(value)
+                : report.next(value, random));
       }
       case PULL -> pull(device, any(devices));
       case RELOAD -> device.document = Device.reload(device.document);
@@ -175,12 +216,38 @@ class NoEditIsLostTest {
     ledger.wrote(device, change, key, Ledger.letters(edit));
   }
 
+  private void save(Device device) {
+    JsonObject value = device.document.value();
+    RandomEdits.Set edit = report.change(value, random);
+    if (edit != null) {
+      Hash change = commit(device, "a", "saves " + edit, made -> made.put(value));
+      ledger.wrote(device, change, "a", Ledger.letters(edit));
+    }
+  }
+
+  private void deleteOrRestore(Device device) {
+    if (device.document.isDeleted()) {
+      device.commit(null, Transaction::undelete);
+      tell(device, "restores");
+    } else if (random.nextInt(3) == 0) {
+      Set<Integer> had = View.of(device).offered();
+      ledger.replaced(device.commit(null, Transaction::delete), had);
+      tell(device, "deletes");
+    }
+  }
+
   private void goBack(Device device) {
     Hash version = any(List.copyOf(device.log.keySet()));
     View before = View.of(device);
     Hash change = device.commit(null, new Rollback(Device.replay(device.upTo(List.of(version)))));
     View after = View.of(device);
     ledger.replaced(change, before.goneFrom(after));
+    if (report != null) {
+      ledger.overwrote(device, change, "a");
+      chosenTwice.addAll(twiceIn(device.json()));
+      done.get(device).push(new Done(change, change));
+      undone.get(device).clear();
+    }
     Set<Integer> back = new HashSet<>(after.shown());
     back.removeAll(before.shown());
     for (int letter : back) {
@@ -196,7 +263,7 @@ class NoEditIsLostTest {
     }
     Conflict conflict = any(conflicts);
     int choice = random.nextInt(conflict.values().size());
-    String key = conflict.pointer().substring(1, 2);
+    String key = conflict.pointer().isEmpty() ? "a" : conflict.pointer().substring(1, 2);
     Set<Integer> chosen = Ledger.letters(conflict.values().get(choice));
     Set<Integer> replaced = Ledger.letters(conflict);
     // What showed already, or stays in a text, is no new edit.
@@ -211,6 +278,7 @@ class NoEditIsLostTest {
         commit(device, key, "chooses " + choice + " at " + conflict.pointer(), resolution);
     ledger.replaced(change, replaced);
     ledger.wrote(device, change, key, chosen);
+    chosenTwice.addAll(twiceIn(device.json()));
   }
 
   private Hash commit(Device device, String key, Object what, Consumer<Transaction> edit) {
@@ -268,9 +336,12 @@ class NoEditIsLostTest {
     device.upTo(inEffect).forEach(device.document::apply);
     if (device.document.isCrossed()) {
       Set<Integer> meanwhile = View.of(device).offered();
+      boolean showsNothing = device.document.isDeleted() && device.conflicts().isEmpty();
       tell(device, why);
       device.correct();
-      assertThat(meanwhile).as(this::story).containsAll(View.of(device).shown());
+      if (!showsNothing) {
+        assertThat(meanwhile).as(this::story).containsAll(View.of(device).shown());
+      }
     }
     tell(device, why);
   }
@@ -285,6 +356,18 @@ class NoEditIsLostTest {
       }
     }
     throw new AssertionError("the devices go on writing after\n" + story());
+  }
+
+  /** Without a conflict, every word is whole, and there once. */
+  private void checkWords(String json) {
+    assertThat(json.replaceAll("\\P{ASCII}1x", "")).as(this::story).matches("[^1x\\P{ASCII}]*");
+    assertThat(twiceIn(json)).as(this::story).isSubsetOf(chosenTwice);
+  }
+
+  private static Set<Integer> twiceIn(String json) {
+    Set<Integer> twice = Ledger.letters(json);
+    twice.removeIf(letter -> json.indexOf(letter) == json.lastIndexOf(letter));
+    return twice;
   }
 
   private void check(Device device) {

@@ -108,6 +108,54 @@ class SavedRowsTest extends TwoDevices {
     assertThat(a.conflicts()).isEmpty();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aRowThatTwoSavesWroteAnewIsAConflict(boolean savesAgain) {
+    start("{'l':[{'frame':'F1','tank':'T3'}]}");
+    a.put("{'l':[{'frame':'F2','tank':'T3'}]}");
+    b.put("{'l':[{'frame':'F3','tank':'T3'}]}");
+    if (savesAgain) {
+      a.put("{'l':[{'frame':'F4','tank':'T3'}],'port':'Oslo'}");
+    }
+    merged();
+
+    assertThat(a.conflicts()).extracting(Conflict::pointer).containsExactly("/l/0", "/l/1");
+    a.resolveUndoAndResolve(1);
+    merged();
+    assertThat(rows(b)).hasSize(1);
+    assertThat(b.conflicts()).isEmpty();
+  }
+
+  @Test
+  void twoVersionsOfARowThatComeBackAreAConflict() {
+    start("{'l':[{'mm':12,'part':'bow'}]}");
+    Rollback first = new Rollback(a.document);
+    a.edit(edit -> edit.set("/l/0/mm", 9));
+    Rollback second = new Rollback(a.document);
+    a.edit(edit -> edit.remove("/l/0"));
+    merged();
+    a.edit(first);
+    b.edit(second);
+    merged();
+    a.correct();
+
+    assertThat(a.conflicts()).extracting(Conflict::pointer).containsExactly("/l/0", "/l/1");
+    a.resolve(a.conflicts().get(0), 0);
+    assertThat(rows(a)).hasSize(2);
+    assertThat(a.conflicts()).isEmpty();
+  }
+
+  @Test
+  void likeRowsThatTwoSavesAddAreNoConflict() {
+    start("{'l':[{'frame':'F1','tank':'T1'}]}");
+    a.put("{'l':[{'frame':'F2','tank':'T3'}]}");
+    b.put("{'l':[{'frame':'F3','tank':'T3'}]}");
+    merged();
+
+    assertThat(rows(a)).hasSize(2);
+    assertThat(a.conflicts()).isEmpty();
+  }
+
   @Test
   void aGuessThatCrossesAdmittedWorkIsAConflictToo() {
     start("{'l':[{'mm':12,'part':'bow'}]}");

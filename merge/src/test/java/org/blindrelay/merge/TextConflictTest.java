@@ -303,4 +303,27 @@ class TextConflictTest extends TwoDevices {
   private static List<String> texts(Conflict conflict) {
     return conflict.values().stream().map(value -> value.value().getAsString()).toList();
   }
+
+  /** Letter by letter, "w18x" can also be made from the words around it, which both erase. */
+  @Test
+  void aWordThatItsAuthorsChoiceKeptOutlivesAShipmatesChoice() {
+    for (String typed : List.of("w18x", "w10x", "w16x")) {
+      start("{'t':'w6x w7x '}");
+      a.edit(edit -> edit.splice("/t", 4, 0, "w14x "));
+      b.edit(edit -> edit.splice("/t", 0, 0, "w16x w10x "));
+      b.edit(edit -> edit.splice("/t", 10, 8, ""));
+      merged();
+      a.edit(edit -> edit.splice("/t", 5, 0, typed + " "));
+      for (Device device : List.of(a, b)) {
+        Conflict conflict = device.conflicts().get(0);
+        device.resolve(conflict, conflict.values().get(1).toString().contains("w7x") ? 1 : 2);
+      }
+      String chosen = a.json();
+      assertThat(chosen).contains(typed);
+      merged();
+      a.correct();
+
+      assertThat(a.json()).isEqualTo(chosen);
+    }
+  }
 }

@@ -1,0 +1,17 @@
+# pages-6: two saves of a row without an id left it there twice, with no conflict
+
+Status: fixed, with a conflict.
+
+**Found** by the fuzzer of the tester of the newest merge fixes, in 7 of 350 documents; I saw 9 of 300. The tester suspected going back, but two plain saves are enough.
+
+**Cause.** If one of a row's two labels changes (`{"tank":"T3","frame":"F1"}` to `F2`), `put` cannot tell that it is the same row, and removes and inserts it. Two devices that do so leave two rows.
+[merge-4](bug-merge-4-double-from-an-earlier-release.md)'s rule caught that only for rows that agree in most members, and for changes that did nothing else. The widened random test showed the same end when two
+devices go back to, or choose, different versions of such a row.
+
+**Tried first.** Pairing such rows as a guess. That ended the doubles, but `SavedRowsTest` showed a note landing on another row, so I took it back.
+
+**Fix.** `put` marks a new row that is like one that goes. `Lookalikes` raises a conflict on rows that were so marked, restored or chosen by devices that were apart, if they share a value that no other row has.
+
+**Cost.** About 10 bytes for such a row. Two different rows that came back at once, and alone share a string, get a needless conflict. Rows that earlier releases saved have no mark, and stay doubled.
+
+**Tests.** `SavedRowsTest.aRowThatTwoSavesWroteAnewIsAConflict` and `twoVersionsOfARowThatComeBackAreAConflict`, which I saw fail without the fix. `NoEditIsLostTest.inOnePartOfAReport` demands each word once.

@@ -1,0 +1,84 @@
+package org.blindrelay.merge;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.IntConsumer;
+import org.blindrelay.merge.SharedList.Item;
+
+/**
+ * Finds the rows without an id that may be one row, which devices wrote anew while apart: by saving
+ * it, going back or choosing. Such rows have a value in common that no other row has, and are
+ * {@linkplain Row#mayBe alike}.
+ */
+final class Lookalikes {
+  private Lookalikes() {}
+
+  /** Reports their indexes. */
+  static void among(List<Item> items, History history, IntConsumer found) {
+    if (!wereWrittenApart(items, history)) {
+      return;
+    }
+    Map<Map.Entry<String, String>, List<Row>> byValue = new HashMap<>();
+    for (int i = 0; i < items.size(); i++) {
+      Row row = new Row(i, items.get(i).slot.toJson());
+      for (Map.Entry<String, String> field : row.fields.entrySet()) {
+        byValue.computeIfAbsent(field, unused -> new ArrayList<>(1)).add(row);
+      }
+    }
+    for (List<Row> rows : byValue.values()) {
+      if (rows.size() > 1 && rows.size() <= Doubts.MAX_COPIES && areApart(rows, items, history)) {
+        for (Row row : rows) {
+          if (rows.stream().anyMatch(other -> areCopies(row, other, items))) {
+            found.accept(row.index);
+          }
+        }
+      }
+    }
+  }
+
+  private static boolean wereWrittenApart(List<Item> items, History history) {
+    int[] writers =
+        items.stream()
+            .filter(Lookalikes::isAnew)
+            .mapToInt(item -> Ids.node(item.id))
+            .distinct()
+            .sorted()
+            .toArray();
+    for (int i = 1; i < writers.length; i++) {
+      if (!history.saw(writers[i], writers[i - 1])) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private static boolean isAnew(Item item) {
+    return item.origin.source() != Origin.Source.NEW;
+  }
+
+  /** Whether each was written anew by someone who had none of the others. */
+  private static boolean areApart(List<Row> rows, List<Item> items, History history) {
+    for (Row row : rows) {
+      Item item = items.get(row.index);
+      for (Row other : rows) {
+        if (!isAnew(item)
+            || (other.index != row.index
+                && history.saw(Ids.node(item.id), Ids.node(items.get(other.index).id)))) {
+          return false;
+        }
+      }
+    }
+    return true;
+  }
+
+  /** A correction leaves one of two twins, so nobody need choose. */
+  private static boolean areCopies(Row one, Row other, List<Item> items) {
+    boolean areTwins =
+        one.printed.equals(other.printed)
+            && items.get(one.index).origin.hasTwins()
+            && items.get(other.index).origin.hasTwins();
+    return one.index != other.index && !areTwins && one.mayBe(other);
+  }
+}
