@@ -16,6 +16,7 @@ import org.blindrelay.client.Document;
 import org.blindrelay.client.DocumentStatus;
 import org.blindrelay.client.HeldEdits;
 import org.blindrelay.client.PeerServer;
+import org.blindrelay.client.Query;
 import org.blindrelay.client.Space;
 import org.blindrelay.client.SyncListener;
 import org.blindrelay.format.Item;
@@ -159,6 +160,26 @@ class SavedWorkTest extends WithPort {
     assertThat(report(leavers[0], space).json()).isEqualTo(CRACKED);
     assertThat(report(leavers[0], space).status()).isEqualTo(DocumentStatus.SAVED);
     assertThat(report(leavers[1], space).status()).isEqualTo(DocumentStatus.HELD);
+  }
+
+  @Test
+  void itLacksNoKeyOfTheEpochsThatCameWithTheAdmission() {
+    String space = "complete";
+    Device leaver = port.writer(space);
+    report(leaver, space).put(CRACKED);
+    Space office = port.admin.space(space);
+    office.remove(leaver.name());
+    sync(port.admin);
+    sync(leaver);
+    sync(port.admin);
+    report(port.admin, space).put(SOUND);
+    admitAll(office);
+    sync(port.admin);
+    sync(leaver);
+    sync(leaver);
+
+    assertThat(report(leaver, space).status()).isEqualTo(DocumentStatus.SAVED);
+    assertThat(leaver.space(space).query(Query.all()).warnings().toString()).doesNotContain("key");
   }
 
   @Test

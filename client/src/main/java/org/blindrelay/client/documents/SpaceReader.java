@@ -122,9 +122,7 @@ public final class SpaceReader {
     shared.keyring().heldBundles(space).forEach(bundle -> held.set(position(bundle)));
     BitSet unsaved = shared.outbox().saved().unsavedPositions(space);
     unsaved.andNot(held);
-    List<Hash> lacked = new ArrayList<>();
-    shared.holdings().access(space).epochs().forEach(epoch -> lacked.add(epoch.id()));
-    lacked.removeIf(epoch -> shared.keyring().key(space, epoch) != null);
+    List<Hash> lacked = shared.keyring().lackedKeys(space);
     List<Change> unsealed = shared.backlog().changes(space);
     Hash last = unsealed.isEmpty() ? null : unsealed.get(unsealed.size() - 1).id();
     int end = Math.toIntExact(store().end().position());

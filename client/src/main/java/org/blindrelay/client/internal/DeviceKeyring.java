@@ -1,5 +1,7 @@
 package org.blindrelay.client.internal;
 
+import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
@@ -57,6 +59,27 @@ public final class DeviceKeyring implements Keyring {
     this.recorder = recorder;
     this.holds = new Holds(holdings, outbox, trust);
     this.names = new MemberNames(keys);
+  }
+
+  @Override
+  public List<Hash> lackedKeys(Hash space) {
+    SpaceAccess access = holdings.access(space);
+    List<Hash> lacked = new ArrayList<>();
+    access.epochs().forEach(epoch -> lacked.add(epoch.id()));
+    lacked.removeIf(epoch -> key(space, epoch) != null);
+    if (!lacked.isEmpty() && access.rights().role(self) == null) {
+      List<Hash> removals = new ArrayList<>();
+      access
+          .rights()
+          .allGrants(self)
+          .forEach(
+              grant ->
+                  access.rights().endings(self, grant.id()).forEach(end -> removals.add(end.id())));
+      if (!removals.isEmpty()) {
+        lacked.retainAll(new HashSet<>(access.withPast(removals)));
+      }
+    }
+    return lacked;
   }
 
   @Override

@@ -21,6 +21,9 @@ public interface Keyring {
   /** An epoch's key. Null means that it has not arrived yet. */
   @Nullable ContentKey key(Hash space, Hash epoch);
 
+  /** The epochs whose keys should arrive. A former member gets none from after its removal. */
+  List<Hash> lackedKeys(Hash space);
+
   /** A document's id, which is the same in all epochs. */
   default Topic topic(Hash space, String name) {
     return topics(space).apply(name);

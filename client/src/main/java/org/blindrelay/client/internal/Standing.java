@@ -129,7 +129,7 @@ public final class Standing {
     if (held > 0 && space.role() == null) {
       notices.add(
           ("This device's last changes in " + space.label() + " (" + held + ") are held until an")
-              + " administrator admits them. This device will not hear of that.");
+              + " administrator admits them.");
     } else if (held > 0) {
       notices.add(
           space.label()
