@@ -61,6 +61,11 @@ public final class BundleBuilder {
 
   /** Signs the changes added so far, of which there must be at least one. */
   public Bundle seal(Signer author) {
+    return seal(author, /* earlier= */ false);
+  }
+
+  /** The same, of the kind that says whether a release before 0.3.0 made the changes. */
+  public Bundle seal(Signer author, boolean earlier) {
     if (changeCount() == 0 || !author.publicKey().equals(context.author())) {
       throw new IllegalStateException("a bundle needs a change, and its author's key");
     }
@@ -69,8 +74,7 @@ public final class BundleBuilder {
     }
     BundleHeader header =
         new BundleHeader(
-            /* earlier= */ false,
-            context,
+            earlier, context,
             previous,
             List.copyOf(sources),
             List.copyOf(parts),

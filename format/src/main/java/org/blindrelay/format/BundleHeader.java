@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * What a bundle's signature covers, besides the Merkle root of its changes.
  *
- * @param earlier whether a release before 0.3.0 sealed it
+ * @param earlier whether a release before 0.3.0 made its changes
  * @param previous the author's previous bundle in the space
  * @param sources the other bundles that hold the changes' direct dependencies, in ascending order
  * @param parts the attachments' parts, in ascending order

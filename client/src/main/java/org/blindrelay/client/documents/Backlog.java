@@ -44,6 +44,10 @@ final class Backlog {
     return open(space).changes();
   }
 
+  boolean isEarlier(Hash space) {
+    return open(space).isEarlier();
+  }
+
   List<Hash> roots(Hash space) {
     return open(space).roots();
   }

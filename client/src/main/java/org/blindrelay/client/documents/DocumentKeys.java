@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
+import org.blindrelay.format.ChangeContext;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.PublicKey;
 import org.blindrelay.merge.Change;
@@ -18,18 +19,18 @@ import org.jspecify.annotations.Nullable;
 public final class DocumentKeys {
   private final ChangeCipher cipher;
   private final Function<Hash, @Nullable DocumentKey> lookUp;
-  private final Function<Slice, List<String>> missed;
+  private final Function<ChangeContext, List<String>> missed;
   private final Map<Hash, DocumentKey> known = new HashMap<>();
 
   public DocumentKeys(ChangeCipher cipher, Function<Hash, @Nullable DocumentKey> lookUp) {
-    this(cipher, lookUp, slice -> List.of());
+    this(cipher, lookUp, context -> List.of());
   }
 
-  /** The last gives a bundle's {@link UnmarkedEdits#missedBy}. */
+  /** The last gives {@link UnmarkedEdits#missedBy}. */
   DocumentKeys(
       ChangeCipher cipher,
       Function<Hash, @Nullable DocumentKey> lookUp,
-      Function<Slice, List<String>> missed) {
+      Function<ChangeContext, List<String>> missed) {
     this.missed = missed;
     this.cipher = cipher;
     this.lookUp = lookUp;
@@ -53,12 +54,18 @@ public final class DocumentKeys {
   }
 
   boolean assumesMarks(Slice slice) {
-    return !missed.apply(slice).isEmpty();
+    return slice.header().earlier() && !missed.apply(slice.header().context()).isEmpty();
   }
 
   /** Gives a bundle's decrypted changes the marks that its release did not write. */
   UnaryOperator<Change> marksOf(Slice slice) {
-    List<String> runs = missed.apply(slice);
+    return slice.header().earlier()
+        ? marksOfEarlier(slice.header().context())
+        : UnaryOperator.identity();
+  }
+
+  UnaryOperator<Change> marksOfEarlier(ChangeContext context) {
+    List<String> runs = missed.apply(context);
     return runs.isEmpty() ? UnaryOperator.identity() : change -> SeenMark.assumed(change, runs);
   }
 

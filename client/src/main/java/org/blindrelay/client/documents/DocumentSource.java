@@ -94,6 +94,15 @@ final class DocumentSource {
     return shared.backlog().changes(address);
   }
 
+  /** Those of some unsealed changes whose keys have arrived, as they will read once sealed. */
+  List<org.blindrelay.merge.Change> decryptUnsealed(List<Change> unsealed) {
+    List<org.blindrelay.merge.Change> opened = keys.decryptKnown(unsealed, false);
+    if (!opened.isEmpty() && shared.backlog().isEarlier(address.space())) {
+      opened.replaceAll(keys.marksOfEarlier(unsealed.get(0).context()));
+    }
+    return opened;
+  }
+
   boolean isHeld(Slice slice) {
     return shared.keyring().isHeld(slice.bundle(), slice.header());
   }

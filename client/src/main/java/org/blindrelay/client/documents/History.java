@@ -58,7 +58,7 @@ final class History {
           }
           return true;
         });
-    history.add(source.keys, snapshot.beyond(source.unsealed()), false);
+    history.add(source.decryptUnsealed(snapshot.beyond(source.unsealed())));
     return history;
   }
 

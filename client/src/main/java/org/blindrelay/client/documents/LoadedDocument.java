@@ -16,7 +16,7 @@ import org.blindrelay.merge.Document;
 import org.blindrelay.merge.Footprint;
 import org.blindrelay.merge.Foresight;
 import org.blindrelay.merge.TooLargeException;
-import org.blindrelay.secrets.DocumentKey;
+
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -291,12 +291,7 @@ final class LoadedDocument {
     }
     List<Change> unsealed = source.unsealed();
     int known = lastUnsealed == null ? 0 : Slice.indexOf(unsealed, lastUnsealed) + 1;
-    for (Change change : unsealed.subList(known, unsealed.size())) {
-      DocumentKey key = source.keys.key(change.context().epoch());
-      if (key != null) {
-        committed(source.keys.decrypt(key, change, false));
-      }
-    }
+    source.decryptUnsealed(unsealed.subList(known, unsealed.size())).forEach(this::committed);
     return true;
   }
 

@@ -41,6 +41,7 @@ final class OpenBundle {
   private final List<Change> changes = new ArrayList<>();
   private final Encoder page = new Encoder();
   private final Set<Hash> roots = new LinkedHashSet<>();
+  private final boolean isEarlier;
   private int pageCount;
   private @Nullable BundleBuilder builder;
 
@@ -49,8 +50,9 @@ final class OpenBundle {
     this.space = space;
     this.signer = signer;
     byte[] head = engine.get(PRIVATE, Rows.OPEN_BUNDLE.key(space).toBytes());
+    isEarlier = head != null && head.length == 2 * Hash.BYTES;
     if (head != null) {
-      Decoder in = new Decoder(head);
+ Decoder in = new Decoder(head);
       ChangeContext context = ChangeContext.of(space, signer.publicKey(), in.hash(), in.hash());
       engine.scan(
           PRIVATE,
@@ -86,6 +88,11 @@ final class OpenBundle {
     return batch.put(PRIVATE, key, bundle.id().toBytes());
   }
 
+  /** Whether a release before 0.3.0 left it. It then takes no more, and is sealed as that would. */
+  boolean isEarlier() {
+    return isEarlier;
+  }
+
   int changeCount() {
     return builder == null ? 0 : builder.changeCount();
   }
@@ -102,10 +109,10 @@ final class OpenBundle {
 
   /** Commits a change, unless it does not fit with those already here. */
   boolean append(Change change, List<Hash> sources, List<Hash> parts) {
-    if (!add(change, sources, parts)) {
-      return false;
-    }
-    Batch batch = new Batch();
+    if (isEarlier || !add(change, sources, parts)) {
+ return false;
+ }
+ Batch batch = new Batch();
     if (pageCount == 0 || page.size() + change.ciphertext().length > PAGE_BYTES) {
       pageCount++;
       page.truncate(0);
@@ -121,7 +128,7 @@ final class OpenBundle {
   /** Signs and publishes the changes, if there are any. This object is then spent. */
   void seal(Outbox outbox) {
     if (builder != null) {
-      Bundle bundle = builder.seal(signer);
+      Bundle bundle = builder.seal(signer, isEarlier);
       Batch batch = new Batch().delete(PRIVATE, Rows.OPEN_BUNDLE.key(space).toBytes());
       for (int i = 0; i < pageCount; i++) {
         batch.delete(PRIVATE, pageKey(i));

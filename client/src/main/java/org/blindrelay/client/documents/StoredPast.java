@@ -34,6 +34,6 @@ record StoredPast(DocumentSource source, boolean isPreview) implements Past {
           }
           return true;
         });
-    source.keys.decryptKnown(source.unsealed(), false).forEach(action);
+    source.decryptUnsealed(source.unsealed()).forEach(action);
   }
 }

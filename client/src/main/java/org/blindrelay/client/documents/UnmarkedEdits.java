@@ -32,14 +32,10 @@ final class UnmarkedEdits {
     this.source = source;
   }
 
-  /** The runs that its changes may have missed. Nearly always there are none. */
-  List<String> missedBy(Slice slice) {
-    if (!slice.header().earlier()) {
-      return List.of();
-    }
+  /** The runs that an earlier release's edit may have missed. Nearly always there are none. */
+  List<String> missedBy(ChangeContext edit) {
     SpaceAccess access = source.shared.holdings().access(source.address.space());
     refresh(access);
-    ChangeContext edit = slice.header().context();
     List<String> runs = new ArrayList<>();
     for (Admitted work : admitted) {
       ChangeContext held = work.context;

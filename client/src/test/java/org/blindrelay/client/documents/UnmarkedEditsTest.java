@@ -13,6 +13,10 @@ import org.blindrelay.secrets.ChangeCipher;
 import org.blindrelay.secrets.DocumentKey;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.blindrelay.format.Encoder;
+import org.blindrelay.store.Batch;
+import org.blindrelay.store.Engine;
 
 class UnmarkedEditsTest {
   /**
@@ -53,5 +57,45 @@ class UnmarkedEditsTest {
     assertThat(replay.merged().conflicts())
         .hasSize(conflicts)
         .allMatch(each -> each.toString().contains("CRACKED"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void soIsOneThatWasStillUnsealedAtTheUpgrade(boolean isSealedFirst) {
+    Vandal scene = new Vandal(1);
+    Tablet writer = scene.honest;
+    scene.own.report().edit(edit -> edit.set("/text", "CRACKED"));
+    byte[] plaintext = scene.plaintext(edit -> edit.set("/text", "sound"));
+    scene.office.admin.remove(scene.space, "vandal");
+    writer.pullFrom(scene.own);
+    ChangeContext context = scene.office.context(writer.core);
+    scene.office.carry(writer.core, scene.office.admin);
+    List<Hash> heads = scene.heads();
+    List<Hash> held = List.of(scene.own.core.lastOwnBundle(scene.space));
+    writer.core.run(
+        () -> {
+          DocumentSource source =
+              new DocumentSource(
+                  writer.core.documents().shared, new Address(scene.space, scene.report));
+          DocumentKey key = Objects.requireNonNull(source.keys.key(context.epoch()));
+          Change edit =
+              new ChangeCipher(scene.random).encrypt(key, context, scene.report, heads, plaintext);
+          source.shared.backlog().append(edit, held, List.of());
+          // Earlier releases did not count the pages.
+          byte[] head = new Encoder().id(context.grant()).id(context.epoch()).toBytes();
+          byte[] row = Rows.OPEN_BUNDLE.key(scene.space).toBytes();
+          writer.disk.write(new Batch().put(Engine.Table.PRIVATE, row, head));
+        });
+    writer.restart();
+    if (isSealedFirst) {
+      writer.report().edit(edit -> edit.set("/port", "Oslo"));
+    }
+    scene.office.admitAll(scene.office.admin);
+    scene.office.carry(scene.office.admin, writer.core);
+    assertThat(writer.report().conflicts()).singleElement().asString().contains("CRACKED");
+
+    scene.office.carry(writer.core, scene.office.admin);
+    assertThat(scene.office.report(scene.office.admin).conflicts())
+        .isEqualTo(writer.report().conflicts());
   }
 }
