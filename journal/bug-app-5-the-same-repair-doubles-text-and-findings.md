@@ -1,6 +1,6 @@
 # app-5: the same repair on two tablets doubled text and findings
 
-Status: partly fixed. A sentence that was edited inside one of its two copies stays doubled; see [pages-1](bug-pages-1-edit-of-a-restored-sentence.md).
+Status: partly fixed. A sentence that was edited inside one of its two copies stays doubled; see [pages-1](bug-pages-1-edit-of-a-restored-sentence.md). For a row with an id that is now [a conflict](bug-pages-6-two-saves-doubled-a-row.md).
 
 **Found by** the tester of the app, in five forms. [K31](bug-k31-item-brought-back-twice.md)'s fix had mended two: both pressing Bring back, and undoing a Bring back.
 

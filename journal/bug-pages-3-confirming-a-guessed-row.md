@@ -1,10 +1,14 @@
-# pages-3: confirming a guessed row takes back a shipmate's removals
+# pages-3: confirming a guessed row took back a shipmate's removals
 
-Status: open. No fix has been tried. It came with the fix of [K13](bug-k13-put-moves-a-note-to-another-row.md).
+Status: partly fixed. A member that is removed from a row which two tablets have restored still comes back. It came with the fix of [K13](bug-k13-put-moves-a-note-to-another-row.md).
 
-Found by the tester of the newest merge fixes; the cause and the proposal are theirs. Only overwriting the row settles a guess, so a choice writes all of it anew. What a shipmate removed from it meanwhile comes back with no conflict,
-and a sub-row that she edited can double. K13's fix stays, since before it a note moved to another row in silence.
+Found by the tester of the newest merge fixes; the cause and the proposal are theirs. Only overwriting the row settled a guess, so a choice wrote all of it anew. What a shipmate removed from it meanwhile came back with no conflict,
+and a sub-row that she edited could double.
 
-**A fix to try.** Settle a guess with a mark, and write only the members in which the chosen version differs.
+**Fix.** A choice writes a mark that settles the guesses it saw, and then only the members that differ or have conflicts of their own. With that alone, two opposite choices would blend in silence: one takes the note away, and the other puts
+the old name back. So the mark is a guess too, and they conflict again. Before, they gave a blend with a conflict about one member, which the tester had seen once.
 
-Test: `known-bugs/run pages-3`, which is expected to fail.
+**Left.** The row is still written whole if it is an array, is too large for one change, or has another conflict at the same place. The row that two restore has another cause: both copies' writes act on one original, and a removal takes only those that it saw.
+That was not tried.
+
+**Tests.** `SavedRowsTest.aChoiceOfAGuessedRowLeavesAShipmatesWorkInItAlone` and `oppositeChoicesOfAGuessedRowAreAConflictThatOffersBoth`, which I saw fail without the fix. `choicesAmongGuessesGiveOneStateInAnyOrder` guards the new mark.

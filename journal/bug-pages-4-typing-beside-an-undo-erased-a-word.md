@@ -19,3 +19,6 @@ The others are [pages-5](bug-pages-5-deleted-report-hid-an-edit.md) and [pages-7
 Of its first 3,000 histories, 54 lost a word and 11 doubled one. (Those counts are from a copy that seeds each step apart, so that a history can be shrunk.)
 
 **Tests.** `CrossedWorkTest.typingBesideAnUndoErasesNothingThatShowed` and `typingEndsNoConflictWithAStringWhoseSpliceWasUndone`. I saw both fail without the fix.
+
+**Two more forms** came up in longer runs, each about once in 10,000 histories. The hidden text was a rival string in which a shipmate was typing, or redoing her typing. It now counts as hidden text only for an author who had that
+typing in effect. `aSpliceErasesNoRivalThatAShipmateIsTypingIn` and `norOneWhoseTypingAShipmateIsRedoing` failed first.

@@ -1,6 +1,6 @@
 # pages-6: two saves of a row without an id left it there twice, with no conflict
 
-Status: fixed, with a conflict.
+Status: partly fixed. Two saves give a conflict; beside an undo, a row without an id can still double.
 
 **Found** by the fuzzer of the tester of the newest merge fixes, in 7 of 350 documents; I saw 9 of 300. The tester suspected going back, but two plain saves are enough.
 
@@ -15,3 +15,8 @@ devices go back to, or choose, different versions of such a row.
 **Cost.** About 10 bytes for such a row. Two different rows that came back at once, and alone share a string, get a needless conflict. Rows that earlier releases saved have no mark, and stay doubled.
 
 **Tests.** `SavedRowsTest.aRowThatTwoSavesWroteAnewIsAConflict` and `twoVersionsOfARowThatComeBackAreAConflict`, which I saw fail without the fix. `NoEditIsLostTest.inOnePartOfAReport` demands each word once.
+
+**With an id.** Since [pages-1](bug-pages-1-edit-of-a-restored-sentence.md)'s fix, a row stayed twice if one device went back while another undid its removal and typed in it. That is now a conflict too;
+`CrossedWorkTest.aRowThatCameBackTwiceAndWasTypedInIsAConflict` failed first.
+
+**Left.** About one random history in 3,000 still ends with a row twice and no conflict. Those that I read had no ids, and an undo that returned a row which a shipmate was restoring or saving anew.

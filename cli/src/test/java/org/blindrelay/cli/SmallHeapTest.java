@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.gson.JsonPrimitive;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.RandomAccessFile;
@@ -107,6 +108,25 @@ class SmallHeapTest extends WithPort {
     huge.put("{\"hull\": \"sound\"}");
     Port.sync(port.admin);
     assertThat(shell.ok(read).strip()).isEqualTo("{\"hull\":\"sound\"}");
+  }
+
+  @Test
+  void theRemovalOfALongListIsUndone() {
+    Document survey = share("undone", "").document("survey");
+    survey.put("{\"findings\": []}");
+    for (int i = 0; i < 1500; i++) {
+      String text = i + " dent".repeat(100);
+      survey.edit(edit -> edit.insert("/findings", 0, new JsonPrimitive(text)));
+    }
+    Port.sync(port.admin);
+    String script =
+        """
+        blindrelay sync >&2
+        echo '[{"op":"remove","path":"/findings"}]' | blindrelay doc edit undone survey >&2
+        blindrelay doc undo undone survey >&2
+        blindrelay doc get undone survey
+        """;
+    assertThat(shell.json(TABLET + script)).isEqualTo(survey.read());
   }
 
   @Test

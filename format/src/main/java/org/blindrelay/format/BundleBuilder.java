@@ -74,11 +74,7 @@ public final class BundleBuilder {
     }
     BundleHeader header =
         new BundleHeader(
-            earlier, context,
-            previous,
-            List.copyOf(sources),
-            List.copyOf(parts),
-            changeCount());
+            earlier, context, previous, List.copyOf(sources), List.copyOf(parts), changeCount());
     byte[] ids = changeIds.toBytes();
     Hash id = header.id(ChangeTree.root(ids));
     byte[] encoded =

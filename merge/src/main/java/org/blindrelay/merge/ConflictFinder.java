@@ -38,8 +38,16 @@ import org.jspecify.annotations.Nullable;
  * if something was removed at one of them is the history read.
  */
 final class ConflictFinder {
-  /** A conflict, its place, and the file that it offers if that is not listed. */
-  record Finding(Conflict conflict, Path path, Attachments.@Nullable File file) {
+  /**
+   * A conflict, its place, and the file that it offers if that is not listed.
+   *
+   * @param isGuess whether its only cause is a {@link GuessedRow}
+   */
+  record Finding(Conflict conflict, Path path, Attachments.@Nullable File file, boolean isGuess) {
+    Finding(Conflict conflict, Path path, Attachments.@Nullable File file) {
+      this(conflict, path, file, false);
+    }
+
     boolean isOfFile() {
       return file != null || conflict.kind() == Kind.ATTACHMENT;
     }
@@ -58,10 +66,12 @@ final class ConflictFinder {
   private final Map<Path, Integer> indexes = new HashMap<>();
 
   private final UnseenEdits unseen;
+  private final boolean hasBlindEdits;
 
   private ConflictFinder(State state, History history) {
     this.history = history;
     this.unseen = new UnseenEdits(state, history);
+    this.hasBlindEdits = !state.blind.isEmpty();
   }
 
   /** Without a past, it leaves out the conflicts and values that only the history can tell. */
@@ -158,14 +168,14 @@ final class ConflictFinder {
 
   private void examineReopened(State state, Past past) {
     List<Finding> files = new ArrayList<>();
-    List<Map.Entry<Site, Conflict>> sites = new ArrayList<>();
+    List<Map.Entry<Site, Finding>> sites = new ArrayList<>();
     for (Finding finding : state.reopened.findings(history, past)) {
       if (finding.file() != null) {
         files.add(finding);
       } else if (finding.path().length > 0) {
         Site site = Site.of(finding.path(), state.value);
         if (site.path().equals(finding.path())) {
-          sites.add(new SimpleEntry<>(site, finding.conflict()));
+          sites.add(new SimpleEntry<>(site, finding));
         }
       }
     }
@@ -220,7 +230,12 @@ final class ConflictFinder {
   }
 
   /** What shows there comes first, which until an undo is completed may not be what is intended. */
-  private void examine(Site site, Conflict intended, boolean isFirstThere) {
+  private void examine(Site site, Finding finding, boolean isFirstThere) {
+    Conflict intended = finding.conflict();
+    boolean isGuess =
+        finding.isGuess()
+            && found.stream()
+                .allMatch(other -> other.isGuess() || !other.path().equals(site.path()));
     Slot slot = site.slot();
     Conflict.Value first = intended.values().get(0);
     List<Conflict.Value> values = new ArrayList<>();
@@ -242,7 +257,9 @@ final class ConflictFinder {
         site.index() < 0 || intended.index() < 0
             ? site.index()
             : Math.min(intended.index(), site.length());
-    report(kind, site.path(), site.pointer(), index, values);
+    if (report(kind, site.path(), site.pointer(), index, values) && isGuess) {
+      noteGuess(site.path(), true);
+    }
   }
 
   /** Takes back such a report of a place, for the caller to add to. */
@@ -306,12 +323,20 @@ final class ConflictFinder {
     if (!versions.isEmpty()) {
       List<Conflict.Value> values = new ArrayList<>();
       versions.forEach((node, value) -> values.add(candidate(value, node)));
+      boolean isAlone = found.stream().noneMatch(other -> other.path().equals(row.path()));
       offer(site, history.latest(versions.keySet()), values);
+      noteGuess(row.path(), isAlone);
     }
     if (row.isDoubled()) {
       int inserter = Ids.node(row.path().item);
       offer(site, inserter, List.of(removal(inserter)));
     }
+  }
+
+  private void noteGuess(Path row, boolean isOnlyCause) {
+    found.replaceAll(
+        each ->
+            each.path().equals(row) ? new Finding(each.conflict(), row, null, isOnlyCause) : each);
   }
 
   private void examine(Cover cover, Site site, BlindEdits blind, Recall recall) {
@@ -451,6 +476,9 @@ final class ConflictFinder {
     Map<Value, Integer> written = new LinkedHashMap<>();
     for (int i = slot.writes().size() - 1; i >= 0; i--) {
       written.putIfAbsent(slot.writes().get(i).value(), slot.writes().get(i).node());
+    }
+    if (written.size() > 1 && slot.type() == ValueType.TEXT && !hasBlindEdits) {
+      written.keySet().removeIf(rival -> slot.text().wasTypedFrom(rival, slot.writes(), history));
     }
     List<TextReview.Version> joined = review == null ? List.of() : review.joined;
     if (written.size() > 1 || !at.editors().isEmpty() || !joined.isEmpty()) {

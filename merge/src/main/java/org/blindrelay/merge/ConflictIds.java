@@ -63,7 +63,7 @@ final class ConflictIds {
       List<String> ids = requireNonNull(inside.get(new Site(each.path(), each.isOfFile())));
       String id = ids.size() == 1 ? old.id() : print(new Encoder().string(old.id() + ids));
       Conflict conflict = new Conflict(id, old.kind(), old.pointer(), old.index(), old.values());
-      named.add(new Finding(conflict, each.path(), each.file()));
+      named.add(new Finding(conflict, each.path(), each.file(), each.isGuess()));
     }
     return named;
   }

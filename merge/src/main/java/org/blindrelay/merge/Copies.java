@@ -2,11 +2,13 @@ package org.blindrelay.merge;
 
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,6 +18,8 @@ import org.jspecify.annotations.Nullable;
  * copies are a <i>family</i>, and count as one element. A copied item's place is its original's.
  */
 final class Copies {
+  private static final int MEMBER_BYTES = 128;
+
   private static final class Member {
     final long id;
 
@@ -41,9 +45,13 @@ final class Copies {
 
   private final Map<Object, Copies> children = new HashMap<>();
   private final NavigableMap<Long, Member> members = new TreeMap<>();
+  private final CopyRuns untouched = new CopyRuns();
   private final Map<Long, Long> positions = new HashMap<>();
 
   private final @Nullable Copies parent;
+
+  /** At the root: what the members of all places take. */
+  private long bytes;
 
   /** Whether there is a family here or below. */
   private boolean hasFamilies;
@@ -75,12 +83,17 @@ final class Copies {
   }
 
   boolean isEmpty() {
-    return members.isEmpty() && positions.isEmpty();
+    return members.isEmpty() && untouched.isEmpty() && positions.isEmpty();
+  }
+
+  boolean hasFamilies() {
+    return hasFamilies;
   }
 
   long original(long id) {
     Member member = members.get(id);
-    return member == null ? id : member.family.get(0).id;
+    CopyRuns.Run pair = untouched.pairOf(id);
+    return member != null ? member.family.get(0).id : pair != null ? pair.original() : id;
   }
 
   /** The original of a character, or of a position in a list. */
@@ -89,6 +102,10 @@ final class Copies {
   }
 
   List<Long> family(long id) {
+    CopyRuns.Run pair = untouched.pairOf(id);
+    if (pair != null) {
+      return List.of(pair.original(), pair.copy());
+    }
     List<Long> ids = new ArrayList<>();
     (members.containsKey(id) ? members.get(id).family : List.<Member>of())
         .forEach(member -> ids.add(member.id));
@@ -97,18 +114,51 @@ final class Copies {
 
   /** The ids in this range that have a family. */
   Collection<Long> related(long first, long last) {
-    return members.subMap(first, true, last, true).keySet();
+    List<Long> ids = new ArrayList<>(members.subMap(first, true, last, true).keySet());
+    untouched.addBetween(first, last, ids);
+    Collections.sort(ids);
+    return ids;
   }
 
   void add(long copy, long of, Context reversal) {
+    Member original = member(of);
+    if (member(copy) == null && original == null && copy != of) {
+      untouched.add(copy, of, reversal);
+    } else {
+      join(copy, of, reversal);
+    }
+    for (Copies place = this; place != null && !place.hasFamilies; place = place.parent) {
+      place.hasFamilies = true;
+    }
+  }
+
+  /** Null if it has no family. */
+  private @Nullable Member member(long id) {
+    CopyRuns.Run pair = untouched.take(id);
+    if (pair != null) {
+      join(pair.copy(), pair.original(), pair.maker());
+    }
+    return members.get(id);
+  }
+
+  private void join(long copy, long of, Context reversal) {
+    grow(members.containsKey(of) ? MEMBER_BYTES : 2 * MEMBER_BYTES);
     List<Member> family =
         members.computeIfAbsent(of, id -> new Member(id, new ArrayList<>())).family;
     family.stream()
         .filter(member -> member.showedTo(reversal))
         .forEach(member -> member.removers.add(reversal.node));
     members.putIfAbsent(copy, new Member(copy, family));
-    for (Copies place = this; place != null && !place.hasFamilies; place = place.parent) {
-      place.hasFamilies = true;
+  }
+
+  private void grow(int more) {
+    if (parent != null) {
+      parent.grow(more);
+      return;
+    }
+    bytes += more;
+    if (bytes > Footprint.LIMIT) {
+      throw new TooLargeException("the history of this document's undos", "edit it back instead");
     }
   }
 
@@ -134,10 +184,10 @@ final class Copies {
    * Notes a removal, and returns whether its author then saw none of the family. If two devices
    * brought it back at once, removing one of the two does not remove the element.
    *
-   * @param in the text or list from which it was removed, if that is still there
+   * @param isThere whether an element belongs to the text or list from which it was removed
    */
-  boolean remove(long id, @Nullable Sequence in, Context change) {
-    Member member = members.get(id);
+  boolean remove(long id, LongPredicate isThere, Context change) {
+    Member member = member(id);
     if (member == null) {
       return true;
     }
@@ -145,9 +195,6 @@ final class Copies {
     return member.family.stream()
         .noneMatch(
             each ->
-                each.showedTo(change)
-                    && in != null
-                    && in.contains(each.id)
-                    && !isOverwritten(each.id, change));
+                each.showedTo(change) && isThere.test(each.id) && !isOverwritten(each.id, change));
   }
 }

@@ -24,6 +24,7 @@ final class Editor {
   private final List<Operation> operations = new ArrayList<>();
   private Ids ids;
   private long leastBytes;
+  private long enoughBytes = Long.MAX_VALUE;
   private boolean closed;
 
   Editor(State state, History history, Footprint footprint) {
@@ -37,6 +38,11 @@ final class Editor {
     if (bytes > Change.MAX_PLAINTEXT_BYTES) {
       throw new Draft.Full();
     }
+  }
+
+  /** Makes any operation that follows so many bytes throw {@link Draft.Full}. */
+  void stopAfter(long bytes) {
+    enoughBytes = bytes;
   }
 
   State state() {
@@ -236,6 +242,9 @@ final class Editor {
   }
 
   private long emit(Kind kind, Path path, Place place, long subject, Value value) {
+    if (leastBytes > enoughBytes) {
+      throw new Draft.Full();
+    }
     leastBytes += 1 + value.text().length();
     checkSize(leastBytes);
     Operation operation = Operation.of(kind, path, place, subject, value, ids);

@@ -2,6 +2,7 @@ package org.blindrelay.merge;
 
 import java.util.Arrays;
 import java.util.function.IntConsumer;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.blindrelay.format.Decoder;
 import org.blindrelay.format.Encoder;
@@ -60,6 +61,10 @@ final class Editors {
 
   boolean isEmpty() {
     return nodes.length == 0;
+  }
+
+  boolean anyMatch(IntPredicate test) {
+    return Arrays.stream(nodes).anyMatch(test);
   }
 
   void forEach(IntConsumer action) {

@@ -2,31 +2,40 @@ package org.blindrelay.merge;
 
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.blindrelay.format.Hash;
 import org.blindrelay.merge.Operation.Kind;
 import org.blindrelay.merge.Recall.Step;
 
 /**
- * The list items and keys that a history makes and later removes. A document that {@linkplain
- * Document#foreseeing knows them} never holds their content, and so needs room only for what is
- * left. Its state is right once it has all of that history, and not before.
+ * The list items, keys and characters that a history makes and later removes. A document that
+ * {@linkplain Document#foreseeing knows them} never holds their content, and so needs room only for
+ * what is left. Its state is right once it has all of that history, and not before.
  */
 public final class Foresight {
   static final Foresight NONE = new Foresight();
 
   private static final int ENTRY_BYTES = 192;
+  private static final Set<Kind> MAKING =
+      EnumSet.of(Kind.SET, Kind.INSERT, Kind.TYPE, Kind.INCREMENT);
 
   /** By change, the indexes of the operations that make them. */
   private final Map<Hash, BitSet> doomed = new HashMap<>();
 
-  /** The keys outside lists where a map or list was ever written. */
+  /** The keys outside lists where a map or list was ever written, or a text typed in. */
   private final Set<Path> containers = new HashSet<>();
+
+  /** The last changes to write a map or list inside a list item, or over it. */
+  private final Map<Path, List<Integer>> overwrites = new HashMap<>();
+
+  /** The changes that are no {@linkplain PieceMark pieces}, and follow one. */
+  private final List<Integer> ends = new ArrayList<>();
 
   private long bytes;
 
@@ -35,14 +44,31 @@ public final class Foresight {
   /** Reads the history four times. Throws {@link TooLargeException} if that takes too much room. */
   public static Foresight of(Past past) {
     Document graph = new Document().outline();
-    past.forEach(graph::apply);
-    Steps steps = Steps.of(past, graph.history);
     Foresight foresight = new Foresight();
+    foresight.read(past, graph);
+    Steps steps = Steps.of(past, graph.history);
     Map<Path, List<Integer>> clears = foresight.clears(steps, graph.history);
     steps.forEach(
-        operation -> operation.kind() == Kind.SET || operation.kind() == Kind.INSERT,
+        operation -> MAKING.contains(operation.kind()),
         change -> foresight.note(change, clears, graph.history));
     return foresight;
+  }
+
+  private void read(Past past, Document graph) {
+    Set<Hash> pieces = new HashSet<>();
+    past.forEach(
+        change -> {
+          graph.apply(change);
+          if (PieceMark.isIn(change)) {
+            pieces.add(change.id());
+            grow();
+          } else if (!change.held() && change.dependencies().stream().anyMatch(pieces::contains)) {
+            int node = graph.history.ids.find(change.id(), 0);
+            if (node != ChangeIds.ABSENT) {
+              ends.add(node);
+            }
+          }
+        });
   }
 
   public boolean isEmpty() {
@@ -52,7 +78,11 @@ public final class Foresight {
   /** Whether a change could make a document that is too large fit again. */
   public static boolean mayShrink(Change change) {
     return ChangeSummary.operations(change.plaintext()).stream()
-        .anyMatch(each -> (each.kind() == Kind.REMOVE && !each.isMark()) || isKeyWrite(each));
+        .anyMatch(
+            each ->
+                (each.kind() == Kind.REMOVE && !each.isMark())
+                    || isKeyWrite(each)
+                    || (each.kind() == Kind.SET && each.value().nests()));
   }
 
   boolean dooms(Hash change, int operation) {
@@ -60,58 +90,86 @@ public final class Foresight {
     return operations != null && operations.get(operation);
   }
 
-  /** The last changes to remove each place, or to overwrite a map or list there. */
+  /** The last changes to remove each place, or to overwrite a map, list or text there. */
   private Map<Path, List<Integer>> clears(Steps steps, History history) {
-    forEachClear(
-        steps,
-        step -> {
-          if (isKeyWrite(step.operation())
-              && step.operation().value().nests()
-              && containers.add(step.target())) {
-            grow();
+    steps.forEach(
+        this::makesContainer,
+        change -> {
+          for (Step step : change) {
+            if (makesContainer(step.operation()) && containers.add(step.target())) {
+              grow();
+            }
           }
         });
     Map<Path, List<Integer>> clears = new HashMap<>();
-    forEachClear(
-        steps,
-        step -> {
-          if (step.operation().kind() == Kind.REMOVE || containers.contains(step.target())) {
-            List<Integer> last =
-                clears.computeIfAbsent(step.target(), unused -> new ArrayList<>(1));
-            last.removeIf(earlier -> history.saw(step.node(), earlier));
-            last.add(step.node());
-            if (last.size() > 1 || step.operation().kind() == Kind.REMOVE) {
-              grow();
-            }
+    steps.forEach(
+        Recall::isClearing,
+        change -> {
+          if (counts(change, history)) {
+            change.stream()
+                .filter(step -> step.clears(step.target()))
+                .forEach(step -> noteClear(step, clears, history));
           }
         });
     return clears;
   }
 
-  /** Those that are sure to count: a piece of an edit may never show. */
-  private static void forEachClear(Steps steps, Consumer<Step> action) {
-    steps.forEach(
-        Recall::isClearing,
-        change -> {
-          if (change.stream().noneMatch(step -> PieceMark.is(step.operation()))) {
-            change.stream().filter(step -> step.clears(step.target())).forEach(action);
-          }
-        });
+  private boolean makesContainer(Operation operation) {
+    return (operation.kind() == Kind.TYPE
+            || (operation.kind() == Kind.SET && operation.value().nests()))
+        && isInMaps(operation.path());
+  }
+
+  /** A piece of an edit shows only once its end is there. */
+  private boolean counts(List<Step> change, History history) {
+    return change.stream().noneMatch(step -> PieceMark.is(step.operation()))
+        || ends.stream().anyMatch(end -> history.saw(end, change.get(0).node()));
+  }
+
+  private void noteClear(Step step, Map<Path, List<Integer>> clears, History history) {
+    boolean removes = step.operation().kind() == Kind.REMOVE;
+    boolean isNoted = containers.contains(step.target());
+    if (removes || isNoted || (step.operation().value().nests() && !fillsItem(step))) {
+      List<Integer> last =
+          (removes || isNoted ? clears : overwrites)
+              .computeIfAbsent(step.target(), unused -> new ArrayList<>(1));
+      last.removeIf(earlier -> history.saw(step.node(), earlier));
+      last.add(step.node());
+      if (last.size() > 1 || removes || !isNoted) {
+        grow();
+      }
+    }
+  }
+
+  /** Whether it lies in an item that its own change inserts, where it overwrites nothing. */
+  private static boolean fillsItem(Step step) {
+    for (Path path = step.target(); path.length > 0; path = path.prefix(path.length - 1)) {
+      if (path.key == null && Ids.node(path.item) == step.node()) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private void note(List<Step> change, Map<Path, List<Integer>> clears, History history) {
     BitSet operations = new BitSet();
     int node = change.get(0).node();
+    Predicate<Integer> follows = clear -> clear != node && history.saw(clear, node);
     for (int i = 0; i < change.size(); i++) {
       Step step = change.get(i);
-      boolean isItem = step.operation().kind() == Kind.INSERT;
-      int length = isItem || isKeyWrite(step.operation()) ? step.target().length : 0;
+      Kind kind = step.operation().kind();
+      Path target = step.target();
+      boolean isPlaced = kind == Kind.INSERT || kind == Kind.TYPE;
+      int length = isPlaced || (MAKING.contains(kind) && isInMaps(target)) ? target.length : 0;
       // A later write to a key itself may keep a plain value as a rival.
-      length -= !isItem && containers.contains(step.target()) ? 1 : 0;
+      length -= kind == Kind.SET && containers.contains(target) ? 1 : 0;
       for (; length > 0 && !operations.get(i); length--) {
-        List<Integer> later = clears.getOrDefault(step.target().prefix(length), List.of());
+        Path place = target.prefix(length);
         operations.set(
-            i, later.stream().anyMatch(clear -> clear != node && history.saw(clear, node)));
+            i,
+            clears.getOrDefault(place, List.of()).stream().anyMatch(follows)
+                || (length < target.length
+                    && overwrites.getOrDefault(place, List.of()).stream().anyMatch(follows)));
       }
     }
     if (!operations.isEmpty()) {
@@ -122,8 +180,12 @@ public final class Foresight {
 
   /** Whether it sets a key that lies in no list. */
   private static boolean isKeyWrite(Operation operation) {
-    boolean isInMaps = operation.kind() == Kind.SET;
-    for (Path path = operation.path(); path.length > 0; path = path.prefix(path.length - 1)) {
+    return operation.kind() == Kind.SET && isInMaps(operation.path());
+  }
+
+  private static boolean isInMaps(Path place) {
+    boolean isInMaps = true;
+    for (Path path = place; path.length > 0; path = path.prefix(path.length - 1)) {
       isInMaps &= path.key != null;
     }
     return isInMaps;

@@ -10,6 +10,8 @@ import org.blindrelay.merge.Operation.Kind;
 public final class GuessMark {
   private static final String NAME = "\0guess";
 
+  private static final String CHOICE = "\0guess settled";
+
   private GuessMark() {}
 
   /** Marks a list item. Call it before changing that. */
@@ -21,10 +23,25 @@ public final class GuessMark {
     editor.emit(Kind.REMOVE, item.key(NAME), Value.NULL);
   }
 
+  /**
+   * Marks a choice among a row's versions. It settles the guesses that it saw, and is one itself:
+   * whoever edits the row meanwhile may take it for another.
+   */
+  static void addChoice(Editor editor, Path item) {
+    editor.emit(Kind.REMOVE, item.key(CHOICE), Value.NULL);
+  }
+
+  /** Whether it is such a choice, or an overwrite, of the item that so many steps lead to. */
+  static boolean settles(Operation operation, int steps) {
+    return isAt(operation, steps)
+        ? CHOICE.equals(operation.path().key)
+        : operation.kind() == Kind.SET && operation.path().length == steps;
+  }
+
   static boolean is(Operation operation) {
     Path path = operation.path();
     return operation.kind() == Kind.REMOVE
-        && NAME.equals(path.key)
+        && (NAME.equals(path.key) || CHOICE.equals(path.key))
         && path.length > 2
         && path.prefix(path.length - 1).key == null;
   }

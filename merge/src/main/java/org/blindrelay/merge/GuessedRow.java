@@ -8,7 +8,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
-import org.blindrelay.merge.Operation.Kind;
 import org.blindrelay.merge.Recall.Step;
 
 /** A list item that someone edited while another saved it with a {@link GuessMark}. */
@@ -42,7 +41,7 @@ final class GuessedRow {
         : Map.of();
   }
 
-  /** The guesses and edits that crossed, unless someone who had both has overwritten the item. */
+  /** The guesses and edits that crossed, unless someone who had both has settled that. */
   private Set<Integer> sides(Path item, List<Step> steps) {
     Set<Integer> guesses = new HashSet<>();
     Set<Integer> edits = new HashSet<>();
@@ -53,7 +52,8 @@ final class GuessedRow {
         edits.add(step.node());
         if (GuessMark.isAt(operation, item.length)) {
           guesses.add(step.node());
-        } else if (operation.kind() == Kind.SET && operation.path().length == item.length) {
+        }
+        if (GuessMark.settles(operation, item.length)) {
           overwrites.add(step.node());
         }
       }

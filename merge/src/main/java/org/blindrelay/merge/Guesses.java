@@ -2,14 +2,13 @@ package org.blindrelay.merge;
 
 import org.blindrelay.format.Decoder;
 import org.blindrelay.format.Encoder;
-import org.blindrelay.merge.Operation.Kind;
 
 /**
  * What a list item keeps of its {@link GuessMark}s: enough to tell when {@link GuessedRow} must
  * read the history.
  *
  * @param guesses the last changes that had one
- * @param crossing the last edits of the item that may have crossed one, since it was overwritten
+ * @param crossing the last edits of the item that may have crossed one, since that was settled
  */
 record Guesses(Editors guesses, Editors crossing) {
   static final Guesses NONE = new Guesses(Editors.NONE, Editors.NONE);
@@ -38,10 +37,11 @@ record Guesses(Editors guesses, Editors crossing) {
       return this;
     }
     Editors crossed = crossing;
+    if (GuessMark.settles(operation, steps)) {
+      crossed = crossed.unseenBy(context);
+    }
     if (isGuess) {
       crossed = crossed.with(editors.unseenBy(context), context.history);
-    } else if (operation.kind() == Kind.SET && operation.path().length == steps) {
-      crossed = crossed.unseenBy(context);
     }
     // What was held for its author is in its past, and yet may have crossed it.
     if (context.seenTags != null || !guesses.unseenBy(context).isEmpty()) {

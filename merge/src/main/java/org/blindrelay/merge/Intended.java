@@ -123,7 +123,8 @@ final class Intended {
     covered = now.changeCount();
     wanted.state().veils = veils;
     wanted.state().keepsVeils = true;
-    translation = new Translation(now, wanted, twins, edits.keySet(), this::applyToWanted);
+    translation =
+        new Translation(now, wanted, twins, edits.keySet(), this::showed, this::applyToWanted);
     Set<Hash> held = history.cancelledWith(undone);
     held.removeAll(repairs.overtaken());
     for (Change change : history.changes) {
@@ -247,6 +248,8 @@ final class Intended {
       if (Recall.isClearing(operation) && !removesItem(operation) && !change.held()) {
         copies.at(operation.path()).overwritten(real.node);
       }
+      // A later erasure in a removed copy names a range that only the copy can spell out.
+      real.keepsRemoved = Recall.isClearing(operation) && mayRemoveCopies(operation);
       now.apply(operation, real);
     }
   }
@@ -417,6 +420,10 @@ final class Intended {
     }
   }
 
+  private boolean mayRemoveCopies(Operation clear) {
+    return (removesItem(clear) ? listOf(clear) : copies.at(clear.path())).hasFamilies();
+  }
+
   private static boolean removesItem(Operation operation) {
     return operation.kind() == Kind.REMOVE && operation.path().key == null;
   }
@@ -425,7 +432,9 @@ final class Intended {
   private boolean noteRemoval(Operation removal, Context context) {
     Path list = removal.path().prefix(removal.path().length - 1);
     Sequence items = Translation.sequence(now, list, Kind.INSERT);
-    return copies.at(list).remove(removal.path().item, items, context);
+    return copies
+        .at(list)
+        .remove(removal.path().item, id -> items != null && items.contains(id), context);
   }
 
   private Copies listOf(Operation removal) {

@@ -50,7 +50,8 @@ final class IntendedConflicts {
       Path original = Reopened.placeOf(finding);
       for (Path place : byOriginal.getOrDefault(original, List.of())) {
         boolean isInValue = original.equals(finding.path());
-        found.add(isInValue ? new Finding(finding.conflict(), place, null) : finding);
+        found.add(
+            isInValue ? new Finding(finding.conflict(), place, null, finding.isGuess()) : finding);
       }
     }
     return found;

@@ -6,10 +6,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.IntConsumer;
 import org.blindrelay.merge.SharedList.Item;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Finds the rows without an id that may be one row, which devices wrote anew while apart: by saving
- * it, going back or choosing. Such rows have a value in common that no other row has, and are
+ * Finds the rows that may be one row, which devices wrote anew while apart: by saving it, going
+ * back or choosing. Without an id, such rows have a value in common that no other row has, and are
  * {@linkplain Row#mayBe alike}.
  */
 final class Lookalikes {
@@ -17,6 +18,7 @@ final class Lookalikes {
 
   /** Reports their indexes. */
   static void among(List<Item> items, History history, IntConsumer found) {
+    amongNamesakes(items, history, found);
     if (!wereWrittenApart(items, history)) {
       return;
     }
@@ -36,6 +38,29 @@ final class Lookalikes {
         }
       }
     }
+  }
+
+  /** Going back has restored a row with the id of one that someone else was editing. */
+  private static void amongNamesakes(List<Item> items, History history, IntConsumer found) {
+    Map<String, Integer> restored = new HashMap<>();
+    for (int i = 0; i < items.size() && !history.isLinear(); i++) {
+      String id = items.get(i).origin.isRestored() ? idOf(items.get(i)) : null;
+      if (id != null) {
+        restored.putIfAbsent(id, i);
+      }
+    }
+    for (int i = 0; i < items.size() && !restored.isEmpty(); i++) {
+      Item item = items.get(i);
+      Integer other = isAnew(item) || item.isUnedited() ? null : restored.get(idOf(item));
+      if (other != null && item.wasEditedApartFrom(Ids.node(items.get(other).id), history)) {
+        found.accept(i);
+        found.accept(other);
+      }
+    }
+  }
+
+  private static @Nullable String idOf(Item item) {
+    return Row.of(item.slot.toJson()).id;
   }
 
   private static boolean wereWrittenApart(List<Item> items, History history) {

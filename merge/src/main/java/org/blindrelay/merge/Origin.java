@@ -25,7 +25,11 @@ record Origin(Source source, long replaced) {
   static final Origin NONE = new Origin(Source.NEW, Ids.START);
   private static final Origin RESTORED = new Origin(Source.RESTORED, Ids.START);
   private static final Origin CHOSEN = new Origin(Source.CHOSEN, Ids.START);
-  private static final int REPLACES = Source.values().length;
+
+  /** As a snapshot numbers them. */
+  private static final List<Source> SOURCES = List.of(Source.values());
+
+  private static final int REPLACES = SOURCES.size();
 
   boolean isRestored() {
     return source == Source.RESTORED;
@@ -80,14 +84,14 @@ record Origin(Source source, long replaced) {
     int code = from.varint(2 * REPLACES - 1);
     return code == 0
         ? NONE
-        : new Origin(Source.values()[code % REPLACES], code < REPLACES ? Ids.START : in.id(from));
+        : new Origin(SOURCES.get(code % REPLACES), code < REPLACES ? Ids.START : in.id(from));
   }
 
   void write(Encoder to, StateWriter out) {
     if (replaced == Ids.START) {
-      to.varint(source.ordinal());
+      to.varint(SOURCES.indexOf(source));
     } else {
-      out.id(to.varint(REPLACES + source.ordinal()), replaced);
+      out.id(to.varint(REPLACES + SOURCES.indexOf(source)), replaced);
     }
   }
 }

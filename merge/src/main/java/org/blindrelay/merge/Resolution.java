@@ -1,6 +1,7 @@
 package org.blindrelay.merge;
 
 import com.google.gson.JsonElement;
+import com.google.gson.JsonObject;
 import java.util.AbstractMap.SimpleEntry;
 import java.util.List;
 import java.util.Map;
@@ -16,6 +17,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The edit that settles a conflict in favour of one of its values. */
 public final class Resolution implements Consumer<Transaction> {
+  private static final UnaryOperator<JsonElement> WHOLE = value -> value;
+
   private final String id;
   private final int choice;
   private final Past past;
@@ -29,7 +32,7 @@ public final class Resolution implements Consumer<Transaction> {
 
   @Override
   public void accept(Transaction transaction) {
-    begin(transaction, UnaryOperator.identity());
+    begin(transaction, WHOLE);
   }
 
   /**
@@ -41,8 +44,9 @@ public final class Resolution implements Consumer<Transaction> {
   public Map.@Nullable Entry<String, JsonElement> begin(
       Transaction transaction, UnaryOperator<JsonElement> start) {
     Editor editor = transaction.editor;
+    List<Finding> all = ConflictFinder.find(editor.state(), editor.history(), past);
     Finding finding =
-        ConflictFinder.find(editor.state(), editor.history(), past).stream()
+        all.stream()
             .filter(found -> found.conflict().id().equals(id))
             .findFirst()
             .orElseThrow(
@@ -67,7 +71,9 @@ public final class Resolution implements Consumer<Transaction> {
     editor.atomically(
         () -> {
           Discrepancies crossed = editor.state().discrepancies(editor.history(), past);
-          pointer[0] = settle(editor, finding.conflict(), finding.path(), chosen, start);
+          if (!WHOLE.equals(start) || !settlesGuess(editor, finding, chosen, all)) {
+            pointer[0] = settle(editor, finding.conflict(), finding.path(), chosen, start);
+          }
           if (crossed != null) {
             crossed.forgetOriginals(finding.path(), editor);
           }
@@ -128,6 +134,39 @@ public final class Resolution implements Consumer<Transaction> {
     }
     editor.set(path, start.apply(chosen.value()));
     return conflict.pointer();
+  }
+
+  /**
+   * Writes only what differs, and the members that have conflicts, so that shipmates' work in the
+   * rest of the row survives. Returns false, and does nothing, unless the conflict is a guess.
+   */
+  private static boolean settlesGuess(
+      Editor editor, Finding finding, Conflict.Value chosen, List<Finding> all) {
+    Path path = finding.path();
+    if (!finding.isGuess() || !(chosen.value() instanceof JsonObject version)) {
+      return false;
+    }
+    Location row = editor.root().require(finding.conflict().pointer());
+    if (!row.is(ValueType.MAP)) {
+      return false;
+    }
+    Set<String> contested = new TreeSet<>();
+    for (Finding inner : all) {
+      if (inner.path().length > path.length && inner.path().shared(path) == path.length) {
+        contested.add(String.valueOf(inner.path().prefix(path.length + 1).key));
+      }
+    }
+    GuessMark.addChoice(editor, path);
+    for (String member : contested) {
+      if (version.has(member)) {
+        editor.set(path.key(member), version.get(member));
+      } else {
+        editor.remove(row, path.key(member));
+      }
+    }
+    new Differ(editor).update(row, version);
+    RestoreMark.add(new Transaction(editor), List.of());
+    return true;
   }
 
   /** Makes the choice inside a restored document that gives it this value. */

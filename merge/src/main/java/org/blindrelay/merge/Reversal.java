@@ -36,7 +36,10 @@ public final class Reversal {
   /** The most that one original or one undone change takes in a mark. */
   private static final int BYTES_PER_NAME = 24;
 
-  private final Intended intended;
+  /** That of the copy. The merged documents are let go, as the next part needs their room. */
+  private final History history;
+
+  private final int covered;
   private final Set<Hash> undone;
   private final int maxBytes;
   private final List<Operation> operations = new ArrayList<>();
@@ -51,10 +54,12 @@ public final class Reversal {
   private boolean isWhole = true;
 
   private Reversal(UndoHistory history, Set<Hash> undone, int maxBytes) {
-    this.intended = Intended.of(history, undone);
+    Intended intended = Intended.of(history, undone);
+    this.history = intended.now.history;
+    this.covered = intended.covered;
     this.undone = undone;
     this.maxBytes = maxBytes;
-    bytes = intended.now.edit(this::plan).size() + SPARE_BYTES;
+    bytes = intended.now.edit(trial -> plan(trial, intended)).size() + SPARE_BYTES;
   }
 
   /**
@@ -83,7 +88,8 @@ public final class Reversal {
     return isWhole;
   }
 
-  private void plan(Transaction trial) {
+  private void plan(Transaction trial, Intended intended) {
+    trial.editor.stopAfter(maxBytes);
     Correction correction = new Correction(trial, intended, !undone.isEmpty());
     try {
       correction.make();
@@ -98,10 +104,11 @@ public final class Reversal {
       trial.editor.operations().clear();
       return;
     }
+    trial.editor.stopAfter(Long.MAX_VALUE);
     forks.addAll(correction.rivals.forks);
     hasLosers = correction.rivals.hasLosers;
     reopened.addAll(MissingConflicts.places(correction));
-    UndoMark.write(trial.editor, intended.covered, originals, reopened, undone);
+    UndoMark.write(trial.editor, covered, originals, reopened, undone);
   }
 
   /**
@@ -127,7 +134,7 @@ public final class Reversal {
     }
     for (Rivals.Fork fork : forks) {
       Set<Hash> base = new TreeSet<>();
-      fork.base().forEach(node -> base.add(intended.now.history.ids.id(node)));
+      fork.base().forEach(node -> base.add(history.ids.id(node)));
       sink.commit(
           List.copyOf(base), edit(List.of(fork.write()), fork.originals(), List.of(), Set.of()));
     }
@@ -146,9 +153,7 @@ public final class Reversal {
       List<Long> ids = slice(originals, from, size);
       List<Hash> changes = slice(named, from, size);
       parts.add(
-          part ->
-              UndoMark.writePart(
-                  part.editor, intended.covered, renumber(ids, part.editor), changes));
+          part -> UndoMark.writePart(part.editor, covered, renumber(ids, part.editor), changes));
     }
     return parts;
   }
@@ -159,14 +164,14 @@ public final class Reversal {
 
   private List<Long> renumber(List<Long> ids, Editor editor) {
     List<Long> there = new ArrayList<>(ids);
-    there.replaceAll(id -> intended.now.history.renumber(id, editor.history()));
+    there.replaceAll(id -> history.renumber(id, editor.history()));
     return there;
   }
 
   /** Its operations do what was planned only on the version for which they were planned. */
   private void checkVersion(Transaction transaction) {
     Set<Hash> heads = transaction.editor.history().heads().keySet();
-    if (!heads.equals(intended.now.history.heads().keySet())) {
+    if (!heads.equals(history.heads().keySet())) {
       throw new BlindrelayException(
           "the document's history on this device does not lead to its present version, so nothing"
               + " was undone; sync first");
@@ -178,14 +183,14 @@ public final class Reversal {
     Editor editor = transaction.editor;
     List<Path> places = new ArrayList<>(editor.state().reopened.places());
     places.sort(Comparator.comparing(place -> place.digest(editor.history())));
-    UndoMark.write(editor, intended.covered, List.of(), places, Set.of());
+    UndoMark.write(editor, covered, List.of(), places, Set.of());
   }
 
   private Consumer<Transaction> edit(
       List<Operation> steps, List<Long> copied, List<Path> places, Set<Hash> named) {
     return transaction -> {
       Editor editor = transaction.editor;
-      LongUnaryOperator there = id -> intended.now.history.renumber(id, editor.history());
+      LongUnaryOperator there = id -> history.renumber(id, editor.history());
       for (Operation step : steps) {
         Place place = new Place(there.applyAsLong(step.place().element()), step.place().before());
         Path path = step.path().withItems(there);
@@ -195,9 +200,9 @@ public final class Reversal {
       List<Path> paths = new ArrayList<>(places);
       paths.replaceAll(path -> path.withItems(there));
       if (isWhole) {
-        UndoMark.write(editor, intended.covered, renumber(copied, editor), paths, named);
+        UndoMark.write(editor, covered, renumber(copied, editor), paths, named);
       } else {
-        UndoMark.writeUnfinished(editor, intended.covered);
+        UndoMark.writeUnfinished(editor, covered);
       }
     };
   }

@@ -101,6 +101,11 @@ final class Rivals {
     int deepestRival = -1;
     for (Write write : now.writes()) {
       if (rivals.contains(print(now, write))) {
+        if (write.value().type() == ValueType.TEXT
+            && now.visible(ValueType.TEXT) != null
+            && wanted.visible(ValueType.TEXT) == null) {
+          return false; // Its characters would go.
+        }
         spared.add(write.node());
         deepestRival = Math.max(deepestRival, history.graph.depth(write.node()));
       } else {

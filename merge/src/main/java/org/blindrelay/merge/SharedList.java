@@ -43,6 +43,11 @@ final class SharedList implements Container {
     boolean isUnedited() {
       return editors.isEmpty();
     }
+
+    /** Whether one of its last edits is concurrent with that change. */
+    boolean wasEditedApartFrom(int change, History history) {
+      return editors.anyMatch(edit -> !history.saw(edit, change) && !history.saw(change, edit));
+    }
   }
 
   private record Body(Sequence sequence, Map<Long, Item> byId, Map<Long, Item> byPosition) {

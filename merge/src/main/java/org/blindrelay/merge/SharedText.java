@@ -116,6 +116,18 @@ final class SharedText implements Container {
     return body.get().sequence();
   }
 
+  /** Whether this text began as a rival's very string, and all who edited it had that rival. */
+  boolean wasTypedFrom(Value rival, List<Slot.Write> writes, History history) {
+    return rival.type() == ValueType.STRING
+        && new TextReview(
+                sequence(),
+                body.get().codePoints(),
+                erasures.pieces(sequence(), history),
+                writes,
+                history)
+            .beganAs(rival, writes);
+  }
+
   /** Tests whether a character showed to a change's author. False once it is overwritten. */
   LongPredicate showedTo(Context change) {
     NavigableMap<Long, Erasures.Piece> erased = erasures.pieces(sequence(), change.history);
@@ -150,7 +162,7 @@ final class SharedText implements Container {
     }
     if (operation.kind() == Kind.TYPE) {
       String typed = operation.value().text();
-      int start = context.held ? -1 : store(typed, context);
+      int start = context.held || context.isDoomed ? -1 : store(typed, context);
       int length = typed.codePointCount(0, typed.length());
       parts.sequence().insert(operation.place(), operation.id(), length, start, context);
       noteForOverwrites(operation.id(), length, context);

@@ -119,7 +119,7 @@ final class State {
         blind.attachmentWritten();
       }
       default -> {
-        if (!isOutline && !(context.isDoomed && operation.kind() == Operation.Kind.SET)) {
+        if (!isOutline && !(context.isDoomed && !operation.kind().hasPlace())) {
           descend(value, operation, context);
         }
         if (veils != null

@@ -1,6 +1,7 @@
 package org.blindrelay.merge;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.HashSet;
@@ -242,6 +243,25 @@ final class TextReview {
 
   private boolean areConcurrent(int a, int b) {
     return !history.saw(a, b) && !history.saw(b, a);
+  }
+
+  /** Whether the last write was of this string, and only those who had all such have edited it. */
+  boolean beganAs(Value string, List<Slot.Write> writes) {
+    int seed = writes.get(writes.size() - 1).node();
+    StringBuilder first = new StringBuilder();
+    Set<Integer> editors = new HashSet<>();
+    for (Run run : runs) {
+      if (Ids.seedNode(run.id) == seed) {
+        first.append(run.text);
+      } else {
+        editors.add(run.inserter());
+      }
+      Arrays.stream(run.erasers).forEach(editors::add);
+    }
+    return string.text().contentEquals(first)
+        && writes.stream()
+            .filter(write -> write.value().equals(string))
+            .allMatch(write -> editors.stream().allMatch(node -> history.saw(node, write.node())));
   }
 
   /** The text without what was stranded in it. */

@@ -11,7 +11,9 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
+import java.util.function.BiPredicate;
 import java.util.function.LongPredicate;
+import java.util.function.Predicate;
 import org.blindrelay.merge.Operation.Kind;
 import org.jspecify.annotations.Nullable;
 
@@ -27,12 +29,14 @@ final class Translation {
   private final Document intended;
   private final Twins twins;
   private final Set<Integer> reversals;
+  private final BiPredicate<Integer, Context> had;
   private final BiConsumer<Operation, Context> sink;
 
   /**
    * Both documents have all before the operation, and number it alike.
    *
    * @param reversals those so far
+   * @param had whether an author had an edit, and not undone
    * @param sink applies an operation to the intended one
    */
   Translation(
@@ -40,7 +44,9 @@ final class Translation {
       Document intended,
       Twins twins,
       Set<Integer> reversals,
+      BiPredicate<Integer, Context> had,
       BiConsumer<Operation, Context> sink) {
+    this.had = had;
     this.reversals = reversals;
     this.twins = twins;
     this.sink = sink;
@@ -164,16 +170,18 @@ final class Translation {
     Slot real = slotAt(now.state(), splice.path());
     LongPredicate showed = real == null ? id -> false : real.text().showedTo(context);
     int[] seen = reversals.stream().mapToInt(Integer::intValue).filter(context::saw).toArray();
+    Predicate<Integer> inEffect = edit -> had.test(edit, context);
     List<long[]> ranges = new ArrayList<>();
     for (Span span = text.start; span != null; span = span.next) {
       List<Integer> splicers = adopters.get(new Seed(here.path, Ids.seedNode(span.id)));
-      if (!span.visible || (splicers != null && splicers.stream().noneMatch(context::saw))) {
+      if (!span.visible || (splicers != null && splicers.stream().noneMatch(inEffect))) {
         continue;
       }
       long[] range = null;
       for (long id = span.id; id <= span.lastId(); id++) {
         int typist = Ids.node(id);
-        if (here.family(id).stream().anyMatch(showed::test)
+        if (!inEffect.test(typist)
+            || here.family(id).stream().anyMatch(showed::test)
             || Arrays.stream(seen).noneMatch(reversal -> now.history.saw(reversal, typist))) {
           range = null;
         } else if (range == null) {
@@ -189,15 +197,22 @@ final class Translation {
 
   /** Call it before any operation is applied to the intended document. */
   void noteAdoption(Operation operation, Context context) {
-    int node = operation.kind().editsText() ? Ids.seedNode(operation.place().element()) : -1;
-    Slot slot = node < 0 || context.held ? null : slotAt(intended.state(), operation.path());
+    boolean splices = operation.kind().editsText() && !context.held;
+    Slot slot = splices ? slotAt(intended.state(), operation.path()) : null;
     if (slot == null) {
       return;
     }
+    int node = Ids.seedNode(operation.place().element());
     Seed seed = new Seed(operation.path(), node);
-    if (slot.writes().stream()
-        .anyMatch(write -> write.node() == node && write.value().type() == ValueType.STRING)) {
-      adopters.put(seed, new ArrayList<>());
+    for (Slot.Write write : slot.writes()) {
+      // Any splice adopts a string that an undone one has named.
+      if (write.value().type() == ValueType.STRING
+          && (write.node() == node
+              || (context.saw(write.node())
+                  && slot.text().sequence().contains(Ids.seed(write.node()))))) {
+        adopters.put(
+            new Seed(operation.path(), write.node()), new ArrayList<>(List.of(context.node)));
+      }
     }
     List<Integer> first = adopters.get(seed);
     if (first != null && first.stream().noneMatch(context::saw)) {
@@ -223,7 +238,8 @@ final class Translation {
     Place place = insertion.place();
     Sequence real = sequence(now, insertion.path(), insertion.kind());
     Sequence in = sequence(intended, here.path, insertion.kind());
-    if (in == null || place.equals(Place.START)) {
+    // A new list is filled from the start, whatever else is there. Typing comes before all it saw.
+    if (in == null || (place.equals(Place.START) && insertion.kind() != Kind.TYPE)) {
       return Place.START;
     }
     long left;
@@ -298,13 +314,28 @@ final class Translation {
       between(originals, here.original(first), here.original(last), false, ids);
       ids.addAll(List.of(first, last));
     }
+    // An editor erases hidden text before it adopts the string that shows.
+    int string = shownString(slotAt(now.state(), erasure.path()), context);
+    LongPredicate isThere =
+        id -> (text != null && text.contains(id)) || (string >= 0 && Ids.seedNode(id) == string);
     List<Long> gone = new ArrayList<>();
     for (long id : ids) {
-      if (id != Ids.START && context.saw(Ids.node(id)) && here.remove(id, text, context)) {
+      if (id != Ids.START && context.saw(Ids.node(id)) && here.remove(id, isThere, context)) {
         gone.add(here.original(id));
       }
     }
     return gone;
+  }
+
+  /** The change whose string, not yet spliced, was the value for an author; or -1. */
+  private static int shownString(@Nullable Slot slot, Context author) {
+    int string = -1;
+    for (Slot.Write write : slot == null ? List.<Slot.Write>of() : slot.writes()) {
+      if (author.saw(write.node())) {
+        string = write.value().type() == ValueType.STRING ? write.node() : -1;
+      }
+    }
+    return string;
   }
 
   /** Adds the elements from first to last that are, like the first, in its seed or in none. */

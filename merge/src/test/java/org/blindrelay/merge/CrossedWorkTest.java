@@ -185,6 +185,112 @@ class CrossedWorkTest {
   }
 
   @Test
+  void typingAtTheStartOfAReturnedRowsTextStaysThere() {
+    ada.edit(edit -> edit.splice("/l/1/t", 0, 0, "deep "));
+    ada.undo(ada.edit(edit -> edit.remove("/l/1")));
+    ada.edit(edit -> edit.splice("/l/1/t", 0, 0, "not a "));
+    ada.undo(ada.edit(edit -> edit.set("/title", "x")));
+
+    assertThat(ada.string("/l/1/t")).isEqualTo("not a deep crack");
+  }
+
+  @Test
+  void typingKeepsAWordThatTwoUndosBroughtBack() {
+    Change erasure = bo.edit(edit -> edit.splice("/n", 0, 5, ""));
+    ada.edit(edit -> edit.splice("/n", 8, 4, ""));
+    ada.undo(ada.undo(ada.undo(ada.commit(null, edit -> edit.set("/n", "Bent.")))));
+    bo.undo(erasure);
+    bo.pull(ada);
+    bo.correct();
+    bo.edit(edit -> edit.splice("/n", 0, 0, "Yes. "));
+    bo.undo(bo.edit(edit -> edit.set("/title", "x")));
+
+    assertThat(bo.string("/n")).isEqualTo("Yes. Hull is sound.");
+  }
+
+  /** Hashes decide the order, so it is tried with several. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2, 3, 4, 5, 6, 7})
+  void aCorrectionDoesNotEmptyARivalWhoseSpliceWasUndone(int n) {
+    ada.edit(edit -> edit.set("/count", n));
+    Device.syncAll(devices);
+    bo.edit(edit -> edit.splice("/n", 0, 5, ""));
+    bo.edit(edit -> edit.set("/n", "Badly dented. "));
+    bo.undo(bo.edit(edit -> edit.splice("/n", 0, 6, "")));
+    ada.undo(ada.edit(edit -> edit.set("/n", "Bent. ")));
+    ada.edit(edit -> edit.set("/n", "Unsafe. "));
+    Change typing = ada.edit(edit -> edit.splice("/n", 8, 0, "Very. "));
+    ada.pull(bo);
+    ada.correct();
+    bo.edit(edit -> edit.set("/n", "Sound."));
+    ada.undo(typing);
+    settleDown();
+
+    assertThat(Device.offers(ada.conflicts())).containsOnly("/n \"Sound.\"", "/n \"Unsafe. \"");
+  }
+
+  @Test
+  void anErasureInARowThatWasReturnedAndIsRemovedMeanwhileErasesTheWholeWord() {
+    ada.undo(ada.edit(edit -> edit.remove("/l/1")));
+    Device.syncAll(devices);
+    Change removal = bo.edit(edit -> edit.remove("/l/1"));
+    ada.undo(ada.edit(edit -> edit.splice("/l/1/t", 0, 5, "")));
+    ada.edit(edit -> edit.splice("/l/1/t", 0, 5, "dent"));
+    bo.undo(removal);
+    settleDown();
+
+    assertThat(cy.json()).isEqualTo(START.replace("crack", "dent"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2, 3})
+  void aSpliceErasesNoRivalThatAShipmateIsTypingIn(int lead) {
+    ada.edit(edit -> edit.set("/n", "Unsafe."));
+    ada.undo(ada.edit(edit -> edit.splice("/n", 3, 0, "x")));
+    IntStream.rangeClosed(0, lead).forEach(n -> bo.edit(edit -> edit.set("/count", n)));
+    bo.edit(edit -> edit.set("/n", "Sound."));
+    bo.pull(ada);
+    bo.correct();
+    ada.edit(edit -> edit.splice("/n", 0, 0, "Very "));
+    bo.edit(edit -> edit.splice("/n", 0, 1, "s"));
+    settleDown();
+
+    assertThat(ada.json() + ada.conflicts()).contains("Unsafe", "Very", "sound");
+  }
+
+  @Test
+  void norOneWhoseTypingAShipmateIsRedoing() {
+    ada.edit(edit -> edit.set("/n", "Unsafe."));
+    Hash undo = ada.undo(ada.commit(null, edit -> edit.splice("/n", 0, 0, "Very ")));
+    bo.edit(edit -> edit.set("/port", "Oslo"));
+    bo.edit(edit -> edit.set("/n", "Sound."));
+    bo.pull(ada);
+    bo.correct();
+    ada.undo(undo);
+    bo.edit(edit -> edit.splice("/n", 0, 1, "s"));
+    settleDown();
+
+    assertThat(ada.json() + ada.conflicts()).contains("Unsafe", "Very", "sound");
+  }
+
+  @Test
+  void aRowThatCameBackTwiceAndWasTypedInIsAConflict() {
+    Rollback back = new Rollback(ada.document);
+    Change removal = ada.edit(edit -> edit.remove("/l/1"));
+    Device.syncAll(devices);
+    bo.edit(back);
+    ada.undo(removal);
+    ada.edit(edit -> edit.splice("/l/1/t", 0, 0, "deep "));
+    settleDown();
+
+    assertThat(cy.conflicts()).extracting(Conflict::pointer).containsExactly("/l/1", "/l/2");
+    cy.resolve(cy.conflicts().get(cy.string("/l/1/t").equals("crack") ? 0 : 1), 1);
+    settleDown();
+    assertThat(ada.json()).isEqualTo(START.replace("crack", "deep crack"));
+    assertThat(ada.conflicts()).isEmpty();
+  }
+
+  @Test
   void typingBesideAnUndoErasesNothingThatShowed() {
     bo.edit(edit -> edit.splice("/n", 0, 0, "Unsafe. "));
     cy.edit(edit -> edit.set("/n", "Sound."));

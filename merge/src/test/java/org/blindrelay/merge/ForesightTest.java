@@ -47,6 +47,53 @@ class ForesightTest {
     assertThat(Device.json(tablet)).isEqualTo(desk.json());
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"emptied", "replaced", "pieces", "text", "overwritten text", "counters"})
+  void soDoesOneThatWasCutDownInAnotherWay(String way) {
+    Device desk = Device.sharing(1, "{'tanks':[{'rows':[]}],'log':'','sums':{}}").get(0);
+    for (int i = 0; i < 50; i++) {
+      int first = 100 * i;
+      desk.edit(
+          edit ->
+              IntStream.range(first, first + 100)
+                  .forEach(
+                      n -> {
+                        switch (way) {
+                          case "text", "overwritten text" ->
+                              edit.splice("/log", 0, 0, "word ".repeat(50));
+                          case "counters" -> {
+                            edit.set("/sums/k" + n, 0);
+                            edit.increment("/sums/k" + n, 1);
+                          }
+                          default -> edit.insert("/tanks/0/rows", 0, Json.parse("{\"mm\": 12}"));
+                        }
+                      }));
+    }
+    desk.edit(
+        edit -> {
+          switch (way) {
+            case "emptied" -> edit.set("/tanks/0/rows", Json.parse("[]"));
+            case "replaced" -> edit.set("/tanks/0", new JsonObject());
+            case "text" -> edit.remove("/log");
+            case "overwritten text" -> edit.set("/log", "sound");
+            case "counters" -> edit.remove("/sums");
+            default -> {
+              edit.remove("/tanks");
+              PieceMark.add(edit);
+            }
+          }
+        });
+    Collection<Change> history = desk.log.values();
+    assertThat(Foresight.of(history::forEach).isEmpty()).isEqualTo(way.equals("pieces"));
+    desk.edit(edit -> edit.set("/port", "Oslo"));
+
+    assertThatThrownBy(() -> history.forEach(new Document(name -> true, LIMIT)::apply))
+        .isInstanceOf(TooLargeException.class);
+    Document tablet = new Document(name -> true, LIMIT).foreseeing(Foresight.of(history::forEach));
+    history.forEach(tablet::apply);
+    assertThat(Device.json(tablet)).isEqualTo(desk.json());
+  }
+
   @Test
   void theStateIsTheSameWithItAsWithout() {
     Seeds.forEach(300, ForesightTest::compare);

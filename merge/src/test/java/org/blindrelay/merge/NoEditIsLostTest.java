@@ -42,7 +42,8 @@ class NoEditIsLostTest {
     HOLD,
     ADMIT,
     SAVE,
-    DELETE
+    DELETE,
+    SLIP
   }
 
   private static final Set<Step> WHILE_DELETED =
@@ -64,11 +65,20 @@ class NoEditIsLostTest {
   private int letter = Ledger.FIRST_LETTER;
   private Random random;
 
+  /** The devices that take steps. */
+  private List<Device> crew = devices;
+
   /** Null unless the edits are a report's. */
   private ReportEdits report;
 
-  /** The letters that someone had twice after a choice, or in the version they went back to. */
+  /** Whether someone has chosen or gone back, and so written words anew. */
+  private boolean isRewritten;
+
+  /** The letters that someone had twice as they chose, went back, or saved over a conflict. */
   private final Set<Integer> chosenTwice = new HashSet<>();
+
+  /** Each text as a splice left it. */
+  private final List<String> typed = new ArrayList<>();
 
   static IntStream seeds() {
     IntStream onceFailed = IntStream.of(1253, 5140);
@@ -115,6 +125,8 @@ class NoEditIsLostTest {
     for (Step step : List.of(Step.SAVE, Step.GO_BACK, Step.DELETE)) {
       steps.addAll(Collections.nCopies(setting.nextInt(step == Step.SAVE ? 3 : 2), step));
     }
+    steps.addAll(Collections.nCopies(setting.nextInt(6), Step.SLIP));
+    crew = devices.subList(0, 2 + setting.nextInt(3));
     run(seed, steps.toArray(Step[]::new));
   }
 
@@ -131,7 +143,7 @@ class NoEditIsLostTest {
     }
     start();
     for (int left = 4 + random.nextInt(STEPS); left > 0; left--) {
-      Device device = any(devices);
+      Device device = any(crew);
       take(any(steps), device);
       check(device);
     }
@@ -141,6 +153,11 @@ class NoEditIsLostTest {
     Device last = any(devices);
     if (report != null && last.conflicts().isEmpty() && !last.document.isDeleted()) {
       checkWords(last.json());
+    }
+    if (report != null && !last.document.isDeleted()) {
+      String before = last.json() + Device.offers(last.conflicts());
+      last.undo(last.commit(null, edit -> edit.set("/unrelated", 1)));
+      assertThat(last.json() + Device.offers(last.conflicts())).as(this::story).isEqualTo(before);
     }
     for (int left = 200; left > 0 && !last.conflicts().isEmpty(); left--) {
       resolve(last);
@@ -178,6 +195,10 @@ class NoEditIsLostTest {
       return;
     }
     switch (step) {
+      case SLIP -> {
+        take(Step.EDIT, device);
+        take(Step.UNDO, device);
+      }
       case SAVE -> save(device);
       case DELETE -> deleteOrRestore(device);
       case EDIT -> {
@@ -189,7 +210,7 @@ class NoEditIsLostTest {
                 ? new RandomEdits(random, letters, 5).next(value)
                 : report.next(value, random));
       }
-      case PULL -> pull(device, any(devices));
+      case PULL -> pull(device, any(crew));
       case RELOAD -> device.document = Device.reload(device.document);
       case RESOLVE -> resolve(device);
       case GO_BACK -> goBack(device);
@@ -214,12 +235,18 @@ class NoEditIsLostTest {
     Hash change = commit(device, key, edit, made -> RandomEdits.perform(edit, made));
 
     ledger.wrote(device, change, key, Ledger.letters(edit));
+    if (report != null && edit instanceof RandomEdits.Splice) {
+      typed.add(device.string(edit.pointer()));
+    }
   }
 
   private void save(Device device) {
     JsonObject value = device.document.value();
     RandomEdits.Set edit = report.change(value, random);
     if (edit != null) {
+      if (!device.conflicts().isEmpty()) {
+        chosenTwice.addAll(twiceIn(device.json()));
+      }
       Hash change = commit(device, "a", "saves " + edit, made -> made.put(value));
       ledger.wrote(device, change, "a", Ledger.letters(edit));
     }
@@ -237,6 +264,7 @@ class NoEditIsLostTest {
   }
 
   private void goBack(Device device) {
+    isRewritten = true;
     Hash version = any(List.copyOf(device.log.keySet()));
     View before = View.of(device);
     Hash change = device.commit(null, new Rollback(Device.replay(device.upTo(List.of(version)))));
@@ -261,6 +289,7 @@ class NoEditIsLostTest {
     if (conflicts.isEmpty()) {
       return;
     }
+    isRewritten = true;
     Conflict conflict = any(conflicts);
     int choice = random.nextInt(conflict.values().size());
     String key = conflict.pointer().isEmpty() ? "a" : conflict.pointer().substring(1, 2);
@@ -358,10 +387,16 @@ class NoEditIsLostTest {
     throw new AssertionError("the devices go on writing after\n" + story());
   }
 
-  /** Without a conflict, every word is whole, and there once. */
+  /** Without a conflict, every word is whole, there once, and in the order of its typing. */
   private void checkWords(String json) {
     assertThat(json.replaceAll("\\P{ASCII}1x", "")).as(this::story).matches("[^1x\\P{ASCII}]*");
     assertThat(twiceIn(json)).as(this::story).isSubsetOf(chosenTwice);
+    for (String text : isRewritten ? List.<String>of() : typed) {
+      IntStream words = text.chars().filter(letter -> letter >= Ledger.FIRST_LETTER);
+      assertThat(words.map(json::indexOf).filter(at -> at >= 0).toArray())
+          .as(this::story)
+          .isSorted();
+    }
   }
 
   private static Set<Integer> twiceIn(String json) {

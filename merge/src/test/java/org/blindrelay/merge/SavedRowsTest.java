@@ -156,6 +156,80 @@ class SavedRowsTest extends TwoDevices {
     assertThat(a.conflicts()).isEmpty();
   }
 
+  @ParameterizedTest
+  @CsvSource({"0,false", "1,false", "2,false", "0,true"})
+  void aChoiceOfAGuessedRowLeavesAShipmatesWorkInItAlone(int choice, boolean wasUndone) {
+    String row = "{'l':[{'mm':12,'ok':true,'part':'bow','sub':[{'id':1,'x':1}]}]}";
+    start(row);
+    a.put(row.replace("12", "11"));
+    b.edit(edit -> edit.set("/l/0/note", "crack"));
+    merged();
+    if (wasUndone) {
+      a.undo(a.resolve(a.conflicts().get(0), choice));
+      merged();
+    }
+    a.resolve(a.conflicts().get(0), choice);
+    assertThat(a.conflicts()).isEmpty();
+    String chosen = a.json();
+    b.edit(
+        edit -> {
+          edit.remove("/l/0/ok");
+          edit.set("/l/0/sub/0/x", 2);
+        });
+
+    assertThat(merged()).isEqualTo(chosen.replace("'ok':true,", "").replace("'x':1", "'x':2"));
+  }
+
+  @Test
+  void oppositeChoicesOfAGuessedRowAreAConflictThatOffersBoth() {
+    start("{'l':[{'mm':12,'part':'bow'}]}");
+    a.put("{'l':[{'mm':12,'part':'aft'}]}");
+    b.edit(edit -> edit.set("/l/0/note", "crack"));
+    merged();
+    a.resolve(a.conflicts().get(0), 1);
+    b.resolve(b.conflicts().get(0), 2);
+    List<String> chosen = List.of("/l/0 " + rows(a).get(0), "/l/0 " + rows(b).get(0));
+    merged();
+
+    assertThat(Device.offers(a.conflicts())).containsAll(chosen);
+  }
+
+  @Test
+  void choicesAmongGuessesGiveOneStateInAnyOrder() {
+    Seeds.forEach(300, this::guessAndChoose);
+  }
+
+  private void guessAndChoose(Random random) {
+    List<Device> devices = Device.sharing(3, "{'l':[{'a':0,'b':0,'c':0,'d':0,'e':0}]}");
+    for (int step = 1; step < 25; step++) {
+      Device device = devices.get(random.nextInt(3));
+      JsonObject value = device.document.value();
+      value.getAsJsonArray("l").get(0).getAsJsonObject().addProperty("a", step);
+      List<Conflict> conflicts = device.conflicts();
+      int kind = random.nextInt(5);
+      if (kind == 0) {
+        device.edit(edit -> edit.put(value));
+      } else if (kind == 1) {
+        device.edit(edit -> edit.set("/l/0/b", random.nextInt(9)));
+      } else if (kind == 2 && !conflicts.isEmpty()) {
+        Conflict conflict = conflicts.get(0);
+        int choice = random.nextInt(conflict.values().size());
+        device.resolve(conflict, choice);
+        assertThat(device.document.get(conflict.pointer()))
+            .contains(conflict.values().get(choice).value());
+        assertThat(device.conflicts())
+            .noneMatch(left -> left.pointer().startsWith(conflict.pointer()));
+      } else {
+        device.pull(devices.get(random.nextInt(3)));
+      }
+    }
+    a = devices.get(0);
+    b = devices.get(1);
+    devices.forEach(a::pull);
+    b.pull(devices.get(2));
+    merged();
+  }
+
   @Test
   void aGuessThatCrossesAdmittedWorkIsAConflictToo() {
     start("{'l':[{'mm':12,'part':'bow'}]}");

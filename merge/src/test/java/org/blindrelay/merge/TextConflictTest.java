@@ -9,6 +9,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class TextConflictTest extends TwoDevices {
   /** How a device turns its text into another. */
@@ -302,6 +303,23 @@ class TextConflictTest extends TwoDevices {
 
   private static List<String> texts(Conflict conflict) {
     return conflict.values().stream().map(value -> value.value().getAsString()).toList();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void typingInAStringThatTwoWroteAlikeIsAConflictOnlyIfTheTypistLackedOne(boolean hasBoth) {
+    start("{}");
+    a.edit(edit -> edit.set("/port", "Oslo"));
+    a.edit(edit -> edit.set("/t", "a dent"));
+    b.edit(edit -> edit.set("/t", "a dent"));
+    if (hasBoth) {
+      merged();
+    }
+    a.edit(edit -> edit.splice("/t", 0, 1, "no"));
+    merged();
+
+    assertThat(a.string("/t")).isEqualTo("no dent");
+    assertThat(a.conflicts()).hasSize(hasBoth ? 0 : 1);
   }
 
   /** Letter by letter, "w18x" can also be made from the words around it, which both erase. */

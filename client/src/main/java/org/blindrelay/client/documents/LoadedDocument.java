@@ -16,7 +16,6 @@ import org.blindrelay.merge.Document;
 import org.blindrelay.merge.Footprint;
 import org.blindrelay.merge.Foresight;
 import org.blindrelay.merge.TooLargeException;
-
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -52,7 +52,7 @@ final class OpenBundle {
     byte[] head = engine.get(PRIVATE, Rows.OPEN_BUNDLE.key(space).toBytes());
     isEarlier = head != null && head.length == 2 * Hash.BYTES;
     if (head != null) {
- Decoder in = new Decoder(head);
+      Decoder in = new Decoder(head);
       ChangeContext context = ChangeContext.of(space, signer.publicKey(), in.hash(), in.hash());
       engine.scan(
           PRIVATE,
@@ -110,9 +110,9 @@ final class OpenBundle {
   /** Commits a change, unless it does not fit with those already here. */
   boolean append(Change change, List<Hash> sources, List<Hash> parts) {
     if (isEarlier || !add(change, sources, parts)) {
- return false;
- }
- Batch batch = new Batch();
+      return false;
+    }
+    Batch batch = new Batch();
     if (pageCount == 0 || page.size() + change.ciphertext().length > PAGE_BYTES) {
       pageCount++;
       page.truncate(0);

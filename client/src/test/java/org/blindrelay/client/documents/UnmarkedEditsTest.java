@@ -7,16 +7,16 @@ import java.util.Objects;
 import org.blindrelay.format.BundleHeader;
 import org.blindrelay.format.Change;
 import org.blindrelay.format.ChangeContext;
+import org.blindrelay.format.Encoder;
 import org.blindrelay.format.Hash;
 import org.blindrelay.merge.Document;
 import org.blindrelay.secrets.ChangeCipher;
 import org.blindrelay.secrets.DocumentKey;
+import org.blindrelay.store.Batch;
+import org.blindrelay.store.Engine;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.blindrelay.format.Encoder;
-import org.blindrelay.store.Batch;
-import org.blindrelay.store.Engine;
 
 class UnmarkedEditsTest {
   /**
