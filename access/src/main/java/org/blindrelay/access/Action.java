@@ -152,6 +152,38 @@ public sealed interface Action {
     }
   }
 
+  /**
+   * Says which of a device's items came before a decision about it that no removal has settled. It
+   * changes no role.
+   */
+  sealed interface Testifies extends Action {
+    PublicKey device();
+
+    /** The revocation's {@linkplain RevocationList#term term}, or the id of the deciding record. */
+    Hash decision();
+
+    @Override
+    default Role requires() {
+      return Role.READER;
+    }
+  }
+
+  /** Passes on the signed word of a quorum of the space's replicas. Devices check that. */
+  record Dating(PublicKey device, Hash decision, List<byte[]> cutoffs) implements Testifies {
+    public static final int MAX_CUTOFFS = 3;
+  }
+
+  /**
+   * A member's own word.
+   *
+   * @param bundles the heads of the device's bundles that it takes to have come in time
+   * @param records those of its records
+   * @param lost whether it knew them to be saved, and a restore has since made them look late
+   */
+  record Witness(
+      PublicKey device, Hash decision, List<Hash> bundles, List<Hash> records, boolean lost)
+      implements Testifies {}
+
   /** Gives effect to held bundles. */
   record Admit(List<Hash> bundles) implements Action {}
 

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.blindrelay.access.Action.Add;
 import org.blindrelay.access.Action.Admit;
+import org.blindrelay.access.Action.Dating;
 import org.blindrelay.access.Action.Found;
 import org.blindrelay.access.Action.Note;
 import org.blindrelay.access.Action.Remove;
@@ -13,6 +14,7 @@ import org.blindrelay.access.Action.Repair;
 import org.blindrelay.access.Action.Request;
 import org.blindrelay.access.Action.Rotate;
 import org.blindrelay.access.Action.Upgrade;
+import org.blindrelay.access.Action.Witness;
 import org.blindrelay.format.Decoder;
 import org.blindrelay.format.Domain;
 import org.blindrelay.format.Encoder;
@@ -35,6 +37,8 @@ final class ActionCodec {
   private static final int UPGRADE = 18;
 
   private static final int REMOVE_REVOKED = 20;
+  private static final int DATING = 21;
+  private static final int WITNESS = 22;
 
   private ActionCodec() {}
 
@@ -64,6 +68,12 @@ final class ActionCodec {
       out.u8(NOTE).ids(note.epochs()).bytes(note.sealedEntries());
     } else if (action instanceof Upgrade) {
       out.u8(UPGRADE);
+    } else if (action instanceof Dating dating) {
+      out.u8(DATING).id(dating.device()).id(dating.decision()).varint(dating.cutoffs().size());
+      dating.cutoffs().forEach(out::bytes);
+    } else if (action instanceof Witness witness) {
+      out.u8(WITNESS).id(witness.device()).id(witness.decision());
+      out.ids(witness.bundles()).ids(witness.records()).varint(witness.lost() ? 1 : 0);
     }
   }
 
@@ -83,6 +93,9 @@ final class ActionCodec {
       case REPAIR -> new Repair(epochs(in), in.hash());
       case ADMIT -> new Admit(in.hashes());
       case NOTE -> new Note(epochs(in), in.bytes());
+      case DATING -> new Dating(in.publicKey(), in.hash(), cutoffs(in));
+      case WITNESS ->
+          new Witness(in.publicKey(), in.hash(), in.hashes(), in.hashes(), in.varint(1) == 1);
       default -> throw new NewerFormatException("an access record");
     };
   }
@@ -103,6 +116,14 @@ final class ActionCodec {
       grants.add(new Grant(device, Role.decode(in)));
     }
     return grants;
+  }
+
+  private static List<byte[]> cutoffs(Decoder in) {
+    List<byte[]> cutoffs = new ArrayList<>();
+    for (int left = in.varint(Dating.MAX_CUTOFFS); left > 0; left--) {
+      cutoffs.add(in.bytes());
+    }
+    return cutoffs;
   }
 
   private static byte[] revocation(Decoder in) {

@@ -27,6 +27,8 @@ public enum Domain {
   REVOCATION_LIST(31),
   REVOCATION_TERM(32),
   DEMOTION(33),
+  CUTOFF(34),
+  RESTORED(35),
   NODE(40),
   MAP(41),
   CONTROL(50),
