@@ -8,6 +8,11 @@ import java.util.function.ToIntFunction;
 public final class Chunks {
   private Chunks() {}
 
+  /** The last so many of a list. */
+  public static <T> List<T> last(List<T> all, int limit) {
+    return all.subList(Math.max(0, all.size() - limit), all.size());
+  }
+
   /** Views of consecutive runs of at most {@code size} elements. */
   public static <T> List<List<T>> of(List<T> all, int size) {
     List<List<T>> chunks = new ArrayList<>();

@@ -4,8 +4,10 @@ import static java.util.stream.Collectors.toList;
 
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.blindrelay.format.Bundle;
 import org.blindrelay.format.ChangeContext;
@@ -30,6 +32,7 @@ public final class SpaceAccess {
   private final RecordGraph graph = new RecordGraph();
   private final Rights rights;
   private final List<AccessRecord> epochs = new ArrayList<>();
+  private final Map<PublicKey, List<AccessRecord>> testimony = new HashMap<>();
 
   private Object stamp = new Object();
 
@@ -113,6 +116,8 @@ public final class SpaceAccess {
       stamp = new Object();
       if (record.action() instanceof Action.StartsEpoch) {
         epochs.add(record);
+      } else if (record.action() instanceof Action.Testifies word) {
+        testimony.computeIfAbsent(word.device(), device -> new ArrayList<>()).add(record);
       }
     }
   }
@@ -204,6 +209,11 @@ public final class SpaceAccess {
     return Collections.unmodifiableList(epochs);
   }
 
+  /** The records that say when a device's items came. */
+  public List<AccessRecord> testimonyOn(PublicKey device) {
+    return Collections.unmodifiableList(testimony.getOrDefault(device, List.of()));
+  }
+
   /** A record that must be here. */
   public AccessRecord record(Hash id) {
     return graph.get(id);
@@ -217,6 +227,18 @@ public final class SpaceAccess {
   /** Whether {@code earlier}, an administrator's record, is {@code later} or in its past. */
   public boolean follows(Hash later, Hash earlier) {
     return graph.follows(later, earlier);
+  }
+
+  /** Those of these records, given in order of arrival, that need an admin and no other follows. */
+  public List<Hash> newestOf(List<Hash> records) {
+    List<Hash> newest = new ArrayList<>();
+    for (Hash id : records) {
+      if (record(id).action().requires() == Role.ADMIN) {
+        newest.removeIf(earlier -> follows(id, earlier));
+        newest.add(id);
+      }
+    }
+    return newest;
   }
 
   private boolean gives(Hash id, PublicKey device, Role role) {

@@ -9,6 +9,7 @@ import java.util.function.BiPredicate;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
 import org.blindrelay.format.ClusterMap;
+import org.blindrelay.format.FormatException;
 import org.blindrelay.format.Hash;
 import org.blindrelay.reconcile.Vouching.Vote;
 
@@ -28,10 +29,29 @@ public final class Quorums {
   private final ClusterMap.Partition placement;
   private final List<Integer> members;
   private final int leaver;
+  private final IntPredicate isGone;
 
   public Quorums(ClusterMap map, int partition) {
+    this(map, map.partitions().get(partition), map::isGone);
+  }
+
+  /** For judging votes that were signed under any map, by their {@link #signedPlacement}. */
+  static Quorums asSigned(ClusterMap map, long epoch, List<Integer> numbers) {
+    boolean moves = numbers.size() == NEWCOMER + 2;
+    FormatException.check(
+        numbers.size() == NEWCOMER
+            || (moves && numbers.indexOf(numbers.get(NEWCOMER + 1)) < NEWCOMER),
+        "that is no placement");
+    ClusterMap.Move move =
+        moves ? new ClusterMap.Move(numbers.get(NEWCOMER + 1), numbers.get(NEWCOMER)) : null;
+    return new Quorums(
+        map, new ClusterMap.Partition(epoch, numbers.subList(0, NEWCOMER), move), node -> false);
+  }
+
+  private Quorums(ClusterMap map, ClusterMap.Partition placement, IntPredicate isGone) {
     this.map = map;
-    this.placement = map.partitions().get(partition);
+    this.placement = placement;
+    this.isGone = isGone;
     this.members = placement.members();
     ClusterMap.Move move = placement.move();
     this.leaver = move == null ? -1 : members.indexOf(move.from());
@@ -154,6 +174,6 @@ public final class Quorums {
   }
 
   private boolean counts(int slot) {
-    return slot >= 0 && slot < members.size() && !map.isGone(members.get(slot));
+    return slot >= 0 && slot < members.size() && !isGone.test(members.get(slot));
   }
 }

@@ -61,7 +61,7 @@ public final class Vouching {
     out.varint(place.getPosition()).bytes(place.getHash().toByteArray());
   }
 
-  private static void numbers(Encoder out, List<? extends Number> numbers) {
+  static void numbers(Encoder out, List<? extends Number> numbers) {
     out.varint(numbers.size());
     numbers.forEach(number -> out.varint(number.longValue()));
   }

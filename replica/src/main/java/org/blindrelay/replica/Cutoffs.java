@@ -13,6 +13,7 @@ import org.blindrelay.format.Item;
 import org.blindrelay.format.PublicKey;
 import org.blindrelay.format.Statement;
 import org.blindrelay.host.KnownRevocations;
+import org.blindrelay.reconcile.CutoffProof.Question;
 import org.blindrelay.reconcile.Holdings;
 import org.blindrelay.reconcile.Refused;
 import org.blindrelay.reconcile.Wire;
@@ -37,6 +38,7 @@ final class Cutoffs {
   private static final int PAGE_BYTES = 8 * 1024 * 1024;
 
   final Redating redating;
+  private final CutoffSigner signer;
   private final Replica replica;
   private final Holdings holdings;
   private final KnownRevocations revocations;
@@ -45,6 +47,7 @@ final class Cutoffs {
     this.replica = replica;
     this.holdings = replica.holdings;
     this.redating = new Redating(replica, this);
+    this.signer = new CutoffSigner(replica, this);
     this.revocations = replica.shard.host.revocations();
   }
 
@@ -97,7 +100,14 @@ final class Cutoffs {
     }
     Dates marks =
         revoked ? marks(space, device) : Dates.around(space, Wire.hash(request.getRecord()));
-    if (!request.getDisputed().isEmpty()) {
+    if (request.getSigned()) {
+      Hash decision = revoked ? list.term(device) : Wire.hash(request.getRecord());
+      if (!revoked && !space.knows(decision)) {
+        throw new Refused(Refusal.Reason.NOT_READY, "the replica is catching up");
+      }
+      Question question = new Question(space.id(), device, decision);
+      return Frame.newBuilder().setCutoff(signer.answer(question, marks));
+    } else if (!request.getDisputed().isEmpty()) {
       List<Hash> missed = Wire.hashes(request.getDisputed());
       missed.removeIf(id -> space.knows(id) && marks.ageOf(id) != Age.LATE);
       return Frame.newBuilder().setCutoff(Cutoff.newBuilder().setMissed(Wire.bytes(missed)));

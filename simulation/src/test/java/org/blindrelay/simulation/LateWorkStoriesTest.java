@@ -30,6 +30,7 @@ import org.blindrelay.store.Engine;
 import org.blindrelay.store.MemoryEngine;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a device does after it was revoked, removed or demoted, and before that is settled. */
@@ -155,9 +156,9 @@ class LateWorkStoriesTest {
     quay.meet(admin, mate);
     quay.upToDate(mate);
     quay.edit(thief, space, 1);
-    quay.sync(thief);
-    quay.upToDate(mate);
+    quay.meet(thief, other);
     quay.meet(other, mate);
+    quay.upToDate(mate);
     Edits.Place report = new Edits.Place(space, "report");
 
     assertThat(held(mate)).containsExactly(thief.name);
@@ -165,6 +166,33 @@ class LateWorkStoriesTest {
     quay.upToDate(other);
     assertThat(held(other)).containsExactly(thief.name);
     assertThat(Reader.open(other.run(), report).warnings()).noneMatch(w -> w.contains("demotion"));
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aShipmateAtSeaHoldsWhatTheReplicasHaveCalledLate(Decision decision) {
+    decision.makeUnsettled(quay, thief, chief, space);
+    quay.edit(thief, space, 1);
+    quay.meet(thief, other);
+    quay.meet(other, mate);
+    quay.upToDate(mate);
+
+    quay.meet(mate, other);
+
+    assertThat(List.of(held(mate), held(other))).containsOnly(List.of(thief.name));
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"REVOKE", "SUSPEND"})
+  void soDoesOneThatBringsItToAMemberWhoHasHeard(Decision decision) {
+    decision.makeUnsettled(quay, thief, chief, space);
+    quay.upToDate(mate);
+    quay.edit(thief, space, 1);
+    quay.meet(thief, other);
+
+    quay.meet(other, mate);
+
+    assertThat(List.of(held(mate), held(other))).containsOnly(List.of(thief.name));
   }
 
   @Test

@@ -403,6 +403,9 @@ public final class ClusterSync {
       return;
     }
     abandon();
+    if (completed == null) {
+      host.removals().bearWitness();
+    }
     host.holdings().store().tidy();
     tally.makeDurable();
     done.accept(

@@ -79,21 +79,13 @@ final class CutoffQuery {
   }
 
   private void ask(int node, long after) {
-    Locate.Builder request = request().setAfter(after);
+    Locate.Builder request = due.request().setAfter(after);
     Cursor held = store.space(due.space()).cursor(round.host.map().nodes().get(node).key());
     if (held != null && !isBehind) {
       request.setHeld(Wire.place(held));
     }
     round.calls.ask(
         Frame.newBuilder().setNode(node).setLocate(request), reply -> heard(node, reply));
-  }
-
-  private Locate.Builder request() {
-    Locate.Builder request = Locate.newBuilder().setSpace(Wire.bytes(due.space()));
-    Hash record = due.record();
-    return record == null
-        ? request.setRevoked(Wire.bytes(due.device()))
-        : request.setAuthor(Wire.bytes(due.device())).setRecord(Wire.bytes(record));
   }
 
   private void heard(int node, Frame reply) {
@@ -153,7 +145,7 @@ final class CutoffQuery {
   private void crossCheck(Set<Hash> late, int index) {
     if (index == deciding.size()) {
       complete(late);
-      done.run();
+      prove();
       return;
     }
     Answer answer = deciding.get(index);
@@ -166,7 +158,9 @@ final class CutoffQuery {
     List<Hash> some = disputed.subList(0, Math.min(MAX_DISPUTED, disputed.size()));
     crossChecked = answer.node;
     round.calls.ask(
-        Frame.newBuilder().setNode(answer.node).setLocate(request().setDisputed(Wire.bytes(some))),
+        Frame.newBuilder()
+            .setNode(answer.node)
+            .setLocate(due.request().setDisputed(Wire.bytes(some))),
         reply -> {
           if (crossChecked == answer.node && !reply.hasCutoff()) {
             refusals.add(round.refused(answer.node, reply.getRefusal()));
@@ -184,11 +178,19 @@ final class CutoffQuery {
     crossChecked = NOBODY;
     if (metOldNode) {
       round.host.removals().complete(due, List.of(), List.of());
+      round.host.removals().bearWitness();
     } else {
-      String what = due.record() == null ? "revocation" : "change of role";
-      round.noQuorum(due.space(), "date a " + what + " in", refusals);
+      round.noQuorum(due.space(), due.toDo(), refusals);
     }
     done.run();
+  }
+
+  private void prove() {
+    if (round.host.removals().lacksProof(due)) {
+      new ProofQuery(round, due, isBehind, done).start();
+    } else {
+      done.run();
+    }
   }
 
   private void complete(Set<Hash> late) {

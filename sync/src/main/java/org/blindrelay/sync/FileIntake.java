@@ -152,6 +152,7 @@ public final class FileIntake {
         () -> {
           puts.forEach(this::take);
           host.afterDownload();
+          host.removals().bearWitness();
           host.holdings().store().tidy();
           return true;
         });
@@ -206,6 +207,7 @@ public final class FileIntake {
           "the file lacks its attachment");
       host.following().coverage().arriving(item, holdings);
       host.outbox().relay(verified);
+      host.removals().carriedIn(item);
       if (fromCluster && item instanceof Statement) {
         Receipts.putHearsay(holdings.store().engine(), item.id());
       }

@@ -254,6 +254,12 @@ public final class Outbox {
     return ids;
   }
 
+  /** Whether an item was made here or came from a shipmate, and no complete sync has covered it. */
+  public boolean isCarried(Hash space, Hash id) {
+    State state = state(space, id);
+    return state == State.UNSENT || state == State.ACKED;
+  }
+
   /** If an unreadable row was an entry, queues its item again as unacked. */
   public void requeue(byte[] key) {
     if (key[0] == PREFIX) {

@@ -212,7 +212,9 @@ public final class PeerSync implements Link.Listener {
     return by != null;
   }
 
+  /** A space is offered again if this device has had to record its word in it. */
   private void share(PublicKey with) {
+    host.removals().bearWitness().forEach(shared::remove);
     tally.makeDurable();
     List<Hash> spaces = new ArrayList<>();
     for (Hash space : ++turnsSent < TURNS ? host.following().spaces() : Set.<Hash>of()) {
@@ -334,6 +336,9 @@ public final class PeerSync implements Link.Listener {
     public void store(Verified verified) {
       host.following().coverage().arriving(verified.item(), holdings);
       host.outbox().relay(verified);
+      if (host.removals().carriedIn(verified.item())) {
+        shared.remove(verified.item().space());
+      }
       tally.stored(verified.item());
     }
 
@@ -398,6 +403,7 @@ public final class PeerSync implements Link.Listener {
   private void end() {
     abandon();
     host.afterDownload();
+    host.removals().bearWitness();
     holdings.store().tidy();
     tally.makeDurable();
   }

@@ -2,8 +2,12 @@ package org.blindrelay.sync;
 
 import java.util.Collection;
 import java.util.List;
+import org.blindrelay.access.Action;
 import org.blindrelay.format.Hash;
+import org.blindrelay.format.Item;
 import org.blindrelay.format.PublicKey;
+import org.blindrelay.reconcile.Wire;
+import org.blindrelay.wire.Locate;
 import org.jspecify.annotations.Nullable;
 
 /** What revocations, suspensions and demotions leave for this device to do, once it is in port. */
@@ -13,7 +17,18 @@ public interface Removals {
    *
    * @param record the access record against which to date them, or null for its revocation
    */
-  record Due(Hash space, PublicKey device, @Nullable Hash record) {}
+  record Due(Hash space, PublicKey device, @Nullable Hash record) {
+    Locate.Builder request() {
+      Locate.Builder request = Locate.newBuilder().setSpace(Wire.bytes(space));
+      return record == null
+          ? request.setRevoked(Wire.bytes(device))
+          : request.setAuthor(Wire.bytes(device)).setRecord(Wire.bytes(record));
+    }
+
+    String toDo() {
+      return "date a " + (record == null ? "revocation" : "change of role") + " in";
+    }
+  }
 
   /** Whether there is a device that only the directory says is revoked. */
   boolean hasUnlisted();
@@ -33,10 +48,25 @@ public interface Removals {
   boolean isRipe(Due due);
 
   /**
-   * Holds the late items and, as an admin, records a removal that keeps all others. The space's
+   * Notes the late items and, as an admin, records a removal that keeps all others. The space's
    * records must have just been read.
    *
    * @param heads of the bundles to keep, for a device that does not hold the space in full
    */
   void complete(Due due, Collection<Hash> late, Collection<Hash> heads);
+
+  /** Whether something is to be held, or is, and no record has the replicas' word for that. */
+  boolean lacksProof(Due due);
+
+  /** Records their word. */
+  void proved(Due due, Action.Dating dating);
+
+  /** Call it as a shipmate's item is stored. Returns whether it recorded anything. */
+  boolean carriedIn(Item item);
+
+  /**
+   * Records this device's own word, wherever something has to be held or kept until the replicas'
+   * can be had. Returns those spaces.
+   */
+  List<Hash> bearWitness();
 }

@@ -103,6 +103,7 @@ final class RevocationRound {
       mayAsk =
           each -> read.contains(each.space()) || !round.host.following().isMember(each.space());
       due = removals.due();
+      read.forEach(round.host.outbox().saved()::knewAllDecisions);
       due.removeIf(mayAsk.negate());
       // A removal makes lasting whatever the other cases hold, so those are dated first.
       due.sort(Comparator.comparing(each -> each.record() == null));

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.blindrelay.format.Encoder;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.Item;
 import org.blindrelay.format.Notice;
@@ -31,6 +32,9 @@ import org.blindrelay.sync.Outbox.State;
 public final class Saved {
   /** Names a mark that lists the vouched positions of this device's log. No source has this id. */
   private static final Hash VOUCHED = Hash.ZERO;
+
+  /** Names a cursor in this device's log likewise: see {@link #knewAllDecisions}. */
+  private static final Hash INFORMED = new Encoder().string("informed").hash();
 
   /** What is not saved: so many bundles, access records and notices, with so many changes. */
   public record Count(long items, long changes) {
@@ -97,6 +101,35 @@ public final class Saved {
     }
     unsaved.clear(0);
     return unsaved;
+  }
+
+  /**
+   * The positions of the items that no quorum has vouched for, and of those that no complete sync
+   * has covered. A receipt says nothing of what its signer knew.
+   */
+  public BitSet unlistedPositions(Hash space) {
+    BitSet unlisted = unvouched(space, 0, stored(space).end().position());
+    outbox
+        .entries(space)
+        .forEach(entry -> unlisted.set(Math.toIntExact(stored(space).position(entry.id()))));
+    unlisted.clear(0);
+    return unlisted;
+  }
+
+  /** The device has just read the cluster's revocations, and all of the space's records. */
+  void knewAllDecisions(Hash space) {
+    if (!stored(space).end().equals(stored(space).cursor(INFORMED))) {
+      stored(space).saveCursor(INFORMED, stored(space).end());
+    }
+  }
+
+  /**
+   * How long the log was then. What has come since may have reached the cluster after a decision
+   * that the device had yet to hear of.
+   */
+  public long lengthWhenInformed(Hash space) {
+    Cursor cursor = stored(space).cursor(INFORMED);
+    return cursor != null && stored(space).passes(cursor) ? cursor.position() : 0;
   }
 
   /** Whether any of a space's work is unsaved, or has yet to be covered by a complete sync. */

@@ -12,6 +12,7 @@ import java.util.Set;
 import java.util.function.Consumer;
 import org.blindrelay.client.FetchResult;
 import org.blindrelay.client.SnapshotInfo;
+import org.blindrelay.client.internal.Keyring;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.Bundle;
 import org.blindrelay.format.FormatException;
@@ -241,9 +242,10 @@ final class DocumentFetch {
             Topic topic = source.address.topic();
             Slice slice = Slice.ofStored(space, bundle.id(), bundle.encoded(), topic);
             boolean held = source.isHeld(slice);
-            if (held
-                && (!source.isAccessSettled()
-                    || source.shared.keyring().hasOpenCase(space, bundle.context().author()))) {
+            Keyring keyring = source.shared.keyring();
+            if (keyring.hasOpenCase(space, bundle.context().author())
+                ? held || keyring.isUnsettled(bundle.id(), slice.header())
+                : held && !source.isAccessSettled()) {
               throw new NeedsSync("only the history tells which of a former member's edits stand");
             }
             if (!held) {

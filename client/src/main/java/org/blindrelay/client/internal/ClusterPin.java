@@ -32,6 +32,10 @@ final class ClusterPin {
     return map;
   }
 
+  @Nullable ClusterMap mapIfAny() {
+    return map == null && identity.clusterJson().isEmpty() ? null : map();
+  }
+
   /** Pins a cluster in one write with the batch. If the text is no map, nothing is written. */
   void pin(String clusterJson, Batch batch) {
     ClusterMap parsed = ClusterMapJson.parse(clusterJson);

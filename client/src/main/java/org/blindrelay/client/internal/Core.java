@@ -149,7 +149,8 @@ public final class Core implements LoopHost {
         Founding.of(
             "directory", identity, credential, recovery, List.of(), device -> false, random);
     Organization organization = new Organization(name, recovery, founding.record().id());
-    workspace = new Workspace(engine, identity, organization, random, bundleLimit);
+    workspace =
+        new Workspace(engine, identity, organization, random, bundleLimit, cluster::mapIfAny);
     Batch batch = identity.putSelf(new Batch());
     keeper.keep(new RecoveryKit(root.seed(), organization, ""), batch);
     Identity.putMembership(batch, organization, credential);
@@ -349,7 +350,8 @@ public final class Core implements LoopHost {
     return with(
         parts -> {
           boolean upgraded = Upgrades.publishIfDue(parts, space);
-          return parts.membership(space).closeDemotions() || upgraded;
+          boolean mended = new LostWork(parts, space).mend();
+          return parts.membership(space).closeDemotions() || upgraded || mended;
         });
   }
 
@@ -433,7 +435,8 @@ public final class Core implements LoopHost {
             "This device has not joined an organization. Have its request enrolled, then run"
                 + " 'device join INVITE_FILE'.");
       }
-      workspace = new Workspace(engine, identity, organization, random, bundleLimit);
+      workspace =
+          new Workspace(engine, identity, organization, random, bundleLimit, cluster::mapIfAny);
     }
     return workspace;
   }

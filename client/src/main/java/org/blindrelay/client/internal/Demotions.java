@@ -1,20 +1,15 @@
 package org.blindrelay.client.internal;
 
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import org.blindrelay.access.AccessRecord;
-import org.blindrelay.access.Action;
 import org.blindrelay.access.DeviceKeys;
 import org.blindrelay.access.Rights;
 import org.blindrelay.access.Role;
 import org.blindrelay.access.SpaceAccess;
 import org.blindrelay.format.Decoder;
-import org.blindrelay.format.Encoder;
-import org.blindrelay.format.FormatException;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.PublicKey;
-import org.blindrelay.store.Batch;
 
 /**
  * Records what a demotion keeps, and finds those that this device must close, as any admin does at
@@ -29,7 +24,7 @@ final class Demotions {
 
   /**
    * Names the bundles of devices that were just demoted, since an upload, or one that mends a loss,
-   * brings them after the grant. It is a note, which earlier releases store and pass over.
+   * brings them after the grant.
    */
   static void noteSeen(Workspace workspace, SpaceAccess access, List<PublicKey> demoted) {
     Hash space = access.space();
@@ -42,35 +37,22 @@ final class Demotions {
             (device, kept) -> {
               List<AccessRecord> grants = access.rights().allGrants(device);
               if (!kept.isEmpty()) {
-                byte[] seen =
-                    subject(grants.get(grants.size() - 1).id(), device).ids(kept).toBytes();
-                Action note = new Action.Note(List.of(space), seen);
-                workspace.recorder.record(space, note, Wrapping.NONE, new Batch());
+                Hash grant = grants.get(grants.size() - 1).id();
+                Notes.record(workspace, space, Notes.about(grant, device).ids(kept));
               }
             });
   }
 
   /** The bundles that the author of a demotion has named as seen. */
   static List<Hash> seen(SpaceAccess access, AccessRecord grant, PublicKey device) {
-    byte[] subject = subject(grant.id(), device).toBytes();
     List<Hash> seen = new ArrayList<>();
-    for (AccessRecord record : access.records()) {
-      if (record.action() instanceof Action.Note note && record.author().equals(grant.author())) {
-        try {
-          Decoder in = new Decoder(note.sealedEntries());
-          if (Arrays.equals(in.raw(subject.length), subject)) {
-            seen.addAll(in.hashes());
-          }
-        } catch (FormatException e) {
-          // It is some other note.
-        }
-      }
-    }
+    Notes.read(
+            access,
+            note -> note.author().equals(grant.author()),
+            Notes.about(grant.id(), device),
+            Decoder::hashes)
+        .forEach(seen::addAll);
     return seen;
-  }
-
-  private static Encoder subject(Hash grant, PublicKey device) {
-    return new Encoder().id(grant).id(device);
   }
 
   /** Each demoted device with its lower role. */

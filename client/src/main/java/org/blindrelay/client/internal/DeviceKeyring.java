@@ -20,7 +20,6 @@ import org.blindrelay.format.Topic;
 import org.blindrelay.reconcile.Holdings;
 import org.blindrelay.secrets.ContentKey;
 import org.blindrelay.sync.Coverage;
-import org.blindrelay.sync.Outbox;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,7 +44,7 @@ public final class DeviceKeyring implements Keyring {
 
   DeviceKeyring(
       Holdings holdings,
-      Outbox outbox,
+      Holds holds,
       PublicKey self,
       EpochKeys keys,
       Recorder recorder,
@@ -57,7 +56,7 @@ public final class DeviceKeyring implements Keyring {
     this.self = self;
     this.keys = keys;
     this.recorder = recorder;
-    this.holds = new Holds(holdings, outbox, trust);
+    this.holds = holds;
     this.names = new MemberNames(keys);
   }
 
@@ -176,10 +175,6 @@ public final class DeviceKeyring implements Keyring {
   @Override
   public boolean hasOpenCase(Hash space, PublicKey device) {
     return holds.hasOpenCase(holdings.access(space), device);
-  }
-
-  OpenCases cases(Hash space) {
-    return holds.cases(holdings.access(space));
   }
 
   LateBundles late() {

@@ -11,15 +11,18 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.blindrelay.access.AccessRecord;
 import org.blindrelay.access.Action;
 import org.blindrelay.access.RevocationList;
 import org.blindrelay.access.Rights;
 import org.blindrelay.access.SpaceAccess;
 import org.blindrelay.access.Suspension;
-import org.blindrelay.format.Bundle;
 import org.blindrelay.format.BundleHeader;
 import org.blindrelay.format.ChangeContext;
+import org.blindrelay.format.ClusterMap;
 import org.blindrelay.format.Decoder;
 import org.blindrelay.format.Domain;
 import org.blindrelay.format.Encoder;
@@ -32,17 +35,19 @@ import org.blindrelay.store.Batch;
 import org.blindrelay.store.Engine;
 import org.blindrelay.store.SpaceStore;
 import org.blindrelay.sync.Outbox;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Which bundles are held: a function of the items in the store, but for the {@link OpenCases}.
+ * Which bundles are held: a function of the items in the store, and of the revocation list.
  *
  * <p>A bundle has effect if an administrator admitted it, or if its grant stands and every removal
  * that ends the grant keeps it. A removal keeps its named heads and their earlier bundles, which
- * are traced once and then remembered.
+ * are traced once and then remembered. Until a removal settles an {@link OpenCase}, its {@link
+ * Testimony} says what is held.
  *
  * <p>While none of the bundles that a removal names is here, the store is merely behind: those that
- * it has come before them, and the removal holds only those that a shipmate has brought since,
- * which may be a fork. Nor does it hold any before a named bundle whose past is damaged here.
+ * it has come before them, and the removal holds only those that its {@link KeptDigest} shows to be
+ * a fork. Nor does it hold any before a named bundle whose past is damaged here.
  */
 final class Holds {
   private static final int MAX_CACHED_SPACES = 256;
@@ -53,10 +58,10 @@ final class Holds {
    *
    * @param awaits whether a kept bundle is missing or damaged, so that any arrival may matter
    * @param untraced for each removal that cannot be traced, the position up to which it holds none
-   * @param carried the bundles that it holds all the same
+   * @param digests for those that have one, what it holds all the same
    */
   @SuppressWarnings("ArrayRecordComponent") // Never compared.
-  private record View(
+  private record View<V extends Verdict>(
       Object stamp,
       RevocationList list,
       boolean awaits,
@@ -64,23 +69,24 @@ final class Holds {
       byte[] settled,
       Set<Hash> admitted,
       Map<Hash, Long> untraced,
-      Set<Hash> carried,
-      OpenCases cases,
-      boolean hasUnsettled) {}
+      Map<Hash, KeptDigest> digests,
+      OpenCases<V> cases) {}
 
   final LateBundles late;
+  final Testimonies testimonies;
+  final KeptMarks kept;
   private final Trust trust;
   private final Holdings holdings;
-  private final Outbox outbox;
   private final Engine engine;
-  private final Map<Hash, View> views = new LruMap<>(MAX_CACHED_SPACES);
+  private final Map<Hash, View<Testimony>> views = new LruMap<>(MAX_CACHED_SPACES);
 
-  Holds(Holdings holdings, Outbox outbox, Trust trust) {
-    this.outbox = outbox;
+  Holds(Holdings holdings, Outbox outbox, Trust trust, Supplier<@Nullable ClusterMap> cluster) {
     this.trust = trust;
-    this.late = new LateBundles(holdings, trust, views::remove);
+    this.late = new LateBundles(holdings, outbox, trust);
     this.holdings = holdings;
     this.engine = holdings.store().engine();
+    this.kept = new KeptMarks(engine);
+    this.testimonies = new Testimonies(holdings.store(), trust, kept, cluster);
     holdings.observe(this::arrived);
   }
 
@@ -107,47 +113,111 @@ final class Holds {
     return !isPlain(access) && !cases(access).of(device).isEmpty();
   }
 
-  OpenCases cases(SpaceAccess access) {
+  OpenCases<Testimony> cases(SpaceAccess access) {
     return view(access).cases;
   }
 
   boolean isHeld(Hash bundle, BundleHeader header) {
-    ChangeContext context = header.context();
-    SpaceAccess access = holdings.access(context.space());
+    SpaceAccess access = holdings.access(header.context().space());
+    return !isPlain(access) && isHeld(access, view(access), bundle, header.context());
+  }
+
+  private boolean isHeld(SpaceAccess access, View<?> view, Hash bundle, ChangeContext context) {
     // A grant that is not here is damaged; the version changes once it is mended.
-    if (!access.has(context.grant()) || isPlain(access)) {
-      return false;
-    }
-    View view = view(access);
-    if (view.admitted.contains(bundle)) {
+    if (!access.has(context.grant()) || view.admitted.contains(bundle)) {
       return false;
     }
     Rights rights = view.cases.rights();
     List<AccessRecord> endings = rights.endings(context.author(), context.grant());
+    Predicate<Verdict> holds =
+        verdict -> endings.isEmpty() ? verdict.mayBeLate(bundle) : verdict.isLate(bundle);
     return !rights.stands(context.grant())
-        || endings.stream().anyMatch(removal -> holds(access, removal.id(), bundle))
+        || endings.stream().anyMatch(removal -> holds(access, view, removal.id(), bundle))
         || view.cases.of(context.author()).stream()
-            .anyMatch(open -> holds(access, open, bundle, !endings.isEmpty()));
+            .anyMatch(
+                open -> concerns(access, open, bundle) && holds.test(view.cases.verdict(open)));
   }
 
-  private boolean holds(SpaceAccess access, OpenCase open, Hash bundle, boolean isSettled) {
-    OpenCases cases = cases(access);
+  private boolean concerns(SpaceAccess access, OpenCase open, Hash bundle) {
     Hash record = open.record();
-    return (isSettled ? cases.isLate(open, bundle) : cases.mayBeLate(open, bundle))
-        && open.concernsBundles(access)
-        && !(record != null && keeps(access.space(), record, bundle));
+    return open.concernsBundles(access)
+        && !(record != null && kept.keeps(access.space(), record, bundle));
+  }
+
+  /** What a removal that this device records is to leave out. Use it only until the next record. */
+  final class Doubts {
+    private final SpaceAccess access;
+    private final View<Verdict> view;
+
+    private Doubts(SpaceAccess access, View<Verdict> view) {
+      this.access = access;
+      this.view = view;
+    }
+
+    boolean covers(Hash bundle, BundleHeader header) {
+      return isHeld(access, view, bundle, header.context());
+    }
+
+    Set<Hash> lateRecordsOf(PublicKey device) {
+      Set<Hash> records = new TreeSet<>();
+      view.cases.of(device).forEach(open -> records.addAll(view.cases.lateRecords(open)));
+      return records;
+    }
+  }
+
+  /**
+   * All that is held, and all that this device has reason to think late.
+   *
+   * @param dated a case on which it has just heard the replicas, so that no member's word counts
+   */
+  Doubts doubts(SpaceAccess access, @Nullable OpenCase dated) {
+    return new Doubts(
+        access,
+        compute(
+            access,
+            new OpenCases<>(
+                access,
+                trust,
+                open -> {
+                  Verdict belief = late.belief(access.space(), open);
+                  return open.equals(dated) ? belief : either(belief, testimonies.of(access, open));
+                }),
+            verdict -> Set.of(),
+            verdict -> Set.of()));
+  }
+
+  private Verdict either(Verdict belief, Testimony testimony) {
+    boolean restored = testimonies.isRestored();
+    return new Verdict() {
+      @Override
+      public boolean isLate(Hash item) {
+        return (belief.isLate(item) || testimony.isLate(item)) && !testimony.proves(item, restored);
+      }
+
+      @Override
+      public boolean mayBeLate(Hash item) {
+        return (belief.mayBeLate(item) || testimony.mayBeLate(item))
+            && !testimony.proves(item, restored);
+      }
+    };
   }
 
   /** Whether any bundle of the space can be {@linkplain #isUnsettled unsettled}. */
   boolean hasUnsettled(Hash space) {
     SpaceAccess access = holdings.access(space);
-    return !isPlain(access) && view(access).hasUnsettled;
+    if (isPlain(access)) {
+      return false;
+    }
+    View<Testimony> view = view(access);
+    return !view.untraced.isEmpty()
+        || view.cases.all().stream()
+            .anyMatch(open -> open.record() != null || late.belief(space, open).hasDoubts());
   }
 
   /**
    * Whether a bundle has effect although a removal may have meant to hold it: one that cannot be
-   * traced here yet, or one that failed and suspends the author. So is one that the replicas have
-   * yet to date against a demotion, since members who have asked them may hold it.
+   * traced here yet, or one that failed and suspends the author. So is one that the replicas may
+   * call late, while no record has their word.
    */
   boolean isUnsettled(Hash bundle, BundleHeader header) {
     ChangeContext context = header.context();
@@ -166,28 +236,29 @@ final class Holds {
 
       removals.add(suspension.removal());
     }
-    return removals.stream().anyMatch(removal -> !keeps(access.space(), removal.id(), bundle))
+    return removals.stream().anyMatch(removal -> !kept.keeps(access.space(), removal.id(), bundle))
         || cases(access).of(context.author()).stream()
             .anyMatch(open -> awaitsDating(access, open, bundle));
   }
 
   private boolean awaitsDating(SpaceAccess access, OpenCase open, Hash bundle) {
-    Hash space = access.space();
-    return open.kind() == OpenCase.Kind.DEMOTED
-        && open.concernsBundles(access)
-        && !keeps(space, requireNonNull(open.record()), bundle)
-        && !late.isDated(space, open, holdings.store().space(space).position(bundle));
+    LateBundles.Belief belief = late.belief(access.space(), open);
+    return concerns(access, open, bundle)
+        && !cases(access).verdict(open).isDated()
+        && (belief.mayBeLate(bundle)
+            || (open.kind() == OpenCase.Kind.DEMOTED && !belief.isDated(bundle)));
   }
 
-  private boolean holds(SpaceAccess access, Hash removal, Hash bundle) {
-    Long limit = view(access).untraced.get(removal);
+  private boolean holds(SpaceAccess access, View<?> view, Hash removal, Hash bundle) {
+    Long limit = view.untraced.get(removal);
     long position = limit == null ? 0 : holdings.store().space(access.space()).position(bundle);
+    KeptDigest digest = view.digests.get(removal);
     boolean mayBeKept =
         limit != null
             && position != 0
             && position <= limit
-            && !view(access).carried.contains(bundle);
-    return !mayBeKept && !keeps(access.space(), removal, bundle);
+            && (digest == null || digest.mayKeep(bundle));
+    return !mayBeKept && !kept.keeps(access.space(), removal, bundle);
   }
 
   byte[] version(Hash space) {
@@ -201,7 +272,10 @@ final class Holds {
   }
 
   private boolean holdsNone(SpaceAccess access) {
-    return isPlain(access) || (access.rights().removals().isEmpty() && !cases(access).holdsAny());
+    return isPlain(access)
+        || (access.rights().removals().isEmpty()
+            && cases(access).all().stream()
+                .allMatch(open -> cases(access).verdict(open).ids().isEmpty()));
   }
 
   /**
@@ -244,26 +318,29 @@ final class Holds {
     views.clear();
   }
 
-  private View view(SpaceAccess access) {
-    SpaceStore store = holdings.store().space(access.space());
-    View view = views.get(access.space());
+  private View<Testimony> view(SpaceAccess access) {
+    if (testimonies.forgetIfStale()) {
+      views.clear();
+    }
+    View<Testimony> view = views.get(access.space());
     if (view == null || !view.stamp.equals(access.stamp()) || !view.list.equals(trust.list())) {
-      view = compute(access, store);
+      OpenCases<Testimony> cases =
+          new OpenCases<>(access, trust, open -> testimonies.of(access, open));
+      view = compute(access, cases, Testimony::ids, Testimony::missing);
       views.put(access.space(), view);
     }
     return view;
   }
 
-  private View compute(SpaceAccess access, SpaceStore store) {
-    OpenCases cases =
-        new OpenCases(
-            access,
-            store,
-            trust,
-            late,
-            (position, author) -> carriedSince(store, position, author));
+  /** The functions say which records a verdict rests on, and which items it awaits. */
+  private <V extends Verdict> View<V> compute(
+      SpaceAccess access,
+      OpenCases<V> cases,
+      Function<V, Set<Hash>> sources,
+      Function<V, Set<Hash>> missing) {
+    SpaceStore store = holdings.store().space(access.space());
     Rights rights = cases.rights();
-    Set<Hash> carried = new HashSet<>();
+    Map<Hash, KeptDigest> digests = new HashMap<>();
     Set<Hash> inEffect = new TreeSet<>();
     Set<Hash> awaited = new TreeSet<>();
     Set<Hash> admitted = new HashSet<>();
@@ -272,7 +349,7 @@ final class Holds {
       if (record.action() instanceof Action.Remove remove && rights.takesEffect(record.id())) {
         inEffect.add(record.id());
         for (Hash head : remove.kept()) {
-          if (!trace(store, record.id(), head)) {
+          if (!kept.trace(store, record.id(), head)) {
             awaited.add(head);
             untraced.merge(record.id(), store.position(head), Math::max);
           }
@@ -280,12 +357,11 @@ final class Holds {
         if (!remove.kept().isEmpty() && remove.kept().stream().noneMatch(store::knows)) {
           untraced.put(record.id(), Long.MAX_VALUE);
           awaited.add(record.id());
-          carried.addAll(carriedSince(store, store.position(record.id()), remove.device()));
+          digests.compute(record.id(), (id, none) -> KeptDigest.of(access, record));
         }
       } else if (record.action() instanceof Action.Admit admit
           && rights.stands(record.id())
-          && cases.of(record.author()).stream()
-              .noneMatch(open -> cases.mayBeLate(open, record.id()))) {
+          && !cases.mayBeLate(record)) {
         inEffect.add(record.id());
         admitted.addAll(admit.bundles());
       }
@@ -293,65 +369,29 @@ final class Holds {
     if (holdings.isAccessDamaged(access.space())) {
       access.records().forEach(record -> inEffect.add(record.id()));
     }
-    awaited.addAll(carried);
     for (OpenCase open : cases.all()) {
       for (Hash head : open.kept(access)) {
         inEffect.add(head);
-        if (!trace(store, requireNonNull(open.record()), head)) {
+        if (!kept.trace(store, requireNonNull(open.record()), head)) {
           awaited.add(head);
         }
       }
+      inEffect.addAll(sources.apply(cases.verdict(open)));
+      awaited.addAll(missing.apply(cases.verdict(open)));
     }
-    boolean awaits = !awaited.isEmpty();
-    cases.all().forEach(open -> inEffect.addAll(cases.late(open)));
-    awaited.addAll(cases.undated());
-    return new View(
+    return new View<>(
         access.stamp(),
         trust.list(),
-        awaits,
+        !awaited.isEmpty(),
         digest(inEffect, awaited),
         digest(inEffect, Set.of()),
         admitted,
         untraced,
-        carried,
-        cases,
-        !untraced.isEmpty()
-            || !rights.suspended().isEmpty()
-            || cases.all().stream().anyMatch(open -> open.kind() == OpenCase.Kind.DEMOTED));
-  }
-
-  private List<Hash> carriedSince(SpaceStore store, long position, PublicKey author) {
-    List<Hash> carried = outbox.carriedBundles(store.id());
-    carried.removeIf(
-        id ->
-            store.position(id) < position
-                || !author.equals(
-                    LateBundles.authorOf(holdings.item(store.id(), store.position(id)))));
-    return carried;
+        digests,
+        cases);
   }
 
   private static byte[] digest(Set<Hash> inEffect, Set<Hash> awaited) {
     return Domain.ACCESS_VERSION.begin().ids(inEffect).ids(awaited).hash().toBytes();
-  }
-
-  /** Marks a head and the bundles before it as kept. Returns false if one is not here to read. */
-  private boolean trace(SpaceStore store, Hash removal, Hash head) {
-    Batch marks = Batch.recomputable();
-    for (Hash id = head; id != null && !keeps(store.id(), removal, id); ) {
-      byte[] body = store.body(id);
-      if (body == null) {
-        return false;
-      }
-      marks.put(PRIVATE, Rows.KEPT.key(store.id(), removal, id), EMPTY);
-      id = Bundle.isBundle(body) ? BundleHeader.ofStored(store.id(), body).previous() : null;
-    }
-    if (!marks.writes().isEmpty()) {
-      engine.write(marks);
-    }
-    return true;
-  }
-
-  private boolean keeps(Hash space, Hash removal, Hash bundle) {
-    return engine.get(PRIVATE, Rows.KEPT.key(space, removal, bundle)) != null;
   }
 }

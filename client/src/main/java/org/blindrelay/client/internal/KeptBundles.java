@@ -13,13 +13,18 @@ import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.BiPredicate;
+import java.util.function.Predicate;
+import org.blindrelay.access.Chunks;
 import org.blindrelay.access.SpaceAccess;
 import org.blindrelay.format.Bundle;
 import org.blindrelay.format.BundleHeader;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.PublicKey;
+import org.blindrelay.reconcile.CutoffProof;
 import org.blindrelay.store.SpaceStore;
 import org.blindrelay.store.Store;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Chooses the bundles that a removal names, so that it keeps all that is in effect here.
@@ -29,7 +34,7 @@ import org.blindrelay.store.Store;
  * can tell exactly which of its bundles are kept; see {@link Holds}.
  */
 final class KeptBundles {
-  private static final int MAX_HEADS = 128;
+  private static final int MAX_HEADS = CutoffProof.MAX_HEADS;
   private static final int MAX_LISTED = 2048;
 
   private final Workspace workspace;
@@ -48,7 +53,7 @@ final class KeptBundles {
     if (!workspace.coverage.isBehind(store.id())
         && workspace.holdings.access(store.id()).isMember(workspace.identity.id())
         && replicasHeads.stream().allMatch(store::knows)) {
-      return requireNonNull(of(List.of(device), late).get(device));
+      return requireNonNull(of(List.of(device), late, OpenCase.revoked(device)).get(device));
     }
     List<Hash> listed = new ArrayList<>(replicasHeads);
     listed.subList(0, Math.max(0, listed.size() - MAX_HEADS)).clear();
@@ -63,17 +68,21 @@ final class KeptBundles {
     Set<Hash> leftOut = new KeyGaps(workspace, access).hopelessBundles(devices);
 
     devices.forEach(device -> leaveOutUndated(device, leftOut));
-    return of(devices, leftOut);
+    return of(devices, leftOut, null);
   }
 
   /** Confirming a removal that failed does not accept what may have come since. */
   private void leaveOutUndated(PublicKey device, Set<Hash> leftOut) {
-    OpenCases cases = workspace.keyring.cases(store.id());
+    SpaceAccess access = workspace.holdings.access(store.id());
+    OpenCases<Testimony> cases = workspace.holds.cases(access);
     for (OpenCase open : cases.of(device)) {
-      if (open.kind() == OpenCase.Kind.SUSPENDED && cases.firstUndated(open) != LateBundles.NONE) {
+      long firstUndated = workspace.holds.late.of(store.id(), open).firstUndated();
+      if (open.kind() == OpenCase.Kind.SUSPENDED
+          && firstUndated != LateBundles.NONE
+          && !cases.verdict(open).isDated()) {
         StoredBundles.forEach(
             store,
-            cases.firstUndated(open) - 1,
+            firstUndated - 1,
             (id, header) -> {
               if (header.context().author().equals(device)
                   && workspace.keyring.isUnsettled(id, header)) {
@@ -84,8 +93,10 @@ final class KeptBundles {
     }
   }
 
-  private Map<PublicKey, List<Hash>> of(Collection<PublicKey> devices, Collection<Hash> leftOut) {
-    Map<PublicKey, Set<Hash>> heads = heads(devices, leftOut);
+  private Map<PublicKey, List<Hash>> of(
+      Collection<PublicKey> devices, Collection<Hash> leftOut, @Nullable OpenCase dated) {
+    Holds.Doubts doubts = workspace.holds.doubts(workspace.holdings.access(store.id()), dated);
+    Map<PublicKey, Set<Hash>> heads = heads(devices, leftOut, doubts::covers);
     BitSet unsaved = workspace.outbox.saved().unsavedPositions(store.id());
     List<Hash> damaged = damaged();
     Map<PublicKey, List<Hash>> kept = new TreeMap<>();
@@ -97,8 +108,17 @@ final class KeptBundles {
     return kept;
   }
 
+  /** The newest heads of those of a device's bundles that pass a test. */
+  List<Hash> headsOf(PublicKey device, Predicate<Hash> test) {
+    Set<Hash> heads = heads(List.of(device), Set.of(), (id, header) -> !test.test(id)).get(device);
+    return Chunks.last(new ArrayList<>(requireNonNull(heads)), MAX_HEADS);
+  }
+
   /** For each device, the heads of its bundles in effect, short of those left out or after one. */
-  private Map<PublicKey, Set<Hash>> heads(Collection<PublicKey> devices, Collection<Hash> leftOut) {
+  private Map<PublicKey, Set<Hash>> heads(
+      Collection<PublicKey> devices,
+      Collection<Hash> leftOut,
+      BiPredicate<Hash, BundleHeader> isHeld) {
     Map<PublicKey, Set<Hash>> heads = new TreeMap<>();
     devices.forEach(device -> heads.put(device, new LinkedHashSet<>()));
     Set<Hash> dropped = new HashSet<>(leftOut);
@@ -107,7 +127,7 @@ final class KeptBundles {
         0,
         (id, header) -> {
           Set<Hash> own = heads.get(header.context().author());
-          if (own == null || workspace.keyring.isHeld(id, header)) {
+          if (own == null || isHeld.test(id, header)) {
             return;
           }
           if (dropped.contains(id) || dropped.contains(header.previous())) {

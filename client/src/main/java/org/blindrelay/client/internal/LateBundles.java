@@ -2,13 +2,11 @@ package org.blindrelay.client.internal;
 
 import static org.blindrelay.store.Engine.Table.PRIVATE;
 
-import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
-import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.blindrelay.format.Bundle;
 import org.blindrelay.format.Decoder;
 import org.blindrelay.format.Encoder;
@@ -20,14 +18,19 @@ import org.blindrelay.reconcile.Holdings;
 import org.blindrelay.store.Batch;
 import org.blindrelay.store.Engine;
 import org.blindrelay.store.SpaceStore;
+import org.blindrelay.sync.Outbox;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What the replicas have said of each {@link OpenCase}: which of the device's items are late, and
- * from where on those that have come since this device heard are yet to be dated.
+ * What this device knows of each {@link OpenCase}: which of the items the replicas have called
+ * late, from where on those that have come since it heard are yet to be dated, and which were saved
+ * when it heard. That decides what it asks, warns of and records, but never what it shows.
  */
 final class LateBundles {
   static final long NONE = Long.MAX_VALUE;
+
+  /** Nothing counts as saved that lies past so many unsaved items. */
+  private static final int MAX_UNSAVED = 1024;
 
   /**
    * What is known of one case.
@@ -39,14 +42,77 @@ final class LateBundles {
   private final Holdings holdings;
   private final Engine engine;
   private final Trust trust;
-  private final Consumer<Hash> changed;
+  private final Outbox outbox;
 
-  /** {@code changed} is told of each space in which other bundles may now be held. */
-  LateBundles(Holdings holdings, Trust trust, Consumer<Hash> changed) {
+  LateBundles(Holdings holdings, Outbox outbox, Trust trust) {
     this.holdings = holdings;
     this.engine = holdings.store().engine();
+    this.outbox = outbox;
     this.trust = trust;
-    this.changed = changed;
+  }
+
+  /** What is known of one case at one moment. */
+  final class Belief implements Verdict {
+    private final SpaceStore store;
+    private final OpenCase open;
+    private final Dating dating;
+    private final boolean wasEverDated;
+
+    private Belief(Hash space, OpenCase open) {
+      this.store = holdings.store().space(space);
+      this.open = open;
+      this.dating = of(space, open);
+      this.wasEverDated = wasEverDated(space, open);
+    }
+
+    @Override
+    public boolean isLate(Hash item) {
+      return dating.late.contains(item);
+    }
+
+    /**
+     * All of a revoked device's undated items may be, and those of a suspended one that a shipmate
+     * has brought. One that was only fetched has no position.
+     */
+    @Override
+    public boolean mayBeLate(Hash item) {
+      long position = store.position(item);
+      return isLate(item)
+          || position == 0
+          || (position >= dating.firstUndated
+              && (open.kind() == OpenCase.Kind.REVOKED
+                  || (open.kind() == OpenCase.Kind.SUSPENDED && isCarried(item))));
+    }
+
+    boolean isDated(Hash item) {
+      return wasEverDated && store.position(item) < dating.firstUndated;
+    }
+
+    /** Whether the cluster had it, and as far as this device knows in time. */
+    boolean isSure(Hash item) {
+      return !mayBeLate(item) && !isCarried(item);
+    }
+
+    /** Whether any item of the device may be late. */
+    boolean hasDoubts() {
+      return !dating.late.isEmpty()
+          || (dating.firstUndated != NONE
+              && (open.kind() == OpenCase.Kind.REVOKED
+                  || outbox.carriedBundles(store.id()).stream().anyMatch(this::isDoubted)));
+    }
+
+    private boolean isDoubted(Hash item) {
+      return mayBeLate(item)
+          && open.device().equals(authorOf(holdings.item(store.id(), store.position(item))));
+    }
+
+    private boolean isCarried(Hash item) {
+      return outbox.isCarried(store.id(), item);
+    }
+  }
+
+  Belief belief(Hash space, OpenCase open) {
+    return new Belief(space, open);
   }
 
   /** Notes an item of the case's device that has just been stored. */
@@ -55,8 +121,6 @@ final class LateBundles {
     long position = holdings.store().space(item.space()).position(item.id());
     if (position < known.firstUndated) {
       save(item.space(), open, new Dating(position, known.late));
-    } else if (open.kind() == OpenCase.Kind.SUSPENDED) {
-      changed.accept(item.space());
     }
   }
 
@@ -84,7 +148,6 @@ final class LateBundles {
           return true;
         });
     engine.write(batch);
-    changed.accept(space);
   }
 
   private static byte[] encode(Dating dating) {
@@ -104,10 +167,6 @@ final class LateBundles {
   boolean isRipe(Hash space, OpenCase open, BitSet unsaved) {
     long first = of(space, open).firstUndated;
     return !wasEverDated(space, open) || (first != NONE && !unsaved.get(Math.toIntExact(first)));
-  }
-
-  boolean isDated(Hash space, OpenCase open, long position) {
-    return wasEverDated(space, open) && position < of(space, open).firstUndated;
   }
 
   private boolean wasEverDated(Hash space, OpenCase open) {
@@ -131,36 +190,37 @@ final class LateBundles {
     save(space, open, new Dating(firstUndated, all));
   }
 
-  /**
-   * Notes what is saved as this device revokes another. Should the host lose it, it is not late.
-   */
-  void revoking(Hash space, PublicKey device, BitSet unsaved) {
-    SpaceStore store = holdings.store().space(space);
-    Set<Hash> ids = new TreeSet<>();
-    unsaved.stream().forEach(at -> ids.add(store.entry(at).id()));
-    byte[] key = savedKey(space, device);
+  /** Notes what is saved as this device first hears of a decision. None of that can be late. */
+  void heard(Hash space, OpenCase open, Batch batch) {
+    byte[] key = savedKey(space, open);
     if (engine.get(PRIVATE, key) == null) {
-      engine.write(
-          new Batch().put(PRIVATE, key, encode(new Dating(store.end().position() + 1, ids))));
-    }
-  }
-
-  /** Those of some items that were not saved by then, as far as this device knew. */
-  List<Hash> unlessSavedBefore(Hash space, PublicKey device, Collection<Hash> items) {
-    byte[] row = engine.get(PRIVATE, savedKey(space, device));
-    List<Hash> rest = new ArrayList<>(items);
-    if (row != null) {
-      Dating then = decode(row);
       SpaceStore store = holdings.store().space(space);
-      rest.removeIf(
-          id ->
-              store.knows(id) && store.position(id) < then.firstUndated && !then.late.contains(id));
+      long length =
+          trust.isRevokerIn(open)
+              ? store.end().position()
+              : outbox.saved().lengthWhenInformed(space);
+      BitSet unlisted = outbox.saved().unlistedPositions(space);
+      unlisted.set(Math.toIntExact(length + 1));
+      Set<Hash> ids = new TreeSet<>();
+      int at = unlisted.nextSetBit(0);
+      for (; at <= length && ids.size() < MAX_UNSAVED; at = unlisted.nextSetBit(at + 1)) {
+        ids.add(store.entry(at).id());
+      }
+      batch.put(PRIVATE, key, encode(new Dating(at, ids)));
     }
-    return rest;
   }
 
-  private byte[] savedKey(Hash space, PublicKey device) {
-    return Rows.LATE.key(space, new Encoder().id(trust.list().term(device)).string("saved").hash());
+  /** Tells the items that were saved by then. */
+  Predicate<Hash> savedBefore(Hash space, OpenCase open) {
+    byte[] row = engine.get(PRIVATE, savedKey(space, open));
+    Dating then = row == null ? new Dating(1, Set.of()) : decode(row);
+    SpaceStore store = holdings.store().space(space);
+    return id ->
+        store.knows(id) && store.position(id) < then.firstUndated && !then.late.contains(id);
+  }
+
+  private byte[] savedKey(Hash space, OpenCase open) {
+    return Rows.LATE.key(space, new Encoder().id(cause(open)).string("saved").hash());
   }
 
   /** Of a bundle or an access record. */
@@ -173,15 +233,14 @@ final class LateBundles {
 
   private void save(Hash space, OpenCase open, Dating dating) {
     engine.write(new Batch().put(PRIVATE, key(space, open), encode(dating)));
-    changed.accept(space);
   }
 
   private byte[] key(Hash space, OpenCase open) {
-    Hash record = open.record();
-    Hash cause =
-        record == null
-            ? trust.list().term(open.device())
-            : new Encoder().id(record).id(open.device()).hash();
-    return Rows.LATE.key(space, cause);
+    return Rows.LATE.key(space, cause(open));
+  }
+
+  private Hash cause(OpenCase open) {
+    Hash decision = open.decision(trust.list());
+    return open.record() == null ? decision : new Encoder().id(decision).id(open.device()).hash();
   }
 }

@@ -114,15 +114,16 @@ public final class Membership {
     }
     Map<PublicKey, Action.Demotion> closed = new TreeMap<>();
     Map<PublicKey, List<Hash>> late = new TreeMap<>();
-    OpenCases cases = workspace.keyring.cases(space);
+    Holds.Doubts doubts = workspace.holds.doubts(access(), null);
     for (Grantee each : demoted) {
       PublicKey device = each.keys().id();
       Hash grant = access().rights().openDemotions(device).get(0).id();
       closed.put(device, new Action.Demotion(grant, each.role()));
-      Set<Hash> records = new TreeSet<>();
-      cases.of(device).forEach(open -> records.addAll(cases.late(open)));
-      records.removeIf(id -> !access().has(id));
-      late.put(device, new ArrayList<>(records));
+      List<Hash> overruled = new ArrayList<>(doubts.lateRecordsOf(device));
+      overruled.addAll(
+          new LostWork(workspace, space)
+              .markFor(new OpenCase(OpenCase.Kind.DEMOTED, device, grant)));
+      late.put(device, overruled);
     }
     recordRemovals(
         closed.keySet(),
@@ -138,18 +139,18 @@ public final class Membership {
   }
 
   /** It also keeps what the demotion's author had seen, which may not be here yet. */
-  private Action closing(
+  private Action.Remove closing(
       PublicKey device, List<Hash> own, List<Hash> late, Action.Demotion demotion) {
     Set<Hash> kept = new LinkedHashSet<>(own);
     kept.addAll(
-        lastOf(
+        Chunks.last(
             Demotions.seen(access(), access().record(demotion.grant()), device),
             MAX_LISTED_IDS / 2));
     if (own.isEmpty() && !kept.isEmpty()) {
       kept.add(space); // Or nothing would be held until one of those had come.
     }
     return Action.Remove.closing(
-        device, new ArrayList<>(kept), lastOf(late, MAX_LISTED_IDS / 2), demotion);
+        device, new ArrayList<>(kept), Chunks.last(late, MAX_LISTED_IDS / 2), demotion);
   }
 
   private void recordGrants(List<Grantee> grantees) {
@@ -257,10 +258,15 @@ public final class Membership {
       overruled.addAll(workspace.directory.cutPromotionsBy(device));
     }
     overruled.addAll(disputedRecords(device));
-    List<Hash> listed = lastOf(new ArrayList<>(overruled), MAX_LISTED_IDS);
+    overruled.addAll(new LostWork(workspace, space).markFor(OpenCase.revoked(device)));
+    List<Hash> listed = Chunks.last(new ArrayList<>(overruled), MAX_LISTED_IDS);
     List<Action> removals = new ArrayList<>();
     // Earlier releases can store this one, and so stop writing under a key that the device has.
-    removals.add(new Action.Remove(device, kept, listed, false));
+    Action.Remove plain = new Action.Remove(device, kept, listed, false);
+    removals.add(plain);
+    if (access().rights().role(workspace.identity.id()) == Role.ADMIN) {
+      KeptDigest.record(workspace, space, plain);
+    }
     if (Recorder.everHad(access(), device, Role.ADMIN)) {
       workspace.trust.list().revocationsOf(device).stream()
           .filter(entry -> entry.encoded().length <= Action.Remove.MAX_REVOCATION_BYTES)
@@ -315,14 +321,16 @@ public final class Membership {
   }
 
   private void recordRemovals(
-      Collection<PublicKey> devices, BiFunction<PublicKey, List<Hash>, Action> removal) {
+      Collection<PublicKey> devices, BiFunction<PublicKey, List<Hash>, Action.Remove> removal) {
     requireRemovable(devices);
     new KeptBundles(workspace, space)
         .of(devices)
         .forEach(
-            (device, kept) ->
-                workspace.recorder.record(
-                    space, removal.apply(device, kept), Wrapping.NONE, new Batch()));
+            (device, kept) -> {
+              Action.Remove remove = removal.apply(device, kept);
+              KeptDigest.record(workspace, space, remove);
+              workspace.recorder.record(space, remove, Wrapping.NONE, new Batch());
+            });
   }
 
   private void requireRemovable(Collection<PublicKey> devices) {
@@ -349,11 +357,7 @@ public final class Membership {
         disputed.add(record.id());
       }
     }
-    return lastOf(disputed, MAX_LISTED_IDS);
-  }
-
-  private static List<Hash> lastOf(List<Hash> ids, int limit) {
-    return ids.subList(Math.max(0, ids.size() - limit), ids.size());
+    return Chunks.last(disputed, MAX_LISTED_IDS);
   }
 
   private Grantee resolve(String name, Role role) {

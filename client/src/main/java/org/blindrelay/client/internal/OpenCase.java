@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.blindrelay.access.AccessRecord;
 import org.blindrelay.access.Action;
+import org.blindrelay.access.RevocationList;
 import org.blindrelay.access.Rights;
 import org.blindrelay.access.Role;
 import org.blindrelay.access.SpaceAccess;
@@ -61,6 +62,11 @@ record OpenCase(Kind kind, PublicKey device, @Nullable Hash record) {
           .forEach(removal -> cases.add(new OpenCase(Kind.SUSPENDED, device, removal.id())));
     }
     return cases;
+  }
+
+  /** The revocation's term, or else the record. */
+  Hash decision(RevocationList list) {
+    return record != null ? record : list.term(device);
   }
 
   /** Whether it can take the effect from the device's bundles, and not only from its records. */

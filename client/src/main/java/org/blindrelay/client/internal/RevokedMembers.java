@@ -7,7 +7,9 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import org.blindrelay.access.AccessRecord;
@@ -17,9 +19,11 @@ import org.blindrelay.access.Rights;
 import org.blindrelay.access.Role;
 import org.blindrelay.access.SpaceAccess;
 import org.blindrelay.access.Suspension;
+import org.blindrelay.format.Bundle;
 import org.blindrelay.format.Decoder;
 import org.blindrelay.format.Encoder;
 import org.blindrelay.format.Hash;
+import org.blindrelay.format.Item;
 import org.blindrelay.format.PublicKey;
 import org.blindrelay.store.Batch;
 import org.blindrelay.sync.Removals;
@@ -40,7 +44,9 @@ final class RevokedMembers implements Removals {
   void review(SpaceAccess access, Batch batch) {
     Set<PublicKey> due = dueIn(access);
     byte[] key = Rows.REVOKED_MEMBERS.key(access.space());
+    noteWhatIsSaved(access, batch);
     if (!due.isEmpty()
+        || !workspace.trust.unremoved(access).isEmpty()
         || !OpenCase.in(access.rights()).isEmpty()
         || (!workspace.revocations.list().entries().isEmpty()
             && !new Suspects(workspace).in(access).isEmpty())) {
@@ -48,6 +54,17 @@ final class RevokedMembers implements Removals {
     } else {
       batch.delete(PRIVATE, key);
     }
+  }
+
+  private void noteWhatIsSaved(SpaceAccess access, Batch batch) {
+    Set<OpenCase> heard = new LinkedHashSet<>(OpenCase.in(access.rights()));
+    workspace.trust.unremoved(access).forEach(device -> heard.add(OpenCase.revoked(device)));
+    LostWork lostWork = new LostWork(workspace, access.space());
+    access.rights().removals().stream()
+        .map(lostWork::settledBy)
+        .filter(Objects::nonNull)
+        .forEach(heard::add);
+    heard.forEach(open -> late().heard(access.space(), open, batch));
   }
 
   /** Removing a device again settles any dispute that it is part of. */
@@ -81,8 +98,7 @@ final class RevokedMembers implements Removals {
     PublicKey self = workspace.identity.id();
     return Recorder.everHad(access, self, Role.ADMIN)
         && Recorder.everHad(access, device, Role.ADMIN)
-        && workspace.revocations.list().revocationsOf(device).stream()
-            .anyMatch(entry -> entry.issuer().equals(self));
+        && workspace.trust.isRevokerIn(OpenCase.revoked(device));
   }
 
   /** The grant that would make this device an admin, but for what that one did too late. */
@@ -128,23 +144,17 @@ final class RevokedMembers implements Removals {
     List<Due> due = unremoved();
     for (Hash space : spacesUnderReview()) {
       if (workspace.holdings.access(space).isMember(workspace.identity.id())) {
-        workspace.keyring.cases(space).all().stream()
+        workspace.holds.cases(workspace.holdings.access(space)).all().stream()
             .filter(open -> open.record() != null)
             .forEach(open -> due.add(new Due(space, open.device(), open.record())));
       }
     }
-    due.removeIf(each -> !isRemoval(each) && !late().awaitsDating(each.space(), caseOf(each)));
+    due.removeIf(
+        each ->
+            !isRemoval(each)
+                && !late().awaitsDating(each.space(), caseOf(each))
+                && !lacksProof(each));
     return due;
-  }
-
-  /** Call it as this device revokes another. */
-  void revoking(PublicKey device) {
-    for (Due due : unremoved()) {
-      if (due.device().equals(device)) {
-        late()
-            .revoking(due.space(), device, workspace.outbox.saved().unsavedPositions(due.space()));
-      }
-    }
   }
 
   /** The removals that this device is to record. */
@@ -211,14 +221,11 @@ final class RevokedMembers implements Removals {
 
   @Override
   public void complete(Due due, Collection<Hash> calledLate, Collection<Hash> heads) {
-    Collection<Hash> late =
-        due.record() == null
-            ? late().unlessSavedBefore(due.space(), due.device(), calledLate)
-            : calledLate;
     SpaceAccess access = workspace.holdings.access(due.space());
     if (workspace.holdings.isAccessDamaged(due.space())) {
       return;
     }
+    List<Hash> late = new LostWork(workspace, due.space()).unlessSaved(caseOf(due), calledLate);
     Hash authority = null;
     if (due.record() == null && dueIn(access).contains(due.device())) {
       authority =
@@ -233,5 +240,29 @@ final class RevokedMembers implements Removals {
     if (authority != null) {
       workspace.membership(due.space()).removeRevoked(authority, due.device(), late, heads);
     }
+  }
+
+  @Override
+  public boolean lacksProof(Due due) {
+    return new Witnessing(workspace, due.space()).lacksProof(caseOf(due));
+  }
+
+  @Override
+  public void proved(Due due, Action.Dating dating) {
+    new Witnessing(workspace, due.space()).proved(caseOf(due), dating);
+  }
+
+  @Override
+  public boolean carriedIn(Item item) {
+    return item instanceof Bundle bundle
+        && isInQuestion(item.space(), bundle.context().author())
+        && new Witnessing(workspace, item.space()).doubt(bundle.context().author(), item.id());
+  }
+
+  @Override
+  public List<Hash> bearWitness() {
+    List<Hash> spaces = spacesUnderReview();
+    spaces.removeIf(space -> !new Witnessing(workspace, space).testify());
+    return spaces;
   }
 }

@@ -43,16 +43,12 @@ public final class Revoker {
       throw new BlindrelayException("A device cannot revoke itself. Ask another administrator.");
     }
     if (list().revocationsOf(device).stream().noneMatch(each -> isOwn(each, erase))) {
-      boolean isFirst = !list().isRevoked(device);
       Set<Hash> made = madeBy(device, true);
       List<Revoke> parts = Revoke.keeping(device, erase, made);
       if (made.size() > MAX_KEPT_IN_CITED) {
         parts.add(Revoke.brief(device));
       }
       publish(parts);
-      if (isFirst) {
-        workspace.revokedMembers.revoking(device);
-      }
     }
     return workspace.revokedMembers.removals().stream()
         .filter(due -> due.device().equals(device))

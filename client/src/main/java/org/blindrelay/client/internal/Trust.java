@@ -48,6 +48,13 @@ final class Trust {
     return list().isRevoked(device) && !device.equals(self);
   }
 
+  /** Whether the case is a revocation, and this device's. */
+  boolean isRevokerIn(OpenCase open) {
+    return open.record() == null
+        && list().revocationsOf(open.device()).stream()
+            .anyMatch(each -> each.issuer().equals(self));
+  }
+
   /** The other devices that are revoked, and that no effective removal keeps out of a space. */
   Set<PublicKey> unremoved(SpaceAccess access) {
     Set<PublicKey> unremoved = new TreeSet<>();

@@ -3,10 +3,12 @@ package org.blindrelay.client.internal;
 import java.util.List;
 import java.util.Random;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.blindrelay.access.Organization;
 import org.blindrelay.client.documents.Documents;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.Bundle;
+import org.blindrelay.format.ClusterMap;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.Item;
 import org.blindrelay.format.Verifier;
@@ -17,6 +19,7 @@ import org.blindrelay.sync.Coverage;
 import org.blindrelay.sync.Following;
 import org.blindrelay.sync.Outbox;
 import org.blindrelay.sync.RevocationStore;
+import org.jspecify.annotations.Nullable;
 
 /** The parts of a device that has joined an organization. Use them only inside a transaction. */
 public final class Workspace {
@@ -29,6 +32,7 @@ public final class Workspace {
   final Outbox outbox;
   final RevocationStore revocations;
   final Trust trust;
+  final Holds holds;
   final RevokedMembers revokedMembers;
   final EpochKeys keys;
   final Recorder recorder;
@@ -41,7 +45,12 @@ public final class Workspace {
   final Administration administration;
 
   Workspace(
-      Engine engine, Identity identity, Organization organization, Random random, int bundleLimit) {
+      Engine engine,
+      Identity identity,
+      Organization organization,
+      Random random,
+      int bundleLimit,
+      Supplier<@Nullable ClusterMap> cluster) {
     this.engine = engine;
     this.identity = identity;
     this.organization = organization;
@@ -51,13 +60,14 @@ public final class Workspace {
     outbox = new Outbox(holdings, identity.id());
     revocations = new RevocationStore(holdings);
     trust = new Trust(holdings, revocations, identity.id());
+    holds = new Holds(holdings, outbox, trust, cluster);
     revokedMembers = new RevokedMembers(this);
     keys = new EpochKeys(holdings, identity.secrets());
     recorder = new Recorder(holdings, outbox, keys, trust, identity.signer(), random);
     spaces = new Spaces(this);
     following = new Following(holdings, identity.id(), spaces::isKnownMember);
     coverage = following.coverage();
-    keyring = new DeviceKeyring(holdings, outbox, identity.id(), keys, recorder, coverage, trust);
+    keyring = new DeviceKeyring(holdings, holds, identity.id(), keys, recorder, coverage, trust);
     documents = new Documents(holdings, outbox, keyring, identity.signer(), random, bundleLimit);
     directory = new Directory(this);
     administration = new Administration(this);

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import org.blindrelay.access.Action;
 import org.blindrelay.access.Role;
+import org.blindrelay.client.HeldEdits;
 import org.blindrelay.format.Bundle;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.Item;
@@ -22,13 +23,16 @@ class LateWorkTest {
 
   @Test
   void whatTheReplicasCallLateIsHeldWithoutAnAdmin() {
-    office.write(lost, "saved");
+    Hash saved = write("saved");
     Hash forged = write("forged");
     office.carry(lost, mate);
     revokeAndTellMate();
     assertThat(office.fields(mate)).hasSize(2);
 
     date(forged);
+    assertThat(office.fields(mate)).containsExactly("saved");
+    Signatories replicas = new Signatories(office, mate);
+    replicas.record(mate, replicas.dating(lost, List.of(saved), 0, 1));
     assertThat(office.fields(mate)).containsExactly("saved");
     assertThat(mate.status().heldChanges()).isEqualTo(1);
     assertThat(mate.<List<Removals.Due>>with(parts -> parts.revokedMembers.due())).isEmpty();
@@ -53,14 +57,14 @@ class LateWorkTest {
   }
 
   @Test
-  void beforeTheLogIsReorderedAllOfAnUndatedDevicesWorkWaitsForTheNextDating() {
+  void reorderingTheLogChangesNothingThatIsHeld() {
     office.write(lost, "shown");
     office.carry(lost, mate);
     revokeAndTellMate();
     Hash forged = write("forged");
     office.carry(lost, mate);
     mate.run(() -> mate.keyring().late().forgetPositions(space));
-    assertThat(office.held(mate)).hasSize(2);
+    assertThat(office.held(mate)).extracting(HeldEdits::bundle).containsExactly(forged);
 
     mate.run(() -> mate.outbox().saved().vouchForAll(space));
     date(forged);
@@ -82,10 +86,11 @@ class LateWorkTest {
   @Test
   void anEditThatARemovalCannotYetBeTracedPastComesWithAWarning() {
     Core twin = office.twin(lost);
-    office.write(lost, "kept");
+    // As an earlier release would, it names the bundle and no more.
+    Action removal =
+        new Action.Remove(lost.identity().id(), List.of(write("kept")), List.of(), false);
     office.carry(lost, admin);
-    admin.run(() -> admin.outbox().saved().vouchForAll(space));
-    admin.remove(space, "lost");
+    admin.with(parts -> parts.recorder.record(space, removal, Wrapping.NONE, new Batch()));
     List<Item> records = Office.items(admin, space);
     records.removeIf(item -> item instanceof Bundle);
     Office.deliver(admin, records, mate);
@@ -173,5 +178,6 @@ class LateWorkTest {
             mate.removals()
                 .due()
                 .forEach(due -> mate.removals().complete(due, List.of(late), List.of())));
+    mate.run(() -> mate.removals().bearWitness());
   }
 }

@@ -153,6 +153,7 @@ public final class Office {
       to.run(() -> to.holdings().admit(to.holdings().verifier().verify(item), new Batch()));
     }
     to.afterDownload();
+    to.run(() -> to.removals().bearWitness());
   }
 
   public Document report(Core device) {

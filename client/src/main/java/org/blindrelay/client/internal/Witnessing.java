@@ -1,0 +1,131 @@
+package org.blindrelay.client.internal;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.function.Predicate;
+import org.blindrelay.access.Action;
+import org.blindrelay.access.Chunks;
+import org.blindrelay.access.SpaceAccess;
+import org.blindrelay.client.internal.LateBundles.Belief;
+import org.blindrelay.format.Hash;
+import org.blindrelay.format.PublicKey;
+import org.blindrelay.reconcile.CutoffProof;
+import org.blindrelay.store.Batch;
+
+/**
+ * Turns what this device knows of a space's open cases into records, since only those decide what
+ * is shown. It records nothing while they already show what it takes to be right.
+ */
+final class Witnessing {
+  private final Workspace workspace;
+  private final Hash space;
+  private final PublicKey self;
+
+  Witnessing(Workspace workspace, Hash space) {
+    this.workspace = workspace;
+    this.space = space;
+    this.self = workspace.identity.id();
+  }
+
+  /** A device asks once at most, since it may never get all that the answer names. */
+  boolean lacksProof(OpenCase open) {
+    SpaceAccess access = access();
+    if (!canRecord() || !access.isMember(self) || !cases().all().contains(open)) {
+      return false;
+    }
+    Testimony testimony = cases().verdict(open);
+    boolean anyLate =
+        workspace.holds.late.of(space, open).late().stream()
+            .anyMatch(id -> access.has(id) || open.concernsBundles(access));
+    return (anyLate || testimony.hasMembersWord())
+        && !testimony.isDated()
+        && !testimony.hasProofBy(self)
+        && !(testimony.hasProof() && workspace.coverage.isBehind(space));
+  }
+
+  void proved(OpenCase open, Action.Dating dating) {
+    if (lacksProof(open)) {
+      workspace.recorder.record(space, dating, Wrapping.NONE, new Batch());
+    }
+  }
+
+  /**
+   * Begins to hold what may be late, and keeps what it is sure of from others' holds. Returns
+   * whether it recorded anything.
+   */
+  boolean testify() {
+    return testify(
+        cases().all(),
+        open -> cases().verdict(open).isInForce() ? holdsSureWork(open) : belief(open).hasDoubts());
+  }
+
+  /** Only begins to hold, before anybody can read an item of that device's that has just come. */
+  boolean doubt(PublicKey device, Hash item) {
+    return testify(
+        cases().of(device),
+        open -> !cases().verdict(open).isInForce() && belief(open).mayBeLate(item));
+  }
+
+  private boolean testify(Collection<OpenCase> some, Predicate<OpenCase> isNeeded) {
+    Object before = access().stamp();
+    for (OpenCase open : new ArrayList<>(some)) {
+      if (mayTestify(open) && isNeeded.test(open) && canRecord()) {
+        testify(open);
+      }
+    }
+    return !before.equals(access().stamp());
+  }
+
+  private boolean mayTestify(OpenCase open) {
+    return cases().all().contains(open)
+        && !cases().verdict(open).isDated()
+        && workspace.holds.testimonies.mayWitness(access(), open, self, false);
+  }
+
+  private boolean holdsSureWork(OpenCase open) {
+    Belief belief = belief(open);
+    Testimony testimony = cases().verdict(open);
+    List<Hash> items = OpenCases.adminRecordsBy(access(), open.device());
+    workspace.membership(space).held().stream()
+        .filter(held -> held.authorId().equals(open.device()))
+        .forEach(held -> items.add(held.bundle()));
+    return items.stream().anyMatch(id -> testimony.mayBeLate(id) && belief.isSure(id));
+  }
+
+  private void testify(OpenCase open) {
+    Belief belief = belief(open);
+    List<Hash> records = OpenCases.adminRecordsBy(access(), open.device());
+    records.removeIf(id -> !belief.isSure(id));
+    Action word =
+        new Action.Witness(
+            open.device(),
+            open.decision(workspace.trust.list()),
+            new KeptBundles(workspace, space).headsOf(open.device(), belief::isSure),
+            Chunks.last(access().newestOf(records), CutoffProof.MAX_HEADS),
+            false);
+    Hash grant = workspace.holds.testimonies.grantOfWitness(access(), self);
+    if (grant != null) {
+      workspace.recorder.record(space, grant, word, Wrapping.NONE, new Batch());
+    }
+  }
+
+  /** The directory has no bundles to hold. */
+  private boolean canRecord() {
+    return !space.equals(workspace.organization.directory())
+        && !workspace.trust.list().isRevoked(self)
+        && !workspace.holdings.isAccessDamaged(space);
+  }
+
+  private Belief belief(OpenCase open) {
+    return workspace.holds.late.belief(space, open);
+  }
+
+  private OpenCases<Testimony> cases() {
+    return workspace.holds.cases(access());
+  }
+
+  private SpaceAccess access() {
+    return workspace.holdings.access(space);
+  }
+}
