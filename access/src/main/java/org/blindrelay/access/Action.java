@@ -108,7 +108,7 @@ public sealed interface Action {
       return new Remove(device, kept, overruled, false, null, revocation);
     }
 
-    boolean citesRevocation() {
+    public boolean citesRevocation() {
       return revocation.length > 0;
     }
 

@@ -1,6 +1,5 @@
 package org.blindrelay.access;
 
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -23,23 +22,38 @@ final class IgnoredRemovals {
   /** For each removal that cites a revocation, the plain ones that would have opposed it. */
   private final Map<Hash, Set<Hash>> outranked = new HashMap<>();
 
-  /** Takes from each removal that cites a revocation those opponents that it opposes in turn. */
+  /**
+   * Takes from each removal that cites a revocation those opponents that it opposes in turn. One
+   * revoker's count together, or two thieves would each defeat the removal of the other.
+   */
   IgnoredRemovals(RecordGraph graph, Organization organization, Map<Hash, Set<Hash>> opponents) {
     this.graph = graph;
     this.organization = organization;
-    for (Hash removal : new ArrayList<>(opponents.keySet())) {
-      if (action(removal).citesRevocation()) {
-        Set<Hash> rest = new HashSet<>(opponents.getOrDefault(removal, Set.of()));
-        Set<Hash> answers = new HashSet<>(rest);
-        answers.removeIf(
-            other ->
-                action(other).citesRevocation()
-                    || !opponents.getOrDefault(other, Set.of()).contains(removal));
-        rest.removeAll(answers);
-        opponents.put(removal, rest);
-        outranked.put(removal, answers);
-      }
-    }
+    opponents.forEach(
+        (removal, against) -> {
+          if (action(removal).citesRevocation()) {
+            Set<Hash> answers = new HashSet<>(against);
+            answers.removeIf(
+                other ->
+                    action(other).citesRevocation()
+                        || opponents.getOrDefault(other, Set.of()).stream()
+                            .noneMatch(each -> standsWith(removal, each)));
+            outranked.put(removal, answers);
+          }
+        });
+    outranked.forEach(
+        (removal, answers) -> {
+          Set<Hash> rest = new HashSet<>(opponents.getOrDefault(removal, Set.of()));
+          rest.removeAll(answers);
+          opponents.put(removal, rest);
+        });
+  }
+
+  private boolean standsWith(Hash removal, Hash other) {
+    return removal.equals(other)
+        || (graph.get(removal).author().equals(graph.get(other).author())
+            && isByRevoker(removal)
+            && isByRevoker(other));
   }
 
   /**
@@ -49,11 +63,14 @@ final class IgnoredRemovals {
   boolean isAnswerToRevoker(Hash failed, Disputes decided) {
     return decided.defeaters(failed).stream()
         .filter(winner -> outranked.getOrDefault(winner, Set.of()).contains(failed))
-        .anyMatch(winner -> revoker(winner).equals(graph.get(winner).author()));
+        .anyMatch(this::isByRevoker);
   }
 
-  private PublicKey revoker(Hash removal) {
-    return new RevocationEntry(organization, action(removal).revocation()).issuer();
+  private boolean isByRevoker(Hash removal) {
+    return action(removal).citesRevocation()
+        && new RevocationEntry(organization, action(removal).revocation())
+            .issuer()
+            .equals(graph.get(removal).author());
   }
 
   /** Whether the recovery key has closed its author's history. Nothing can put that in doubt. */

@@ -29,7 +29,8 @@ final class CutoffMarks implements Dates {
     set(undated);
   }
 
-  void date(Hash item, Age age) {
+  @Override
+  public void date(Hash item, Age age) {
     set(markOf(item, age));
   }
 

@@ -5,6 +5,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import org.blindrelay.access.RevocationList;
+import org.blindrelay.access.Rights;
 import org.blindrelay.access.Role;
 import org.blindrelay.format.Bundle;
 import org.blindrelay.format.BundleHeader;
@@ -57,22 +58,44 @@ final class Cutoffs {
   void added(Item item) {
     RevocationList list = revocations.list();
     PublicKey author = authorOf(item);
+    boolean isCopied = !replica.isVoting() && !replica.isResumed();
+    if (author != null && isCopied && hasLostRole(item.space(), author)) {
+      redating.add(item.space(), author);
+    }
     if (author != null && list.isRevoked(author)) {
       SpaceStore space = holdings.store().space(item.space());
       if (space.position(item.id()) != space.end().position()) {
         return;
       }
       CutoffMarks marks = marks(space, author);
-      if (replica.isVoting() || replica.isResumed()) {
-        marks.lastIsLate();
-      } else {
+      if (isCopied) {
         marks.lastIsUndated();
         redating.add(item.space(), author);
+      } else {
+        marks.lastIsLate();
       }
     }
   }
 
-  CutoffMarks marks(SpaceStore space, PublicKey device) {
+  private boolean hasLostRole(Hash space, PublicKey device) {
+    Rights rights = holdings.access(space).rights();
+    return (!rights.removals().isEmpty() && rights.role(device) == null)
+        || (rights.regranted().contains(device) && !rights.openDemotions(device).isEmpty());
+  }
+
+  static boolean isAsked(Frame frame) {
+    return !frame.getLocate().getRevoked().isEmpty() || !frame.getLocate().getRecord().isEmpty();
+  }
+
+  /** The dates that a request asks about. */
+  Dates dates(Locate request) {
+    SpaceStore space = holdings.store().space(Wire.hash(request.getSpace()));
+    return request.getRecord().isEmpty()
+        ? marks(space, PublicKey.fromBytes(request.getRevoked().toByteArray()))
+        : new RecordDates(space, Wire.hash(request.getRecord()));
+  }
+
+  private CutoffMarks marks(SpaceStore space, PublicKey device) {
     return new CutoffMarks(space, revocations.list().term(device));
   }
 
@@ -98,8 +121,7 @@ final class Cutoffs {
         || list.revocationsOf(device).stream().noneMatch(each -> each.issuer().equals(asker))) {
       holdings.requireMember(space.id(), asker);
     }
-    Dates marks =
-        revoked ? marks(space, device) : Dates.around(space, Wire.hash(request.getRecord()));
+    Dates marks = dates(request);
     if (request.getSigned()) {
       Hash decision = revoked ? list.term(device) : Wire.hash(request.getRecord());
       if (!revoked && !space.knows(decision)) {
@@ -121,7 +143,7 @@ final class Cutoffs {
   /** Says which of some items did not come early here, to a peer that has copied them. */
   Frame.Builder answerPeer(Locate request) {
     SpaceStore space = holdings.store().space(Wire.hash(request.getSpace()));
-    CutoffMarks marks = marks(space, PublicKey.fromBytes(request.getRevoked().toByteArray()));
+    Dates marks = dates(request);
     List<Hash> late = new ArrayList<>();
     List<Hash> missed = new ArrayList<>();
     for (Hash id : Wire.hashes(request.getDisputed())) {

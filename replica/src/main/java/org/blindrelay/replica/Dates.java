@@ -1,7 +1,6 @@
 package org.blindrelay.replica;
 
 import org.blindrelay.format.Hash;
-import org.blindrelay.store.SpaceStore;
 
 /** Which of one device's items came to a replica before some decision about that device. */
 interface Dates {
@@ -17,19 +16,6 @@ interface Dates {
   /** Of an item that the log has. */
   Age ageOf(Hash item);
 
-  /** By the place of an access record in the log. All is early while that has yet to come. */
-  static Dates around(SpaceStore space, Hash record) {
-    long last = space.knows(record) ? space.position(record) : space.end().position();
-    return new Dates() {
-      @Override
-      public long early() {
-        return last;
-      }
-
-      @Override
-      public Age ageOf(Hash item) {
-        return space.position(item) > last ? Age.LATE : Age.EARLY;
-      }
-    };
-  }
+  /** Keeps the peers' word for an item that this replica has copied. */
+  void date(Hash item, Age age);
 }

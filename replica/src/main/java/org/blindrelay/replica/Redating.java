@@ -2,10 +2,13 @@ package org.blindrelay.replica;
 
 import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import org.blindrelay.access.AccessRecord;
 import org.blindrelay.access.Rights;
+import org.blindrelay.access.Suspension;
 import org.blindrelay.format.Decoder;
 import org.blindrelay.format.Encoder;
 import org.blindrelay.format.Hash;
@@ -22,9 +25,9 @@ import org.blindrelay.wire.Frame;
 import org.blindrelay.wire.Locate;
 
 /**
- * Before a replica votes, asks its peers when they got those items of revoked devices that it has
- * only copied. An item is early if either had it in time, and else late if either says so. So the
- * dates outlive any number of rebuilds and moves.
+ * Before a replica votes, asks its peers when they got those items of revoked, suspended or demoted
+ * devices that it has only copied. An item is early if either had it in time, and else late if
+ * either says so. So the dates outlive any number of rebuilds and moves.
  */
 final class Redating {
   private static final String PENDING = "undated";
@@ -68,8 +71,48 @@ final class Redating {
     } else {
       Case next = pending.iterator().next();
       grown.remove(next);
-      new Inquiry(next, peers, () -> ended(next, peers, done)).readFrom(0);
+      inquire(next, questions(next).iterator(), peers, () -> ended(next, peers, done));
     }
+  }
+
+  private void inquire(Case one, Iterator<Locate> questions, List<Integer> peers, Runnable done) {
+    if (questions.hasNext()) {
+      new Inquiry(one, questions.next(), peers, () -> inquire(one, questions, peers, done))
+          .readFrom(0);
+    } else {
+      done.run();
+    }
+  }
+
+  /** One for each decision about the device that no removal has settled beyond dispute. */
+  private List<Locate> questions(Case one) {
+    Rights rights = replica.holdings.access(one.space).rights();
+    Locate about = Locate.newBuilder().setSpace(Wire.bytes(one.space)).build();
+    List<Locate> questions = new ArrayList<>();
+    if (!isRemoved(rights, one.device)) {
+      questions.add(about.toBuilder().setRevoked(Wire.bytes(one.device)).build());
+    }
+    List<AccessRecord> decisions = new ArrayList<>(rights.openDemotions(one.device));
+    Suspension suspension = rights.suspension(one.device);
+    if (suspension != null) {
+      decisions.add(suspension.removal());
+    }
+    for (AccessRecord decision : decisions) {
+      questions.add(
+          about.toBuilder()
+              .setAuthor(Wire.bytes(one.device))
+              .setRecord(Wire.bytes(decision.id()))
+              .build());
+    }
+    return questions;
+  }
+
+  private static boolean isRemoved(Rights rights, PublicKey device) {
+    return rights.allGrants(device).stream()
+        .allMatch(
+            grant ->
+                rights.endings(device, grant.id()).stream()
+                    .anyMatch(removal -> !rights.isInCycle(removal.id())));
   }
 
   private void ended(Case one, List<Integer> peers, Runnable done) {
@@ -83,13 +126,15 @@ final class Redating {
   /** Goes through one space's log, page by page. */
   private final class Inquiry {
     private final Case subject;
+    private final Locate question;
     private final List<Integer> peers;
     private final Runnable done;
     private final Set<Hash> late = new HashSet<>();
     private List<Hash> undated = List.of();
     private long resume;
 
-    Inquiry(Case subject, List<Integer> peers, Runnable done) {
+    Inquiry(Case subject, Locate question, List<Integer> peers, Runnable done) {
+      this.question = question;
       this.subject = subject;
       this.peers = peers;
       this.done = done;
@@ -98,26 +143,15 @@ final class Redating {
     void readFrom(long position) {
       Cutoff.Builder page = Cutoff.newBuilder();
       try {
-        if (!isRemoved()) {
-          page =
-              cutoffs.scan(space(), subject.device, marks(), Math.max(position, marks().early()));
-        }
+        page = cutoffs.scan(space(), subject.device, marks(), Math.max(position, marks().early()));
       } catch (Refused e) {
         // An item is damaged on all three, so nobody can date what follows it.
       }
-      undated = new ArrayList<>(Wire.hashes(page.getUndated()));
+      // A record's place in a copied log shows only the order in which some peer got it.
+      boolean byRecord = !question.getRecord().isEmpty();
+      undated = new ArrayList<>(Wire.hashes(byRecord ? page.getLate() : page.getUndated()));
       resume = page.getResume();
       ask(0);
-    }
-
-    /** Nobody asks about a device whose removal is recorded and beyond dispute. */
-    private boolean isRemoved() {
-      Rights rights = replica.holdings.access(subject.space).rights();
-      return rights.allGrants(subject.device).stream()
-          .allMatch(
-              grant ->
-                  rights.endings(subject.device, grant.id()).stream()
-                      .anyMatch(removal -> !rights.isInCycle(removal.id())));
     }
 
     private void ask(int peer) {
@@ -128,11 +162,7 @@ final class Redating {
       }
       Calls.Group calls =
           replica.shard.calls.group(frame -> replica.sendToPeer(peers.get(peer), frame));
-      Locate.Builder request =
-          Locate.newBuilder()
-              .setSpace(Wire.bytes(subject.space))
-              .setRevoked(Wire.bytes(subject.device))
-              .setDisputed(Wire.bytes(undated));
+      Locate.Builder request = question.toBuilder().setDisputed(Wire.bytes(undated));
       boolean[] answered = {false};
       calls.ask(
           Frame.newBuilder().setLocate(request),
@@ -169,8 +199,8 @@ final class Redating {
       return store.space(subject.space);
     }
 
-    private CutoffMarks marks() {
-      return cutoffs.marks(space(), subject.device);
+    private Dates marks() {
+      return cutoffs.dates(question);
     }
   }
 }

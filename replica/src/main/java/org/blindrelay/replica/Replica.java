@@ -333,7 +333,7 @@ final class Replica {
     } else if (frame.hasGrowth()) {
       followerOf(from)
           .ifPresent(follower -> follower.heard(header.getProcess(), frame.getGrowth()));
-    } else if (!frame.getLocate().getRevoked().isEmpty()) {
+    } else if (Cutoffs.isAsked(frame)) {
       shard.refusing(() -> reply.accept(cutoffs.answerPeer(frame.getLocate())), reply);
     } else if (Responder.serves(frame)) {
       shard.serveReplica(holdings, partition, frame, reply);

@@ -182,7 +182,7 @@ final class Shard {
       disk.whenDurable(() -> reply.accept(Frame.newBuilder().setNodeStatus(status)));
     } else {
       PublicKey device = standingDevice(frame);
-      if (!frame.getLocate().getRevoked().isEmpty() || !frame.getLocate().getRecord().isEmpty()) {
+      if (Cutoffs.isAsked(frame)) {
         reply.accept(replica(spaceOf(frame)).cutoffs.answer(device, frame.getLocate()));
       } else if (frame.hasPut() && !host.revocations.isCurrent()) {
         // It would take a late item for an early one.

@@ -3,9 +3,12 @@ package org.blindrelay.simulation;
 import static org.blindrelay.simulation.Quay.core;
 
 import java.util.Map;
+import java.util.function.BiPredicate;
 import org.blindrelay.access.RevocationEntry.Erase;
 import org.blindrelay.access.Role;
 import org.blindrelay.format.Hash;
+import org.blindrelay.simulation.machine.Socket;
+import org.blindrelay.wire.Frame;
 
 /** What can be decided about a device, and leaves its work to be dated. */
 enum Decision {
@@ -26,8 +29,9 @@ enum Decision {
         quay.sync(deputy);
       }
     }
-    quay.loses = (from, frame) -> frame.hasLocate();
+    BiPredicate<Socket, Frame> lost = quay.loses;
+    quay.loses = lost.or((from, frame) -> frame.hasLocate());
     quay.sync(admin);
-    quay.loses = (from, frame) -> false;
+    quay.loses = lost;
   }
 }

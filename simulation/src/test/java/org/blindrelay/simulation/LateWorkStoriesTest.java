@@ -9,6 +9,7 @@ import static org.blindrelay.simulation.machine.Scheduler.SECOND;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.function.BiPredicate;
 import org.blindrelay.access.Credential;
 import org.blindrelay.access.RevocationEntry;
 import org.blindrelay.access.RevocationEntry.Erase;
@@ -25,9 +26,12 @@ import org.blindrelay.format.Statement;
 import org.blindrelay.reconcile.RevocationRows;
 import org.blindrelay.simulation.check.Edits;
 import org.blindrelay.simulation.machine.Program;
+import org.blindrelay.simulation.machine.Socket;
 import org.blindrelay.store.Batch;
 import org.blindrelay.store.Engine;
 import org.blindrelay.store.MemoryEngine;
+import org.blindrelay.wire.Frame;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -81,6 +85,25 @@ class LateWorkStoriesTest {
     quay.upToDate(mate);
     assertThat(roleOf(mate, admin)).isEqualTo(Role.ADMIN);
     assertThat(roleOf(mate, thief)).isNull();
+    assertThat(held(mate)).isEmpty();
+  }
+
+  @Test
+  void aRevokerThatTwoRevokedAdminsRemoveStillRemovesBoth() {
+    give(thief, Role.ADMIN);
+    revoke(chief);
+    revokeWithoutRemoving(thief);
+    core(thief).remove(space, admin.name);
+    core(chief).remove(space, admin.name);
+    quay.meet(thief, mate);
+    quay.meet(chief, mate);
+    quay.upToDate(mate);
+
+    quay.upToDate(admin);
+    quay.upToDate(mate);
+    assertThat(roleOf(mate, admin)).isEqualTo(Role.ADMIN);
+    assertThat(roleOf(mate, thief)).isNull();
+    assertThat(roleOf(mate, chief)).isNull();
     assertThat(held(mate)).isEmpty();
   }
 
@@ -193,6 +216,39 @@ class LateWorkStoriesTest {
     quay.meet(other, mate);
 
     assertThat(List.of(held(mate), held(other))).containsOnly(List.of(thief.name));
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"DEMOTE", "SUSPEND"})
+  void aReplicaThatIsRebuiltFromALaggingOneCallsNoSavedWorkLate(Decision decision) {
+    Server sound = quay.world.servers.get(0);
+    Server rebuilt = quay.world.servers.get(1);
+    Server lagging = quay.world.servers.get(2);
+    BiPredicate<Socket, Frame> unfetched =
+        (from, frame) -> frame.hasObjects() && isBetween(from, null, lagging);
+    quay.loses = unfetched.or((from, frame) -> frame.hasPut() && isBetween(from, null, lagging));
+    quay.edit(thief, space, 1);
+    quay.syncPatiently(thief);
+    quay.loses = unfetched;
+    decision.makeUnsettled(quay, thief, chief, space);
+    quay.loses = (from, frame) -> false;
+    quay.scheduler.sleep(60 * SECOND);
+
+    quay.loses = (from, frame) -> frame.hasObjects() && isBetween(from, sound, rebuilt);
+    rebuilt.replaceDisk(quay.world.newDisk(), quay.scheduler.now());
+    quay.scheduler.sleep(30 * SECOND);
+    quay.loses = (from, frame) -> false;
+    quay.awaitVoting();
+    quay.loses = (from, frame) -> isBetween(from, sound, null);
+    assertThat(quay.syncPatiently(mate).problems()).isEmpty();
+
+    assertThat(held(mate)).isEmpty();
+  }
+
+  /** Null stands for anyone. */
+  private static boolean isBetween(Socket socket, @Nullable Server from, @Nullable Server to) {
+    return (from == null || socket.program().equals(from.program()))
+        && (to == null || socket.other().program().equals(to.program()));
   }
 
   @Test

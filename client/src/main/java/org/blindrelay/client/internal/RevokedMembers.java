@@ -101,13 +101,21 @@ final class RevokedMembers implements Removals {
         && workspace.trust.isRevokerIn(OpenCase.revoked(device));
   }
 
-  /** The grant that would make this device an admin, but for what that one did too late. */
-  private @Nullable Hash grantButFor(SpaceAccess access, PublicKey device, Collection<Hash> late) {
+  /** The grant that would make this device an admin, but for what those it revoked did too late. */
+  private @Nullable Hash grantButFor(SpaceAccess access, PublicKey device) {
+    if (!mayHaveOustedThis(access, device)) {
+      return null;
+    }
     PublicKey self = workspace.identity.id();
-    Rights rights = access.rightsWithout(new HashSet<>(late));
+    Set<Hash> late = new HashSet<>();
+    for (PublicKey each : dueIn(access)) {
+      if (mayHaveOustedThis(access, each)) {
+        late.addAll(late().of(access.space(), OpenCase.revoked(each)).late());
+      }
+    }
+    Rights rights = access.rightsWithout(late);
     Suspension suspension = rights.suspension(self);
-    if (mayHaveOustedThis(access, device)
-        && access.rights().role(self) != Role.ADMIN
+    if (access.rights().role(self) != Role.ADMIN
         && (suspension == null
             ? rights.role(self) == Role.ADMIN
             : suspension.role() == Role.ADMIN && late.contains(suspension.removal().id()))) {
@@ -120,6 +128,17 @@ final class RevokedMembers implements Removals {
       }
     }
     return null;
+  }
+
+  /** Whether this device is out only by late records, and has yet to remove this one for that. */
+  private boolean isToOverrule(Due due) {
+    SpaceAccess access = workspace.holdings.access(due.space());
+    return due.record() == null
+        && access.rights().removals().stream()
+            .filter(removal -> removal.author().equals(workspace.identity.id()))
+            .map(removal -> (Action.Remove) removal.action())
+            .noneMatch(remove -> remove.citesRevocation() && remove.device().equals(due.device()))
+        && grantButFor(access, due.device()) != null;
   }
 
   private boolean removesIn(SpaceAccess access) {
@@ -153,7 +172,8 @@ final class RevokedMembers implements Removals {
         each ->
             !isRemoval(each)
                 && !late().awaitsDating(each.space(), caseOf(each))
-                && !lacksProof(each));
+                && !lacksProof(each)
+                && !isToOverrule(each));
     return due;
   }
 
@@ -176,9 +196,12 @@ final class RevokedMembers implements Removals {
   @Override
   public boolean isRipe(Due due) {
     return !workspace.holdings.isAccessDamaged(due.space())
-        && late()
-            .isRipe(
-                due.space(), caseOf(due), workspace.outbox.saved().unsavedPositions(due.space()));
+        && (late()
+                .isRipe(
+                    due.space(),
+                    caseOf(due),
+                    workspace.outbox.saved().unsavedPositions(due.space()))
+            || isToOverrule(due));
   }
 
   private OpenCase caseOf(Due due) {
@@ -226,18 +249,18 @@ final class RevokedMembers implements Removals {
       return;
     }
     List<Hash> late = new LostWork(workspace, due.space()).unlessSaved(caseOf(due), calledLate);
+    BitSet unsaved = workspace.outbox.saved().unsavedPositions(due.space());
+    late().dated(due.space(), caseOf(due), late, unsaved);
     Hash authority = null;
     if (due.record() == null && dueIn(access).contains(due.device())) {
       authority =
           removesIn(access)
               ? workspace.recorder.authority(access, Role.ADMIN)
-              : grantButFor(access, due.device(), late);
+              : grantButFor(access, due.device());
     }
-    // A removal is for good, so it must not leave out work that is merely unconfirmed here.
-    BitSet unsaved =
-        authority != null ? new BitSet() : workspace.outbox.saved().unsavedPositions(due.space());
-    late().dated(due.space(), caseOf(due), late, unsaved);
     if (authority != null) {
+      // A removal is for good, so it must not leave out work that is merely unconfirmed here.
+      late().dated(due.space(), caseOf(due), late, new BitSet());
       workspace.membership(due.space()).removeRevoked(authority, due.device(), late, heads);
     }
   }
