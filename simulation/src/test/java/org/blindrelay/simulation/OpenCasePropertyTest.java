@@ -28,9 +28,10 @@ class OpenCasePropertyTest {
 
   @Test
   void whatIsHeldFollowsFromTheItems() {
+    List<Decision> decisions = List.of(Decision.values());
     for (int seed = 0; seed < SEEDS; seed++) {
       try {
-        new Voyage(seed).run(Decision.values()[seed % Decision.values().length]);
+        new Voyage(seed).run(decisions.get(seed % decisions.size()));
       } catch (AssertionError | RuntimeException e) {
         throw new AssertionError("seed " + seed, e);
       }

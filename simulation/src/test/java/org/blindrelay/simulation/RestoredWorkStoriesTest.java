@@ -12,6 +12,7 @@ import org.blindrelay.format.ClusterMap;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.Item;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** A restore loses saved work, which goes up again after a decision about its author. */
@@ -33,6 +34,19 @@ class RestoredWorkStoriesTest {
     List.of(carrier, mate, carrier, admin, mate).forEach(quay::upToDate);
 
     assertThat(List.of(held(admin), held(mate), held(carrier))).containsOnly(List.of(late));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"REVOKE,false", "REVOKE,true", "DEMOTE,false", "DEMOTE,true", "SUSPEND,false"})
+  void itStaysIfTheShipmateItselfUploadsIt(Decision decision, boolean hasBuiltOnIt) {
+    loseSavedWork();
+    decision.makeUnsettled(quay, author, chief, space);
+    quay.edit(mate, space, hasBuiltOnIt ? 1 : 0);
+
+    for (Tablet tablet : List.of(mate, admin, mate)) {
+      quay.upToDate(tablet);
+      assertThat(held(tablet)).isEmpty();
+    }
   }
 
   @ParameterizedTest

@@ -245,6 +245,9 @@ final class Acks {
               + " that it had before, as if it withheld it or was restored from a backup;"
               + " uploading it again");
     }
+    if (entry.kind() == Outbox.Kind.BUNDLE) {
+      host.removals().lost(entry.space(), entry.id());
+    }
     Entry unsaved = entry.with(State.LOST);
     engine().write(host.outbox().put(new Batch(), unsaved));
     return unsaved;

@@ -61,6 +61,9 @@ public interface Removals {
   /** Records their word. */
   void proved(Due due, Action.Dating dating);
 
+  /** Call it when a quorum lacks a bundle that the cluster had. */
+  void lost(Hash space, Hash bundle);
+
   /** Call it as a shipmate's item is stored. Returns whether it recorded anything. */
   boolean carriedIn(Item item);
 

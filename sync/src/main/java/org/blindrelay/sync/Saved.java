@@ -103,29 +103,17 @@ public final class Saved {
     return unsaved;
   }
 
-  /**
-   * The positions of the items that no quorum has vouched for, and of those that no complete sync
-   * has covered. A receipt says nothing of what its signer knew.
-   */
-  public BitSet unlistedPositions(Hash space) {
-    BitSet unlisted = unvouched(space, 0, stored(space).end().position());
-    outbox
-        .entries(space)
-        .forEach(entry -> unlisted.set(Math.toIntExact(stored(space).position(entry.id()))));
-    unlisted.clear(0);
-    return unlisted;
-  }
-
   /** The device has just read the cluster's revocations, and all of the space's records. */
   void knewAllDecisions(Hash space) {
-    if (!stored(space).end().equals(stored(space).cursor(INFORMED))) {
+    if (!stored(space).end().equals(stored(space).cursor(INFORMED))
+        && !outbox.holdsUnacked(space)) {
       stored(space).saveCursor(INFORMED, stored(space).end());
     }
   }
 
   /**
-   * How long the log was then. What has come since may have reached the cluster after a decision
-   * that the device had yet to hear of.
+   * How long the log was then. All of that had reached the cluster before any decision that the
+   * device has heard of since.
    */
   public long lengthWhenInformed(Hash space) {
     Cursor cursor = stored(space).cursor(INFORMED);

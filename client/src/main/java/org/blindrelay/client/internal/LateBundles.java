@@ -195,15 +195,16 @@ final class LateBundles {
     byte[] key = savedKey(space, open);
     if (engine.get(PRIVATE, key) == null) {
       SpaceStore store = holdings.store().space(space);
-      long length =
-          trust.isRevokerIn(open)
-              ? store.end().position()
-              : outbox.saved().lengthWhenInformed(space);
-      BitSet unlisted = outbox.saved().unlistedPositions(space);
-      unlisted.set(Math.toIntExact(length + 1));
+      boolean isOwn = trust.isRevokerIn(open);
+      long length = isOwn ? store.end().position() : outbox.saved().lengthWhenInformed(space);
+      Hash record = open.record();
+      // A removal may have been here long before it failed.
+      length = record == null ? length : Math.min(length, store.position(record));
+      BitSet unsaved = isOwn ? outbox.saved().unsavedPositions(space) : new BitSet();
+      unsaved.set(Math.toIntExact(length + 1));
       Set<Hash> ids = new TreeSet<>();
-      int at = unlisted.nextSetBit(0);
-      for (; at <= length && ids.size() < MAX_UNSAVED; at = unlisted.nextSetBit(at + 1)) {
+      int at = unsaved.nextSetBit(0);
+      for (; at <= length && ids.size() < MAX_UNSAVED; at = unsaved.nextSetBit(at + 1)) {
         ids.add(store.entry(at).id());
       }
       batch.put(PRIVATE, key, encode(new Dating(at, ids)));

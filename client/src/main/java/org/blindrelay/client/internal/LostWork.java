@@ -14,6 +14,7 @@ import org.blindrelay.access.Action;
 import org.blindrelay.access.Rights;
 import org.blindrelay.access.Role;
 import org.blindrelay.access.SpaceAccess;
+import org.blindrelay.format.Bundle;
 import org.blindrelay.format.BundleHeader;
 import org.blindrelay.format.ChangeContext;
 import org.blindrelay.format.Domain;
@@ -80,18 +81,37 @@ final class LostWork {
     return !access.has(id) || access.record(id).action().requires() == Role.ADMIN;
   }
 
+  /** Speaks for a bundle that is about to go up again. */
+  void lost(Hash bundle) {
+    ChangeContext context =
+        canMend() && !holds.cases(access).all().isEmpty() ? contextOf(bundle) : null;
+    if (context != null) {
+      holds.cases(access).of(context.author()).forEach(open -> attest(open, List.of(bundle)));
+    }
+  }
+
+  private boolean canMend() {
+    return holds.testimonies.isRestored() && !workspace.holdings.isAccessDamaged(space);
+  }
+
+  private @Nullable ChangeContext contextOf(Hash bundle) {
+    byte[] body = workspace.holdings.store().space(space).body(bundle);
+    return body == null || !Bundle.isBundle(body)
+        ? null
+        : BundleHeader.ofStored(space, body).context();
+  }
+
   /** Speaks for held work, and as an admin admits it. Returns whether it recorded anything. */
   boolean mend() {
-    if (!holds.testimonies.isRestored() || workspace.holdings.isAccessDamaged(space)) {
+    if (!canMend()) {
       return false;
     }
     Object before = access.stamp();
     Map<Hash, List<OpenCase>> settled = new LinkedHashMap<>();
     Map<OpenCase, List<Hash>> byCase = new LinkedHashMap<>();
     for (Hash id : holds.held(space)) {
-      byte[] body = workspace.holdings.store().space(space).body(id);
-      if (body != null) {
-        ChangeContext context = BundleHeader.ofStored(space, body).context();
+      ChangeContext context = contextOf(id);
+      if (context != null) {
         List<OpenCase> cases = holds.cases(access).of(context.author());
         if (cases.isEmpty()) {
           cases = settledAgainst(id, context);

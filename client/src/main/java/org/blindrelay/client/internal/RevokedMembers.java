@@ -58,7 +58,7 @@ final class RevokedMembers implements Removals {
 
   private void noteWhatIsSaved(SpaceAccess access, Batch batch) {
     Set<OpenCase> heard = new LinkedHashSet<>(OpenCase.in(access.rights()));
-    workspace.trust.unremoved(access).forEach(device -> heard.add(OpenCase.revoked(device)));
+    workspace.trust.revokedIn(access).forEach(device -> heard.add(OpenCase.revoked(device)));
     LostWork lostWork = new LostWork(workspace, access.space());
     access.rights().removals().stream()
         .map(lostWork::settledBy)
@@ -273,6 +273,11 @@ final class RevokedMembers implements Removals {
   @Override
   public void proved(Due due, Action.Dating dating) {
     new Witnessing(workspace, due.space()).proved(caseOf(due), dating);
+  }
+
+  @Override
+  public void lost(Hash space, Hash bundle) {
+    new LostWork(workspace, space).lost(bundle);
   }
 
   @Override

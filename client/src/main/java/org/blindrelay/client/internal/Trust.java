@@ -57,15 +57,19 @@ final class Trust {
 
   /** The other devices that are revoked, and that no effective removal keeps out of a space. */
   Set<PublicKey> unremoved(SpaceAccess access) {
-    Set<PublicKey> unremoved = new TreeSet<>();
-    for (PublicKey device :
-        list().entries().isEmpty() ? Set.<PublicKey>of() : access.rights().everGranted()) {
-      if (isRevokedOther(device)
-          && (access.isMember(device) || access.rights().suspension(device) != null)) {
-        unremoved.add(device);
-      }
-    }
+    Set<PublicKey> unremoved = revokedIn(access);
+    unremoved.removeIf(
+        device -> !access.isMember(device) && access.rights().suspension(device) == null);
     return unremoved;
+  }
+
+  /** The other devices that are revoked, and ever had a role in a space. */
+  Set<PublicKey> revokedIn(SpaceAccess access) {
+    Set<PublicKey> revoked = new TreeSet<>();
+    if (!list().entries().isEmpty()) {
+      access.rights().everGranted().stream().filter(this::isRevokedOther).forEach(revoked::add);
+    }
+    return revoked;
   }
 
   /** The administrators whose word for a space still counts. */
