@@ -34,3 +34,8 @@ An item that no replica ever dated, as when all three are restored to before the
 
 **Tests.** `RevocationStoriesTest.aLateEditIsHeldAndSavedWorkStaysAfterEveryReplicaWasRebuilt` and `aReplicaThatHasNotHeard…`. I saw both fail without the fix. The second
 passed at first, because the deaf node happened to be the administrator's gateway.
+
+## Demotions and suspensions
+
+The tester of the new rules for thieves noted, from reading, that these were dated by log position with no such asking. It was real: a lagging replica and one rebuilt from it called saved work late. `Redating` now covers them.
+I saw `LateWorkStoriesTest.aReplicaThatIsRebuiltFromALaggingOne…` fail without that.

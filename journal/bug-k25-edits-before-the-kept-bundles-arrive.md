@@ -30,3 +30,11 @@ A fork that the device took before it heard of the removal still shows, with the
 see that, since it delivers items as the cluster does.
 
 **Test.** `LateWorkTest.aForkFromAShipmateIsHeldWhileTheKeptBundlesAreMissing`. I saw it fail without the fix.
+
+## By the records
+
+That made what is held depend on the way by which a bundle came, [against P3](bug-checks-2-members-differ-during-a-demotion.md). A note before the removal now has the first 8 bytes of each kept bundle's id, so a fork is held whenever and however it came, and no kept bundle is.
+
+**Cost.** 8 bytes a kept bundle, for every member. Past 8,192 bundles there is no note, nor is there for an earlier release's removal. A fork then shows with the warning, also one that a shipmate has brought.
+
+**Test.** `TestimonyTest.aForkIsHeldWhetherItCameBeforeTheRemovalOrAfter`. I saw it fail without the fix.

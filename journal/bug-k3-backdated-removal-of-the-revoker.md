@@ -1,6 +1,6 @@
 # A revoked admin's backdated removal put the real admin out
 
-Status: partly fixed. The revoker overrules one thief. Two at once still lock it out. Other admins are [suspended](bug-k6-revoked-edits-through-a-shipmate.md) like any member.
+Status: fixed, but for a stolen organization administrator with a modified client, which has no fix. Other admins are [suspended](bug-k6-revoked-edits-through-a-shipmate.md) like any member.
 
 The threat model had listed this, and the tester of access showed it: the thief removes its revoker, a shipmate who has not heard carries that in, and both are out.
 
@@ -34,4 +34,5 @@ still cite a revocation of its own. The records cannot say which of two revocati
 **Tests.** `LateWorkStoriesTest.aRevokerThatALateRecordReachesFirst…`, which I saw fail without the fix, and `aRevokerThatWasRemovedInTimeStaysOut`.
 
 **Two thieves.** The tester of the new rules for thieves had two revoked admins each remove the revoker. It overrules neither, since the other's removal keeps it out. Recording both removals would not do: each is opposed by the *other* thief, and the four
-form a cycle. The rule must let all of one revoker's citing removals count together. I did not get to that.
+form a cycle. So all of one revoker's citing removals now count together, and it discounts the late records of every device that it has revoked.
+Those are dated one by one, so it goes back to the first once the last is known. I saw `LateWorkStoriesTest.aRevokerThatTwoRevokedAdmins…` fail without that.

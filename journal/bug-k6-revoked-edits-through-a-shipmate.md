@@ -17,7 +17,7 @@ A member asks the replicas the question that only admins asked before. That does
 it has heard, until the replicas have dated it. An honest tablet's saved edit looks the same there. But only what was never shown here
 waits, and it is reported as held.
 
-Roles still depend on the records alone. What is held no longer does, for this interval: two members differ until both have synced.
+Roles still depend on the records alone. What is held then did not, which [was later fixed](bug-checks-2-members-differ-during-a-demotion.md).
 
 **Cost.** One question to each replica from each member, for each revoked writer that no admin has removed yet. At sea, saved work of the lost
 tablet that a shipmate brings stays held until port. Cached documents of the space are merged again when the answer changes anything. If a log is put back in order

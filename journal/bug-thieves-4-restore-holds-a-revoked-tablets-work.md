@@ -1,11 +1,26 @@
 # After a restore, a revoked tablet's saved work can be held
 
-Status: open. It came with the fix of [K8](bug-k8-restore-undoes-a-revocation.md).
+Status: partly fixed. It stays if a writer knows it to have been saved, but not if only readers do. It came with the fix of [K8](bug-k8-restore-undoes-a-revocation.md).
 
 The tester of the new rules for thieves found this. A tablet's report is saved, the tablet is revoked by an administrator who has not seen the report, and the cluster is restored to before both. A shipmate uploads the report again, and it is held.
-That is reported, and `space admit` brings it back.
 
-**Cause.** The revocation now outlives the restore, so the report reaches the replicas after it.
+**Cause.** The revocation outlives the restore, so the report reaches the replicas after it. To them that is the same as a thief's edit that the shipmate has carried in. Demotions and suspensions had the same fault.
 
-To the replicas that is the same as a thief's edit that the shipmate has carried in. Receipts do not help, since a late edit gets them too. Keeping whatever comes after a restore would let the thief's edits in again, which is worse, so I left it.
-What [the revoker knew to be saved](bug-thieves-1-demotion-after-a-restore.md) is kept. A fix would need each receipt to say which revocations its signer knew, and the shipmate to show it. I had no time for that.
+| Option | Verdict |
+| --- | --- |
+| Keep whatever comes after a restore | Argued only. It lets the thief's edits in. |
+| Each receipt says which revocations its signer knew | Argued only. The receipts are on the lost tablet. The shipmate downloaded the report, and has none. |
+| Keep the replicas' signed listings as proof | Argued only. Only first pages are signed, and every device would have to keep them all. |
+| A writer says that it had the work from the cluster before it heard | Built, as a flag on [the Witness record](bug-checks-2-members-differ-during-a-demotion.md) |
+
+**Fix.** That word counts only in a cluster that has been restored, and only a writer's does, who could write the same values itself. If the administrator was back first, its removal carries a mark, and its next sync admits the work.
+
+**Wrong guesses.** I first took all that was saved when the shipmate heard. My own test then kept the thief's edit: a bulk download comes before the revocations are compared, and marks its items as saved on the way.
+Now only what the device had at its last full reading counts. And with those tests passing, the tester's script still failed. Its shipmate dated the revocation before it uploaded the report, and never asked again. It now speaks as it finds the loss.
+
+**Left.** A reader's word is the same record as that of a hostile reader who has the stolen tablet, which would let it write. Such work is reported as held, and `space admit` brings it back. So is work that came after the writer's last
+complete sync, and work that an admin's own `space remove` has left out.
+
+**Cost.** A sync writes one more small row for each space that has grown. In a cluster that was ever restored, a hostile writer can give effect to a revoked device's late edits.
+
+**Tests.** `RestoredWorkStoriesTest`. I saw all ten cases fail without the fix.

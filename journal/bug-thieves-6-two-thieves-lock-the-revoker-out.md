@@ -1,5 +1,5 @@
 # thieves-6: two stolen admins' tablets lock their revoker out
 
-Status: open. It is what remains of [K3](bug-k3-backdated-removal-of-the-revoker.md), whose file has the cause.
+Status: fixed. It was what remained of [K3](bug-k3-backdated-removal-of-the-revoker.md), whose file has the cause and the fix.
 
-Found by the tester of the new rules for thieves. `known-bugs/run K3` shows it.
+Found by the tester of the new rules for thieves.
