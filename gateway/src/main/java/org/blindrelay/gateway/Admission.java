@@ -29,6 +29,12 @@ final class Admission {
   static final int MAX_WAITING = 4096;
   static final int LOOK_EVERY_MILLIS = 5;
 
+  /** A reply may wait for several fsyncs, and with these that alone looks like being swamped. */
+  static final int SLOW_FSYNC_MILLIS = 100;
+
+  /** A look that is this late shows that the process is short of CPU. */
+  private static final int LATE_LOOK_MILLIS = 100;
+
   /** Bounds the work of one look. */
   private static final int MAX_ASKED_TO_MOVE = 64;
 
@@ -47,6 +53,9 @@ final class Admission {
     /** Whether they are so slow that syncs which share them would end in no particular order. */
     boolean isSwamped();
 
+    /** How long an fsync takes at present. */
+    long fsyncMillis();
+
     /** Whether a device that is clearly older than this waits for them at another gateway. */
     boolean hasOlderElsewhere(long waitedMillis);
   }
@@ -62,6 +71,11 @@ final class Admission {
   private long lastNumber;
   private int places = PLACES;
   private long placesSince;
+  private long lookedAt;
+
+  /** For how long the looks at the line have come on time. */
+  private long punctualMillis;
+
   private int busy;
   private boolean admitting;
   private boolean looking;
@@ -114,6 +128,7 @@ final class Admission {
     admitting = false;
     if (!line.isEmpty() && !looking) {
       looking = true;
+      lookedAt = loop.nowMillis();
       loop.after(LOOK_EVERY_MILLIS, this::look);
     }
   }
@@ -130,7 +145,9 @@ final class Admission {
   /** Replicas that were swamped may be quick only because they have been given little to do. */
   private void countPlaces() {
     long now = loop.nowMillis();
-    if (load.isSwamped()) {
+    if (waitsOnlyForTheDisk()) {
+      places = PLACES;
+    } else if (load.isSwamped()) {
       places = SURE_PLACES;
       placesSince = now;
     }
@@ -140,9 +157,19 @@ final class Admission {
     }
   }
 
+  /**
+   * Syncs share an fsync, so fewer of them would be no quicker. A starved process also sees slow
+   * fsyncs, but it is late for everything else too.
+   */
+  private boolean waitsOnlyForTheDisk() {
+    return punctualMillis >= ReplyTimes.SWAMPED_MILLIS && load.fsyncMillis() >= SLOW_FSYNC_MILLIS;
+  }
+
   /** One device moves at a time, so that the other line is heard of again before it is swamped. */
   private void look() {
     looking = false;
+    long took = loop.nowMillis() - lookedAt;
+    punctualMillis = took < LATE_LOOK_MILLIS ? punctualMillis + took : 0;
     admitNext();
     int asked = 0;
     for (Ticket ticket : line) {

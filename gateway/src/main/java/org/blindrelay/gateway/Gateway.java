@@ -197,6 +197,11 @@ public final class Gateway {
     }
 
     @Override
+    public long fsyncMillis() {
+      return nodes.usualFsyncMillis();
+    }
+
+    @Override
     public boolean hasOlderElsewhere(long waitedMillis) {
       return lines.haveOlder(waitedMillis, loop.nowMillis());
     }

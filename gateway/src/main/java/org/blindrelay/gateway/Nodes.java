@@ -16,6 +16,9 @@ public interface Nodes {
   /** How many frames wait for this node's own replicas. */
   int backlogFrames();
 
+  /** How long an fsync of this node's disk takes at present. */
+  long usualFsyncMillis();
+
   /** Whether a node has stopped answering. */
   boolean isSuspect(int node);
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.blindrelay.reconcile.Loop;
 import org.blindrelay.reconcile.ManualLoop;
 import org.junit.jupiter.api.Test;
 
@@ -14,7 +15,8 @@ class AdmissionTest {
   private long otherLineMillis = Long.MAX_VALUE;
   private boolean swamped;
   private long oldestElsewhereMillis;
-  private final Admission admission = new Admission(loop, new Replicas());
+  private long fsyncMillis;
+  private Admission admission = new Admission(loop, new Replicas());
   private final List<Integer> admitted = new ArrayList<>();
   private final List<Integer> moved = new ArrayList<>();
 
@@ -27,6 +29,11 @@ class AdmissionTest {
     @Override
     public boolean isSwamped() {
       return swamped;
+    }
+
+    @Override
+    public long fsyncMillis() {
+      return fsyncMillis;
     }
 
     @Override
@@ -124,6 +131,47 @@ class AdmissionTest {
       loop.advance(Admission.DOUBLE_EVERY_MILLIS);
     }
     assertThat(admitted).hasSize(Admission.PLACES);
+  }
+
+  @Test
+  void aNodeThatOnlyWaitsForASlowDiskKeepsAllItsPlaces() {
+    swamped = true;
+    fsyncMillis = 500;
+    oldestElsewhereMillis = 60_000;
+    IntStream.range(0, 100).forEach(number -> admission.join(waiter(number), 0));
+
+    loop.advance(1000);
+
+    assertThat(admitted).hasSize(Admission.PLACES);
+  }
+
+  @Test
+  void slowFsyncsAreNoExcuseForANodeWhoseTimersAreLateToo() {
+    swamped = true;
+    fsyncMillis = 500;
+    Loop starved =
+        new Loop() {
+          @Override
+          public void execute(Runnable task) {
+            after(0, task);
+          }
+
+          @Override
+          public Timer after(long delayMillis, Runnable task) {
+            return loop.after(delayMillis + 180, task);
+          }
+
+          @Override
+          public long nowMillis() {
+            return loop.nowMillis();
+          }
+        };
+    admission = new Admission(starved, new Replicas());
+    IntStream.range(0, 100).forEach(number -> admission.join(waiter(number), 0));
+
+    loop.advance(5000);
+
+    assertThat(admitted).hasSize(Admission.SURE_PLACES);
   }
 
   @Test
