@@ -54,6 +54,7 @@ Another model, which had written none of these checks, took up what was left, an
 | `RightsPropertyTest` | Said nothing of backdating after the recovery key's plain removal. | It ends no grant and raises no role, and whoever is out is suspended. Closings and citing removals also overrule records. 1,500 seeds pass. |
 | `Scene.revocation` | Only the revoker ever cited a revocation. | Another admin does too. The thief and its puppet are out, the citer is only suspended, and one grant ends that for good. |
 | `release/mixed-fleet` | Had no removal. | After a demotion and a revocation, an old tablet must erase, and another must use a key that the thief lacks. An old deputy's undone removal must keep its target out. With ac9f765e as the new release it fails at the erase. |
+| `P3`, in `chaos` | Passed over a read that warned of edits that may yet be held. | Since [checks-2](bug-checks-2-members-differ-during-a-demotion.md) was fixed, it is judged like any other. Three runs passed, seed 12 among them. A read that warns of a missing key, of damage or of a space that is behind is still passed over. |
 | The script of TABLETS-7 | Freed with 6 MB to spare, and accepted a refusal. | It accepts none. It also kills a download, reads, lists and exports with no byte left, and frees with 256 KiB. With no byte at all, freeing says that the disk is full. |
 | The script of rights-4 | Its control accepted a refusal. | It does not. |
 

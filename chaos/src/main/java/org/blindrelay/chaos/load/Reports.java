@@ -101,7 +101,7 @@ final class Reports {
         shown,
         value.has("tally") ? value.get("tally").getAsLong() : 0,
         digest((document.exists() ? document.json() : "").getBytes(UTF_8)),
-        isInDoubt(document),
+        mayLackEdits(document),
         document.warnings().stream().anyMatch(Reports::tellsOfHeldEdits),
         last);
   }
@@ -109,6 +109,12 @@ final class Reports {
   /** Whether the device says that it may show less than it holds, held edits apart. */
   static boolean isInDoubt(Document document) {
     return !document.warnings().stream().allMatch(Reports::tellsOfHeldEdits);
+  }
+
+  /** Edits that may yet be held show alike on all devices with the same records. */
+  private static boolean mayLackEdits(Document document) {
+    return document.warnings().stream()
+        .anyMatch(one -> !tellsOfHeldEdits(one) && !one.contains("may have been made after"));
   }
 
   private static boolean tellsOfHeldEdits(String warning) {
