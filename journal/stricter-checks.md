@@ -75,6 +75,8 @@ All 41 of the simulation's were then caught, and all 11 of `chaos`. Running the 
 
 The other eight of `chaos` were run at 9a9ff28e, before these changes to the load. Four runs with no planted fault had no violation.
 
+The fix of checks-2 then changed `Holds`, and `removal-needs-its-heads` was refitted. It now takes 1,821 seeds where it took 28, so the 600 of `mvn verify` would miss it. I did not find out why.
+
 ## Left
 
 - No planted fault shows that the new part of `CATCH_UP` can fail by itself, and none that `Handover` can.
