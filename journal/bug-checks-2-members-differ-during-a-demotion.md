@@ -23,7 +23,7 @@ A first attempt added a warning, and an assumption to P3. That was no fix, and t
 I first meant every member to record a date, or its own word on hearing. In a large space that is a record from each member for each revocation. So one is made only when the records show something other than what the device
 takes to be right. In the usual revocation nothing is late, and there is none.
 
-**The same mistake elsewhere.** [K25's fix](bug-k25-removed-tablets-edit-shows-unheld.md) held a bundle by whether a shipmate had brought it. That is now in the records too.
+**The same mistake elsewhere.** [K25's fix](bug-k25-removed-tablets-edit-shows-unheld.md) held a bundle by whether a shipmate had brought it. That is now in the records too. And a revoked device showed its own late edits, even with a shipmate's whole file.
 
 **Cost.**
 - Each replica reads the space's whole log once, when something is late or a member has witnessed. Not timed.
@@ -32,7 +32,7 @@ takes to be right. In the usual revocation nothing is late, and there is none.
 - A Witness is its author's word. Until any member has been in port, a hostile one can make a thief's edit show, with a warning. It is the same record as an honest member's for saved work.
 - Two new tags, so nodes must be upgraded first.
 
-**Limits.** From reading; I have not shown either. Signatures are checked against the device's cluster, so one that has none pinned passes over every Dating. And a founding node's key has no endorsement: once it is
-rotated, a device with the new map passes over that Dating, and gets a new one in the same sync. The two name the same acked work.
+**Limits.** From reading; I have not shown these. Signatures are checked against the device's cluster, so one that has none pinned passes over every Dating. And a founding node's key has no endorsement: once it is
+rotated, a device with the new map passes over that Dating, and gets a new one in the same sync. The two name the same acked work. Last, a hostile host can make devices [disagree on whether a revocation is late](../docs/revocation.md#the-rules), and so on whether it holds anything.
 
 **Tests.** `OpenCasePropertyTest`, `LateWorkStoriesTest.aShipmateAtSeaHolds…` and `soDoesOneThatBringsIt…`, each of which I saw fail without the fix. `TestimonyTest` tries forged records, and cannot run on the old code.

@@ -19,6 +19,7 @@ import org.blindrelay.format.BundleHeader;
 import org.blindrelay.format.ChangeContext;
 import org.blindrelay.format.Domain;
 import org.blindrelay.format.Hash;
+import org.blindrelay.format.PublicKey;
 import org.blindrelay.store.Batch;
 import org.jspecify.annotations.Nullable;
 
@@ -121,7 +122,11 @@ final class LostWork {
       }
     }
     byCase.forEach(this::attest);
-    if (access.rights().role(workspace.identity.id()) == Role.ADMIN) {
+    PublicKey self = workspace.identity.id();
+    // An admission that is itself discounted would be made again at every round.
+    if (access.rights().role(self) == Role.ADMIN
+        && holds.cases(access).rights().role(self) == Role.ADMIN
+        && holds.cases(access).of(self).isEmpty()) {
       admit(settled);
     }
     return !before.equals(access.stamp());

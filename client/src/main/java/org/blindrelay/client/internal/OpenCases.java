@@ -33,7 +33,7 @@ final class OpenCases<V extends Verdict> {
   OpenCases(SpaceAccess access, Trust trust, Function<OpenCase, V> judge) {
     this.access = access;
     this.rights = access.rights();
-    trust.unremoved(access).forEach(device -> add(OpenCase.revoked(device), judge));
+    trust.unremovedOrSelf(access).forEach(device -> add(OpenCase.revoked(device), judge));
     for (AccessRecord removal : rights.removals()) {
       AccessRecord grant = access.record(removal.authority());
       if (mayBeLate(removal)

@@ -57,17 +57,24 @@ final class Trust {
 
   /** The other devices that are revoked, and that no effective removal keeps out of a space. */
   Set<PublicKey> unremoved(SpaceAccess access) {
+    Set<PublicKey> unremoved = unremovedOrSelf(access);
+    unremoved.remove(self);
+    return unremoved;
+  }
+
+  /** The same, with this device if it is one. */
+  Set<PublicKey> unremovedOrSelf(SpaceAccess access) {
     Set<PublicKey> unremoved = revokedIn(access);
     unremoved.removeIf(
         device -> !access.isMember(device) && access.rights().suspension(device) == null);
     return unremoved;
   }
 
-  /** The other devices that are revoked, and ever had a role in a space. */
+  /** The devices that are revoked, and ever had a role in a space. */
   Set<PublicKey> revokedIn(SpaceAccess access) {
     Set<PublicKey> revoked = new TreeSet<>();
     if (!list().entries().isEmpty()) {
-      access.rights().everGranted().stream().filter(this::isRevokedOther).forEach(revoked::add);
+      access.rights().everGranted().stream().filter(list()::isRevoked).forEach(revoked::add);
     }
     return revoked;
   }

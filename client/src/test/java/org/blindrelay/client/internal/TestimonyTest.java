@@ -101,6 +101,20 @@ class TestimonyTest {
   }
 
   @Test
+  void aRevokedDeviceThatReadsTheSameItemsShowsTheSame() {
+    Signatories replicas = new Signatories(office, mate, lost);
+    Hash saved = write("saved");
+    write("late");
+    revokeAndTell();
+    replicas.record(mate, replicas.dating(lost, List.of(saved), 0, 1));
+
+    Office.inform(admin, lost);
+    office.carry(mate, lost);
+
+    assertThat(office.fields(lost)).containsExactly("saved");
+  }
+
+  @Test
   void aForkIsHeldWhetherItCameBeforeTheRemovalOrAfter() {
     Core twin = office.twin(lost);
     office.write(lost, "kept");
