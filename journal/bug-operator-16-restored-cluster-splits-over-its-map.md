@@ -32,3 +32,5 @@ A cluster that had already split under 0.2.0 does not mend by itself.
 
 **Tests.** `RestoredClusterTest` (real nodes), `GenerationTest` (nodes with backups of random ages meet in random order),
 `MoveStoriesTest.noReplicaCarriesItsVoteIntoANewGenerationOrResumesInOne`, `ClusterMapTest`. I saw each fail with its part of the fix taken out.
+
+**The tester's script was replaced.** A cluster that has lost every folder now waits for an administrator ([K8](bug-k8-restore-undoes-a-revocation.md)), so the script has one sync. Its verdict is unchanged, and it and its control hold.

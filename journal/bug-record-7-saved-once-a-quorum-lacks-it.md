@@ -11,3 +11,5 @@ An item that no replica of a quorum had listed went back to the outbox with the 
 
 `SavedStoriesTest.whatAQuorumNoLongerListsIsNotSavedThoughTheSyncEndsThereAndOldReceiptsCome` drops every upload after that read,
 so it needs no luck. It fails at f9c3d0b0.
+
+**The tester's script was replaced.** A lone node now serves only until its lease ends, so the shipmate no longer got the edit in time. The two devices now sync side by side. Its verdict is unchanged, and it and its control hold.

@@ -236,6 +236,30 @@ class DamageSweepTest {
     }
   }
 
+  @Test
+  void aWriterWhoseGrantTheHostLostSavesItsEditInOneSync() {
+    Quay quay = new Quay(Scenario.Host.FORGETFUL, TABLETS, 20 * MILLI);
+    Hash space = quay.found();
+    Map<String, Role> crew = new LinkedHashMap<>();
+    quay.world.tablets.stream().skip(2).forEach(tablet -> crew.put(tablet.name, Role.WRITER));
+    core(quay.admin).grant(space, crew);
+    quay.upToDate(quay.admin);
+    quay.scheduler.sleep(4 * SECOND);
+    Runnable restore = quay.backUp();
+    core(quay.admin).remove(space, quay.ben.name);
+    quay.grant(space, quay.anna);
+    List.of(quay.admin, quay.anna).forEach(quay::upToDate);
+    restore.run();
+    quay.edit(quay.anna, space, 1);
+
+    quay.upToDate(quay.anna);
+
+    Tablet reader = quay.world.tablets.get(3);
+    quay.upToDate(reader);
+    assertThat(document(reader, space, "report").read())
+        .isEqualTo(document(quay.anna, space, "report").read());
+  }
+
   private static void grantToAll(Quay quay, Hash space) {
     Map<String, Role> crew = new LinkedHashMap<>();
     quay.world.tablets.stream().skip(1).forEach(tablet -> crew.put(tablet.name, Role.WRITER));

@@ -128,13 +128,13 @@ final class Acks {
 
   /**
    * Two replicas will not take a space's items. That is final the second time: the first may only
-   * mean that they have lost this device's grant, which the same round's download finds out.
+   * mean that they have lost this device's grant, which is therefore offered again.
    */
-  void rejected(Hash space, String cause) {
+  void rejected(Hash space, String cause, boolean deniesMembership) {
     if (!rejectedOnce.add(space)) {
       refused.put(space, "work in space " + host.describe(space) + " was refused: " + cause);
-    } else if (isRemovedFrom(space)) {
-      host.outbox().doubtAccessRecords(space); // It no longer downloads that space.
+    } else if (deniesMembership || isRemovedFrom(space)) {
+      host.outbox().doubtAccessRecords(space);
     }
   }
 
@@ -195,7 +195,7 @@ final class Acks {
   void unreadable(Entry entry) {
     if (entry.kind() != Outbox.Kind.CACHE && isRemovedFrom(entry.space())) {
       String cause = "this device is not a member any more, and its copy of an item is damaged";
-      rejected(entry.space(), cause);
+      rejected(entry.space(), cause, false);
     }
   }
 

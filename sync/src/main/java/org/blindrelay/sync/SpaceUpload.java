@@ -94,6 +94,7 @@ final class SpaceUpload {
   private boolean recordsCountFirst;
 
   private final List<Runnable> putOff = new ArrayList<>();
+  private boolean membershipDenied;
   private boolean finished;
 
   SpaceUpload(Upload upload, List<Entry> entries, boolean inbox) {
@@ -504,6 +505,7 @@ final class SpaceUpload {
     refusals.add(round.refused(node, refusal));
     if (Wire.isFinal(refusal.getReason())) {
       rejectingNodes.add(node);
+      membershipDenied |= refusal.getReason() == Refusal.Reason.NOT_A_MEMBER;
     }
     failed(node);
   }
@@ -536,7 +538,7 @@ final class SpaceUpload {
     }
     if (quorums.canForm(slot -> true)
         && !quorums.canForm(slot -> !rejectingNodes.contains(replicas.get(slot)))) {
-      upload.acks.rejected(space, String.join("; ", refusals));
+      upload.acks.rejected(space, String.join("; ", refusals), membershipDenied);
     }
     round.noQuorum(space, "save the changes to", refusals);
     finish(false);

@@ -138,6 +138,31 @@ class SnapshotsTest extends WithPort {
   }
 
   @Test
+  void aFetchedVersionThatARemovalOutdatesIsMissedUntilTheNextSync() {
+    String space = "outdated";
+    Device office = port.writer(space);
+    Device leaver = port.writer(space);
+    Device tablet = port.writer(space);
+    document(office, space).put("{}");
+    List.of(office, tablet).forEach(Port::sync);
+    document(office, space).edit(edit -> edit.set("/orders", "sail"));
+    Port.sync(office);
+    tablet.fetch(space, NAME, SYNC);
+    assertThat(document(tablet, space).json()).contains("sail");
+
+    port.admin.space(space).remove(leaver.name());
+    Port.sync(port.admin);
+    tablet.sync(SYNC.withAccessOnly(true));
+    assertThat(document(tablet, space).json()).isEqualTo("{}");
+    assertThat(document(tablet, space).warnings()).singleElement().asString().contains("fetched");
+    assertThat(tablet.space(space).warnings()).singleElement().asString().contains("fetched");
+
+    Port.sync(tablet);
+    assertThat(document(tablet, space).json()).contains("sail");
+    assertThat(document(tablet, space).warnings()).isEmpty();
+  }
+
+  @Test
   void aFirstSyncMakesALongDocumentReadableBeforeItsHistoryHasArrived() throws Exception {
     String space = "first";
     String value = document(publisher(space), space).json();

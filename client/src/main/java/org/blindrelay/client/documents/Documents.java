@@ -204,6 +204,11 @@ public final class Documents {
     }
   }
 
+  /** Whether it was fetched, and shows less again because removals have changed since. */
+  boolean hasOutdatedPreview(Address address) {
+    return preview(address) == null && previews.documents().contains(address);
+  }
+
   /** The document's preview, unless the device holds its history. */
   @Nullable Preview preview(Address address) {
     return previews.documents().contains(address)

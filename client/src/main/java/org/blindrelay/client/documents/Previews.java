@@ -35,13 +35,14 @@ final class Previews {
     Address address = source.address;
     byte[] row = engine.get(PRIVATE, Rows.PREVIEW.key(address).toBytes());
     Preview preview = row == null ? null : Preview.decode(address.space(), row);
-    if (preview != null
-        && preview.access().equals(source.settledAccess())
-        && !preview.awaited().stream().allMatch(source.store()::holds)) {
-      return preview.onOwnHistoryIfHeld(source);
+    if (preview == null || preview.awaited().stream().allMatch(source.store()::holds)) {
+      drop(address);
+      return null;
     }
-    drop(address);
-    return null;
+    // One that removals have outdated stays, so that its document is known to lack something.
+    return preview.access().equals(source.settledAccess())
+        ? preview.onOwnHistoryIfHeld(source)
+        : null;
   }
 
   void put(Address address, Preview preview) {

@@ -273,6 +273,10 @@ public final class SpaceReader {
     if (behind != null) {
       warnings.add("the space " + behind);
     }
+    if (List.copyOf(documents.previews.documents()).stream()
+        .anyMatch(each -> each.space().equals(space) && documents.hasOutdatedPreview(each))) {
+      warnings.add("what was fetched of some document " + Warnings.OUTDATED);
+    }
     Set<String> publishers = new TreeSet<>();
     for (Topic document : view.previews().keySet()) {
       Preview preview = documents.preview(new Address(space, document));

@@ -7,6 +7,9 @@ import org.blindrelay.format.Statement;
 
 /** What a reader should know about where a document's value comes from. */
 final class Warnings {
+  static final String OUTDATED =
+      "no longer shows, as the members have changed since; sync, or fetch it again";
+
   private Warnings() {}
 
   static List<String> of(Documents documents, DocumentSource source) {
@@ -15,6 +18,9 @@ final class Warnings {
     String behind = documents.shared.keyring().whyBehind(source.address.space());
     if (behind != null && preview == null) {
       warnings.add("its space " + behind);
+    }
+    if (documents.hasOutdatedPreview(source.address)) {
+      warnings.add("what was fetched of it " + OUTDATED);
     }
     Statement shown = preview == null ? null : preview.snapshot();
     if (shown != null) {
