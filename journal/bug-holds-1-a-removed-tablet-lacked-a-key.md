@@ -9,4 +9,4 @@ which has later epochs, and every epoch without a key counted.
 
 **A wrong turn.** I first asked whether the removal *follows* the epoch. That works only for an administrator's records, and the tester's script ended in an exception.
 
-**Test.** `SavedWorkTest.itLacksNoKeyOfTheEpochsThatCameWithTheAdmission`. FAILFIRST1
+**Test.** `SavedWorkTest.itLacksNoKeyOfTheEpochsThatCameWithTheAdmission`. Its first form, in which an edit was to start the later epoch, passed without the fix. It now adds a member, as the tester did, and I saw it fail.

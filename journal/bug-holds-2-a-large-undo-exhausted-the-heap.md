@@ -13,4 +13,4 @@ Counting alone would have been simpler, but by my estimate would have refused un
 
 **Left.** The merged documents each have their own limit, and their sum has none.
 
-**Test.** `SmallHeapTest.theRemovalOfALongListIsUndone`. FAILFIRST2
+**Test.** `SmallHeapTest.theRemovalOfALongListIsUndone`. I saw it fail without the fix.

@@ -8,4 +8,4 @@ Status: fixed.
 
 **Left.** A salvage of a damaged backlog writes it anew, and so forgets which release made it. [holds-5](bug-holds-5-the-upgrade-reopens-settled-conflicts.md) now applies to such edits too.
 
-**Test.** `UnmarkedEditsTest.soIsOneThatWasStillUnsealedAtTheUpgrade`. FAILFIRST3
+**Test.** `UnmarkedEditsTest.soIsOneThatWasStillUnsealedAtTheUpgrade`. I saw both cases fail without the fix.

@@ -11,4 +11,6 @@ Status: fixed, but in documents that were edited while work was held.
 **Fix.** The reader leaves out a rival that equals the string from which the text began, if everyone who edited the text had that rival. I had thought that an overwrite forgets those first characters, but it then ends the text's write too.
 Where edits followed held work, having a change does not mean having seen it, so the conflict stays.
 
+At first an undo wrote such a rival anew, and so made it a conflict again; `ReversalTest` showed that at seeds 783 and 2184.
+
 **Test.** `TextConflictTest.typingInAStringThatTwoWroteAlikeIsAConflictOnlyIfTheTypistLackedOne`, which I saw fail without the fix.

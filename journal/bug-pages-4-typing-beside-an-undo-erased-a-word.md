@@ -22,3 +22,5 @@ Of its first 3,000 histories, 54 lost a word and 11 doubled one. (Those counts a
 
 **Two more forms** came up in longer runs, each about once in 10,000 histories. The hidden text was a rival string in which a shipmate was typing, or redoing her typing. It now counts as hidden text only for an author who had that
 typing in effect. `aSpliceErasesNoRivalThatAShipmateIsTypingIn` and `norOneWhoseTypingAShipmateIsRedoing` failed first.
+
+A third: a copy that a concurrent redo had put into the text made a splice seem to be of that string. Only characters that the author had now count. `anOverwriteThatIsRedoneHidesNoEarlierTyping` failed first.

@@ -19,4 +19,6 @@ devices go back to, or choose, different versions of such a row.
 **With an id.** Since [pages-1](bug-pages-1-edit-of-a-restored-sentence.md)'s fix, a row stayed twice if one device went back while another undid its removal and typed in it. That is now a conflict too;
 `CrossedWorkTest.aRowThatCameBackTwiceAndWasTypedInIsAConflict` failed first.
 
+**A bug of the fix.** Undoing a choice between such rows did not bring their conflict back if one had a twin, whose insertion passed for an overwrite. `ReversalTest` showed it at seeds 1216 and 2141.
+
 **Left.** About one random history in 3,000 still ends with a row twice and no conflict. Those that I read had no ids, and an undo that returned a row which a shipmate was restoring or saving anew.

@@ -477,8 +477,8 @@ final class ConflictFinder {
     for (int i = slot.writes().size() - 1; i >= 0; i--) {
       written.putIfAbsent(slot.writes().get(i).value(), slot.writes().get(i).node());
     }
-    if (written.size() > 1 && slot.type() == ValueType.TEXT && !hasBlindEdits) {
-      written.keySet().removeIf(rival -> slot.text().wasTypedFrom(rival, slot.writes(), history));
+    if (!hasBlindEdits) {
+      written.keySet().removeIf(rival -> slot.wasTypedFrom(rival, history));
     }
     List<TextReview.Version> joined = review == null ? List.of() : review.joined;
     if (written.size() > 1 || !at.editors().isEmpty() || !joined.isEmpty()) {

@@ -31,6 +31,9 @@ final class Context {
   /** That of the list items that it inserts. */
   Origin origin = Origin.NONE;
 
+  /** Whether its present overwrite of an item stands for inserting that item's twin. */
+  boolean insertsTwin;
+
   /** Whether it has had a {@link SettledMark} for the texts that it splices. */
   boolean settlesTexts;
 

@@ -241,9 +241,10 @@ final class Intended {
         addWithAllAbove(copies.at(item).path, twinned);
         edit(
             new Operation(Kind.SET, item, Place.START, Ids.START, operation.value(), Ids.START),
-            change.held());
+            change.held(),
+            /* insertsTwin= */ true);
       } else if (!isTypedTwice(operation, real) && !marksTwin(operation, paired)) {
-        edit(operation, change.held());
+        edit(operation, change.held(), /* insertsTwin= */ false);
       }
       if (Recall.isClearing(operation) && !removesItem(operation) && !change.held()) {
         copies.at(operation.path()).overwritten(real.node);
@@ -322,7 +323,7 @@ final class Intended {
     return UndoMark.originals(ranges);
   }
 
-  private void edit(Operation operation, boolean isHeld) {
+  private void edit(Operation operation, boolean isHeld, boolean insertsTwin) {
     Context context = Context.ofNewest(wanted.history, isHeld);
     Kind kind = operation.kind();
     boolean isInValue = kind.isInValue();
@@ -340,6 +341,7 @@ final class Intended {
       Context author = context;
       builtOn.standing(operation, copies, edit -> showed(edit, author));
     }
+    context.insertsTwin = insertsTwin;
     if (Recall.isClearing(operation)) {
       noteVeils(new Step(operation.at(here.path), node, context.held), context);
     }

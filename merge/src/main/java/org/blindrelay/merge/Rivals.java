@@ -159,8 +159,9 @@ final class Rivals {
             base, new Operation(kind, path, Place.START, Ids.START, value, Ids.START), originals));
   }
 
-  private static List<Write> scalarRivals(Slot slot) {
+  private List<Write> scalarRivals(Slot slot) {
     List<Write> rivals = losers(slot);
+    rivals.removeIf(write -> slot.wasTypedFrom(write.value(), history));
     Set<Value> seen = new HashSet<>();
     rivals.removeIf(write -> !isScalar(write) || !seen.add(write.value()));
     return rivals;

@@ -261,7 +261,9 @@ final class SharedList implements Container {
       Editors old = item.editors;
       Guesses guesses = item.guesses;
       Origin origin = item.origin;
-      if (operation.kind() == Kind.SET && operation.path().length == steps) {
+      if (operation.kind() == Kind.SET
+          && operation.path().length == steps
+          && !context.insertsTwin) {
         item.origin = Origin.NONE;
       }
       item.editors = old.with(context);

@@ -116,16 +116,11 @@ final class SharedText implements Container {
     return body.get().sequence();
   }
 
-  /** Whether this text began as a rival's very string, and all who edited it had that rival. */
-  boolean wasTypedFrom(Value rival, List<Slot.Write> writes, History history) {
-    return rival.type() == ValueType.STRING
-        && new TextReview(
-                sequence(),
-                body.get().codePoints(),
-                erasures.pieces(sequence(), history),
-                writes,
-                history)
-            .beganAs(rival, writes);
+  /** As {@link TextReview#beganAs}. */
+  boolean beganAs(Value string, List<Slot.Write> writes, History history) {
+    NavigableMap<Long, Erasures.Piece> erased = erasures.pieces(sequence(), history);
+    return new TextReview(sequence(), body.get().codePoints(), erased, writes, history)
+        .beganAs(string, writes);
   }
 
   /** Tests whether a character showed to a change's author. False once it is overwritten. */

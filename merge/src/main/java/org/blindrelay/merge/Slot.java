@@ -180,6 +180,13 @@ final class Slot {
     return writes;
   }
 
+  /** Whether it shows a text that began as a rival's very string, which all its editors had. */
+  boolean wasTypedFrom(Value rival, History history) {
+    return rival.type() == ValueType.STRING
+        && type() == ValueType.TEXT
+        && text().beganAs(rival, writes, history);
+  }
+
   /** The write that decides the value. There must be one. */
   Write winner() {
     return writes.get(writes.size() - 1);

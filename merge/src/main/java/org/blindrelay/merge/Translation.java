@@ -136,7 +136,7 @@ final class Translation {
     if (slot == null || slot.writes().isEmpty() || !context.saw(slot.winner().node())) {
       return;
     }
-    if (slot.type() == ValueType.STRING && isSpliced(slot.winner(), splice, here)) {
+    if (slot.type() == ValueType.STRING && isSpliced(slot.winner(), splice, here, context)) {
       eraseHiddenText(slot.text().sequence(), splice, here, context);
     }
     for (Slot.Write loser : slot.writes().subList(0, slot.writes().size() - 1)) {
@@ -144,7 +144,7 @@ final class Translation {
       if (loser.value().type() == ValueType.STRING
           && context.saw(loser.node())
           && (slot.text().sequence().contains(seed) || twins.areEqual(loser, slot.winner()))
-          && !isSpliced(loser, splice, here)) {
+          && !isSpliced(loser, splice, here, context)) {
         if (twins.areEqual(loser, slot.winner())) {
           erase(here.path, seed, seed + Ids.SEED_LENGTH - 1, context);
         } else {
@@ -220,11 +220,13 @@ final class Translation {
     }
   }
 
-  /** Whether a splice names a string, or is of a text that shows some of it. */
-  private boolean isSpliced(Slot.Write string, Operation splice, Copies here) {
+  /** Whether a splice names a string, or is of a text that showed its author some of it. */
+  private boolean isSpliced(Slot.Write string, Operation splice, Copies here, Context context) {
     Sequence text = sequence(now, splice.path(), splice.kind());
     for (Span span = text == null ? null : text.start; span != null; span = span.next) {
-      if (span.visible && Ids.seedNode(here.original(span.id)) == string.node()) {
+      if (span.visible
+          && saw(context, span.id)
+          && Ids.seedNode(here.original(span.id)) == string.node()) {
         return true;
       }
     }

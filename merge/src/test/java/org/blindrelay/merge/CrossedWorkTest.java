@@ -274,6 +274,20 @@ class CrossedWorkTest {
   }
 
   @Test
+  void anOverwriteThatIsRedoneHidesNoEarlierTyping() {
+    Hash undo = ada.undo(ada.commit(null, edit -> edit.set("/n", "Sound.")));
+    bo.edit(edit -> edit.splice("/n", 18, 0, " Unsafe."));
+    bo.pull(ada);
+    bo.correct();
+    bo.edit(edit -> edit.splice("/n", 5, 0, "plate "));
+    ada.undo(undo);
+    ada.undo(ada.edit(edit -> edit.splice("/n", 6, 0, " Very.")));
+    settleDown();
+
+    assertThat(ada.json() + ada.conflicts()).contains("Unsafe", "plate", "Sound");
+  }
+
+  @Test
   void aRowThatCameBackTwiceAndWasTypedInIsAConflict() {
     Rollback back = new Rollback(ada.document);
     Change removal = ada.edit(edit -> edit.remove("/l/1"));

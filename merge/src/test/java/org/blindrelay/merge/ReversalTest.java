@@ -38,7 +38,8 @@ class ReversalTest {
   static IntStream seeds() {
     IntStream onceFailed =
         IntStream.of(
-            150, 321, 463, 931, 1002, 1062, 1432, 1438, 2561, 3300, 3504, 3513, 3612, 3957, 5497);
+            150, 321, 463, 931, 1002, 1062, 1432, 1438, 2561, 3300, 3504, 3513, 3612, 3957, 5497,
+            783, 2141, 9155, 10663);
     return IntStream.concat(
         IntStream.range(0, 150 * Integer.getInteger("merge.seeds", 1)), onceFailed);
   }

@@ -172,7 +172,7 @@ class SavedWorkTest extends WithPort {
     sync(port.admin);
     sync(leaver);
     sync(port.admin);
-    report(port.admin, space).put(SOUND);
+    port.writer(space);
     admitAll(office);
     sync(port.admin);
     sync(leaver);
