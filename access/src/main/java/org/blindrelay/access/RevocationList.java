@@ -9,6 +9,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.blindrelay.access.RevocationEntry.Erase;
 import org.blindrelay.access.RevocationEntry.Reinstate;
 import org.blindrelay.access.RevocationEntry.Revoke;
 import org.blindrelay.access.RevocationEntry.Vouch;
@@ -30,7 +31,10 @@ import org.jspecify.annotations.Nullable;
 public final class RevocationList {
   private final Organization organization;
   private final Map<Hash, RevocationEntry> byId;
-  private final Set<Hash> lateHere;
+
+  /** By id, whether an entry is late, where this holder knows better than its mark. */
+  private final Map<Hash, Boolean> lateHere;
+
   private final List<RevocationEntry> ordered;
   private final List<Hash> runningHashes = new ArrayList<>();
   private final Map<PublicKey, List<RevocationEntry>> inForce = new HashMap<>();
@@ -42,11 +46,11 @@ public final class RevocationList {
 
   /** An empty list. */
   public RevocationList(Organization organization) {
-    this(organization, Map.of(), Set.of());
+    this(organization, Map.of(), Map.of());
   }
 
   private RevocationList(
-      Organization organization, Map<Hash, RevocationEntry> byId, Set<Hash> lateHere) {
+      Organization organization, Map<Hash, RevocationEntry> byId, Map<Hash, Boolean> lateHere) {
     this.lateHere = lateHere;
     this.organization = organization;
     this.byId = byId;
@@ -111,12 +115,67 @@ public final class RevocationList {
    * and so is what it passes on.
    */
   public RevocationList takingAsLate(Collection<Hash> ids) {
-    Set<Hash> all = new HashSet<>(lateHere);
-    return all.addAll(ids) ? new RevocationList(organization, byId, all) : this;
+    return taking(ids, true);
+  }
+
+  /** The opposite. It does not apply to an entry that is already taken as late. */
+  public RevocationList takingAsTimely(Collection<Hash> ids) {
+    return taking(ids, false);
+  }
+
+  private RevocationList taking(Collection<Hash> ids, boolean late) {
+    Map<Hash, Boolean> all = new HashMap<>(lateHere);
+    ids.forEach(id -> all.putIfAbsent(id, late));
+    return all.equals(lateHere) ? this : new RevocationList(organization, byId, all);
+  }
+
+  /** This list as a node sees it, by the marks alone. */
+  public RevocationList asMarked() {
+    return lateHere.isEmpty() ? this : new RevocationList(organization, byId, Map.of());
   }
 
   private boolean isLate(RevocationEntry entry) {
-    return entry.isLate() || lateHere.contains(entry.id());
+    return lateHere.getOrDefault(entry.id(), entry.isLate());
+  }
+
+  /** Whether this list has the entry, and with another mark. */
+  public boolean marksOtherwise(RevocationEntry entry) {
+    RevocationEntry held = byId.get(entry.id());
+    return held != null && held.isLate() != entry.isLate();
+  }
+
+  /** Whether this list has the entry, and does not take it as late. */
+  public boolean hasAsTimely(Hash id) {
+    RevocationEntry held = byId.get(id);
+    return held != null && !isLate(held);
+  }
+
+  /** Whether all the revocations of a device that are in force here are late at the cluster. */
+  public boolean isRevokedOnlyHere(PublicKey device) {
+    return isRevoked(device) && revocationsOf(device).stream().allMatch(RevocationEntry::isLate);
+  }
+
+  /**
+   * What an administrator is to sign again: the revocations that are in force here and late at the
+   * cluster. They ask for no erasure, which nobody does on the word of an issuer that is shut out.
+   */
+  public List<Revoke> toRepeat(PublicKey administrator) {
+    List<Revoke> repeats = new ArrayList<>();
+    for (RevocationEntry entry : ordered) {
+      if (entry.isLate() && entry.content() instanceof Revoke lost && isInForce(entry)) {
+        Revoke again = new Revoke(lost.device(), Erase.NO, lost.part(), lost.parts(), lost.kept());
+        if (!repeats.contains(again)
+            && ordered.stream()
+                .filter(each -> each.content().equals(again))
+                .noneMatch(
+                    each ->
+                        each.issuer().equals(administrator)
+                            || (!each.isLate() && isInForce(each)))) {
+          repeats.add(again);
+        }
+      }
+    }
+    return repeats;
   }
 
   /** A revocation that shuts out an entry's issuer, or null. */

@@ -120,10 +120,13 @@ final class DeviceSession implements Link.Listener, Room.Tenant {
     leaveUnlessSyncing();
   }
 
-  /** If the device is shut out, or this node cannot tell, says so and serves nothing more. */
+  /**
+   * If the device is shut out, or this node cannot tell, says so and serves nothing more. Without a
+   * lease it shows no revocation, since that may have been annulled.
+   */
   void leaveIfShutOut() {
     RevocationEntry by = revocations.list().shutOutBy(credential);
-    if (by != null && !shutOut) {
+    if (by != null && !shutOut && revocations.hindrance() == null) {
       shutOut = true;
       serveNoMore();
       link.send(RevocationWire.refusal(credential, by, revocations.list()).build());
@@ -136,7 +139,8 @@ final class DeviceSession implements Link.Listener, Room.Tenant {
   private boolean mayEndRestore() {
     return revocations.lease.awaitsAdministrator()
         && credential.isAdministrator()
-        && account.equals(device);
+        && account.equals(device)
+        && revocations.list().shutOutBy(credential) == null;
   }
 
   /** Returns whether the device has been turned away. */

@@ -96,7 +96,7 @@ public final class RevocationService implements RevocationSync.Holder {
 
   /**
    * After a restore, an administrator's list stands in for what the nodes have lost. Returns the
-   * reply to its request, or null once the lists are the same.
+   * reply to its request, or null once the lists are the same. Its doubt shows that it is no ack.
    */
   Frame.@Nullable Builder hearAdministrator(Revocations request) {
     try {
@@ -105,7 +105,7 @@ public final class RevocationService implements RevocationSync.Holder {
       return Wire.refusal(Refusal.Reason.INVALID_ITEM, String.valueOf(e.getMessage()));
     }
     if (!RevocationWire.isSame(list(), request)) {
-      return RevocationWire.reply(request, list());
+      return withDoubt(RevocationWire.reply(request, list()));
     }
     known.beSure();
     return null;

@@ -116,11 +116,16 @@ public final class RevocationWire {
     return taken;
   }
 
-  /** What to add of a device's entries. All are judged by the list as it was before them. */
+  /**
+   * What to add of a device's entries. All are judged by the list as it was before them, less what
+   * the recovery key annuls among them.
+   */
   public static List<RevocationEntry> fromDevice(
       Revocations message, RevocationList list, Verifier verifier) {
     List<RevocationEntry> entries = entries(message, list);
-    entries.replaceAll(list::judged);
+    Predicate<RevocationEntry> annuls =
+        entry -> entry.content() instanceof RevocationEntry.Reinstate && list.lacks(entry);
+    entries.replaceAll(list.with(verified(entries, annuls, list, verifier))::judged);
     return verified(entries, list::lacks, list, verifier);
   }
 

@@ -30,7 +30,7 @@ class RevocationStoriesTest {
     revokeAnna();
     quay.upToDate(quay.admin);
     for (Server gateway : quay.world.servers) {
-      assertThat(turnsAnnaAway(gateway, this::isGossip)).as("node %d", gateway.node()).isTrue();
+      assertThat(turnsAnnaAway(gateway, this::spreadsEntries)).as("node %d", gateway.node()).isTrue();
     }
   }
 
@@ -44,7 +44,7 @@ class RevocationStoriesTest {
     quay.loses = (from, frame) -> false;
     quay.scheduler.sleep(10 * SECOND);
 
-    assertThat(turnsAnnaAway(replica, this::isGossip)).isTrue();
+    assertThat(turnsAnnaAway(replica, this::spreadsEntries)).isTrue();
     // The spare has spoken to nobody. The replicas refuse what it forwards, and then tell it.
     assertThat(turnsAnnaAway(spare, (from, frame) -> false)).isTrue();
   }
@@ -71,7 +71,7 @@ class RevocationStoriesTest {
 
     quay.loses = (from, frame) -> false;
     quay.upToDate(quay.admin);
-    assertThat(turnsAnnaAway(spare(), this::isGossip)).isTrue();
+    assertThat(turnsAnnaAway(spare(), this::spreadsEntries)).isTrue();
   }
 
   @Test
@@ -237,6 +237,11 @@ class RevocationStoriesTest {
     return frame.hasRevocations()
         && quay.world.tabletOf(from.program()) == null
         && quay.world.tabletOf(from.other().program()) == null;
+  }
+
+  /** Without these a node can learn nothing, but keeps its lease if it lacks nothing. */
+  private boolean spreadsEntries(Socket from, Frame frame) {
+    return isGossip(from, frame) && frame.getRevocations().getEntriesCount() > 0;
   }
 
   private static boolean touches(Socket socket, Server server) {

@@ -11,6 +11,7 @@ import org.blindrelay.reconcile.RevocationSync;
 import org.blindrelay.reconcile.RevocationWire;
 import org.blindrelay.wire.Frame;
 import org.blindrelay.wire.Refusal;
+import org.blindrelay.wire.Revocations;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,6 +30,7 @@ final class RevocationRound {
   private @Nullable Runnable afterComparison;
   private boolean level = true;
   private boolean failed;
+  private boolean differs;
   private boolean comparedAgain;
   private Predicate<Removals.Due> mayAsk = each -> false;
   private List<Removals.Due> due = List.of();
@@ -57,8 +59,11 @@ final class RevocationRound {
   private void compared(Frame last) {
     level = last.hasRevocations() && RevocationWire.isSame(store.list(), last.getRevocations());
     boolean gatewayIsOld = last.getRefusal().getReason() == Refusal.Reason.MALFORMED;
+    differs = last.hasRevocations() && !level;
     if (last.hasRevocations()) {
-      store.acked(unacked);
+      if (last.getRevocations().getDoubt() == Revocations.Doubt.SURE) {
+        store.acked(unacked);
+      }
     } else if (!unacked.isEmpty() || !gatewayIsOld) {
       failed = true;
       round.gatewayCutOff = true;
@@ -101,7 +106,9 @@ final class RevocationRound {
     if (!read.isEmpty() && store.unacked().isEmpty()) {
       store.level();
       mayAsk =
-          each -> read.contains(each.space()) || !round.host.following().isMember(each.space());
+          each ->
+              (read.contains(each.space()) || !round.host.following().isMember(each.space()))
+                  && (each.record() != null || !store.list().isRevokedOnlyHere(each.device()));
       due = removals.due();
       read.forEach(round.host.outbox().saved()::knewAllDecisions);
       due.removeIf(mayAsk.negate());
@@ -134,6 +141,10 @@ final class RevocationRound {
   /** Whether every revocation here is acked, and carried out as far as this device can. */
   boolean isSettled() {
     Removals removals = round.host.removals();
+    if (differs && !removals.due().isEmpty()) {
+      round.troubles.add("the cluster's list of revocations differs from this device's");
+      return false;
+    }
     return !failed
         && store.unacked().isEmpty()
         && (due.isEmpty()

@@ -27,7 +27,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * A device's copy of the revocation list. An entry of its own or from a shipmate counts at once,
  * but until it is acked the cluster has the last word on whether it is late. The cluster has none
- * on an entry that it brings after it has shown a whole list in which the issuer was shut out.
+ * on an entry that it brings after it has shown a whole list in which the issuer was shut out. Nor
+ * has it on one that it once acked: after a restore it may get that back too late.
  */
 public final class RevocationStore implements RevocationSync.Holder {
   private static final byte[] UNACKED = {'V', 'u'};
@@ -39,6 +40,7 @@ public final class RevocationStore implements RevocationSync.Holder {
   private static final byte[] WAS_LEVEL = {'V', 'w'};
 
   private static final byte[] LATE_HERE = {'V', 'l'};
+  private static final byte[] TIMELY_HERE = {'V', 't'};
 
   private final Holdings holdings;
   private final Engine engine;
@@ -58,7 +60,10 @@ public final class RevocationStore implements RevocationSync.Holder {
       unacked.addAll(idsUnder(UNACKED));
       recent.clear();
       recent.addAll(idsUnder(RECENT));
-      list = RevocationRows.load(engine, holdings.organization()).takingAsLate(idsUnder(LATE_HERE));
+      list =
+          RevocationRows.load(engine, holdings.organization())
+              .takingAsLate(idsUnder(LATE_HERE))
+              .takingAsTimely(idsUnder(TIMELY_HERE));
       if (engine.get(PRIVATE, WAS_LEVEL) == null) {
         list.entries().forEach(entry -> recent.add(entry.id()));
       }
@@ -124,13 +129,44 @@ public final class RevocationStore implements RevocationSync.Holder {
     List<Hash> late = new ArrayList<>();
     for (RevocationEntry entry : news) {
       RevocationEntry against = known.against(entry);
-      if (against != null && !recent.contains(against.id()) && grown.isInForce(against)) {
+      if (against != null
+          && !recent.contains(against.id())
+          && grown.isInForce(against)
+          && (unacked.contains(entry.id()) || !known.hasAsTimely(entry.id()))) {
         late.add(entry.id());
         put(batch, LATE_HERE, entry.id());
       }
     }
     add(news, batch);
     list = list().takingAsLate(late);
+    takeLateMarks(fromCluster);
+  }
+
+  /**
+   * Where the cluster has cause to call an acked entry late, takes its mark, so that the lists can
+   * agree. The entry counts here as it did before.
+   */
+  private void takeLateMarks(List<RevocationEntry> fromCluster) {
+    RevocationList known = list();
+    List<RevocationEntry> marked = new ArrayList<>(fromCluster);
+    marked.removeIf(entry -> !entry.isLate() || !known.marksOtherwise(entry));
+    if (marked.isEmpty()) {
+      return;
+    }
+    RevocationList theirs = known.asMarked();
+    marked =
+        RevocationWire.verified(
+            marked, entry -> theirs.against(entry) != null, known, holdings.verifier());
+    Batch batch = new Batch();
+    List<Hash> timely = new ArrayList<>();
+    for (RevocationEntry entry : marked) {
+      if (known.hasAsTimely(entry.id())) {
+        timely.add(entry.id());
+        put(batch, TIMELY_HERE, entry.id());
+      }
+    }
+    add(marked, batch);
+    list = list().takingAsTimely(timely);
   }
 
   /** Takes the entry with which a gateway has turned this device away, if there is one. */

@@ -42,7 +42,10 @@ final class Suspects {
     return suspects;
   }
 
-  /** The entries that clear those whom the directory lists, and report those that it has as cut. */
+  /**
+   * The entries that clear those whom the directory lists, report those that it has as cut, and
+   * repeat the saved revocations that a restored cluster takes for late.
+   */
   List<RevocationEntry.Content> verdicts() {
     Set<Hash> cleared = new TreeSet<>();
     Set<PublicKey> reported = new TreeSet<>();
@@ -59,6 +62,7 @@ final class Suspects {
     List<RevocationEntry.Content> verdicts = new ArrayList<>();
     cleared.forEach(subject -> verdicts.add(new RevocationEntry.Vouch(subject)));
     reported.forEach(device -> verdicts.add(RevocationEntry.Revoke.report(device)));
+    verdicts.addAll(list().toRepeat(workspace.identity.id()));
     return verdicts;
   }
 
