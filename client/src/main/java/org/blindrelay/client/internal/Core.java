@@ -332,6 +332,7 @@ public final class Core implements LoopHost {
         () -> {
           workspace().documents.seal();
           workspace().directory.share();
+          workspace().spaces.catchUp(); // A grant may need further records for its keys.
         });
   }
 

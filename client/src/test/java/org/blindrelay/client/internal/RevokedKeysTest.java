@@ -82,6 +82,26 @@ class RevokedKeysTest {
   }
 
   @Test
+  void theyAreAllThereOnceTheGranterHasSealedItsWorkForAFileOrAShipmate() {
+    List<Core> crew = new ArrayList<>();
+    for (int i = 0; i < 20; i++) {
+      crew.add(office.member("writer-" + i, Role.WRITER));
+    }
+    office.enrol("gone");
+    Office.revoke(office.admin, "gone");
+    crew.forEach(writer -> Office.inform(office.admin, writer));
+    List<Hash> epochs = crew.stream().map(writer -> office.context(writer).epoch()).toList();
+    crew.forEach(writer -> office.carry(writer, office.admin));
+    Core newcomer = office.enrol("newcomer");
+    office.admin.grant(office.space, Map.of("newcomer", Role.READER));
+
+    office.admin.seal();
+    office.carry(office.admin, newcomer);
+
+    assertThat(epochs).allMatch(epoch -> office.hasKey(newcomer, epoch));
+  }
+
+  @Test
   void anAdministratorInDoubtGetsNoKeyOfANewSpace() {
     Core doubted = office.administrator("doubted");
     Core revoked = office.administrator("revoked");
