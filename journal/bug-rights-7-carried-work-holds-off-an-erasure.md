@@ -6,7 +6,7 @@ The tester of rights found this. It had read a shipmate's file, and so kept the 
 
 **Cause.** What shipmates give a device counts as unsent until it has receipts, and a revoked device can get none.
 
-**Fix.** Only its own edits and decisions hold off that erasure. It could hand on nothing anyway.
+**Fix.** Only its own edits and decisions hold off that erasure. It could hand on nothing, unless it were reinstated.
 
 **Cost.** If the shipmate is lost too before it syncs, the last copy of its work may be erased.
 

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Objects;
 import org.blindrelay.access.Organization;
 import org.blindrelay.format.BlindrelayException;
+import org.blindrelay.membership.Trouble;
 import org.blindrelay.server.ClusterLayout;
 import org.blindrelay.server.LocalCluster;
 import org.blindrelay.transport.Addresses;
@@ -101,8 +102,13 @@ final class ClusterCommand {
               LocalCluster.Options.defaults());
     }
     cluster.up();
+    boolean waits = cluster.awaitsAdministrator();
+    if (waits) {
+      Trouble wait = Trouble.awaitingAdministrator(cluster.map());
+      Output.warn("no device is served yet: " + wait.reason() + ". Now " + wait.remedy() + ".");
+    }
     Output.note(
-        ("All " + cluster.present().size() + " nodes are serving. ")
+        ("All " + cluster.present().size() + " nodes are " + (waits ? "running. " : "serving. "))
             + ("Stop them with: blindrelay cluster down --dir " + dir.path));
   }
 

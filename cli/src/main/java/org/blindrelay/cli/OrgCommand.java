@@ -82,7 +82,10 @@ final class OrgCommand {
   void revoke(
       @Parameters(paramLabel = "DEVICE", description = "Its name.") String name,
       @Mixin Removal removal,
-      @Option(names = "--force", description = "With --erase: erase its unsent work too.")
+      @Option(
+              names = "--force",
+              description =
+                  "With --erase: erase its own unsent work too. Its copies of shipmates' go either way.")
           boolean force) {
     if (force && !removal.erase) {
       throw new BlindrelayException("--force goes with --erase.");

@@ -23,6 +23,7 @@ import org.blindrelay.client.OrganizationView;
 import org.blindrelay.client.Space;
 import org.blindrelay.client.internal.Names;
 import org.blindrelay.format.BlindrelayException;
+import org.blindrelay.format.PublicKey;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -37,6 +38,8 @@ import picocli.CommandLine.Parameters;
           + " A device may have several rows. Nobody is removed. A row that would undo a removal, promotion or demotion is skipped, so running it again is harmless."
     })
 final class RosterCommand implements Callable<Integer> {
+  private static final String OWN_ROLE = "a device cannot change its own role.";
+
   @Parameters(paramLabel = "FILE", description = "The roster.")
   Path file;
 
@@ -157,7 +160,7 @@ final class RosterCommand implements Callable<Integer> {
 
   /** Returns the rows that are left. */
   private List<Row> skipRevoked(Device device, List<Row> rows) {
-    Set<String> revoked = RosterGuard.revoked(device, requests);
+    Set<String> revoked = RosterGuard.revoked(device, rows, requests);
     requests.keySet().removeAll(revoked);
     roles.values().forEach(members -> members.keySet().removeAll(revoked));
     roles.values().removeIf(Map::isEmpty);
@@ -191,13 +194,24 @@ final class RosterCommand implements Callable<Integer> {
   }
 
   private void checkAgainst(Device device, Map<String, Space> spaces, List<Row> rows) {
-    Set<String> checkedDevices = new HashSet<>(requests.keySet());
+    Map<String, PublicKey> ids = new HashMap<>();
+    requests.forEach((name, request) -> ids.put(name, RosterGuard.requester(request)));
+    Map<Map.Entry<String, PublicKey>, Role> given = new HashMap<>();
     Set<String> checkedSpaces = new HashSet<>();
     for (Row row : rows) {
       try {
-        check(!row.device().equals(device.name()), "a device cannot change its own role.");
-        if (checkedDevices.add(row.device())) {
-          device.organization().device(row.device());
+        check(!row.device().equals(device.name()), OWN_ROLE);
+        PublicKey id =
+            ids.computeIfAbsent(row.device(), name -> device.organization().device(name).id());
+        check(!id.equals(device.id()), OWN_ROLE);
+        Role role = row.role();
+        check(
+            role == null || given.computeIfAbsent(Map.entry(row.space(), id), key -> role) == role,
+            "an earlier row gives the same device another role there.");
+        if (!row.fingerprint().isEmpty() && !requests.containsKey(row.device())) {
+          FingerprintCheck.require(
+              row.fingerprint(),
+              device.core().with(parts -> parts.administration().fingerprint(row.device())));
         }
         if (!row.space().isEmpty() && checkedSpaces.add(row.space())) {
           checkSpace(row.space(), spaces.get(row.space()));

@@ -1,8 +1,11 @@
 package org.blindrelay.cli;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.groupingBy;
 
+import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -15,6 +18,7 @@ import org.blindrelay.client.EnrolledDevice;
 import org.blindrelay.client.Space;
 import org.blindrelay.client.internal.Core;
 import org.blindrelay.client.internal.EnrolmentRequest;
+import org.blindrelay.client.internal.Names;
 import org.blindrelay.format.PublicKey;
 import org.jspecify.annotations.Nullable;
 
@@ -22,25 +26,29 @@ import org.jspecify.annotations.Nullable;
 final class RosterGuard {
   private RosterGuard() {}
 
-  /** The names that mean a revoked device, and not a replacement that has its name. */
-  static Set<String> revoked(Device administrator, Map<String, String> requests) {
+  /** The rows' names that mean a revoked device, and not a replacement that has its name. */
+  static Set<String> revoked(Device administrator, List<Row> rows, Map<String, String> requests) {
+    Map<String, List<EnrolledDevice>> byName =
+        administrator.organization().devices().stream().collect(groupingBy(EnrolledDevice::name));
     Set<String> revoked = new HashSet<>();
-    Set<String> standing = new HashSet<>();
-    Set<PublicKey> revokedIds = new HashSet<>();
-    for (EnrolledDevice device : administrator.organization().devices()) {
-      if (device.revoked()) {
-        revoked.add(device.name());
-        revokedIds.add(device.id());
-      } else {
-        standing.add(device.name());
+    for (Row row : rows) {
+      String request = requests.get(row.device());
+      List<EnrolledDevice> meant =
+          new ArrayList<>(byName.getOrDefault(Names.base(row.device()), List.of()));
+      meant.removeIf(
+          device ->
+              request == null
+                  ? !Names.fits(row.device(), device.id())
+                  : !device.id().equals(requester(request)));
+      if (!meant.isEmpty() && meant.stream().allMatch(EnrolledDevice::revoked)) {
+        revoked.add(row.device());
       }
     }
-    revoked.removeIf(
-        name ->
-            requests.containsKey(name)
-                ? !revokedIds.contains(EnrolmentRequest.fromJson(requests.get(name)).keys().id())
-                : standing.contains(name));
     return revoked;
+  }
+
+  static PublicKey requester(String request) {
+    return EnrolmentRequest.fromJson(request).keys().id();
   }
 
   /** The decision that giving the row's role would undo, if any. */

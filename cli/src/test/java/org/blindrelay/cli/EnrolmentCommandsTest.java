@@ -37,6 +37,25 @@ class EnrolmentCommandsTest {
   }
 
   @Test
+  void startingARestoredClusterSaysThatItAwaitsAnAdministrator() throws IOException {
+    shell = new Shell(dir);
+    shell.ok(Harbour.example());
+    String said =
+        ok(
+            """
+            for n in 0 1 2; do blindrelay backup create --dir c/node-$n --to backup-$n; done >&2
+            blindrelay cluster down --dir c
+            for n in 0 1 2; do
+              rm -r c/node-$n
+              blindrelay backup restore --dir c/node-$n --from backup-$n
+            done >&2
+            blindrelay backup confirm --dir c/node-0 >&2
+            blindrelay cluster up --dir c 2>&1
+            """);
+    assertThat(said).contains("administrator").doesNotContain("are serving");
+  }
+
+  @Test
   void aRosterRunAgainUndoesNoDecisionUnlessAsked() {
     shell = new Shell(dir);
     ok("as admin org create Tidewater > org.json");
@@ -103,6 +122,41 @@ class EnrolmentCommandsTest {
 
     ok("as spare device request lost > lost.json; as admin roster crew.csv --invites invites");
     assertThat(ok("as admin space members aurora")).containsPattern("lost +writer");
+  }
+
+  @Test
+  void aRosterChecksARowByTheDeviceThatItMeans() {
+    shell = new Shell(dir);
+    ok(
+        """
+        as admin org create Tidewater > org.json
+        echo device,request > crew.csv
+        for t in gone hire; do as $t device request $t > $t.json 2> $t.said; echo $t,$t.json >> crew.csv; done
+        as admin roster crew.csv --invites invites
+        as admin org revoke gone --offline
+        as admin device list > devices
+        """);
+    String roster =
+        """
+        id() { grep "^$1" devices | grep -oE '[0-9a-f]{8}' | sed -n 1p; }
+        roster() {
+          printf '%s\\n' device,space,role,fingerprint "$@" > crew.csv
+          as admin roster crew.csv --create-spaces
+        }
+        """;
+    String hires = lastFingerprint(ok("cat hire.said"));
+    String another = lastFingerprint(ok("cat gone.said"));
+
+    fails(roster + "roster hire,aurora,admin," + another, "line 2", "swapped");
+    fails(roster + "roster hire~$(id hire),aurora,admin, hire,aurora,reader,", "another role");
+    assertThat(
+            ok(
+                roster
+                    + "roster gone~$(id gone),aurora,writer, hire,aurora,reader,"
+                    + hires
+                    + " 2>&1"))
+        .contains("was revoked, so the row was skipped");
+    assertThat(ok("as admin space members aurora")).containsPattern("hire +reader");
   }
 
   @Test

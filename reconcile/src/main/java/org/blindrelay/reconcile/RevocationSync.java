@@ -10,8 +10,8 @@ import org.blindrelay.wire.Revocations;
 
 /**
  * Brings the revocation list of a device or a node level with that of one node. It sends what it
- * knows to be new, then asks for what it lacks, then sends what the other lacks, then asks how
- * that was judged. It stops as soon as the lists are the same.
+ * knows to be new, then asks for what it lacks, then sends what the other lacks, then asks how that
+ * was judged. It stops as soon as the lists are the same.
  */
 public final class RevocationSync {
   /** The side that asks. */

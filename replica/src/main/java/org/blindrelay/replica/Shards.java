@@ -34,10 +34,12 @@ import org.blindrelay.replica.PartitionReport.Phase;
 import org.blindrelay.replica.scrub.ScrubPolicy;
 import org.blindrelay.wire.Ask;
 import org.blindrelay.wire.Frame;
+import org.blindrelay.wire.NodeStatus;
 import org.blindrelay.wire.Pulse;
 import org.blindrelay.wire.Read;
 import org.blindrelay.wire.Refusal;
 import org.blindrelay.wire.Release;
+import org.blindrelay.wire.Revocations;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -217,8 +219,10 @@ public final class Shards {
       } else if (frame.hasRelease()) {
         concerned(frame.getRelease()).forEach(shard -> shard.offer(frame, unused -> {}));
       } else if (frame.hasInspect() && frame.getInspect().getSpace().isEmpty()) {
-        reply.accept(
-            Frame.newBuilder().setNodeStatus(standing.status(frame.getInspect().getVotesInList())));
+        NodeStatus.Builder status =
+            standing.status(frame.getInspect().getVotesInList()).toBuilder()
+                .setRevocationsFromBackup(revocations.doubt() == Revocations.Doubt.RESTORED);
+        reply.accept(Frame.newBuilder().setNodeStatus(status));
       } else if (frame.hasInspect()) {
         owner(Shard.spaceOf(frame))
             .offer(frame, found -> reply.accept(found.mergeNodeStatus(standing.status(List.of()))));

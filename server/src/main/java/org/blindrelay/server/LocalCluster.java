@@ -244,6 +244,12 @@ public final class LocalCluster {
     await(node, limit, caughtUp, "has not caught up, which needs its peers");
   }
 
+  /** Whether, after {@link #up}, it serves no device until an administrator has synced. */
+  public boolean awaitsAdministrator() {
+    return forAll(node -> Optional.ofNullable(ask(node, STATUS_LIMIT))).stream()
+        .anyMatch(status -> status.filter(NodeStatus::getRevocationsFromBackup).isPresent());
+  }
+
   /** Stops every node gracefully. */
   public void down() {
     forAll(

@@ -30,7 +30,9 @@ class RevocationStoriesTest {
     revokeAnna();
     quay.upToDate(quay.admin);
     for (Server gateway : quay.world.servers) {
-      assertThat(turnsAnnaAway(gateway, this::spreadsEntries)).as("node %d", gateway.node()).isTrue();
+      assertThat(turnsAnnaAway(gateway, this::spreadsEntries))
+          .as("node %d", gateway.node())
+          .isTrue();
     }
   }
 

@@ -228,6 +228,18 @@ class SavedStoriesTest {
   }
 
   @Test
+  void anErasureSaysHowManyChangesWereNotKnownToBeSaved() {
+    quay.edit(quay.ben, space, 2);
+    quay.meet(quay.ben, quay.anna);
+    core(quay.admin).with(parts -> parts.revoker().revoke(quay.anna.name, Erase.UNLESS_UNSENT));
+    quay.upToDate(quay.admin);
+    quay.sync(quay.anna);
+
+    assertThat(anna.<List<String>>with(parts -> parts.erasure().obeyRemovals()))
+        .anyMatch(one -> one.contains("may be unsaved (2)") && one.contains(quay.ben.name));
+  }
+
+  @Test
   void aForcedOrderToEraseNamesIt() {
     assertThat(revokeAnnaAfterSheRemovesBen(Erase.ALWAYS))
         .anyMatch(one -> one.contains("erased"))

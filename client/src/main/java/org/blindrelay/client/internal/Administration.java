@@ -135,6 +135,13 @@ public final class Administration {
     return active(name).view();
   }
 
+  /** That of the request by which a device was enrolled. */
+  public String fingerprint(String name) {
+    directory.requireAdministrator();
+    DirectoryEntry entry = active(name);
+    return new EnrolmentRequest(entry.name(), entry.keys()).fingerprint();
+  }
+
   public boolean holdsRecoveryKey() {
     return workspace.identity.recoveryKey() != null;
   }

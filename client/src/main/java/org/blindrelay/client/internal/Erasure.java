@@ -4,6 +4,9 @@ import static org.blindrelay.store.Engine.Table.PRIVATE;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
 import org.blindrelay.access.AccessRecord;
 import org.blindrelay.access.Action;
 import org.blindrelay.access.RevocationEntry;
@@ -80,12 +83,31 @@ public final class Erasure {
               || (wasRemoved(state) && isOrdered(state.id(), workspace.identity.id()));
       if (ordered && (asked == Erase.ALWAYS || isAllSent(state.id(), asked != Erase.NO))) {
         warnings.addAll(RevocationNotices.ofUnsavedRemovals(workspace, state));
+        String unsaved = ofUnsavedChanges(state);
         erase(state.id(), true);
         warnings.add(
-            "This device was removed from " + state.label() + ", and erased it as was asked.");
+            ("This device was removed from " + state.label() + ", and erased it as was asked.")
+                + unsaved);
       }
     }
     return warnings;
+  }
+
+  private String ofUnsavedChanges(SpaceState state) {
+    long changes = unsavedChanges(state.id());
+    if (changes == 0) {
+      return "";
+    }
+    Set<String> authors = new TreeSet<>();
+    workspace.outbox.saved().unsavedPositions(state.id()).stream()
+        .mapToObj(position -> LateBundles.authorOf(workspace.holdings.item(state.id(), position)))
+        .filter(Objects::nonNull)
+        .forEach(author -> authors.add(workspace.keyring.deviceName(state.id(), author)));
+    if (changesOutsideBundles(state.id()) > 0) {
+      authors.add(workspace.identity.name());
+    }
+    return (" It held changes that may be unsaved (" + changes + "), by ")
+        + (String.join(", ", authors) + ".");
   }
 
   /** Whether the space was erased here, and this device has not become a member again. */

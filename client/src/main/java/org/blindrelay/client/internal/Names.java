@@ -82,12 +82,16 @@ public final class Names {
     return normalized(at < 0 ? reference : reference.substring(0, at));
   }
 
+  /** Whether the reference has no qualifier, or one with which the id starts. */
+  public static boolean fits(String reference, PublicKey id) {
+    int at = reference.indexOf(QUALIFIER);
+    return at < 0 || id.toString().startsWith(reference.substring(at + 1));
+  }
+
   /** Which of the devices with the reference's name it means, or null if none. */
   static @Nullable PublicKey pick(String reference, Collection<PublicKey> namesakes) {
-    int at = reference.indexOf(QUALIFIER);
-    String start = at < 0 ? "" : reference.substring(at + 1);
     List<PublicKey> matches = new ArrayList<>(new TreeSet<>(namesakes));
-    matches.removeIf(id -> !id.toString().startsWith(start));
+    matches.removeIf(id -> !fits(reference, id));
     if (matches.size() > 1) {
       String choices =
           matches.stream()

@@ -24,8 +24,8 @@ final class RevocationNotices {
       return;
     } else if (list.isRevoked(self)) {
       notices.add(
-          "This device was revoked. It keeps what it has until 'space erase', and can neither"
-              + " change nor sync anything.");
+          "This device was revoked. It keeps what it has until 'space erase', unless it was asked to"
+              + " erase it, and can neither change nor sync anything.");
       reportUnsentDecisions(workspace, notices);
       return;
     } else if (workspace.revoker().isShutOut()) {
