@@ -11,6 +11,51 @@ import org.openqa.selenium.interactions.Actions;
 /** Each key and tap acts on what the user saw, whatever has moved or arrived meanwhile. */
 class SlipsTest extends OpenSurvey {
   @Test
+  void keysThatWaitForAnUndoGoWhereTheyWereTyped() {
+    typeBehindAStalledUndo("field.setSelectionRange(0, 3);");
+    eventually(() -> assertThat(value(browser.field("/notes"))).contains("?"));
+    ship.resume();
+    eventually(() -> assertThat(stored("/notes")).isEqualTo("Bow sound. Stern dry.?"));
+  }
+
+  @Test
+  void keysThatWaitForAnUndoOutliveThePage() {
+    typeBehindAStalledUndo("location.href = 'about:blank';");
+    eventually(() -> assertThat(browser.driver.getCurrentUrl()).isEqualTo("about:blank"));
+    ship.resume();
+    openTheApp();
+    eventually(() -> assertThat(stored("/notes")).isEqualTo("Bow sound. Stern dry.?"));
+  }
+
+  /** In one script, so that the next thing happens before the keys' wait can run out. */
+  private void typeBehindAStalledUndo(String next) {
+    typeAndAwait();
+    awaitStored();
+    ship.pause();
+    browser.driver.executeScript(
+        """
+        const field = document.activeElement;
+        const input = (inputType, data) =>
+          field.dispatchEvent(
+            new InputEvent('beforeinput', { inputType, data, cancelable: true, bubbles: true }));
+        input('historyUndo');
+        input('insertText', '?');
+        """
+            + next);
+  }
+
+  @Test
+  void typingLeavesOtherKindsOfLineEndAlone() {
+    ship.theirs(SURVEY).edit(edit -> edit.set("/notes", "Bow.\r\nFrame.\rTank.\r\nStern."));
+    ship.meet();
+    eventually(() -> assertThat(value(browser.field("/notes"))).endsWith("Stern."));
+    ship.theirs(SURVEY).edit(edit -> edit.splice("/notes", 12, 0, " Pitted."));
+    typeAndAwait();
+    ship.meet();
+    assertThat(stored("/notes")).isEqualTo("Bow.\r\nFrame. Pitted.\rTank.\r\nStern.!");
+  }
+
+  @Test
   void theCaretStaysBehindTheUsersOwnLettersBesideEqualOnesOfAShipmate() {
     WebElement notes = browser.field("/notes");
     // The order of two letters typed at one place is by chance, so it is tried several times.

@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
@@ -30,8 +31,7 @@ class StrandedDraftsTest extends OpenSurvey {
   @Test
   void aClosedPagesWorkIsFetchedOnceItsPortIsFreeThoughTheAppHasRestartedAgain()
       throws IOException {
-    addPhotos(List.of(Files.writeString(dir.resolve("keel.raw"), "Keel")));
-    eventually(() -> assertThat(askTheKeeperForIds()).hasSize(2));
+    keepAPhoto();
     browser.driver.get("about:blank");
     try (ServerSocket unused = occupyThePort()) {
       ship.serve();
@@ -40,9 +40,12 @@ class StrandedDraftsTest extends OpenSurvey {
       openTheApp();
       browser.press("Annual survey");
       assertThat(value(browser.field("/notes"))).doesNotContain("Keel");
+      browser.awaitText(".unsent-warning", "port " + port);
+      browser.awaitText(".sync", "edits may be missing");
     }
     browser.awaitText(".photo", "keel.raw");
     assertThat(stored("/notes")).isEqualTo(TYPED);
+    eventually(() -> assertThat(browser.find(".sync").getText()).doesNotContain("missing"));
     eventually(() -> assertThat(isFree()).isTrue());
   }
 
@@ -83,6 +86,33 @@ class StrandedDraftsTest extends OpenSurvey {
     awaitStored();
     assertThat(stored("/notes")).isEqualTo(TYPED);
     typeAndAwait();
+  }
+
+  @Test
+  void aPhotoWhoseFileHasGoneIsSentFromTheBrowsersCopy() throws IOException {
+    Path file = keepAPhoto();
+    Files.delete(file);
+    ship.serve();
+    browser.awaitText(".photo", "keel.raw");
+    awaitStored();
+  }
+
+  @Test
+  void aPhotoWithNeitherFileNorCopyIsNamedAtOnceAndHoldsNothingUp() throws IOException {
+    Files.delete(keepAPhoto());
+    clear("indexeddb");
+    browser.awaitText(".unsent-list", "Neither the file of keel.raw");
+    eventually(() -> assertThat(browser.field("/notes").isEnabled()).isTrue());
+    ship.serve();
+    awaitStored();
+    assertThat(stored("/notes")).isEqualTo(TYPED);
+  }
+
+  private Path keepAPhoto() throws IOException {
+    Path file = Files.writeString(dir.resolve("keel.raw"), "Keel");
+    addPhotos(List.of(file));
+    eventually(() -> assertThat(askTheKeeperForIds()).hasSize(2));
+    return file;
   }
 
   private void clear(String types) {

@@ -31,9 +31,12 @@ class AppDemoTest {
         play(browser);
         Caller tablet = new Caller(Path.of(URI.create(page)).resolveSibling("tablet-1"));
         assertThat(tablet.ok("POST", "/v1/sync", "").get("up_to_date").getAsBoolean()).isTrue();
+        browser.awaitText(".state", "Saved");
       } finally {
         demo.process().destroy();
       }
+      browser.awaitText(".sync", "App not running");
+      assertThat(browser.find(".report").getText()).doesNotContain("Saved");
       assertThat(demo.await().err()).doesNotContain("Exception");
     }
     assertThat(dir.resolve("tmp")).isEmptyDirectory();

@@ -152,6 +152,9 @@ public interface Document {
   /** Takes back any of this device's changes, such as a burst of keystrokes, as one change. */
   Hash undo(Collection<Hash> changes);
 
+  /** The same for an undo that may be sent again: each call with this id returns its one change. */
+  Hash undo(Collection<Hash> changes, String id);
+
   /** Takes back the latest undo. Any other edit by this device ends the chance to. */
   Hash redo();
 
@@ -170,6 +173,9 @@ public interface Document {
    * is refused if the conflict has been settled, or has changed, since it was listed.
    */
   Hash resolve(String conflict, int choice);
+
+  /** The same for a choice that may be sent again: each call with this id returns its one change. */
+  Hash resolve(String conflict, int choice, String id);
 
   /**
    * Names the present version: the changes that no other follows and, if edits before them are or

@@ -186,10 +186,14 @@ final class DocumentRoutes {
   private Written resolve(Call call) throws IOException {
     Document document =
         targets.document(call).isDeleted() ? targets.document(call) : targets.existing(call);
-    Fields body = call.fields("conflict", "choice");
+    Fields body = call.fields("conflict", "choice", "id");
     body.required("choice");
     int choice = body.number("choice", 0, 999_999_999, 0);
-    return new Written(document.resolve(body.requiredText("conflict"), choice));
+    String conflict = body.requiredText("conflict");
+    return new Written(
+        body.text("id")
+            .map(id -> document.resolve(conflict, choice, id))
+            .orElseGet(() -> document.resolve(conflict, choice)));
   }
 
   private Admitted admit(Call call) {
@@ -206,7 +210,14 @@ final class DocumentRoutes {
 
   private Written undo(Call call) throws IOException {
     Document document = targets.document(call);
-    Optional<List<Hash>> changes = call.fields("changes").texts("changes").map(Targets::changes);
+    Fields body = call.fields("changes", "id");
+    Optional<List<Hash>> changes = body.texts("changes").map(Targets::changes);
+    Optional<String> id = body.text("id");
+    if (id.isPresent()) {
+      List<Hash> named =
+          changes.orElseThrow(() -> HttpError.badRequest("\"id\" needs \"changes\"; add them"));
+      return new Written(document.undo(named, id.get()));
+    }
     return new Written(changes.isEmpty() ? document.undo() : document.undo(changes.get()));
   }
 }

@@ -42,6 +42,8 @@ enum Rows {
   PREVIEW("sp"),
   /** A document and an undo or redo of this device's, to the changes that it took back. */
   REVERSAL("du"),
+  /** A document and the hash of an undo or a choice that came with an id, to its change. */
+  REQUEST("dq"),
   /**
    * A document in which this device has settled a conflict, gone back or corrected. A change's id
    * may follow.

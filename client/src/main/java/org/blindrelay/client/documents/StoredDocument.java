@@ -233,6 +233,12 @@ final class StoredDocument implements Document {
   }
 
   @Override
+  public Hash undo(Collection<Hash> changes, String id) {
+    Encoder request = new Encoder().string(id).string("undo").ids(changes);
+    return locked(() -> Tries.once(source(), request, () -> undo(changes)));
+  }
+
+  @Override
   public Hash redo() {
     return reverse(UndoLog::nextRedo, quoted() + " has no undo since its last edit here to redo");
   }
@@ -300,6 +306,12 @@ final class StoredDocument implements Document {
           documents.crossedUndos.chose(address());
           return change;
         });
+  }
+
+  @Override
+  public Hash resolve(String conflict, int choice, String id) {
+    Encoder request = new Encoder().string(id).string(conflict).fixed(choice, Integer.BYTES);
+    return locked(() -> Tries.once(source(), request, () -> resolve(conflict, choice)));
   }
 
   /** In pieces, if the chosen value is too large for one change. */

@@ -1,5 +1,11 @@
 package org.blindrelay.client.documents;
 
+import static org.blindrelay.store.Engine.Table.PRIVATE;
+
+import java.util.function.Supplier;
+import org.blindrelay.format.Encoder;
+import org.blindrelay.store.Batch;
+import org.blindrelay.store.Engine;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -53,6 +59,19 @@ final class Tries {
           }
         });
     return found.stream().findFirst();
+  }
+
+  /** Makes a write that names no version, unless a row says that this very request has made it. */
+  static Hash once(DocumentSource source, Encoder request, Supplier<Hash> write) {
+    Engine engine = source.shared.holdings().store().engine();
+    byte[] key = Rows.REQUEST.key(source.address).id(request.hash()).toBytes();
+    byte[] made = engine.get(PRIVATE, key);
+    if (made != null) {
+      return Hash.fromBytes(made);
+    }
+    Hash change = write.get();
+    engine.write(new Batch().put(PRIVATE, key, change.toBytes()));
+    return change;
   }
 
   private static boolean isSameWrite(Change ours, Change other) {

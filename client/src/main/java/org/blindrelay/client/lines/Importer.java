@@ -37,14 +37,17 @@ public final class Importer {
 
   private record Ready(long line, WholeDocument document, List<Consumer<Transaction>> edits) {}
 
+  private record Target(WholeDocument document, boolean isRenamed) {}
+
   private final Core core;
   private final Hash space;
   private final ImportOptions options;
   private final LineReader lines;
 
-  /** The lines' names as they are given, and the documents that those have gone to. */
+  /** The lines' names as they are given. */
   private final SeenNames names = new SeenNames();
 
+  /** The documents that they have gone to. The number of a line that was renamed is negated. */
   private final SeenNames targets = new SeenNames();
 
   private final List<Ready> batch = new ArrayList<>();
@@ -135,11 +138,18 @@ public final class Importer {
         first == 0, "line " + first + " has the name '" + form.name() + "' too; keep one");
     int length = lines.length();
     Json.checkNesting(form.value());
-    WholeDocument document = documentFor(form.name(), number);
+    Target target = targetFor(form.name(), number);
+    WholeDocument document = target.document;
     JsonObject present = document.value();
-    if (!options.replace() && document.wasWritten()) {
+    if ((target.isRenamed || !options.replace()) && document.wasWritten()) {
+      boolean isThere =
+          present != null && Json.equal(present, form.value()) && hasAttachments(document, form);
       FormatException.check(
-          present != null && Json.equal(present, form.value()) && hasAttachments(document, form),
+          isThere || !target.isRenamed,
+          ("an earlier line has the name '" + form.name() + "' in another spelling, and '")
+              + (document.spelling() + "' is another document; rename the line"));
+      FormatException.check(
+          isThere,
           ("document '" + form.name() + (present == null ? "' was deleted" : "' differs"))
               + " on this device; rename the line, or let it replace the document (--replace)");
       unchanged++;
@@ -160,12 +170,19 @@ public final class Importer {
   }
 
   /** Names that differ only in spelling may mean one document. The later one gets a number. */
-  private WholeDocument documentFor(String name, long line) throws IOException {
+  private Target targetFor(String name, long line) throws IOException {
     WholeDocument document = new WholeDocument(core, space, name);
-    for (int number = 2; targets.putIfAbsent(document.spelling(), line) != 0; number++) {
-      document = new WholeDocument(core, space, numbered(name, number));
+    long taker = targets.putIfAbsent(document.spelling(), line);
+    FormatException.check(
+        taker >= 0,
+        ("line " + -taker + " has a name in a second spelling, and so is written as '" + name)
+            + "'; rename that line");
+    int number = 1;
+    while (taker != 0) {
+      document = new WholeDocument(core, space, numbered(name, ++number));
+      taker = targets.putIfAbsent(document.spelling(), -line);
     }
-    return document;
+    return new Target(document, number > 1);
   }
 
   private static String numbered(String name, int number) {

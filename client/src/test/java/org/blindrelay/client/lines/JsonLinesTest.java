@@ -100,6 +100,19 @@ class JsonLinesTest {
   }
 
   @Test
+  void aSecondSpellingNeverTakesAnotherDocumentsName() {
+    String both = "{\"id\":\"10\u03a9\",\"n\":1}\n{\"id\":\"10\u2126\",\"n\":2}\n";
+    to.document("10\u03a9~2").put("{\"n\":3}");
+    assertThat(load(both, PLAIN.withReplace(true)).problems().toString())
+        .contains("line=2", "is another document");
+    assertThat(to.document("10\u03a9~2").json()).contains("\"n\":3");
+
+    String three = (both + "{\"id\":\"10\u03a9~2\",\"n\":3}\n").replace("10", "20");
+    assertThat(load(three, PLAIN).problems().toString()).contains("line=3", "rename that line");
+    assertThat(to.documents()).doesNotContain("20\u03a9~2~2");
+  }
+
+  @Test
   void noWholeBlocksOfAnExportPassForAllOfIt() {
     // Lines of 64 bytes would each end a block in their turn.
     String line = "{\"name\":\"%04d\",\"value\":{\"t\":\"" + "x".repeat(31) + "\"}}\n";

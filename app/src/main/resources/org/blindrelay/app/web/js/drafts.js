@@ -78,7 +78,7 @@ export class Draft {
   async save(unsent) {
     const version = ++this.#version;
     this.#isSaving = true;
-    const photos = unsent.writes.flatMap((write) => write.photo ?? []);
+    const photos = photosOf(unsent.writes);
     const added = photos.filter((photo) => photo.file && !this.#files.has(photo.id));
     added.forEach((photo) => (photo.id ??= `${this.#id}/${crypto.randomUUID()}`));
     const record = askKeeper('put', this.#id, new Blob([JSON.stringify(pack(unsent))]));
@@ -105,6 +105,17 @@ export class Draft {
     return true;
   }
 
+  /** Those of the photos that neither their file nor the storage can give any more. */
+  async lostAmong(photos) {
+    // With a file's id, the question waits for the files that are being stored.
+    const ids = await askKeeper('ids', `${this.#id}/`).catch(() => null);
+    const lost = [];
+    for (const photo of ids ? photos : []) {
+      if (!ids.includes(photo.id) && !(await isReadable(photo.file?.slice(0, 1)))) lost.push(photo);
+    }
+    return lost;
+  }
+
   /** Waits for the edits to be stored, but no longer than a browser that works would take. */
   caughtUp() {
     return within(PATIENCE_MS, this.#record).catch(() => {});
@@ -128,10 +139,26 @@ export class Draft {
   }
 }
 
-/** A waiting photo's bytes, or null if the browser died before it had stored them all. */
+/** The photos that a draft of these writes must keep. */
+export function photosOf(writes) {
+  return writes.flatMap(({ photo }) => (photo && !photo.isLost ? photo : []));
+}
+
+/** A waiting photo's bytes, or null if its file is gone and the browser has not stored them all. */
 export async function contentOf({ file, id, size }) {
-  const blob = file ?? (await askKeeper('get', id));
+  const blob = (await isReadable(file)) ? file : await askKeeper('get', id);
   return blob?.size < size ? null : blob;
+}
+
+/** A picked file is not, once it is changed or its card is taken out. */
+function isReadable(file) {
+  return file
+    ?.stream()
+    .pipeTo(new WritableStream())
+    .then(
+      () => true,
+      () => false,
+    );
 }
 
 /** Writes share their bases and steps, so JSON has those in a table. */

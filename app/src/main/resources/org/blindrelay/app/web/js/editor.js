@@ -5,12 +5,12 @@
 // page merges nothing: it takes the device's version only while it has no edit of its own to send.
 
 import { call, path } from './api.js';
-import { Draft } from './drafts.js';
+import { Draft, photosOf } from './drafts.js';
 import { Outbox } from './outbox.js';
 import { apply, isObject, parentOf, valueAt } from './patch.js';
 import { Steps } from './steps.js';
-import { spliceBetween } from './text.js';
-import { pinned, send } from './writes.js';
+import { spliceFromField } from './text.js';
+import { aboutLostPhoto, pinned, send } from './writes.js';
 
 // A change holds 192 KiB, so a long paste goes as several.
 const MAX_SPLICE_CODE_POINTS = 8000;
@@ -90,7 +90,7 @@ export class Editor extends EventTarget {
   /** Records what the user did to a field of shared text, as splices. */
   type(pointer, text, caret) {
     if (typeof this.get(pointer) !== 'string') this.set(pointer, '', true);
-    let { at, delete: erase, insert } = spliceBetween(this.get(pointer), text, caret);
+    let { at, delete: erase, insert } = spliceFromField(this.get(pointer), text, caret);
     while (erase > 0 || insert.length > 0) {
       const piece = insert.splice(0, MAX_SPLICE_CODE_POINTS);
       this.edit({ op: 'splice', path: pointer, at, delete: erase, insert: piece.join('') }, true);
@@ -157,8 +157,8 @@ export class Editor extends EventTarget {
   /** Settles a conflict with one of its values. The device refuses if it has changed since. */
   choose({ id }, choice) {
     this.conflicts = this.conflicts.filter((conflict) => conflict.id !== id);
-    const body = { conflict: id, choice };
-    this.command({ method: 'POST', target: ['resolve'], body, ifDone: 'refused', isChoice: true });
+    const body = { conflict: id, choice, id: crypto.randomUUID() };
+    this.command({ method: 'POST', target: ['resolve'], body, isChoice: true });
   }
 
   /** Gives the report's held edits effect. That is no edit, so it is no step to undo. */
@@ -176,8 +176,8 @@ export class Editor extends EventTarget {
     this.endUndo();
     const step = this.steps.take(stack);
     if (!step) return;
-    this.#add({ undo: true, step });
-    if (this.outbox.problem) return;
+    this.#add({ undo: true, step, id: crypto.randomUUID() });
+    if (this.outbox.problem || this.outbox.writes.some((write) => write.photo)) return;
     this.keysAfterUndo = [];
     this.#undoTimer = setTimeout(() => this.endUndo(), UNDO_PATIENCE_MS);
   }
@@ -190,6 +190,11 @@ export class Editor extends EventTarget {
     keys.forEach((type) => type());
   }
 
+  /** Ends the wait if keys are waiting, since something is about to overtake them. */
+  releaseKeys() {
+    if (this.keysAfterUndo?.length > 0) this.endUndo();
+  }
+
   /** Gives up what the device has refused. */
   discard() {
     this.steps = new Steps();
@@ -197,7 +202,7 @@ export class Editor extends EventTarget {
   }
 
   remark(text) {
-    this.remarks.push(text);
+    if (!this.remarks.includes(text)) this.remarks.push(text);
     queueMicrotask(() => this.#announce());
   }
 
@@ -222,9 +227,17 @@ export class Editor extends EventTarget {
 
   /** While edits are stuck, sees to it that the browser still has them. */
   async checkDraft() {
-    if (!this.outbox.problem || !(await this.draft?.isMissing())) return;
+    const { draft, outbox } = this;
+    if (!outbox.problem || !(await draft?.isMissing())) return;
     this.#drafted = -1;
     this.#announce();
+    const waiting = () => photosOf(outbox.writes);
+    for (const photo of await draft.lostAmong(waiting())) {
+      if (!waiting().includes(photo)) continue;
+      photo.isLost = true;
+      this.#drafted = -1;
+      this.remark(aboutLostPhoto(photo));
+    }
   }
 
   /** Whether a further edit would be refused, or be kept by nothing but this page. */
@@ -276,7 +289,7 @@ export class Editor extends EventTarget {
     // A draft with only its first keystrokes would be another edit under this id, and be refused.
     if (write.hasGrown) await this.draft.caughtUp();
     const remark = await send(this, write);
-    if (remark) this.remarks.push(remark);
+    if (remark) this.remark(remark);
     // An answer that was asked for before this write has the status from before it.
     this.#edits++;
     this.status = 'on_device';

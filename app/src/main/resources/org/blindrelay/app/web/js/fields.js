@@ -2,8 +2,9 @@
 // `place` is a function, since a finding's index changes as shipmates add and remove others.
 
 import { h } from './dom.js';
+import { holdKeysAfterUndo } from './keys.js';
 import { asText } from './layout.js';
-import { moveCaret } from './text.js';
+import { asInField, moveCaret } from './text.js';
 
 let groups = 0;
 
@@ -46,7 +47,7 @@ function typedField(editor, place, label, input, { hint = '', classes = '' } = {
   input.addEventListener('compositionstart', () => editor.setComposing(true));
   input.addEventListener('compositionend', () => editor.setComposing(false));
   input.addEventListener('blur', () => editor.setComposing(false));
-  input.addEventListener('beforeinput', (event) => awaitUndo(editor, input, event));
+  holdKeysAfterUndo(editor, input);
   const element = h(`label.field${classes}`, {}, h('span', {}, label), input);
   let shown = '';
   /** Returns whether the text is new. */
@@ -55,32 +56,10 @@ function typedField(editor, place, label, input, { hint = '', classes = '' } = {
     markDispute(element, editor, place());
     if (text === shown) return false;
     shown = text;
-    if (text !== input.value) replaceText(input, text, editor.movedSelection);
+    if (asInField(text) !== input.value) replaceText(input, text, editor.movedSelection);
     return true;
   };
   return { element, show };
-}
-
-/** A key that follows an undo is meant for the text that the undo is about to show. */
-function awaitUndo(editor, input, event) {
-  const { data, inputType, cancelable } = event;
-  const lineBreak = input.type === 'textarea' ? '\n' : null;
-  const texts = { insertText: data, insertLineBreak: lineBreak, deleteContentBackward: '' };
-  const text = texts[inputType];
-  if (!editor.keysAfterUndo || inputType.startsWith('history')) return;
-  if (!cancelable || typeof text !== 'string') {
-    // It must not overtake them.
-    if (editor.keysAfterUndo.length > 0) editor.endUndo();
-    return;
-  }
-  event.preventDefault();
-  editor.keysAfterUndo.push(() => {
-    if (!input.isConnected) return; // The undo took its finding away.
-    const { value, selectionStart: from, selectionEnd: to } = input;
-    const erased = text === '' && from === to ? [...value.slice(0, from)].at(-1) : '';
-    input.setRangeText(text, from - (erased?.length ?? 0), to, 'end');
-    input.dispatchEvent(new Event('input'));
-  });
 }
 
 function markDispute(element, editor, pointer) {
@@ -157,7 +136,7 @@ function replaceText(input, text, found) {
   const { value: before, selectionStart, selectionEnd, selectionDirection } = input;
   input.value = text;
   if (document.activeElement !== input) return;
-  const shown = (at) => [...text].slice(0, at).join('').replaceAll('\r\n', '\n').length;
+  const shown = (at) => asInField([...text].slice(0, at).join('')).length;
   const [start, end] =
     found?.text === before
       ? [found.from, found.to].map(shown)

@@ -8,7 +8,7 @@ import { Editor } from './editor.js';
 import { indexingNotice } from './indexing.js';
 import { blankReport } from './layout.js';
 import { reportList } from './list.js';
-import { watchFormerPorts } from './ports.js';
+import { blockedPorts, watchFormerPorts } from './ports.js';
 import { reportView } from './report.js';
 import { newName } from './search.js';
 import { acceptLink } from './session.js';
@@ -110,7 +110,7 @@ function update() {
   list.select(space, view?.editor.name, canWrite());
   unsent.update();
   view?.update();
-  sync.update(inTouch ? status : null, unsentStatus(editors));
+  sync.update(inTouch ? status : null, unsentStatus(editors), blockedPorts.size > 0);
 }
 
 function showStatus(latest) {
@@ -168,7 +168,7 @@ async function showFirstStatus() {
   // Nothing can be typed before the browser is ready to keep it, unless that never happens.
   await Promise.race([takeUpDrafts(), new Promise((resume) => setTimeout(resume, STORAGE_MS))]);
   // A full disk must not keep the reports from being read.
-  await watchFormerPorts(takeUpDrafts).catch((error) => {
+  await watchFormerPorts(takeUpDrafts, () => status && update()).catch((error) => {
     if (error.code !== 'refused') throw error;
   });
   const place = await lastPlace();
@@ -196,12 +196,14 @@ async function follow() {
       if (connecting) refresh();
       else if (event === 'changes' && data.space === space) refresh(!data.restarted && data.documents);
       sync.element.hidden = connecting = false;
+      document.body.classList.add('following');
     };
     if (!document.hidden)
       await showFirstStatus()
         .then(() => listen(onEvent, hidden.signal))
         .catch((error) => hidden.signal.aborted || showFailure(error));
     connecting = false;
+    document.body.classList.remove('following');
     await new Promise((resume) => setTimeout(resume, RECONNECT_MS));
   }
 }
@@ -215,6 +217,9 @@ document.body.append(
   h('div.panes', {}, list.element, pane),
 );
 addEventListener('hashchange', acceptLink);
+for (const type of ['pointerdown', 'beforeunload', 'visibilitychange']) {
+  addEventListener(type, () => editors.forEach((editor) => editor.releaseKeys()), true);
+}
 setInterval(recheck, RECHECK_MS);
 setInterval(() => editors.forEach((editor) => editor.checkDraft()), RECHECK_MS);
 ignoreSecondTaps();

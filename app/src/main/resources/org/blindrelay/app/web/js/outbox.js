@@ -9,6 +9,11 @@ const SLOW_BYTES_PER_MS = 2000;
 const LINGER_MS = 400;
 const SLOW = { code: 'slow', message: 'The blindrelay app on this device is not answering.' };
 
+/** Whether a write that failed so may have been made all the same. */
+export function mayBeMade({ code }) {
+  return ['unreachable', 'bug', 'unknown_outcome'].includes(code);
+}
+
 export class Outbox {
   writes = [];
   /** Why the next write is stuck, or null. */
@@ -60,7 +65,7 @@ export class Outbox {
       );
       clearTimeout(timer);
       if (problem === null) this.#change(this.writes.filter((other) => other !== write));
-      else if (['unreachable', 'bug', 'unknown_outcome'].includes(problem.code)) write.doubtful = true;
+      else if (mayBeMade(problem)) write.doubtful = true;
       this.#report(problem);
       if (this.isRefused) break;
       if (this.problem) await new Promise((resume) => setTimeout(resume, RETRY_MS));

@@ -11,24 +11,39 @@ import { askKeeper, deviceTag, unsealSlices } from './storage.js';
 const RETRY_MS = 3000;
 const PATIENCE_MS = 60_000;
 
-/** Records this page's port. Later it calls back whenever drafts may have come. */
-export async function watchFormerPorts(onDrafts) {
+/** The former ports that this browser cannot look at, each with the function that dismisses it. */
+export const blockedPorts = new Map();
+
+/** Records this page's port. It calls back when drafts may have come, or those ports change. */
+export async function watchFormerPorts(onDrafts, onBlocked) {
   navigator.locks.request(pageLock(), { mode: 'shared' }, () => new Promise(() => {}));
   const { former } = await call('POST', '/v1/pages', { port: Number(location.port || 80) });
-  former.forEach((each) => watch(each, onDrafts).catch(() => {}));
+  former.forEach((each) => watch(each, onDrafts, onBlocked).catch(() => {}));
 }
 
 function pageLock() {
   return `page ${deviceTag()}`;
 }
 
-async function watch({ port, opening }, onDrafts) {
+async function watch({ port, opening }, onDrafts, onBlocked) {
   const name = `emptied ${port} ${deviceTag()}`;
+  const dismissal = `dismissed ${name}`;
+  const setBlocked = (isBlocked) => {
+    if (isBlocked && localStorage.getItem(dismissal) !== opening) blockedPorts.set(port, dismiss);
+    else blockedPorts.delete(port);
+    onBlocked();
+  };
+  const dismiss = () => {
+    localStorage.setItem(dismissal, opening);
+    setBlocked(false);
+  };
   while (localStorage.getItem(name) !== opening) {
-    const isEmptied = await visit(port, onDrafts).catch(() => false);
+    const isEmptied = await visit(port, onDrafts).catch(() => null);
+    setBlocked(isEmptied === null);
     if (isEmptied) localStorage.setItem(name, opening);
     else await new Promise((resume) => setTimeout(resume, RETRY_MS));
   }
+  setBlocked(false);
 }
 
 /** Returns whether no draft is left there, and no page that could make one. */

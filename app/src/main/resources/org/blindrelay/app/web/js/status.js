@@ -21,9 +21,9 @@ export function badge(status) {
 export function syncStatus() {
   const pill = h('button.sync', { type: 'button', onclick: () => sheet('Sync', details) });
   const details = h('div.sync-details');
-  /** `unsent` is the badge of the page's own outboxes, if they have one. */
-  const update = (status, unsent) => {
-    const { tone, title, detail } = summarize(status, unsent);
+  /** `unsent` is the badge of the page's own outboxes; `mayLack`, whether drafts are out of reach. */
+  const update = (status, unsent, mayLack) => {
+    const { tone, title, detail } = summarize(status, unsent, mayLack);
     pill.dataset.tone = tone;
     redraw(pill, title, () => [h('i'), h('span', {}, title)]);
     const notes = status ? [...status.sync.problems, ...noticesOf(status)] : [];
@@ -68,7 +68,7 @@ function meteredControls(metered) {
   ];
 }
 
-function summarize(status, unsent) {
+function summarize(status, unsent, mayLack) {
   if (!status) {
     return {
       tone: 'bad',
@@ -81,6 +81,7 @@ function summarize(status, unsent) {
   const waiting = status.unacked_changes;
   const facts = [
     unsent ? 'storing…' : waiting > 0 && `${waiting.toLocaleString()} to send`,
+    mayLack && 'edits may be missing',
     status.metered && 'metered',
     noticesOf(status).length > 0 && 'see notice',
   ];

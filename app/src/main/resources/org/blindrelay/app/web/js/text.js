@@ -3,11 +3,28 @@
 const MAX_DIFFERENCES = 1500;
 const LONGEST_WORD = 20;
 
+/** A text as a field has it, with every line end as a line feed. */
+export function asInField(text) {
+  return text.replace(/\r\n?/g, '\n');
+}
+
+/** As {@link spliceBetween}, where `after` is from a field. Other line ends stay as they are. */
+export function spliceFromField(before, after, caret) {
+  const splice = spliceBetween(asInField(before), after, caret);
+  if (!before.includes('\r')) return splice;
+  const letters = before.match(/\r\n|./gsu);
+  let { at, insert } = splice;
+  // A line feed that came to follow a lone return would make one line end with it.
+  for (; letters[at - 1] === '\r'; at--) insert = ['\n', ...insert];
+  const length = (from, to) => [...letters.slice(from, to).join('')].length;
+  return { at: length(0, at), delete: length(at, splice.at + splice.delete), insert };
+}
+
 /**
  * The one splice that turns `before` into `after`, in code points. Where repeated letters leave a
  * choice, it ends at the caret, which is where the user typed.
  */
-export function spliceBetween(before, after, caret) {
+function spliceBetween(before, after, caret) {
   const [a, b] = [[...before], [...after]];
   const shorter = Math.min(a.length, b.length);
   const afterCaret = [...after.slice(caret)].length;

@@ -3,6 +3,7 @@
 import { button, h, icon, redraw, saveAs } from './dom.js';
 import { contentOf, othersDrafts } from './drafts.js';
 import { captionOf, titleOf } from './layout.js';
+import { blockedPorts } from './ports.js';
 import { aboutReport } from './warnings.js';
 
 /**
@@ -32,8 +33,13 @@ export function unsentWarnings(editors) {
     const data = [
       stuck.map(({ name, outbox, draft }) => [name, outbox.problem.message, keeping(draft)]),
       remarked.map(({ name, remarks }) => [name, remarks]),
+      [...blockedPorts.keys()],
     ];
-    redraw(element, data, () => [...stuck.map(warning), ...remarked.map(remark)]);
+    redraw(element, data, () => [
+      ...stuck.map(warning),
+      ...remarked.map(remark),
+      ...[...blockedPorts].map(blockedPort),
+    ]);
   };
   return { element, update };
 }
@@ -67,6 +73,14 @@ function remark(editor) {
     `“${titleOf(editor.name, editor.value)}”: `,
     editor.remarks.map((each) => aboutReport(editor.name, each)).join(' '),
     button('plain', 'OK', () => editor.dismissRemarks()),
+  );
+}
+
+function blockedPort([port, dismiss]) {
+  return banner(
+    'Edits from a time when the app was down may be missing here. ',
+    `It ran on port ${port} then, and this browser gives them up only there. End the program that holds that port.`,
+    button('plain', 'There were none', dismiss),
   );
 }
 

@@ -4,14 +4,16 @@
 //   edit     a body for /edits, of the version `base.seen`, which then moves on to its change
 //            unless it `isAside`;
 //   photo    { name, size, file }, with the `id` of its copy in place of `file` after a reload;
-//   command  { method, target, body }, with `ifDone`, the error that a repeat of it gets, and
-//            `isChoice` if the user should choose afresh when it is refused; or one that is `pinned`;
+//            it `isLost` once neither can be read;
+//   command  { method, target, body }, with `isChoice` if the user should choose afresh when it is
+//            refused; or one that is `pinned`. Older drafts have `ifDone`, a repeat's error;
 //   undo     true, to take back the step's changes.
-// A write is `doubtful` if it may have been made already. The device knows an edit by its `id`.
+// A write is `doubtful` if it may have been made already. The device knows it by its `id`.
 
 import { call } from './api.js';
 import { contentOf } from './drafts.js';
 import { captionOf } from './layout.js';
+import { mayBeMade } from './outbox.js';
 
 /**
  * A command that is an edit of whatever version is there when its turn comes, as `headsAt` tells.
@@ -27,7 +29,9 @@ export async function send(editor, write) {
   if (write.photo) return sendPhoto(editor, write);
   if (write.command) return sendCommand(editor, write.command, write);
   const { changes } = write.step;
-  const undo = { method: 'POST', target: ['undo'], body: { changes }, ifDone: 'refused' };
+  const { id } = write;
+  const undo = { method: 'POST', target: ['undo'], body: { changes, id } };
+  if (!id) undo.ifDone = 'refused';
   return changes.length > 0 ? sendCommand(editor, undo, write) : undefined;
 }
 
@@ -45,13 +49,19 @@ async function sendPhoto(editor, { photo, step, doubtful }) {
     step.changes = changes;
     if (changes.length > 0) return undefined;
   }
-  const content = await contentOf(photo);
-  if (!content) {
-    return `The browser closed before the photo ${captionOf(photo.name)} was stored. Add it again.`;
-  }
+  // A file that can no longer be read fails just as an app that is down does.
+  const content = (!doubtful && photo.file) || (await contentOf(photo));
+  if (!content) return aboutLostPhoto(photo);
   const { change } = await call('PUT', editor.path('attachments', photo.name), content);
   step.changes = [change];
   return undefined;
+}
+
+export function aboutLostPhoto({ name, file, isLost }) {
+  const caption = captionOf(name);
+  return file || isLost
+    ? `Neither the file of ${caption} nor a copy in this browser can be read. Add it again.`
+    : `The browser closed before the photo ${caption} was stored. Add it again.`;
 }
 
 async function sendCommand(editor, command, write) {
@@ -65,8 +75,8 @@ async function sendCommand(editor, command, write) {
     const { change } = await call(method, editor.path(...target), command.body);
     write.step.changes = change ? [change] : [];
   } catch (error) {
-    const isDone = write.doubtful && error.code === ifDone;
-    if (!isDone && (!isChoice || error.code === 'unreachable')) throw error;
+    const isDone = write.doubtful && ifDone && error.code === ifDone;
+    if (!isDone && (!isChoice || mayBeMade(error))) throw error;
     write.step.changes = [];
     if (!isDone) return `Your choice was not made: ${error.message}`;
   }

@@ -1,0 +1,65 @@
+package org.blindrelay.app;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.blindrelay.app.Browser.eventually;
+
+import org.blindrelay.client.Conflict;
+import org.junit.jupiter.api.Test;
+
+/** Undos and choices that the page must send again, not knowing whether they were made. */
+class LostAnswersTest extends OpenSurvey {
+  @Test
+  void anUndoWhoseAnswerWasLostCanBeRedone() {
+    typeAndAwait();
+    loseTheNextAnswerTo("/undo");
+    browser.press("Undo");
+    eventually(() -> assertThat(stored("/notes")).doesNotContain("!"));
+    browser.press("Redo");
+    eventually(() -> assertThat(stored("/notes")).endsWith("!"));
+  }
+
+  @Test
+  void aChoiceWhoseAnswerWasLostCanBeUndone() {
+    disagree();
+    String shown = stored("/vessel");
+    loseTheNextAnswerTo("/resolve");
+    browser.find(".option:last-child").click();
+    eventually(() -> assertThat(stored("/vessel")).isNotEqualTo(shown));
+    browser.press("Undo");
+    eventually(() -> assertThat(stored("/vessel")).isEqualTo(shown));
+    assertThat(browser.driver.getPageSource()).doesNotContain("Your choice was not made");
+  }
+
+  @Test
+  void aChoiceThatAShipmateForestalledWhileTheAppWasDownIsNamed() {
+    Conflict conflict = disagree();
+    ship.stop();
+    browser.find(".option:last-child").click();
+    browser.awaitText(".unsent-warning", "This browser keeps");
+    ship.theirs(SURVEY).resolve(conflict.id(), 0);
+    ship.meet();
+    ship.serve();
+    browser.awaitText(".unsent-list", "Your choice was not made");
+  }
+
+  private Conflict disagree() {
+    ship.ours(SURVEY).edit(edit -> edit.set("/vessel", "MV Borealis"));
+    ship.theirs(SURVEY).edit(edit -> edit.set("/vessel", "MV Australis"));
+    ship.meet();
+    browser.find(".disputed");
+    return ship.theirs(SURVEY).conflicts().get(0);
+  }
+
+  private static void loseTheNextAnswerTo(String call) {
+    browser.driver.executeScript(
+        """
+        const [real, call] = [fetch, arguments[0]];
+        fetch = async (target, options) => {
+          const answer = await real(target, options);
+          if (!target.endsWith(call)) return answer;
+          fetch = real;
+          throw new TypeError('The answer was lost.');
+        };""",
+        call);
+  }
+}
