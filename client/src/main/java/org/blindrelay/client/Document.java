@@ -174,7 +174,9 @@ public interface Document {
    */
   Hash resolve(String conflict, int choice);
 
-  /** The same for a choice that may be sent again: each call with this id returns its one change. */
+  /**
+   * The same for a choice that may be sent again: each call with this id returns its one change.
+   */
   Hash resolve(String conflict, int choice, String id);
 
   /**

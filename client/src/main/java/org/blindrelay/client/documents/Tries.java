@@ -2,21 +2,21 @@ package org.blindrelay.client.documents;
 
 import static org.blindrelay.store.Engine.Table.PRIVATE;
 
-import java.util.function.Supplier;
-import org.blindrelay.format.Encoder;
-import org.blindrelay.store.Batch;
-import org.blindrelay.store.Engine;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Supplier;
 import org.blindrelay.format.BlindrelayException;
+import org.blindrelay.format.Encoder;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.PublicKey;
 import org.blindrelay.merge.Change;
 import org.blindrelay.merge.Draft;
 import org.blindrelay.merge.Past;
 import org.blindrelay.merge.WriteMark;
+import org.blindrelay.store.Batch;
+import org.blindrelay.store.Engine;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -139,9 +139,8 @@ export class Draft {
   }
 }
 
-/** The photos that a draft of these writes must keep. */
 export function photosOf(writes) {
-  return writes.flatMap(({ photo }) => (photo && !photo.isLost ? photo : []));
+  return writes.flatMap((write) => write.photo ?? []);
 }
 
 /** A waiting photo's bytes, or null if its file is gone and the browser has not stored them all. */

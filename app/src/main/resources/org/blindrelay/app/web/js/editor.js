@@ -202,7 +202,7 @@ export class Editor extends EventTarget {
   }
 
   remark(text) {
-    if (!this.remarks.includes(text)) this.remarks.push(text);
+    this.remarks.push(text);
     queueMicrotask(() => this.#announce());
   }
 
@@ -231,12 +231,10 @@ export class Editor extends EventTarget {
     if (!outbox.problem || !(await draft?.isMissing())) return;
     this.#drafted = -1;
     this.#announce();
-    const waiting = () => photosOf(outbox.writes);
-    for (const photo of await draft.lostAmong(waiting())) {
-      if (!waiting().includes(photo)) continue;
-      photo.isLost = true;
-      this.#drafted = -1;
-      this.remark(aboutLostPhoto(photo));
+    const lost = await draft.lostAmong(photosOf(outbox.writes));
+    for (const write of outbox.writes.filter(({ photo }) => lost.includes(photo))) {
+      this.remark(aboutLostPhoto(write.photo));
+      outbox.drop(write);
     }
   }
 

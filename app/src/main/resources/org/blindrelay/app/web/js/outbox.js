@@ -66,7 +66,7 @@ export class Outbox {
       clearTimeout(timer);
       if (problem === null) this.#change(this.writes.filter((other) => other !== write));
       else if (mayBeMade(problem)) write.doubtful = true;
-      this.#report(problem);
+      this.#report(this.writes.includes(write) ? problem : null);
       if (this.isRefused) break;
       if (this.problem) await new Promise((resume) => setTimeout(resume, RETRY_MS));
     }
@@ -79,6 +79,13 @@ export class Outbox {
     const refused = this.#current;
     const goes = (write) => refused.edit || write === refused || (refused.photo && write.photo);
     this.#change(this.writes.filter((write) => !goes(write)));
+    this.#report(null);
+    this.flush();
+  }
+
+  /** Gives up a write that nothing builds on. */
+  drop(write) {
+    this.#change(this.writes.filter((other) => other !== write));
     this.#report(null);
     this.flush();
   }

@@ -4,7 +4,6 @@
 //   edit     a body for /edits, of the version `base.seen`, which then moves on to its change
 //            unless it `isAside`;
 //   photo    { name, size, file }, with the `id` of its copy in place of `file` after a reload;
-//            it `isLost` once neither can be read;
 //   command  { method, target, body }, with `isChoice` if the user should choose afresh when it is
 //            refused; or one that is `pinned`. Older drafts have `ifDone`, a repeat's error;
 //   undo     true, to take back the step's changes.
@@ -51,17 +50,18 @@ async function sendPhoto(editor, { photo, step, doubtful }) {
   }
   // A file that can no longer be read fails just as an app that is down does.
   const content = (!doubtful && photo.file) || (await contentOf(photo));
-  if (!content) return aboutLostPhoto(photo);
+  if (!content && photo.file) return aboutLostPhoto(photo);
+  if (!content) {
+    return `The browser closed before the photo ${captionOf(photo.name)} was stored. Add it again.`;
+  }
   const { change } = await call('PUT', editor.path('attachments', photo.name), content);
   step.changes = [change];
   return undefined;
 }
 
-export function aboutLostPhoto({ name, file, isLost }) {
+export function aboutLostPhoto({ name }) {
   const caption = captionOf(name);
-  return file || isLost
-    ? `Neither the file of ${caption} nor a copy in this browser can be read. Add it again.`
-    : `The browser closed before the photo ${caption} was stored. Add it again.`;
+  return `Neither the file of ${caption} nor a copy in this browser can be read. Add it again.`;
 }
 
 async function sendCommand(editor, command, write) {
