@@ -18,4 +18,4 @@ Nodes 64 apart could also begin the very same generation. The step now grows wit
 **Cost.** One more generation, and so one more pause of all partitions, in that case. A new field, `Note.generation`, which 0.2.0 leaves out and ignores.
 
 **Tests.** `CallsTest.generationsThatBeganTogetherEndAsOneThatKeepsTheDecisions`, `GenerationTest.noTwoNodesOfALargeClusterBeginTheSameGeneration` and
-`MoveStoriesTest.aNodeTakesNoMapOfAnEarlierGenerationHoweverHighItsVersion`. I saw each fail without the fix. The script is `known-bugs/depot/depot-6-two-confirms-split-the-map.py`.
+`MoveStoriesTest.aNodeTakesNoMapOfAnEarlierGenerationHoweverHighItsVersion`. I saw each fail without the fix.

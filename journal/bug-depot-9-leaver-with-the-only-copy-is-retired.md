@@ -26,4 +26,4 @@ that was away when the change was acked may never have heard of it, and would pa
 
 **Tests.** `ControllerTest.aSilentOrStuckLeaverStaysWhileAReplicaLacksSomething` and the two after it; `MoveStoriesTest.aLeaverKeepsWhatItFailsToReadAndNobodyElseHas` (two more lines) and
 `aLeaverThatRestartsIsNeverTakenToBeEmpty`. I saw all five fail without the fix. The command's wait is covered by the script only:
-`known-bugs/depot/depot-9-leaver-with-the-only-copy-is-retired.py`, also with `--restart`.
+The tester's script holds, also with `--restart`.

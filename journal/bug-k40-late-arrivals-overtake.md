@@ -45,4 +45,4 @@ full-size surge. A sync that loses its gateway now waits behind older ones. The 
 
 **Tests.** `DiallingStoriesTest.aSyncTellsEachGatewayItsWholeAgeAndAsksForNoMore`, and the cases for a swamped node in `AdmissionTest`, `OtherLinesTest` and `ReplyTimesTest`. `LinkTest` dates a late hello.
 I saw the story, the `LinkTest` case and two of `AdmissionTest` fail with their part of the fix taken out.
-`known-bugs/shown/k40-late-arrivals-overtake-under-overload.py` shows the whole on real processes.
+A tester's script showed the whole on real processes.
