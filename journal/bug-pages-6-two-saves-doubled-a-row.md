@@ -21,4 +21,7 @@ devices go back to, or choose, different versions of such a row.
 
 **A bug of the fix.** Undoing a choice between such rows did not bring their conflict back if one had a twin, whose insertion passed for an overwrite. `ReversalTest` showed it at seeds 1216 and 2141.
 
+**Both copies removed.** The tester of holds and snapshots saw once, with merge-4's conflict, that two people who each removed a different copy lost the row in silence. This fix would have made that more common.
+Removing a copy now marks the others as chosen, and removing a chosen row unawares is a conflict. `SavedRowsTest.twoWhoEachRemoveACopyOfARowDoNotLoseIt` failed first.
+
 **Left.** About one random history in 3,000 still ends with a row twice and no conflict. Those that I read had no ids, and an undo that returned a row which a shipmate was restoring or saving anew.

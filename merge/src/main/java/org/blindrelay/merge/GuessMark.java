@@ -33,9 +33,12 @@ public final class GuessMark {
 
   /** Whether it is such a choice, or an overwrite, of the item that so many steps lead to. */
   static boolean settles(Operation operation, int steps) {
-    return isAt(operation, steps)
-        ? CHOICE.equals(operation.path().key)
-        : operation.kind() == Kind.SET && operation.path().length == steps;
+    return isChoiceAt(operation, steps)
+        || (operation.kind() == Kind.SET && operation.path().length == steps);
+  }
+
+  static boolean isChoiceAt(Operation operation, int steps) {
+    return isAt(operation, steps) && CHOICE.equals(operation.path().key);
   }
 
   static boolean is(Operation operation) {

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * A value that was removed or overwritten while others edited inside it, rebuilt from its history.
  *
  * @param slot as it would be had it not been removed
- * @param isChanged whether that differs from what the remover saw
+ * @param isChanged whether that differs from what the remover saw, or was chosen meanwhile
  * @param position where a list item last stood
  */
 record Removed(Slot slot, boolean isChanged, int editor, int remover, long position) {
@@ -101,7 +101,14 @@ record Removed(Slot slot, boolean isChanged, int editor, int remover, long posit
             .orElseGet(() -> history.latest(editors));
     List<Step> known = Step.holding(kept, step -> !history.saw(remover, step.node()));
     JsonElement seen = valueAfter(place, known, history);
-    boolean isChanged = seen == null || !Json.equal(seen, slot.toJson());
+    boolean isChosen =
+        kept.stream()
+            .anyMatch(
+                step ->
+                    !step.held()
+                        && GuessMark.isChoiceAt(step.operation(), place.length)
+                        && !history.saw(remover, step.node()));
+    boolean isChanged = isChosen || seen == null || !Json.equal(seen, slot.toJson());
     return new Removed(slot, isChanged, editor, remover, position);
   }
 

@@ -3,6 +3,7 @@ package org.blindrelay.merge;
 import com.google.gson.JsonElement;
 import com.google.gson.JsonObject;
 import java.util.AbstractMap.SimpleEntry;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -129,6 +130,9 @@ public final class Resolution implements Consumer<Transaction> {
           ? null
           : Pointer.child(list, "" + bringBack(editor, parent, conflict, chosen.value(), start));
     } else if (chosen.removed()) {
+      if (path.key == null) {
+        keepOtherCopies(editor, parent, parent.slot().list().indexOf(path.item));
+      }
       editor.remove(parent, path);
       return null;
     }
@@ -184,6 +188,18 @@ public final class Resolution implements Consumer<Transaction> {
       }
     }
     new Differ(editor).update(editor.root(), whole);
+  }
+
+  /** Marks them as chosen, so that a shipmate's choice to remove those instead is a conflict. */
+  private static void keepOtherCopies(Editor editor, Location list, int removed) {
+    BitSet doubled = list.slot().list().doubts(editor.history()).doubled();
+    Row row = Row.of(list.item(removed).toJson());
+    for (int index : doubled.get(removed) ? doubled.stream().toArray() : new int[0]) {
+      Row other = Row.of(list.item(index).toJson());
+      if (index != removed && (row.resembles(other) || row.mayBe(other))) {
+        GuessMark.addChoice(editor, list.item(index).path);
+      }
+    }
   }
 
   /** Returns its index. It replaces an unedited row with its id, as going back leaves one. */

@@ -126,6 +126,21 @@ class SavedRowsTest extends TwoDevices {
     assertThat(b.conflicts()).isEmpty();
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void twoWhoEachRemoveACopyOfARowDoNotLoseIt(int other) {
+    start("{'l':[{'frame':'F1','tank':'T3'}]}");
+    a.put("{'l':[{'frame':'F2','tank':'T3'}]}");
+    b.put("{'l':[{'frame':'F3','tank':'T3'}]}");
+    merged();
+    a.resolve(a.conflicts().get(0), 1);
+    b.resolve(b.conflicts().get(other), 1);
+    merged();
+
+    assertThat(rows(a)).hasSize(1 - other);
+    assertThat(a.conflicts()).hasSize(2 * other);
+  }
+
   @Test
   void twoVersionsOfARowThatComeBackAreAConflict() {
     start("{'l':[{'mm':12,'part':'bow'}]}");
