@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.blindrelay.format.Hash;
+import org.blindrelay.format.PublicKey;
 import org.blindrelay.reconcile.Quorums;
 import org.blindrelay.reconcile.Vouching.Vote;
 import org.blindrelay.reconcile.Wire;
@@ -80,7 +81,8 @@ final class CutoffQuery {
 
   private void ask(int node, long after) {
     Locate.Builder request = due.request().setAfter(after);
-    Cursor held = store.space(due.space()).cursor(round.host.map().nodes().get(node).key());
+    PublicKey key = quorums.node(quorums.members().indexOf(node)).key();
+    Cursor held = store.space(due.space()).cursor(key);
     if (held != null && !isBehind) {
       request.setHeld(Wire.place(held));
     }
