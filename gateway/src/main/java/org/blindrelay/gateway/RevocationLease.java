@@ -192,10 +192,14 @@ final class RevocationLease {
       known.beSure();
     } else if (doubts.size() == members.size()) {
       long kept = doubts.stream().filter(Doubt.KEPT::equals).count();
-      if (doubts.contains(Doubt.SURE) || !doubts.contains(Doubt.RESTORED) || kept > 1) {
+      boolean restored =
+          known.doubt() == Doubt.RESTORED
+              || answers.values().stream().anyMatch(answer -> answer.doubt == Doubt.RESTORED);
+      if (doubts.contains(Doubt.SURE) || !restored || kept > 1) {
         known.beSure();
       } else {
         awaitsAdministrator = true;
+        known.learntFromBackups();
       }
     }
   }

@@ -106,6 +106,14 @@ public final class KnownRevocations {
     }
   }
 
+  /** A node that had no list of its own is no surer than the restored ones that it has met. */
+  public void learntFromBackups() {
+    if (doubt == Doubt.UNKEPT) {
+      doubt = Doubt.RESTORED;
+      save(List.of(), () -> {});
+    }
+  }
+
   /** Whether the list has every entry that is acked by now. */
   public boolean isCurrent() {
     return environment.gateway().nowMillis() < currentUntil;

@@ -11,6 +11,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.function.Predicate;
 import org.blindrelay.format.ClusterMap;
+import org.blindrelay.membership.Trouble;
 import org.blindrelay.membership.Charter;
 import org.blindrelay.membership.Generation;
 import org.blindrelay.server.ClusterLayout.Host;
@@ -29,7 +30,7 @@ class RestoredClusterTest {
 
   @TempDir Path dir;
   @TempDir Path elsewhere;
-  private final int basePort = LocalCluster.freeBasePort(5);
+  private final int basePort = LocalCluster.freeBasePort(6);
   private LocalCluster cluster;
 
   @BeforeEach
@@ -257,6 +258,33 @@ class RestoredClusterTest {
     ClusterStatus status = await(dir, now -> now.serving() == 3 && now.waiting() > 0);
 
     assertThat(status.troubles()).allMatch(each -> each.remedy().contains("administrator"));
+  }
+
+  @Test
+  void nodesThatJoinMeanwhileDoNotEndThatWait() {
+    FOUNDERS.forEach(node -> backups(node).create(node(node), 1, 0));
+    cluster.down();
+    FOUNDERS.forEach(this::restore);
+    new Confirmation(node(0)).give(null);
+    FOUNDERS.forEach(cluster::start);
+    await(dir, now -> now.serving() == 3 && now.canChangeMap());
+    List<Integer> added = List.of(3, 4, 5);
+    try (Operator operator = new Operator(dir)) {
+      List<Host> hosts =
+          added.stream()
+              .map(node -> "127.0.0.1:" + (basePort + node))
+              .map(address -> new Host(address, address, ""))
+              .toList();
+      Administration admin = new Administration(operator, line -> {}, PATIENCE);
+      admin.add(hosts, List.of());
+      admin.drain(FOUNDERS);
+    }
+    cluster.refresh();
+    added.forEach(cluster::start);
+
+    await(dir, now -> FOUNDERS.stream().allMatch(node -> now.node(node).voting() == 0));
+
+    await(dir, now -> now.troubles().contains(Trouble.awaitingAdministrator(cluster.map())));
   }
 
   @Test
