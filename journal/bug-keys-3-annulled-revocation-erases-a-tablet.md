@@ -13,4 +13,4 @@ Status: fixed.
 **Cost.** A revoked tablet that reaches only such nodes does not hear of its revocation. If an administrator who never heard of the reinstatement ends the wait, the old order stands until an informed device syncs, as in [K8](bug-k8-restore-undoes-a-revocation.md).
 
 **Test.** `RestoredRevocationsTest.aNodeThatAwaitsAnAdministratorPassesOnNoOrderToErase`. I saw it fail without the fix. Three checks in `RevocationStoriesTest` showed that a node has an entry by dropping all its comparisons
-and awaiting its proof. That also takes a spare node's lease, so they now drop just the comparisons that carry entries.
+and awaiting its proof. By the code that also takes a spare node's lease, so they now drop just the comparisons that carry entries.

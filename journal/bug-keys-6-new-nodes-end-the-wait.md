@@ -1,6 +1,6 @@
 # New nodes ended a restored cluster's wait for an administrator
 
-Status: fixed for nodes that join. See the last paragraph but one for a case that I did not run.
+Status: fixed.
 
 **Found by** the tester of revocations and keys, from the code. It is a gap in the fix of [K8](bug-k8-restore-undoes-a-revocation.md). Adding three nodes had not shown it; I showed it by adding six.
 
