@@ -182,10 +182,15 @@ final class AndroidEngine implements Engine {
   }
 
   @Override
-  public synchronized void reindexPrivateRows() {
+  public synchronized boolean isInOrder(Table table) {
+    return use(database -> database.number(SqliteSchema.countMisplaced(table)) == 0);
+  }
+
+  @Override
+  public synchronized void reindex(Table table) {
     use(
         database -> {
-          database.write(SqliteSchema.REINDEX_PRIVATE);
+          SqliteSchema.reindex(table).forEach(database::write);
           return true;
         });
   }

@@ -78,6 +78,7 @@ public class AndroidTest {
   public void theStoreKeepsTheEnginesContract() throws IOException {
     contract().agreesWithTheMemoryEngineAcrossReopening();
     contract().aScanExcludesItsEndStopsWhenToldAndMayNest();
+    contract().aSoundTableIsInOrderAndKeepsItsRowsWhenItIsIndexedAgain();
     contract().keepsLargeValues();
     contract().aRollbackDropsWhatIsUnsyncedForGood();
     contract().severalThreadsMayWriteAndSync();

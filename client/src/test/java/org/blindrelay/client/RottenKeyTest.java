@@ -3,6 +3,7 @@ package org.blindrelay.client;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.blindrelay.store.Engine.Table.INDEX;
+import static org.blindrelay.store.Engine.Table.PRIVATE;
 
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -10,9 +11,12 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.blindrelay.access.Role;
 import org.blindrelay.client.internal.Office;
@@ -34,6 +38,8 @@ class RottenKeyTest {
 
   /** The seventh page is the index of the private table. */
   private static final int PRIVATE_KEYS = 6 * SqliteSchema.PAGE_BYTES;
+
+  private static final int INDEX_ROWS = 2 * SqliteSchema.PAGE_BYTES;
 
   private final Random random = new Random(1);
   @TempDir Path dir;
@@ -135,6 +141,83 @@ class RottenKeyTest {
       assertThat(Device.salvage(rotten, KEY, OPTIONS).notes()).isEmpty();
       assertThat(reads(rotten)).isEqualTo(right);
     }
+  }
+
+  /** The work before the salvage writes through the tree that the rotten key has disordered. */
+  @Test
+  void inEachPartOfEachKindOfKeyInTheFileOneSalvageEndsIt() throws IOException {
+    Path home = sail();
+    reads(home);
+    Path control = copy(home, new Batch());
+    work(control);
+    String right = work(control);
+    String file = latin(Files.readAllBytes(home.resolve("store.db")));
+    List<String> wrong = new ArrayList<>();
+    Set<String> kinds = new HashSet<>();
+    for (Batch.Write row : rows(home)) {
+      byte[] key = row.key();
+      int tag = row.table() == PRIVATE ? 1 : key[0] == (byte) 0xfd ? 3 : 2;
+      String kind = row.table() + latin(Arrays.copyOf(key, tag + 1)) + key.length;
+      if (row.table() == Engine.Table.BODIES || !kinds.add(kind)) {
+        continue;
+      }
+      int place = placeInItsTree(file, row);
+      int last = key.length - 1;
+      for (int at : new TreeSet<>(List.of(0, Math.min(1, last), Math.min(tag, last), last))) {
+        int bit = at == 1 ? 0x80 : 1 << random.nextInt(Byte.SIZE);
+        Path rotten = copy(home, new Batch());
+        byte[] flipped = file.getBytes(ISO_8859_1);
+        flipped[place + at] ^= (byte) bit;
+        Files.write(rotten.resolve("store.db"), flipped);
+        String trouble = troubleAfterOneSalvage(rotten, right);
+        if (!trouble.isEmpty()) {
+          wrong.add(row.table() + " " + HexFormat.of().formatHex(key) + " " + at + "^" + bit);
+          wrong.add(trouble);
+        }
+      }
+    }
+    assertThat(kinds).hasSizeGreaterThan(30);
+    assertThat(String.join("\n", wrong)).isEmpty();
+  }
+
+  private static int placeInItsTree(String file, Batch.Write row) {
+    int page = row.table() == INDEX ? INDEX_ROWS : PRIVATE_KEYS;
+    String cell = latin(row.key()) + (row.table() == INDEX ? latin(row.value()) : "");
+    int place = file.indexOf(cell, page);
+    while (row.table() == INDEX && (file.charAt(place - 1) | 1) == 0xfd) {
+      place = file.indexOf(cell, place + 1); // That was its mirror.
+    }
+    assertThat(place).isBetween(page, page + SqliteSchema.PAGE_BYTES);
+    return place;
+  }
+
+  private static String troubleAfterOneSalvage(Path home, String right) {
+    try {
+      work(home);
+    } catch (BlindrelayException e) {
+      if (!e.getMessage().contains("salvage")) {
+        return "before: " + e;
+      }
+    }
+    try {
+      String notes = Device.salvage(home, KEY, OPTIONS).notes().toString();
+      String read = work(home);
+      int left = Device.salvage(home, KEY, OPTIONS).damagedRows();
+      boolean ended = read.equals(right) && left == 0 && !notes.matches(".*(is lost|are lost|given up).*");
+      return ended ? "" : notes + read + left;
+    } catch (BlindrelayException e) {
+      return "after: " + e;
+    }
+  }
+
+  /** Adds, rewrites and deletes rows. Doing it again leaves the same documents. */
+  private static String work(Path home) {
+    try (Device tablet = Device.open(home, KEY, OPTIONS)) {
+      tablet.core().seal();
+      tablet.space("aurora").document("hull").put("{\"verdict\": \"repaired\"}");
+      tablet.core().seal();
+    }
+    return reads(home);
   }
 
   /** The catalog's progress row and the space's head are among the rows that its id names. */

@@ -79,10 +79,17 @@ public interface Engine extends AutoCloseable {
   }
 
   /**
-   * Makes the search tree of the private rows again from the rows, as a write. One rotten key in it
-   * hides its neighbours too.
+   * Whether a search finds each key of a table, and only once. One rotten key can mislead the
+   * searches for its neighbours, those of writes too. It reads every key.
    */
-  default void reindexPrivateRows() {}
+  default boolean isInOrder(Table table) {
+    return true;
+  }
+
+  /**
+   * Makes a table's search tree again, as a write. A key that is there twice keeps its later value. The index cannot tell which that is, and keeps an empty one.
+   */
+  default void reindex(Table table) {}
 
   /** Whether the disk has room to take new data safely. Cheap enough to ask before each write. */
   boolean hasRoom();

@@ -47,8 +47,13 @@ public abstract class ForwardingEngine implements Engine {
   }
 
   @Override
-  public void reindexPrivateRows() {
-    engine.reindexPrivateRows();
+  public boolean isInOrder(Table table) {
+    return engine.isInOrder(table);
+  }
+
+  @Override
+  public void reindex(Table table) {
+    engine.reindex(table);
   }
 
   @Override

@@ -1,6 +1,7 @@
 package org.blindrelay.store;
 
 import java.util.Arrays;
+import java.util.function.Predicate;
 
 /** Arithmetic on keys. */
 public final class Keys {
@@ -24,5 +25,16 @@ public final class Keys {
   /** The first key that follows this one. */
   public static byte[] successor(byte[] key) {
     return Arrays.copyOf(key, key.length + 1);
+  }
+
+  static boolean anyOneBitAway(byte[] key, Predicate<byte[]> test) {
+    for (int bit = 0; bit < key.length * Byte.SIZE; bit++) {
+      byte[] other = key.clone();
+      other[bit / Byte.SIZE] ^= (byte) (1 << bit % Byte.SIZE);
+      if (test.test(other)) {
+        return true;
+      }
+    }
+    return false;
   }
 }

@@ -56,7 +56,7 @@ final class Mirror {
     return ByteBuffer.allocate(1 + key.length).put(prefix).put(key).array();
   }
 
-  private static byte @Nullable [] valueIfSound(byte[] key, byte[] row) {
+  static byte @Nullable [] valueIfSound(byte[] key, byte[] row) {
     int length = row.length - Integer.BYTES;
     byte[] value = Arrays.copyOf(row, Math.max(0, length));
     return length >= 0 && ByteBuffer.wrap(row).getInt(length) == checksum(key, value)

@@ -101,18 +101,14 @@ public final class MirroredEngine extends ForwardingEngine {
   }
 
   /**
-   * Finds the private rows again that a rotten key hides, and returns whether any had vanished. One
-   * that stays away counts as damaged from now on.
+   * Puts every search tree in order, and returns whether a rotten key had done any harm. A private
+   * row that stays away counts as damaged from now on.
+   *
+   * @param opens whether a private row is authentic under its key
    */
-  public boolean beginSalvage() {
+  public boolean beginSalvage(Predicate<byte[]> opens) {
     salvaging = true;
-    Mirror.Range mirrors = new Mirror.Range(rows, PRIVATE, new byte[1], END);
-    boolean any = !mirrors.visitBefore(END, (key, none) -> rows.get(PRIVATE, key) != null);
-    if (any) {
-      rows.reindexPrivateRows();
-      rows.sync();
-    }
-    return any;
+    return new KeySalvage(rows, filled, opens).run();
   }
 
   private void merge(
@@ -161,17 +157,23 @@ public final class MirroredEngine extends ForwardingEngine {
     return visitor.row(key, mirrored != null && table == INDEX ? mirrored : value);
   }
 
-  /** Whether a row of the index is another's, one bit of whose key has changed. */
+  /**
+   * Whether a row of the index is another's, one bit of whose key has changed. Once the other
+   * has been rewritten or deleted, only a salvage can tell, unless the row's own mirror shows the rot.
+   */
   private boolean isStray(Table table, byte[] key, byte[] value) {
     if (!filled || table != INDEX || Mirror.read(rows, table, key) != null) {
       return false;
+    } else if (Keys.anyOneBitAway(
+        key,
+        other ->
+            Arrays.equals(value, Mirror.read(rows, table, other)) && rows.get(table, other) == null)) {
+      return true;
     }
-    for (int bit = 0; bit < key.length * Byte.SIZE; bit++) {
-      byte[] other = key.clone();
-      other[bit / Byte.SIZE] ^= (byte) (1 << bit % Byte.SIZE);
-      if (Arrays.equals(value, Mirror.read(rows, table, other)) && rows.get(table, other) == null) {
-        return true;
-      }
+    Batch.Write own = Mirror.of(new Batch.Write(table, key, value));
+    if (rows.get(INDEX, own.key()) == null
+        && !Keys.anyOneBitAway(own.key(), other -> Arrays.equals(own.value(), rows.get(INDEX, other)))) {
+      throw vanished();
     }
     return false;
   }

@@ -51,6 +51,23 @@ public abstract class EngineContract {
   }
 
   @Test
+  public void aSoundTableIsInOrderAndKeepsItsRowsWhenItIsIndexedAgain() {
+    try (Engine engine = open(dir)) {
+      for (Table table : Table.values()) {
+        engine.write(new Batch().put(table, key(2), key(20)).put(table, key(1), key(10)));
+        engine.sync();
+        List<String> before = rows(engine, table, FIRST, LAST);
+        assertThat(engine.isInOrder(table)).isTrue();
+
+        engine.reindex(table);
+        engine.sync();
+
+        assertThat(rows(engine, table, FIRST, LAST)).hasSize(2).isEqualTo(before);
+      }
+    }
+  }
+
+  @Test
   public void agreesWithTheMemoryEngineAcrossReopening() {
     Random random = new Random(1);
     Engine model = new MemoryEngine();

@@ -202,12 +202,27 @@ public final class SqliteEngine implements Engine {
   }
 
   @Override
-  public synchronized void reindexPrivateRows() {
+  public synchronized boolean isInOrder(Table table) {
+    try {
+      resume();
+      try (Statement sql = connection.createStatement();
+          ResultSet misplaced = sql.executeQuery(SqliteSchema.countMisplaced(table))) {
+        return misplaced.getLong(1) == 0;
+      }
+    } catch (SQLException e) {
+      throw failed(e);
+    }
+  }
+
+  @Override
+  public synchronized void reindex(Table table) {
     try {
       if (!dirty) {
         begin();
       }
-      execute(SqliteSchema.REINDEX_PRIVATE);
+      for (String statement : SqliteSchema.reindex(table)) {
+        execute(statement);
+      }
     } catch (SQLException e) {
       throw failed(e);
     }

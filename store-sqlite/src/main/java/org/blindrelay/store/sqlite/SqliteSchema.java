@@ -36,8 +36,6 @@ public final class SqliteSchema {
 
   public static final String EMPTY_LOG = "PRAGMA wal_checkpoint(TRUNCATE)";
 
-  public static final String REINDEX_PRIVATE = "REINDEX " + nameOf(Table.PRIVATE);
-
   private static final long RESERVE_BYTES = 4L * LOG_BYTES;
   private static final int CACHE_KIB = 8192;
 
@@ -65,12 +63,38 @@ public final class SqliteSchema {
   public static List<String> tables() {
     List<String> statements = new ArrayList<>();
     for (Table table : Table.values()) {
-      // Large rows stay out of the key's tree, where they would leave few keys to a page.
-      statements.add(
-          ("CREATE TABLE " + nameOf(table) + " (k BLOB NOT NULL PRIMARY KEY, v BLOB NOT NULL)")
-              + (table == Table.INDEX ? " WITHOUT ROWID" : ""));
+      statements.add(create(table, nameOf(table)));
     }
     statements.add(SET_VERSION);
+    return statements;
+  }
+
+  /** Large rows stay out of the key's tree, where they would leave few keys to a page. */
+  private static String create(Table table, String name) {
+    return ("CREATE TABLE " + name + " (k BLOB NOT NULL PRIMARY KEY, v BLOB NOT NULL)")
+        + (table == Table.INDEX ? " WITHOUT ROWID" : "");
+  }
+
+  /** Counts the keys that a search misses or finds twice. Android 8 has no pragma that does. */
+  public static String countMisplaced(Table table) {
+    String found = "SELECT count(*) FROM " + nameOf(table) + " b WHERE b.k >= a.k AND b.k <= a.k";
+    return "SELECT count(*) FROM " + nameOf(table) + " a WHERE (" + found + ") != 1";
+  }
+
+  /** Copies a table in one transaction. REINDEX would fail on a key that was written twice. */
+  public static List<String> reindex(Table table) {
+    String name = nameOf(table);
+    List<String> statements = new ArrayList<>(List.of(create(table, "sorted")));
+    if (table == Table.INDEX) {
+      statements.add("INSERT OR IGNORE INTO sorted SELECT k, v FROM " + name);
+      statements.add(
+          ("UPDATE sorted SET v = x'' WHERE k IN (SELECT a.k FROM " + name + " a")
+              + " CROSS JOIN sorted b ON b.k = a.k WHERE b.v != a.v)");
+    } else {
+      statements.add("REPLACE INTO sorted SELECT k, v FROM " + name + " ORDER BY rowid");
+    }
+    statements.add("DROP TABLE " + name);
+    statements.add("ALTER TABLE sorted RENAME TO " + name);
     return statements;
   }
 

@@ -1,5 +1,6 @@
 package org.blindrelay.store.sqlite;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.blindrelay.store.Engine.Table.BODIES;
@@ -11,6 +12,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.Arrays;
+import java.util.stream.IntStream;
 import org.blindrelay.store.Batch;
 import org.blindrelay.store.DamagedException;
 import org.blindrelay.store.Engine;
@@ -22,6 +24,32 @@ public class SqliteEngineTest extends EngineContract {
   @Override
   protected SqliteEngine open(Path folder) {
     return SqliteEngine.open(folder.resolve("store"), true);
+  }
+
+  @Test
+  void whatARottenKeyHidOrDoubledIsFoundOnceItsTableIsIndexedAgain() throws IOException {
+    int first = 0x41424300;
+    for (Engine.Table table : Engine.Table.values()) {
+      Path folder = Files.createDirectory(dir.resolve(table.name()));
+      try (Engine engine = open(folder)) {
+        IntStream.range(0, 7).forEach(i -> engine.write(new Batch().put(table, key(first + i), key(i))));
+      }
+      byte[] file = Files.readAllBytes(folder.resolve("store"));
+      file[new String(file, ISO_8859_1).lastIndexOf(new String(key(first + 3), ISO_8859_1))] ^= 2;
+      Files.write(folder.resolve("store"), file);
+
+      try (Engine engine = open(folder)) {
+        assertThat(engine.get(table, key(first + 5))).isNull();
+        engine.write(new Batch().put(table, key(first + 6), key(60)));
+        assertThat(engine.isInOrder(table)).isFalse();
+
+        engine.reindex(table);
+
+        assertThat(engine.isInOrder(table)).isTrue();
+        assertThat(engine.get(table, key(first + 5))).isEqualTo(key(5));
+        assertThat(engine.get(table, key(first + 6))).isEqualTo(table == INDEX ? new byte[0] : key(60));
+      }
+    }
   }
 
   @Test
