@@ -26,6 +26,7 @@ import org.blindrelay.reconcile.Vouching;
 import org.blindrelay.reconcile.Wire;
 import org.blindrelay.store.Batch;
 import org.blindrelay.store.SpaceStore;
+import org.blindrelay.store.Store;
 import org.blindrelay.wire.Frame;
 import org.blindrelay.wire.Put;
 import org.blindrelay.wire.Receipt;
@@ -41,6 +42,8 @@ final class Writes {
   /** Keeps the reply within a frame. The uploader hears of the rest when it tries again. */
   private static final int MAX_REPORTED_IDS = 12_000;
 
+  private static final int MAX_UNREADABLE_IDS = 4096;
+
   private final Replica replica;
   private final Holdings holdings;
   private final SpaceStore space;
@@ -53,6 +56,7 @@ final class Writes {
   private final Set<Hash> held = new LinkedHashSet<>();
   private final Set<Hash> missingItems = new LinkedHashSet<>();
   private final Set<Hash> missingParts = new LinkedHashSet<>();
+  private final Set<Hash> unreadableItems = new LinkedHashSet<>();
   private final Stored.Builder stored = Stored.newBuilder();
   private long lastPosition;
   private @Nullable Refused refused;
@@ -93,6 +97,7 @@ final class Writes {
     }
     stored.addAllIncarnations(replica.incarnations());
     stored.setMissingItems(reported(missingItems)).setMissingParts(reported(missingParts));
+    stored.setUnreadableItems(reported(unreadableItems, MAX_UNREADABLE_IDS));
     if (!held.isEmpty() && isOrWasMember()) {
       stored.setEpochsWithoutSheets(Wire.bytes(replica.sheets.epochsWithout(space)));
     }
@@ -122,7 +127,11 @@ final class Writes {
   }
 
   private static ByteString reported(Set<Hash> ids) {
-    return Wire.bytes(new ArrayList<>(ids).subList(0, Math.min(ids.size(), MAX_REPORTED_IDS)));
+    return reported(ids, MAX_REPORTED_IDS);
+  }
+
+  private static ByteString reported(Set<Hash> ids, int limit) {
+    return Wire.bytes(new ArrayList<>(ids).subList(0, Math.min(ids.size(), limit)));
   }
 
   /** One bad object does not keep the others out. */
@@ -147,15 +156,33 @@ final class Writes {
       stored.setWithheld(true);
       return;
     }
+    readAgain(put.getOfferedParts(), true);
+    readAgain(put.getOfferedItems(), false);
     for (Hash id : Wire.hashes(put.getOfferedItems())) {
       if (!space.holds(id) || (!put.getQuery() && !noteHeld(id))) {
         missingItems.add(id);
+        noteIfUnreadable(id);
       }
     }
     for (Hash id : Wire.hashes(put.getOfferedParts())) {
       if (!space.holdsPart(id)) {
         missingParts.add(id);
       }
+    }
+  }
+
+  /** A read's error may have passed, and the uploader takes what is missing for a loss. */
+  private void readAgain(ByteString offered, boolean areParts) {
+    if (holdings.store().damageCount() > 0) {
+      for (Hash id : Wire.hashes(offered)) {
+        holdings.mendFromOwnCopy(new Store.Damage(space.id(), id, areParts));
+      }
+    }
+  }
+
+  private void noteIfUnreadable(Hash item) {
+    if (space.knows(item)) {
+      unreadableItems.add(item);
     }
   }
 
@@ -236,6 +263,7 @@ final class Writes {
           item.isCache() ? isMember() : isOrWasMember() && !holdings.isAccessDamaged(space.id()));
     }
     Verified verified = holdings.verifier().verify(item);
+    noteIfUnreadable(item.id());
     List<Hash> needs = holdings.missingNeeds(item);
     if (lacksParts(item) || !needs.isEmpty()) {
       missingItems.add(item.id());

@@ -80,6 +80,47 @@ class DamageStoriesTest {
   }
 
   @Test
+  void aHostThatCannotReadJustNowIsNotSaidToLackAnything() {
+    for (int which = 0; which < 2; which++) {
+      List<ByteString> bodies = saved(this::photograph);
+      rotEverywhere(bodies.get(which * (bodies.size() - 1)));
+      assertThat(quay.sync(quay.ben).upToDate()).isFalse();
+
+      assertThat(quay.upToDate(quay.anna).warnings())
+          .singleElement()
+          .asString()
+          .contains("the host cannot read");
+      quay.upToDate(quay.ben);
+    }
+  }
+
+  @Test
+  void aDeviceWithNoUnsentWorkIsNotSentToSalvageByTheHostsReadErrors() {
+    rotEverywhere(saved(this::photograph).get(0));
+
+    assertThat(quay.sync(quay.ben).problems().toString())
+        .contains("can be read just now")
+        .doesNotContain("salvage", "damaged");
+  }
+
+  @Test
+  void readErrorsThatHavePassedRaiseNoAlarm() {
+    for (int which = 0; which < 2; which++) {
+      List<ByteString> bodies = saved(this::photograph);
+      ByteString body = bodies.get(which * (bodies.size() - 1));
+      rotEverywhere(body);
+      assertThat(quay.sync(quay.ben).upToDate()).isFalse();
+      disks.forEach(disk -> disk.recover(body));
+
+      SyncResult after = quay.upToDate(quay.anna);
+
+      assertThat(after.warnings()).isEmpty();
+      assertThat(after.losses()).isEmpty();
+      quay.upToDate(quay.ben);
+    }
+  }
+
+  @Test
   void unsentWorkThatCouldNotBeReadOnceStillGoesUp() {
     Disk disk = quay.anna.image().disk();
     List<ByteString> bodies = gained(disk, this::photograph);

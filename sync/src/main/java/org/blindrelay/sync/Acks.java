@@ -41,6 +41,7 @@ final class Acks {
   private final Set<Hash> neverSent = new HashSet<>();
   private final Map<Hash, Integer> absentAttachments = new HashMap<>();
   private final Set<Hash> warnedSpaces = new LinkedHashSet<>();
+  private final Set<Hash> unreadableSpaces = new HashSet<>();
   private final Set<Hash> reportedOfFreed = new HashSet<>();
   private final Map<Hash, Item> kept = new HashMap<>();
   private long keptBytes;
@@ -228,8 +229,12 @@ final class Acks {
     return item == null && entry.kind() == Outbox.Kind.NOTICE ? host.outbox().remake(entry) : item;
   }
 
-  /** Two voting replicas lack an item that the cluster once had. Returns its new entry. */
-  Entry lost(Entry entry) {
+  /**
+   * Two voting replicas cannot vouch for an item that the cluster once had. Returns its new entry.
+   *
+   * @param unreadable whether that is because one of them fails to read it, which may pass
+   */
+  Entry lost(Entry entry, boolean unreadable) {
     Map<Integer, Receipt> receipts = Receipts.of(engine(), entry.id());
     if (!receipts.isEmpty()) {
       noteLoss(entry.space(), entry.id(), receipts);
@@ -238,12 +243,15 @@ final class Acks {
         !receipts.isEmpty()
             || isHearsay(entry)
             || host.outbox().saved().wasVouchedFor(entry.space(), entry.id());
-    if (suspect && entry.kind() != Outbox.Kind.NOTICE && warnedSpaces.add(entry.space())) {
+    Set<Hash> warned = unreadable ? unreadableSpaces : warnedSpaces;
+    if (suspect && entry.kind() != Outbox.Kind.NOTICE && warned.add(entry.space())) {
+      String data = "data of space " + host.describe(entry.space());
       warn(
-          "the host lacks data of space "
-              + host.describe(entry.space())
-              + " that it had before, as if it withheld it or was restored from a backup;"
-              + " uploading it again");
+          (unreadable
+                  ? "the host cannot read " + data + " just now, as if its disks were failing"
+                  : ("the host lacks " + data)
+                      + " that it had before, as if it withheld it or was restored from a backup")
+              + "; uploading it again");
     }
     if (entry.kind() == Outbox.Kind.BUNDLE) {
       host.removals().lost(entry.space(), entry.id());

@@ -308,12 +308,11 @@ final class Pass implements Download.Events {
     for (Store.Damage one : findings.damageIn(spaces)) {
       if (lacking.add(one.id())) {
         String what = (one.isPart() ? "part " : "item ") + one.id();
+        boolean workWaits = host.outbox().entries(one.space()).stream().anyMatch(Entry::isToBeSent);
         problems.add(
-            what
-                + " of space "
-                + host.describe(one.space())
-                + " is damaged everywhere"
-                + Repairs.OR_SALVAGE);
+            ("no copy of " + what + " of space " + host.describe(one.space()))
+                + " can be read just now"
+                + (workWaits ? Repairs.OR_SALVAGE : "; try again, or sync a device that has it"));
       }
     }
     if (!findings.lacksAgain(lacking)

@@ -359,6 +359,10 @@ final class SpaceUpload {
     /** What each replica has said that it did not have. */
     final Map<Vote, Set<Hash>> absences = new LinkedHashMap<>();
 
+    /** The same, less what a replica has but cannot read. */
+    final Map<Vote, Set<Hash>> unknown = new LinkedHashMap<>();
+
+
     Sent(int bytes, boolean isOffer, List<Hash> items) {
       this.items = items;
       this.isOffer = isOffer;
@@ -379,7 +383,7 @@ final class SpaceUpload {
       if (isQuery) {
         plan.await(at(stored.getReservedByOthersList()));
       } else {
-        noteAbsent(vote, isOffer ? missing : at(stored.getAddedList()));
+        noteAbsent(vote, isOffer ? missing : at(stored.getAddedList()), stored);
       }
       List<Hash> missingParts = Wire.hashes(stored.getMissingParts());
       if (isOffer && !isQuery && !missingParts.isEmpty()) {
@@ -419,12 +423,15 @@ final class SpaceUpload {
     }
 
     /** It takes a quorum: one of two others may be a replaced process, whose word says nothing. */
-    private void noteAbsent(Vote vote, List<Hash> absent) {
+    private void noteAbsent(Vote vote, List<Hash> absent, Stored reply) {
       absences.put(vote, new HashSet<>(absent));
+      Set<Hash> neverHeardOf = new HashSet<>(absent);
+      Wire.hashes(reply.getUnreadableItems()).forEach(neverHeardOf::remove);
+      unknown.put(vote, neverHeardOf);
       for (Hash id : absent) {
         Entry entry = unacked.get(id);
         if (entry != null && wasSaved(entry) && quorums.lack(absences, id)) {
-          unacked.put(id, upload.acks.lost(entry));
+          unacked.put(id, upload.acks.lost(entry, !quorums.lack(unknown, id)));
         }
       }
     }
