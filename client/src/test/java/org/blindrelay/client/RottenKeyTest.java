@@ -180,6 +180,20 @@ class RottenKeyTest {
     assertThat(String.join("\n", wrong)).isEmpty();
   }
 
+  /** A deletion that a rotten key has misled can leave this, and no other trace. */
+  @Test
+  void theMirrorOfAPageThatWasSealedIsNoLoss() throws IOException {
+    Path home = sail();
+    Batch stale = new Batch();
+    rows(home).stream().filter(row -> latin(row.key()).startsWith("\374up")).forEach(stale.writes()::add);
+    assertThat(stale.writes()).hasSize(1);
+    String right = work(home);
+    Path spoiled = copy(home, stale);
+
+    assertThat(Device.salvage(spoiled, KEY, OPTIONS).notes()).isEmpty();
+    assertThat(work(spoiled)).isEqualTo(right);
+  }
+
   private static int placeInItsTree(String file, Batch.Write row) {
     int page = row.table() == INDEX ? INDEX_ROWS : PRIVATE_KEYS;
     String cell = latin(row.key()) + (row.table() == INDEX ? latin(row.value()) : "");

@@ -91,8 +91,12 @@ public final class BacklogSalvage {
    * @param readable those of the bundles that can be read, in order
    */
   public void run(Set<Hash> givenUp, Iterable<Bundle> readable) {
-    byte[] head = engine.getUnlessDamaged(PRIVATE, Rows.OPEN_BUNDLE.key(space).toBytes());
+    byte[] headKey = Rows.OPEN_BUNDLE.key(space).toBytes();
+    byte[] head = engine.getUnlessDamaged(PRIVATE, headKey);
     readPages(head == null ? 0 : OpenBundle.pagesNamedBy(head));
+    if (pages.isEmpty() && keys(engine, headKey).isEmpty()) {
+      lostPages = 0; // Sealing deleted them with their head, and missed a mirror.
+    }
     ChangeContext context = pages.isEmpty() ? null : findContext();
     boolean isOurs = context == null || context.author().equals(self);
     if (lostPages == 0 && head != null && isOurs && givenUp.isEmpty()) {
