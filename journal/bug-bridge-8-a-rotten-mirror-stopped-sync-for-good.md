@@ -24,12 +24,15 @@ Outside a salvage, a row of the index with no trace of a mirror now asks for one
 | The key of a space's head, which was then rewritten | The rotten row showed as another space, and salvage failed on it. |
 | The key of a row of the feed, which was then deleted | The rotten row showed as a mark of damage, and calls failed with "the data ends early". |
 
-**Wrong guesses.** I took disorder, and then any unsound mirror, for the sign that a deletion had missed. The script still reported a false loss in about one run of four. A dump showed the stale mirror of a page,
-with the rotten key itself gone. I did not find out how it went. Hence the rule about the head. I did not count each deletion's rows, as the tester proposed: that misses the doubles.
+**The script then found a fourth, and the worst.** It still reported false losses, and dumps showed stale mirrors with the rotten key itself gone. I first guessed that later writes had put the tree back in order,
+and then added the rule about the head, which mended only some runs. A trial with seven rows showed the cause: once SQLite's search has passed the key that it seeks, it takes the row where it ends for the match.
+So `WHERE k = ?` could read, **or delete**, the rotten row in place of another, in any table. Reads and deletions now compare the row's key too (`SqliteSchema.WHERE_KEY`).
 
-**Cost.** A salvage looks up every key, and needs room for a copy of a table that is out of order. Some rot in a mirror's key that reads used to pass over now asks for a salvage.
+I did not count each deletion's rows, as the tester proposed: that misses the doubles.
 
-**Left.** Bodies have no mirror, so one whose own key rots and stays in order counts as a rotten body. If a private row truly vanishes without trace while the index has rot too, salvage takes it for deleted, unless a head names it.
+**Cost.** Each read and deletion compares one more key, which I did not time. A salvage looks up every key, and needs room for a copy of a table that is out of order. Some rot in a mirror's key that reads used to pass over now asks for a salvage.
+
+**Left.** A store in which the rotten row has already been deleted may still be told once of a page that it did not lose. Bodies have no mirror, so one whose own key rots and stays in order counts as a rotten body. If a private row truly vanishes without trace while the index has rot too, salvage takes it for deleted, unless a head names it.
 
 **Tests.** `RottenKeyTest.inEachPartOfEachKindOfKeyInTheFileOneSalvageEndsIt` flips up to four bytes of each kind of key and mirror in the file, works on, and demands that one salvage ends it and loses nothing.
-I saw it fail without the fix, and `theMirrorOfAPageThatWasSealedIsNoLoss` too. Once I ran it with all eight bits of each byte. `SqliteEngineTest` disorders each table, that of the bodies included.
+I saw it fail without the fix, and `theMirrorOfAPageThatWasSealedIsNoLoss` too. Once I ran it with all eight bits of each byte. `SqliteEngineTest` disorders each table, that of the bodies included; I saw its `aRowWithARottenKeyIsNeitherReadNorDeletedInPlaceOfAnother` fail first.

@@ -78,7 +78,8 @@ final class AndroidEngine implements Engine {
     for (int from = 0; value.size() == from; from += SLICE_BYTES) {
       String slice = "substr(v, " + (from + 1) + ", " + SLICE_BYTES + ")";
       try (Cursor row =
-          database.query("SELECT " + slice + " FROM " + nameOf(table) + " WHERE k = ?", key)) {
+          database.query(
+              "SELECT " + slice + " FROM " + nameOf(table) + SqliteSchema.WHERE_KEY, key)) {
         if (!row.moveToFirst()) {
           return false;
         }
@@ -133,7 +134,7 @@ final class AndroidEngine implements Engine {
             String table = nameOf(write.table());
             byte[] value = write.value();
             if (value == null) {
-              database.write("DELETE FROM " + table + " WHERE k = ?", write.key());
+              database.write("DELETE FROM " + table + SqliteSchema.WHERE_KEY, write.key());
             } else {
               database.write("REPLACE INTO " + table + " VALUES (?, ?)", write.key(), value);
             }

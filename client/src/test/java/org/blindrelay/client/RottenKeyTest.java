@@ -185,7 +185,9 @@ class RottenKeyTest {
   void theMirrorOfAPageThatWasSealedIsNoLoss() throws IOException {
     Path home = sail();
     Batch stale = new Batch();
-    rows(home).stream().filter(row -> latin(row.key()).startsWith("\374up")).forEach(stale.writes()::add);
+    rows(home).stream()
+        .filter(row -> latin(row.key()).startsWith("\374up"))
+        .forEach(stale.writes()::add);
     assertThat(stale.writes()).hasSize(1);
     String right = work(home);
     Path spoiled = copy(home, stale);
@@ -217,7 +219,8 @@ class RottenKeyTest {
       String notes = Device.salvage(home, KEY, OPTIONS).notes().toString();
       String read = work(home);
       int left = Device.salvage(home, KEY, OPTIONS).damagedRows();
-      boolean ended = read.equals(right) && left == 0 && !notes.matches(".*(is lost|are lost|given up).*");
+      boolean ended =
+          read.equals(right) && left == 0 && !notes.matches(".*(is lost|are lost|given up).*");
       return ended ? "" : notes + read + left;
     } catch (BlindrelayException e) {
       return "after: " + e;

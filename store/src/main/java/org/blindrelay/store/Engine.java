@@ -87,7 +87,8 @@ public interface Engine extends AutoCloseable {
   }
 
   /**
-   * Makes a table's search tree again, as a write. A key that is there twice keeps its later value. The index cannot tell which that is, and keeps an empty one.
+   * Makes a table's search tree again, as a write. A key that is there twice keeps its later value.
+   * The index cannot tell which that is, and keeps an empty one.
    */
   default void reindex(Table table) {}
 

@@ -158,8 +158,8 @@ public final class MirroredEngine extends ForwardingEngine {
   }
 
   /**
-   * Whether a row of the index is another's, one bit of whose key has changed. Once the other
-   * has been rewritten or deleted, only a salvage can tell, unless the row's own mirror shows the rot.
+   * Whether a row of the index is another's, one bit of whose key has changed. Once the other has
+   * been rewritten or deleted, only a salvage can tell, unless the row's own mirror shows the rot.
    */
   private boolean isStray(Table table, byte[] key, byte[] value) {
     if (!filled || table != INDEX || Mirror.read(rows, table, key) != null) {
@@ -167,12 +167,14 @@ public final class MirroredEngine extends ForwardingEngine {
     } else if (Keys.anyOneBitAway(
         key,
         other ->
-            Arrays.equals(value, Mirror.read(rows, table, other)) && rows.get(table, other) == null)) {
+            Arrays.equals(value, Mirror.read(rows, table, other))
+                && rows.get(table, other) == null)) {
       return true;
     }
     Batch.Write own = Mirror.of(new Batch.Write(table, key, value));
     if (rows.get(INDEX, own.key()) == null
-        && !Keys.anyOneBitAway(own.key(), other -> Arrays.equals(own.value(), rows.get(INDEX, other)))) {
+        && !Keys.anyOneBitAway(
+            own.key(), other -> Arrays.equals(own.value(), rows.get(INDEX, other)))) {
       throw vanished();
     }
     return false;

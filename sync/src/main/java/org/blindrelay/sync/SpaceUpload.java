@@ -362,7 +362,6 @@ final class SpaceUpload {
     /** The same, less what a replica has but cannot read. */
     final Map<Vote, Set<Hash>> unknown = new LinkedHashMap<>();
 
-
     Sent(int bytes, boolean isOffer, List<Hash> items) {
       this.items = items;
       this.isOffer = isOffer;

@@ -155,7 +155,9 @@ public final class DeviceHome implements AutoCloseable {
       }
       SalvageReport report;
       try (DeviceHome opened = new DeviceHome(directory, mode, keyFile, random)) {
-        boolean reindexed = opened.mirrored.beginSalvage(key -> opened.encrypted.getUnlessDamaged(Engine.Table.PRIVATE, key) != null);
+        boolean reindexed =
+            opened.mirrored.beginSalvage(
+                key -> opened.encrypted.getUnlessDamaged(Engine.Table.PRIVATE, key) != null);
         report = Salvage.run(opened.engine, random, Files.exists(cutMark));
         if (reindexed && report.damagedRows() == 0) {
           report = new SalvageReport(1, report.notes(), report.toEnterAgain());

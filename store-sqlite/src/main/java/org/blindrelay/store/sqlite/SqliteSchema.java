@@ -36,6 +36,13 @@ public final class SqliteSchema {
 
   public static final String EMPTY_LOG = "PRAGMA wal_checkpoint(TRUNCATE)";
 
+  /**
+   * Picks a row by its key. A search that has passed the key takes the row where it ends for a
+   * match, even one whose rotten key has misled it. The plus sign makes SQLite compare that row's
+   * key.
+   */
+  public static final String WHERE_KEY = " WHERE k = ?1 AND +k = ?1";
+
   private static final long RESERVE_BYTES = 4L * LOG_BYTES;
   private static final int CACHE_KIB = 8192;
 

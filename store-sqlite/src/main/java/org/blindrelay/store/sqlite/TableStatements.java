@@ -30,7 +30,7 @@ final class TableStatements {
 
   PreparedStatement get() throws SQLException {
     if (get == null) {
-      get = prepare("SELECT v FROM " + name + " WHERE k = ?");
+      get = prepare("SELECT v FROM " + name + SqliteSchema.WHERE_KEY);
     }
     return get;
   }
@@ -46,7 +46,7 @@ final class TableStatements {
 
   PreparedStatement delete() throws SQLException {
     if (delete == null) {
-      delete = prepare("DELETE FROM " + name + " WHERE k = ?");
+      delete = prepare("DELETE FROM " + name + SqliteSchema.WHERE_KEY);
     }
     return delete;
   }

@@ -11,7 +11,9 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.blindrelay.store.Batch;
 import org.blindrelay.store.DamagedException;
@@ -21,33 +23,55 @@ import org.blindrelay.store.StoreException;
 import org.junit.jupiter.api.Test;
 
 public class SqliteEngineTest extends EngineContract {
+  private static final int ABC = 0x41424300;
+
   @Override
   protected SqliteEngine open(Path folder) {
     return SqliteEngine.open(folder.resolve("store"), true);
   }
 
+  /** Seven rows, of which one has a key that has become greater than all the others. */
+  private Engine withARottenKey(Engine.Table table, int which) throws IOException {
+    Path folder = Files.createDirectory(dir.resolve(table.name()));
+    try (Engine engine = open(folder)) {
+      IntStream.range(0, 7)
+          .forEach(i -> engine.write(new Batch().put(table, key(ABC + i), key(i))));
+    }
+    byte[] file = Files.readAllBytes(folder.resolve("store"));
+    file[new String(file, ISO_8859_1).lastIndexOf(new String(key(ABC + which), ISO_8859_1))] ^= 2;
+    Files.write(folder.resolve("store"), file);
+    return open(folder);
+  }
+
+  @Test
+  void aRowWithARottenKeyIsNeitherReadNorDeletedInPlaceOfAnother() throws IOException {
+    for (Engine.Table table : Engine.Table.values()) {
+      try (Engine engine = withARottenKey(table, 1)) {
+        assertThat(engine.get(table, key(ABC + 3))).isNotEqualTo(key(1));
+        engine.write(new Batch().delete(table, key(ABC + 3)));
+
+        engine.reindex(table);
+        List<byte[]> values = new ArrayList<>();
+        engine.scan(table, key(0), key(-1), (key, value) -> values.add(value));
+        assertThat(values).contains(key(1));
+      }
+    }
+  }
+
   @Test
   void whatARottenKeyHidOrDoubledIsFoundOnceItsTableIsIndexedAgain() throws IOException {
-    int first = 0x41424300;
     for (Engine.Table table : Engine.Table.values()) {
-      Path folder = Files.createDirectory(dir.resolve(table.name()));
-      try (Engine engine = open(folder)) {
-        IntStream.range(0, 7).forEach(i -> engine.write(new Batch().put(table, key(first + i), key(i))));
-      }
-      byte[] file = Files.readAllBytes(folder.resolve("store"));
-      file[new String(file, ISO_8859_1).lastIndexOf(new String(key(first + 3), ISO_8859_1))] ^= 2;
-      Files.write(folder.resolve("store"), file);
-
-      try (Engine engine = open(folder)) {
-        assertThat(engine.get(table, key(first + 5))).isNull();
-        engine.write(new Batch().put(table, key(first + 6), key(60)));
+      try (Engine engine = withARottenKey(table, 3)) {
+        assertThat(engine.get(table, key(ABC + 5))).isNull();
+        engine.write(new Batch().put(table, key(ABC + 6), key(60)));
         assertThat(engine.isInOrder(table)).isFalse();
 
         engine.reindex(table);
 
         assertThat(engine.isInOrder(table)).isTrue();
-        assertThat(engine.get(table, key(first + 5))).isEqualTo(key(5));
-        assertThat(engine.get(table, key(first + 6))).isEqualTo(table == INDEX ? new byte[0] : key(60));
+        assertThat(engine.get(table, key(ABC + 5))).isEqualTo(key(5));
+        assertThat(engine.get(table, key(ABC + 6)))
+            .isEqualTo(table == INDEX ? new byte[0] : key(60));
       }
     }
   }
