@@ -1,4 +1,4 @@
-# keys-6: after a restore, a new member's first sync was refused as "not a member"
+# keys-8: after a restore, a new member's first sync was refused as "not a member"
 
 Status: fixed.
 
