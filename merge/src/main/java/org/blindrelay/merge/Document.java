@@ -169,7 +169,7 @@ public final class Document {
       }
       for (int i = 0; i < operations.size(); i++) {
         context.isDoomed = foresight.dooms(change.id(), i);
-        apply(operations.get(i), context);
+        apply(foresight.shortened(change.id(), i, operations.get(i)), context);
       }
       state.crossings.add(operations, context);
       waiting.release(change.id(), released);

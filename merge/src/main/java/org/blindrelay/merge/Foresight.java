@@ -19,7 +19,10 @@ import org.blindrelay.merge.Recall.Step;
  * what is left. Its state is right once it has all of that history, and not before.
  */
 public final class Foresight {
-  static final Foresight NONE = new Foresight();
+  /** A string of so many characters is worth a note. */
+  private static final int LONG_STRING = 256;
+
+  static final Foresight NONE = new Foresight(LONG_STRING);
 
   private static final int ENTRY_BYTES = 192;
   private static final Set<Kind> MAKING =
@@ -37,14 +40,27 @@ public final class Foresight {
   /** The changes that are no {@linkplain PieceMark pieces}, and follow one. */
   private final List<Integer> ends = new ArrayList<>();
 
+  /** Where a long string was ever written, the last to overwrite it who could see all they had. */
+  private final Map<Path, List<Integer>> strings = new HashMap<>();
+
+  /** By change, the indexes of the operations that write such strings in vain. */
+  private final Map<Hash, BitSet> inVain = new HashMap<>();
+
+  private final int longString;
   private long bytes;
 
-  private Foresight() {}
+  private Foresight(int longString) {
+    this.longString = longString;
+  }
 
   /** Reads the history four times. Throws {@link TooLargeException} if that takes too much room. */
   public static Foresight of(Past past) {
+ return of(past, LONG_STRING);
+ }
+
+ static Foresight of(Past past, int longString) {
     Document graph = new Document().outline();
-    Foresight foresight = new Foresight();
+    Foresight foresight = new Foresight(longString);
     foresight.read(past, graph);
     Steps steps = Steps.of(past, graph.history);
     Map<Path, List<Integer>> clears = foresight.clears(steps, graph.history);
@@ -72,17 +88,25 @@ public final class Foresight {
   }
 
   public boolean isEmpty() {
-    return doomed.isEmpty();
-  }
+    return doomed.isEmpty() && inVain.isEmpty();
+ }
 
   /** Whether a change could make a document that is too large fit again. */
   public static boolean mayShrink(Change change) {
     return ChangeSummary.operations(change.plaintext()).stream()
-        .anyMatch(
-            each ->
-                (each.kind() == Kind.REMOVE && !each.isMark())
-                    || isKeyWrite(each)
-                    || (each.kind() == Kind.SET && each.value().nests()));
+        .anyMatch(each -> Recall.isClearing(each) && !each.isMark() && mayShrink(each));
+ }
+
+ private static boolean mayShrink(Operation clear) {
+ return clear.kind() == Kind.REMOVE || isInMaps(clear.path()) || clear.value().nests() || clear.value().type() == ValueType.STRING;
+ }
+
+  /** The operation, with a short string for a long one that is going to be overwritten. */
+  Operation shortened(Hash change, int index, Operation operation) {
+    BitSet operations = inVain.isEmpty() ? null : inVain.get(change);
+    return operations != null && operations.get(index)
+        ? operation.withValue(Value.string(" "))
+        : operation;
   }
 
   boolean dooms(Hash change, int operation) {
@@ -93,10 +117,13 @@ public final class Foresight {
   /** The last changes to remove each place, or to overwrite a map, list or text there. */
   private Map<Path, List<Integer>> clears(Steps steps, History history) {
     steps.forEach(
-        this::makesContainer,
+        operation -> makesContainer(operation) || writesLongString(operation),
         change -> {
           for (Step step : change) {
             if (makesContainer(step.operation()) && containers.add(step.target())) {
+              grow();
+            } else if (writesLongString(step.operation())
+                && strings.putIfAbsent(step.target(), new ArrayList<>(1)) == null) {
               grow();
             }
           }
@@ -109,9 +136,34 @@ public final class Foresight {
             change.stream()
                 .filter(step -> step.clears(step.target()))
                 .forEach(step -> noteClear(step, clears, history));
+            noteOverwrittenStrings(change, history);
           }
         });
     return clears;
+  }
+
+  /** An edit with a {@link SeenMark} may keep the old value as a rival. */
+  private void noteOverwrittenStrings(List<Step> change, History history) {
+    for (Step step : SeenMark.is(change.get(0).operation()) ? List.<Step>of() : change) {
+      List<Integer> last = step.clears(step.target()) ? strings.get(step.target()) : null;
+      if (last != null) {
+        follow(last, step, history);
+        if (last.size() > 1) {
+          grow();
+        }
+      }
+    }
+  }
+
+  private static void follow(List<Integer> last, Step step, History history) {
+    last.removeIf(earlier -> history.saw(step.node(), earlier));
+    last.add(step.node());
+  }
+
+  private boolean writesLongString(Operation operation) {
+    return (operation.kind() == Kind.SET || operation.kind() == Kind.INSERT)
+        && operation.value().type() == ValueType.STRING
+        && operation.value().text().length() >= longString;
   }
 
   private boolean makesContainer(Operation operation) {
@@ -133,9 +185,8 @@ public final class Foresight {
       List<Integer> last =
           (removes || isNoted ? clears : overwrites)
               .computeIfAbsent(step.target(), unused -> new ArrayList<>(1));
-      last.removeIf(earlier -> history.saw(step.node(), earlier));
-      last.add(step.node());
-      if (last.size() > 1 || removes || !isNoted) {
+ follow(last, step, history);
+ if (last.size() > 1 || removes || !isNoted) {
         grow();
       }
     }
@@ -153,12 +204,17 @@ public final class Foresight {
 
   private void note(List<Step> change, Map<Path, List<Integer>> clears, History history) {
     BitSet operations = new BitSet();
+ BitSet overwritten = new BitSet();
     int node = change.get(0).node();
     Predicate<Integer> follows = clear -> clear != node && history.saw(clear, node);
     for (int i = 0; i < change.size(); i++) {
       Step step = change.get(i);
       Kind kind = step.operation().kind();
       Path target = step.target();
+      overwritten.set(
+          i,
+          writesLongString(step.operation())
+              && strings.getOrDefault(target, List.of()).stream().anyMatch(follows));
       boolean isPlaced = kind == Kind.INSERT || kind == Kind.TYPE;
       int length = isPlaced || (MAKING.contains(kind) && isInMaps(target)) ? target.length : 0;
       // A later write to a key itself may keep a plain value as a rival.
@@ -172,16 +228,17 @@ public final class Foresight {
                     && overwrites.getOrDefault(place, List.of()).stream().anyMatch(follows)));
       }
     }
+    if (!overwritten.isEmpty()) {
+      inVain.put(history.ids.id(node), overwritten);
+      grow();
+    }
     if (!operations.isEmpty()) {
       doomed.put(history.ids.id(node), operations);
       grow();
     }
   }
 
-  /** Whether it sets a key that lies in no list. */
-  private static boolean isKeyWrite(Operation operation) {
-    return operation.kind() == Kind.SET && isInMaps(operation.path());
-  }
+  
 
   private static boolean isInMaps(Path place) {
     boolean isInMaps = true;

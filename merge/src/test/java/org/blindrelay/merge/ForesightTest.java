@@ -94,6 +94,22 @@ class ForesightTest {
     assertThat(Device.json(tablet)).isEqualTo(desk.json());
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"/keys/k%d", "/rows/%d", "/rows/%d/text"})
+  void andOneWhoseLongStringsWereOverwritten(String place) {
+    Device desk = Device.sharing(1, "{'keys':{},'rows':[" + "{},".repeat(49) + "{}]}").get(0);
+    for (String text : List.of("word ".repeat(20_000), "sound")) {
+      IntStream.range(0, 50).forEach(n -> desk.edit(edit -> edit.set(place.formatted(n), text)));
+    }
+    Collection<Change> history = desk.log.values();
+
+    assertThatThrownBy(() -> history.forEach(new Document(name -> true, LIMIT)::apply))
+        .isInstanceOf(TooLargeException.class);
+    Document tablet = new Document(name -> true, LIMIT).foreseeing(Foresight.of(history::forEach));
+    history.forEach(tablet::apply);
+    assertThat(Device.json(tablet)).isEqualTo(desk.json());
+  }
+
   @Test
   void theStateIsTheSameWithItAsWithout() {
     Seeds.forEach(300, ForesightTest::compare);
@@ -117,5 +133,9 @@ class ForesightTest {
     Document foreseeing = new Document().foreseeing(Foresight.of(history::forEach));
     history.forEach(foreseeing::apply);
     assertThat(foreseeing.snapshot().root()).isEqualTo(Device.replay(history).snapshot().root());
+
+    Document shortening = new Document().foreseeing(Foresight.of(history::forEach, 1));
+    history.forEach(shortening::apply);
+    assertThat(shortening.snapshot().root()).isEqualTo(foreseeing.snapshot().root());
   }
 }
