@@ -1,6 +1,6 @@
 # pages-6: two saves of a row without an id left it there twice, with no conflict
 
-Status: partly fixed. Two saves give a conflict; beside an undo, a row without an id can still double.
+Status: partly fixed. Two saves give a conflict; a row without an id can still double if an undo returns it while a shipmate saves its replacement.
 
 **Found** by the fuzzer of the tester of the newest merge fixes, in 7 of 350 documents; I saw 9 of 300. The tester suspected going back, but two plain saves are enough.
 
@@ -17,11 +17,11 @@ devices go back to, or choose, different versions of such a row.
 **Tests.** `SavedRowsTest.aRowThatTwoSavesWroteAnewIsAConflict` and `twoVersionsOfARowThatComeBackAreAConflict`, which I saw fail without the fix. `NoEditIsLostTest.inOnePartOfAReport` demands each word once.
 
 **With an id.** Since [pages-1](bug-pages-1-edit-of-a-restored-sentence.md)'s fix, a row stayed twice if one device went back while another undid its removal and typed in it. That is now a conflict too;
-`CrossedWorkTest.aRowThatCameBackTwiceAndWasTypedInIsAConflict` failed first.
+`CrossedWorkTest.aRowThatCameBackTwiceAndWasTypedInIsAConflict` failed first, as did `aRowWithoutAnIdThatCameBackTwiceIsAConflictToo`; without an id, the rows must agree in half of their members.
 
 **A bug of the fix.** Undoing a choice between such rows did not bring their conflict back if one had a twin, whose insertion passed for an overwrite. `ReversalTest` showed it at seeds 1216 and 2141.
 
 **Both copies removed.** The tester of holds and snapshots saw once, with merge-4's conflict, that two people who each removed a different copy lost the row in silence. This fix would have made that more common.
 Removing a copy now marks the others as chosen, and removing a chosen row unawares is a conflict. `SavedRowsTest.twoWhoEachRemoveACopyOfARowDoNotLoseIt` failed first.
 
-**Left.** About one random history in 3,000 still ends with a row twice and no conflict. Those that I read had no ids, and an undo that returned a row which a shipmate was restoring or saving anew.
+**Left.** Ada saves such a row anew and undoes that, while Bo, who has her version, saves it anew again. Hers returns beside his, with no conflict. `known-bugs/run pages-6` shows it.

@@ -1,16 +1,15 @@
-"""Ada undoes the removal of a row without an id, and types in it. Meanwhile Bo goes back to the version that had it. After they
-sync, the row must show once, or be a conflict. --control: Bo does nothing."""
+"""Ada saves another frame in a row without an id, and syncs. She undoes that, while Bo saves a third frame. After they sync,
+there must be one row, or a conflict. --control: Ada does not undo."""
 from crew import *
 
 with crew() as tablets:
     ada, bo, cy = tablets
-    version = ada.put("r", {"rows": [{"part": "bow", "text": "dent"}]})
-    ada.edit("r", {"op": "remove", "path": "/rows/0"})
+    for frame in ("F1", "F2"):
+        ada.put("r", {"rows": [{"tank": "T3", "frame": frame}]})
     meet(tablets)
-    undo(ada, "r")
-    ada.edit("r", splice(0, "deep ", path="/rows/0/text"))
     if not CONTROL:
-        go_back(bo, "r", version)
+        undo(ada, "r")
+    bo.put("r", {"rows": [{"tank": "T3", "frame": "F3"}]})
     meet(tablets)
     view = cy.get("r")
     verdict(len(view["value"]["rows"]) == 1 or bool(view["conflicts"]), f"{view['value']}, conflicts {view['conflicts']}")

@@ -128,7 +128,7 @@ final class Columns {
     if (ranked.size() == 1) {
       return !ranked.get(0).labels && (differing == null || !differing.strings);
     }
-    return differing == null && agreeInLabels(old, wanted) && agreeInHalf(old, wanted);
+    return differing == null && agreeInLabels(old, wanted) && old.agreesInHalf(wanted);
   }
 
   /** Whether a key of the one is the other's, in other words. */
@@ -149,11 +149,6 @@ final class Columns {
       }
     }
     return true;
-  }
-
-  private static boolean agreeInHalf(Row old, Row wanted) {
-    long equal = old.fields.entrySet().stream().filter(wanted.fields.entrySet()::contains).count();
-    return 2 * equal >= Math.min(old.fields.size(), wanted.fields.size());
   }
 
   /** Whether two printed strings differ only by words that one of them adds. */

@@ -55,10 +55,10 @@ public final class Foresight {
 
   /** Reads the history four times. Throws {@link TooLargeException} if that takes too much room. */
   public static Foresight of(Past past) {
- return of(past, LONG_STRING);
- }
+    return of(past, LONG_STRING);
+  }
 
- static Foresight of(Past past, int longString) {
+  static Foresight of(Past past, int longString) {
     Document graph = new Document().outline();
     Foresight foresight = new Foresight(longString);
     foresight.read(past, graph);
@@ -89,17 +89,20 @@ public final class Foresight {
 
   public boolean isEmpty() {
     return doomed.isEmpty() && inVain.isEmpty();
- }
+  }
 
   /** Whether a change could make a document that is too large fit again. */
   public static boolean mayShrink(Change change) {
     return ChangeSummary.operations(change.plaintext()).stream()
         .anyMatch(each -> Recall.isClearing(each) && !each.isMark() && mayShrink(each));
- }
+  }
 
- private static boolean mayShrink(Operation clear) {
- return clear.kind() == Kind.REMOVE || isInMaps(clear.path()) || clear.value().nests() || clear.value().type() == ValueType.STRING;
- }
+  private static boolean mayShrink(Operation clear) {
+    return clear.kind() == Kind.REMOVE
+        || isInMaps(clear.path())
+        || clear.value().nests()
+        || clear.value().type() == ValueType.STRING;
+  }
 
   /** The operation, with a short string for a long one that is going to be overwritten. */
   Operation shortened(Hash change, int index, Operation operation) {
@@ -185,8 +188,8 @@ public final class Foresight {
       List<Integer> last =
           (removes || isNoted ? clears : overwrites)
               .computeIfAbsent(step.target(), unused -> new ArrayList<>(1));
- follow(last, step, history);
- if (last.size() > 1 || removes || !isNoted) {
+      follow(last, step, history);
+      if (last.size() > 1 || removes || !isNoted) {
         grow();
       }
     }
@@ -204,7 +207,7 @@ public final class Foresight {
 
   private void note(List<Step> change, Map<Path, List<Integer>> clears, History history) {
     BitSet operations = new BitSet();
- BitSet overwritten = new BitSet();
+    BitSet overwritten = new BitSet();
     int node = change.get(0).node();
     Predicate<Integer> follows = clear -> clear != node && history.saw(clear, node);
     for (int i = 0; i < change.size(); i++) {
@@ -237,8 +240,6 @@ public final class Foresight {
       grow();
     }
   }
-
-  
 
   private static boolean isInMaps(Path place) {
     boolean isInMaps = true;

@@ -51,8 +51,8 @@ final class Lookalikes {
     }
     for (int i = 0; i < items.size() && !restored.isEmpty(); i++) {
       Item item = items.get(i);
-      Integer other = isAnew(item) || item.isUnedited() ? null : restored.get(idOf(item));
-      if (other != null && item.wasEditedApartFrom(Ids.node(items.get(other).id), history)) {
+      Integer other = item.isUnedited() ? null : restored.get(idOf(item));
+      if (other != null && isRestoredBeside(items.get(other), item, history)) {
         found.accept(i);
         found.accept(other);
       }
@@ -76,15 +76,28 @@ final class Lookalikes {
         return true;
       }
     }
-    return false;
+    Map<Integer, Item> restorers = new HashMap<>();
+    items.stream()
+        .filter(item -> item.origin.isRestored())
+        .forEach(item -> restorers.put(Ids.node(item.id), item));
+    return restorers.values().stream()
+        .anyMatch(
+            restored -> items.stream().anyMatch(item -> isRestoredBeside(restored, item, history)));
   }
 
   private static boolean isAnew(Item item) {
     return item.origin.source() != Origin.Source.NEW;
   }
 
-  /** Whether each was written anew by someone who had none of the others. */
+  /** Whether each was written anew, or edited, by someone who had none of the others. */
   private static boolean areApart(List<Row> rows, List<Item> items, History history) {
+    if (rows.size() == 2) {
+      Item one = items.get(rows.get(0).index);
+      Item other = items.get(rows.get(1).index);
+      if (isRestoredBeside(one, other, history) || isRestoredBeside(other, one, history)) {
+        return rows.get(0).agreesInHalf(rows.get(1));
+      }
+    }
     for (Row row : rows) {
       Item item = items.get(row.index);
       for (Row other : rows) {
@@ -96,6 +109,13 @@ final class Lookalikes {
       }
     }
     return true;
+  }
+
+  /** Whether one went back while a shipmate was editing the other row. */
+  private static boolean isRestoredBeside(Item restored, Item edited, History history) {
+    return restored.origin.isRestored()
+        && !isAnew(edited)
+        && edited.wasEditedApartFrom(Ids.node(restored.id), history);
   }
 
   /** A correction leaves one of two twins, so nobody need choose. */

@@ -62,6 +62,11 @@ final class Row {
         : printed.equals(other.printed) || 2 * equal > Math.min(fields.size(), other.fields.size());
   }
 
+  boolean agreesInHalf(Row other) {
+    long equal = fields.entrySet().stream().filter(other.fields.entrySet()::contains).count();
+    return 2 * equal >= Math.min(fields.size(), other.fields.size());
+  }
+
   /** Whether they have no ids, and agree in most members, or in one that is a string. */
   boolean mayBe(Row other) {
     return id == null

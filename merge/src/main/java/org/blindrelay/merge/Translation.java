@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -24,6 +25,9 @@ final class Translation {
 
   /** The changes that first spliced each, since the start. */
   private final Map<Seed, List<Integer>> adopters = new HashMap<>();
+
+  /** The strings that the newest change adopts, by their real places. */
+  private final Set<Seed> adopted = new HashSet<>();
 
   private final Document now;
   private final Document intended;
@@ -52,6 +56,17 @@ final class Translation {
     this.sink = sink;
     this.now = now;
     this.intended = intended;
+  }
+
+  /** Takes a change before its operations. */
+  void begin(List<Operation> change) {
+    adopted.clear();
+    for (Operation operation : change) {
+      int seed = operation.kind() == Kind.ADOPT ? Ids.seedNode(operation.place().element()) : -1;
+      if (seed >= 0) {
+        adopted.add(new Seed(operation.path(), seed));
+      }
+    }
   }
 
   /** Applies an edit's operation to the intended document. */
@@ -317,9 +332,10 @@ final class Translation {
       ids.addAll(List.of(first, last));
     }
     // An editor erases hidden text before it adopts the string that shows.
-    int string = shownString(slotAt(now.state(), erasure.path()), context);
     LongPredicate isThere =
-        id -> (text != null && text.contains(id)) || (string >= 0 && Ids.seedNode(id) == string);
+        id ->
+            (text != null && text.contains(id))
+                || adopted.contains(new Seed(erasure.path(), Ids.seedNode(id)));
     List<Long> gone = new ArrayList<>();
     for (long id : ids) {
       if (id != Ids.START && context.saw(Ids.node(id)) && here.remove(id, isThere, context)) {
@@ -327,17 +343,6 @@ final class Translation {
       }
     }
     return gone;
-  }
-
-  /** The change whose string, not yet spliced, was the value for an author; or -1. */
-  private static int shownString(@Nullable Slot slot, Context author) {
-    int string = -1;
-    for (Slot.Write write : slot == null ? List.<Slot.Write>of() : slot.writes()) {
-      if (author.saw(write.node())) {
-        string = write.value().type() == ValueType.STRING ? write.node() : -1;
-      }
-    }
-    return string;
   }
 
   /** Adds the elements from first to last that are, like the first, in its seed or in none. */

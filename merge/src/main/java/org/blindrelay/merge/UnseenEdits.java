@@ -218,7 +218,8 @@ final class UnseenEdits {
           writes.stream().anyMatch(write -> write.value().equals(value))
               || (!value.isPlain() && isOfType.test(value.type()))
               || (isOfType.test(ValueType.TEXT)
-                  && all.contains(new Slot.Write(node, Value.mark(ValueType.TEXT))));
+                  && all.contains(new Slot.Write(node, Value.mark(ValueType.TEXT)))
+                  && slot.text().sequence().contains(Ids.seed(node)));
     };
   }
 

@@ -287,6 +287,72 @@ class CrossedWorkTest {
     assertThat(ada.json() + ada.conflicts()).contains("Unsafe", "plate", "Sound");
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2, 3})
+  void aMemberThatIsRemovedFromARowThatTwoRestoredStaysRemoved(int lead) {
+    Rollback back = new Rollback(ada.document);
+    ada.edit(edit -> edit.remove("/l/1"));
+    Device.syncAll(devices);
+    ada.edit(edit -> edit.set("/count", 0));
+    ada.edit(back);
+    Change removal = ada.edit(edit -> edit.remove("/l/1/t"));
+    IntStream.range(0, lead).forEach(n -> bo.edit(edit -> edit.set("/count", n)));
+    bo.edit(back);
+    settleDown();
+
+    assertThat(cy.json()).isEqualTo(START.replace(",'t':'crack'", ""));
+    assertThat(cy.conflicts()).isEmpty();
+    ada.undo(removal);
+    assertThat(ada.json()).isEqualTo(START);
+  }
+
+  @Test
+  void aRowWithoutAnIdThatCameBackTwiceIsAConflictToo() {
+    ada.put("{'l':[{'part':'bow','text':'dent'}]}");
+    Rollback back = new Rollback(ada.document);
+    Change removal = ada.edit(edit -> edit.remove("/l/0"));
+    Device.syncAll(devices);
+    bo.edit(back);
+    ada.undo(removal);
+    ada.edit(edit -> edit.splice("/l/0/text", 0, 0, "deep "));
+    settleDown();
+
+    assertThat(cy.conflicts()).extracting(Conflict::pointer).containsExactly("/l/0", "/l/1");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2, 3})
+  void typingErasesNoWordOfWhichARivalIsACopy(int lead) {
+    IntStream.range(0, lead).forEach(n -> bo.edit(edit -> edit.set("/count", n)));
+    bo.edit(edit -> edit.set("/n", "sound"));
+    bo.edit(edit -> edit.splice("/n", 0, 0, "not "));
+    Change first = ada.edit(edit -> edit.splice("/n", 0, 0, "So "));
+    ada.pull(bo);
+    bo.undo(bo.edit(edit -> edit.splice("/n", 4, 5, "")));
+    ada.undo(ada.edit(edit -> edit.set("/n", "Bent.")));
+    bo.pull(ada);
+    bo.correct();
+    ada.undo(first);
+    bo.edit(edit -> edit.splice("/n", bo.string("/n").indexOf("sound"), 0, "very "));
+    settleDown();
+
+    assertThat(ada.json() + ada.conflicts()).contains("not very sound");
+  }
+
+  @Test
+  void aRemovedRowOffersAWriteThatLostToAnUndoneOne() {
+    ada.edit(edit -> edit.set("/l/1/t", "rust"));
+    Change winner = ada.edit(edit -> edit.set("/l/1/t", "dent"));
+    bo.edit(edit -> edit.set("/l/1/t", "hole"));
+    bo.pull(ada);
+    bo.edit(edit -> edit.splice("/l/1/t", 0, 0, "deep "));
+    ada.undo(winner);
+    cy.edit(edit -> edit.remove("/l/1"));
+    settleDown();
+
+    assertThat(cy.conflicts().toString()).contains("rust", "hole", "deep");
+  }
+
   @Test
   void aRowThatCameBackTwiceAndWasTypedInIsAConflict() {
     Rollback back = new Rollback(ada.document);
