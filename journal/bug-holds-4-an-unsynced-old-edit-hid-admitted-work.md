@@ -9,3 +9,6 @@ Status: fixed.
 **Left.** A salvage of a damaged backlog writes it anew, and so forgets which release made it. [holds-5](bug-holds-5-the-upgrade-reopens-settled-conflicts.md) now applies to such edits too.
 
 **Test.** `UnmarkedEditsTest.soIsOneThatWasStillUnsealedAtTheUpgrade`. I saw both cases fail without the fix.
+
+**A check had to change.** `release/mixed-fleet` failed: an old tablet's counter moved after it met an upgraded writer. What it got was that writer's edit from before its upgrade, which its own release made and can merge. The check
+could not tell the two edits apart, since each added one. The new release's edit now adds 100, and must not show.
