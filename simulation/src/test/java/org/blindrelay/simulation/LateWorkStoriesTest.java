@@ -191,6 +191,21 @@ class LateWorkStoriesTest {
     assertThat(Reader.open(other.run(), report).warnings()).noneMatch(w -> w.contains("demotion"));
   }
 
+  @Test
+  void anotherMembersWordTakesNothingOutOfARemoval() {
+    quay.edit(thief, space, 1);
+    quay.upToDate(thief);
+    quay.meet(thief, admin);
+    core(admin).with(parts -> parts.revoker().revoke(thief.name, Erase.NO));
+    quay.meet(admin, mate);
+    quay.meet(mate, admin);
+
+    core(admin).remove(space, thief.name);
+    List.of(admin, mate).forEach(quay::upToDate);
+
+    assertThat(List.of(held(admin), held(mate))).containsOnly(List.of());
+  }
+
   @ParameterizedTest
   @EnumSource
   void aShipmateAtSeaHoldsWhatTheReplicasHaveCalledLate(Decision decision) {

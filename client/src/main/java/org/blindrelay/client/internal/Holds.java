@@ -166,7 +166,8 @@ final class Holds {
   }
 
   /**
-   * All that is held, and all that this device has reason to think late.
+   * All that the replicas call late, and all that this device has reason to think late. Another
+   * member's word is none, or a reader could have saved work left out of a removal.
    *
    * @param dated a case on which it has just heard the replicas, so that no member's word counts
    */
@@ -196,7 +197,7 @@ final class Holds {
 
       @Override
       public boolean mayBeLate(Hash item) {
-        return (belief.mayBeLate(item) || testimony.mayBeLate(item))
+        return (belief.mayBeLate(item) || testimony.isLate(item))
             && !testimony.proves(item, restored);
       }
     };
