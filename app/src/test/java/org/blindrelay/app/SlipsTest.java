@@ -19,6 +19,30 @@ class SlipsTest extends OpenSurvey {
   }
 
   @Test
+  void aSelectionFromWhereKeysWaitStartsBehindThem() {
+    typeBehindAStalledUndo(
+        """
+        field.setSelectionRange(0, field.selectionEnd);
+        field.dispatchEvent(new Event('selectionchange'));
+        window.left = field.value.slice(field.selectionEnd);""");
+    assertThat(browser.driver.executeScript("return window.left")).isEqualTo("");
+  }
+
+  @Test
+  void aSelectionKeepsItsLineInATextWithWindowsLineEnds() {
+    ship.theirs(SURVEY).edit(edit -> edit.set("/notes", "Tank dry.\r\nTank dry."));
+    ship.meet();
+    WebElement notes = browser.field("/notes");
+    eventually(() -> assertThat(value(notes)).startsWith("Tank"));
+    browser.driver.executeScript(
+        "arguments[0].focus(); arguments[0].setSelectionRange(15, 18)", notes);
+    ship.theirs(SURVEY).edit(edit -> edit.splice("/notes", 0, 0, "Tank dry.\r\n"));
+    ship.meet();
+    eventually(() -> assertThat(value(notes)).hasLineCount(3));
+    assertThat(notes.getDomProperty("selectionStart")).isEqualTo("25");
+  }
+
+  @Test
   void keysThatWaitForAnUndoOutliveThePage() {
     typeBehindAStalledUndo("location.href = 'about:blank';");
     eventually(() -> assertThat(browser.driver.getCurrentUrl()).isEqualTo("about:blank"));

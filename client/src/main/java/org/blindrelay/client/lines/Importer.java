@@ -4,10 +4,12 @@ import com.google.gson.JsonObject;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.blindrelay.client.ImportOptions;
 import org.blindrelay.client.ImportResult;
@@ -192,13 +194,19 @@ public final class Importer {
   /** Returns whether any attachment is new, differs, or cannot be read here. */
   private boolean uploadWhatDiffers(Form form, WholeDocument document) throws IOException {
     boolean differs = false;
+    Set<String> given = givenNames(form);
     try {
       for (Map.Entry<String, DataLines> file : data(form).entrySet()) {
+        boolean isThere = document.attachments().contains(file.getKey());
         InputStream content =
-            document.attachments().contains(file.getKey())
+            isThere
                 ? document.compare(file.getKey(), file.getValue()).replacement()
                 : file.getValue();
         if (content != null) {
+          FormatException.check(
+              !isThere || given.contains(file.getKey()),
+              ("it has an attachment's name in two spellings, and '" + file.getKey())
+                  + "' is another attachment; rename one");
           differs = true;
           document.checkHasHistory();
           if (options.checkOnly()) {
@@ -228,16 +236,23 @@ public final class Importer {
   /** By the names that they are attached under. */
   private Map<String, DataLines> data(Form form) {
     Map<String, DataLines> data = new LinkedHashMap<>();
+    Set<String> given = givenNames(form);
     form.attachments()
         .forEach(
             (file, size) -> {
               String name = Spellings.composed(file);
-              for (int number = 2; data.containsKey(name); number++) {
+              for (int number = 2; data.containsKey(name) || (number > 2 && given.contains(name)); number++) {
                 name = numbered(file, number);
               }
               data.put(name, new DataLines(lines, form.name(), file, size));
             });
     return data;
+  }
+
+  private static Set<String> givenNames(Form form) {
+    Set<String> names = new HashSet<>();
+    form.attachments().keySet().forEach(file -> names.add(Spellings.composed(file)));
+    return names;
   }
 
   private void commit() {

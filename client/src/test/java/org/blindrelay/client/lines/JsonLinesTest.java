@@ -16,6 +16,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -110,6 +111,22 @@ class JsonLinesTest {
     String three = (both + "{\"id\":\"10\u03a9~2\",\"n\":3}\n").replace("10", "20");
     assertThat(load(three, PLAIN).problems().toString()).contains("line=3", "rename that line");
     assertThat(to.documents()).doesNotContain("20\u03a9~2~2");
+  }
+
+  @Test
+  void norDoesItTakeAnotherAttachments() {
+    to.document("r").put("{}");
+    to.document("r").attach("\u00e9~2", new byte[] {9});
+    Hash before = to.document("r").attachmentIds().get("\u00e9~2");
+    String lines =
+        """
+        {"name":"r","value":{},"attachments":{"e\u0301":1,"\u00e9":1}}
+        {"name":"r","attachment":"e\u0301","offset":0,"data":"AQ=="}
+        {"name":"r","attachment":"\u00e9","offset":0,"data":"Ag=="}
+        """;
+    assertThat(load(lines, EXPORTED.withReplace(true)).problems().toString())
+        .contains("is another attachment");
+    assertThat(to.document("r").attachmentIds()).isEqualTo(Map.of("\u00e9~2", before));
   }
 
   @Test

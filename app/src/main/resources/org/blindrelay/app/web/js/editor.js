@@ -9,7 +9,7 @@ import { Draft, photosOf } from './drafts.js';
 import { Outbox } from './outbox.js';
 import { apply, isObject, parentOf, valueAt } from './patch.js';
 import { Steps } from './steps.js';
-import { spliceFromField } from './text.js';
+import { asInField, fromField, spliceFromField } from './text.js';
 import { aboutLostPhoto, pinned, send } from './writes.js';
 
 // A change holds 192 KiB, so a long paste goes as several.
@@ -331,10 +331,11 @@ export class Editor extends EventTarget {
   async #fetch(selection) {
     const plain = () => call('GET', this.path());
     const { seen } = this.#base;
-    if (!selection || seen.length === 0 || selection.text !== this.get(selection.pointer))
+    const stored = selection && this.get(selection.pointer);
+    if (typeof stored !== 'string' || seen.length === 0 || selection.text !== asInField(stored))
       return plain();
-    const { pointer: text, from, to } = selection;
-    const query = new URLSearchParams({ seen, text, from, to });
+    const [from, to] = [selection.from, selection.to].map((at) => fromField(stored, at));
+    const query = new URLSearchParams({ seen, text: selection.pointer, from, to });
     // The report must show even if that earlier version can no longer be had.
     return call('GET', `${this.path()}?${query}`).catch(plain);
   }

@@ -1,6 +1,6 @@
 // A key that follows an undo is meant for the text that the undo is about to show, so it waits.
 
-import { moveCaret } from './text.js';
+const MOVES = /^(Arrow|Home|End|Page|Tab)/;
 
 export function holdKeysAfterUndo(editor, input) {
   /** The field's text and selection when the waiting keys were pressed, or null. */
@@ -11,10 +11,15 @@ export function holdKeysAfterUndo(editor, input) {
   const releaseIfMoved = () => {
     const { text, from, to } = now();
     if (spot?.text !== text || (spot.from === from && spot.to === to)) return;
-    input.setSelectionRange(spot.from, spot.to);
+    const end = spot.to;
+    input.setSelectionRange(spot.from, end);
     editor.releaseKeys();
-    input.setSelectionRange(...[from, to].map((at) => moveCaret(text, input.value, at)));
+    const caret = input.selectionEnd;
+    const moved = (at) => (at < end ? Math.min(at, caret) : caret + at - end);
+    input.setSelectionRange(moved(from), moved(to));
   };
+  // Such a key moves from where the waiting ones end, so they go in first.
+  input.addEventListener('keydown', ({ key }) => MOVES.test(key) && editor.releaseKeys());
   input.addEventListener('selectionchange', releaseIfMoved);
 
   input.addEventListener('beforeinput', (event) => {

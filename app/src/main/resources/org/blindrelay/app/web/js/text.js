@@ -12,12 +12,21 @@ export function asInField(text) {
 export function spliceFromField(before, after, caret) {
   const splice = spliceBetween(asInField(before), after, caret);
   if (!before.includes('\r')) return splice;
-  const letters = before.match(/\r\n|./gsu);
+  const letters = lettersOf(before);
   let { at, insert } = splice;
   // A line feed that came to follow a lone return would make one line end with it.
   for (; letters[at - 1] === '\r'; at--) insert = ['\n', ...insert];
-  const length = (from, to) => [...letters.slice(from, to).join('')].length;
-  return { at: length(0, at), delete: length(at, splice.at + splice.delete), insert };
+  const [from, to] = [at, splice.at + splice.delete].map((end) => fromField(before, end));
+  return { at: from, delete: to - from, insert };
+}
+
+/** Where a field's position lies in the text that it shows, both in code points. */
+export function fromField(text, at) {
+  return text.includes('\r') ? [...lettersOf(text).slice(0, at).join('')].length : at;
+}
+
+function lettersOf(text) {
+  return text.match(/\r\n|./gsu);
 }
 
 /**
