@@ -46,7 +46,6 @@ final class Intended {
   private final BuiltOn builtOn = new BuiltOn();
   private final List<BuiltOn.Write> spared;
   final Twins twins = new Twins();
-  private final TwinMembers twinMembers = new TwinMembers(twins);
   final LiftedVeils veils = new LiftedVeils();
   private final Withdrawals withdrawals = new Withdrawals();
   private final Set<Withdrawal> contested;
@@ -344,9 +343,6 @@ final class Intended {
       builtOn.standing(operation, copies, edit -> showed(edit, author));
     }
     context.insertsTwin = insertsTwin;
-    if (Recall.isClearing(operation) && here.path.key != null && !context.held) {
-      context = amongTwins(operation, here.path, context);
-    }
     if (Recall.isClearing(operation)) {
       noteVeils(new Step(operation.at(here.path), node, context.held), context);
     }
@@ -355,28 +351,6 @@ final class Intended {
     } else if (!removesItem(operation) || noteRemoval(operation, context)) {
       translation.apply(operation, here, context);
     }
-  }
-
-  /** Returns the context for a write or removal of a member: a held one, if the write is void. */
-  private Context amongTwins(Operation clear, Path member, Context author) {
-    Path row = member;
-    while (row.length > 0 && row.key != null) {
-      row = row.prefix(row.length - 1);
-    }
-    boolean isTwinned = twinned.contains(row);
-    if (clear.kind() == Kind.SET) {
-      boolean isVoid = isTwinned && twinMembers.isRemoved(member, clear.value(), author);
-      return isVoid ? Context.ofNewest(wanted.history, true) : author;
-    }
-    Slot slot = row.length > 0 ? Translation.slotAt(wanted.state(), member) : null;
-    if (slot != null) {
-      for (int twin : twinMembers.remove(member, slot.writes(), author)) {
-        if (isTwinned) {
-          applyToWanted(clear.at(member), Context.of(wanted.history, twin, false));
-        }
-      }
-    }
-    return author;
   }
 
   private void noteVeils(Step clear, Context author) {

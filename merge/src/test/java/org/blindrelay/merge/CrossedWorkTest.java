@@ -289,21 +289,19 @@ class CrossedWorkTest {
 
   @ParameterizedTest
   @ValueSource(ints = {0, 1, 2, 3})
-  void aMemberThatIsRemovedFromARowThatTwoRestoredStaysRemoved(int lead) {
+  void aRemovalInARowThatTwoRestoredGarblesNoTyping(int lead) {
     Rollback back = new Rollback(ada.document);
     ada.edit(edit -> edit.remove("/l/1"));
     Device.syncAll(devices);
     ada.edit(edit -> edit.set("/count", 0));
     ada.edit(back);
-    Change removal = ada.edit(edit -> edit.remove("/l/1/t"));
+    ada.edit(edit -> edit.remove("/l/1/t"));
     IntStream.range(0, lead).forEach(n -> bo.edit(edit -> edit.set("/count", n)));
     bo.edit(back);
+    bo.edit(edit -> edit.splice("/l/1/t", 5, 0, " is long"));
     settleDown();
 
-    assertThat(cy.json()).isEqualTo(START.replace(",'t':'crack'", ""));
-    assertThat(cy.conflicts()).isEmpty();
-    ada.undo(removal);
-    assertThat(ada.json()).isEqualTo(START);
+    assertThat(cy.json() + cy.conflicts()).contains("crack is long");
   }
 
   @Test
