@@ -11,4 +11,3 @@ A long string that is going to be overwritten is merged as a short one, unless t
 **Cost.** More kinds of edit make a tablet try a large document again. The tester also saw, once, that a conflict about a huge removed list is too large to list.
 
 **Test.** `ForesightTest.soDoesOneThatWasCutDownInAnotherWay`; I saw all six cases fail without the fix, and the three of `andOneWhoseLongStringsWereOverwritten`. The test that compares snapshots with and without foresight passed 6,000 random histories.
-`known-bugs/run holds-3` shows the rest.
