@@ -1,6 +1,6 @@
 # checks-2: two members showed different values for the same changes
 
-Status: fixed. It came with the fix of [K24](bug-k24-old-role-until-closed.md).
+Status: fixed, but for [dates-7](bug-dates-7-after-a-key-rotation-members-with-the-same.md). It came with the fix of [K24](bug-k24-old-role-until-closed.md).
 
 One run of `chaos --extras --faults 12` broke P3 while the checks were being made stricter, and its record was lost. I ran it in a loop; one run in the first twelve, with seed 12, showed it again.
 
@@ -23,7 +23,7 @@ A first attempt added a warning, and an assumption to P3. That was no fix, and t
 I first meant every member to record a date, or its own word on hearing. In a large space that is a record from each member for each revocation. So one is made only when the records show something other than what the device
 takes to be right. In the usual revocation nothing is late, and there is none.
 
-**The same mistake elsewhere.** [K25's fix](bug-k25-removed-tablets-edit-shows-unheld.md) held a bundle by whether a shipmate had brought it. That is now in the records too. And a revoked device showed its own late edits, even with a shipmate's whole file.
+**The same mistake elsewhere.** [K25's fix](bug-k25-edits-before-the-kept-bundles-arrive.md) held a bundle by whether a shipmate had brought it. That is now in the records too. And a revoked device showed its own late edits, even with a shipmate's whole file.
 
 **Cost.**
 - Each replica reads the space's whole log once, when something is late or a member has witnessed. Not timed.

@@ -241,7 +241,9 @@ public final class Importer {
         .forEach(
             (file, size) -> {
               String name = Spellings.composed(file);
-              for (int number = 2; data.containsKey(name) || (number > 2 && given.contains(name)); number++) {
+              for (int number = 2;
+                  data.containsKey(name) || (number > 2 && given.contains(name));
+                  number++) {
                 name = numbered(file, number);
               }
               data.put(name, new DataLines(lines, form.name(), file, size));
