@@ -4,7 +4,7 @@ Status: open. No fix has been tried.
 
 Two testers of the dates that travel each found it. The account and the proposal are theirs, and the cause is from reading the code.
 
-It is a gap in the fix of [thieves-4](bug-thieves-4-restore-holds-a-revoked-tablets-work.md).
+One of them calls it seals-5. It is a gap in the fix of [thieves-4](bug-thieves-4-restore-holds-a-revoked-tablets-work.md).
 
 **Cause.** `Testimonies.mayWitness` asks for the writer's present grant, so its word lapses with that.
 

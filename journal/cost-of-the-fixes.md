@@ -25,6 +25,14 @@ of a tenth could hide. This workload has no revocation, no restore and no upgrad
 | p99, ms | 324, 122, 130 | 143, 120, 373 |
 | Server CPU a device, ms | 98.6, 82.2, 82.5 | 86.9, 80.1, 91.2 |
 
+The same at 9a9ff28e and at 39faf97f, which has the dates that travel, the store's check of each key, and the gateways' new rule for slow disks. Again no run had a violation, and no cost shows.
+
+| Each run, in order | 9a9ff28e | 39faf97f |
+| --- | --- | --- |
+| Returning device, to up to date: p50, ms | 68, 61, 60 | 60, 58, 63 |
+| p99, ms | 226, 422, 487 | 107, 146, 111 |
+| Server CPU a device, ms | 87.3, 79.1, 80.5 | 79.3, 81.3, 83.7 |
+
 ## A device's mirrored index
 
 The first six steps of `timing/run 200000`, three times at ac9f765e and three times at a1682332, alternately, on the same machine. These are medians, in ms.
