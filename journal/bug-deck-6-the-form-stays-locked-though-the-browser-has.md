@@ -1,13 +1,11 @@
 # deck-6: the form stays locked though the browser has every photo
 
-Status: open. No fix has been tried.
+Status: fixed.
 
-The tester of the app's newest fixes found it. The account and the proposal are theirs, and the cause is from reading the code.
+The tester of the app's newest fixes found it; the cause and the proposal are theirs. It was a gap in the fix of [bridge-1](bug-bridge-1-a-photos-file-has-gone.md). Nothing was lost.
 
-It is a gap in the fix of [bridge-1](bug-bridge-1-a-photos-file-has-gone.md).
+**Cause.** After a failure the draft forgot which files it had stored, and tried to read the missing one again each time.
 
-**Cause.** After a failure the draft forgets which files it has stored, and tries to read the missing one again each time.
+**Fix.** It forgets only those that failed or are gone. If the storage does not say what it has, the draft forgets none of the others, and does not call itself kept until it knows.
 
-**To try.** Forget only those that failed or are gone.
-
-**Script.** `known-bugs/run deck-6`
+**Test.** `UnsentWorkTest.theFormUnlocksOnceThereIsRoom…`. I saw it fail without the fix. Its first form never filled the storage, since it set the quota after the page's first write.

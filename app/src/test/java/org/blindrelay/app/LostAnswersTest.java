@@ -40,6 +40,16 @@ class LostAnswersTest extends OpenSurvey {
     ship.meet();
     ship.serve();
     browser.awaitText(".unsent-list", "Your choice was not made");
+    assertThat(
+            browser.driver.executeScript(
+                "return dispatchEvent(new Event('beforeunload', {cancelable: true}))"))
+        .as("whether the tab would close without asking")
+        .isEqualTo(false);
+    browser.inAnotherWindow(
+        () -> {
+          openTheApp();
+          browser.awaitText(".unsent-list", "Another tab");
+        });
   }
 
   private Conflict disagree() {

@@ -78,6 +78,10 @@ final class Ship implements AutoCloseable {
     app = new App(tablet, folder, new App.Options(null, false, List.of()));
   }
 
+  void serve(int port) {
+    app = new App(tablet, folder, new App.Options(port, false, List.of()));
+  }
+
   /** Stops the app, and opens the device afresh as a new process would. */
   void stop() {
     app.close();

@@ -68,6 +68,28 @@ class StrandedDraftsTest extends OpenSurvey {
   }
 
   @Test
+  void anOldTabTellsOfAPortThatTheAppHadSinceAndFetchesItsWorkWithAReload() throws IOException {
+    try (ServerSocket unused = occupyThePort()) {
+      ship.serve();
+      browser.inAnotherWindow(
+          () -> {
+            openTheApp();
+            browser.press("Annual survey");
+            browser.field("/notes");
+            ship.stop();
+            browser.field("/vessel").sendKeys(" II");
+            browser.awaitText(".unsent-warning", "This browser keeps");
+          });
+    }
+    ship.serve(port);
+    browser.awaitText(".sync", "edits may be missing");
+    eventually(() -> assertThat(stored("/notes")).isEqualTo(TYPED));
+    awaitStored();
+    browser.press("Reload");
+    eventually(() -> assertThat(stored("/vessel")).isEqualTo("MV Aurora II"));
+  }
+
+  @Test
   void aDraftThatIsClearedAwayIsStoredAgain() {
     clear("indexeddb");
     eventually(() -> assertThat(askTheKeeperForIds()).hasSize(1));

@@ -11,6 +11,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.function.BooleanSupplier;
 import org.blindrelay.access.Role;
@@ -33,6 +34,37 @@ class UnsentWorkTest extends OpenSurvey {
     ship.resume();
     openTheApp();
     eventually(() -> assertThat(stored("/notes")).isEqualTo("Bow sound. Stern dry. Keel bent."));
+  }
+
+  @Test
+  void aPageShowsNoStatusOfAProcessThatHasFallenSilent() {
+    browser.find("body.following");
+    ship.pause();
+    browser.awaitText(".sync", "App not answering");
+    ship.resume();
+    eventually(() -> assertThat(browser.find(".sync").getText()).doesNotContain("App not"));
+  }
+
+  @Test
+  void theFormUnlocksOnceThereIsRoomThoughAStoredPhotosFileHasGone() throws IOException {
+    String origin = "http://127.0.0.1:" + ship.app.server().port();
+    String quota = "Storage.overrideQuotaForOrigin";
+    browser.driver.executeCdpCommand(quota, Map.of("origin", origin, "quotaSize", 14 << 20));
+    try {
+      ship.stop();
+      Path small = Files.write(dir.resolve("keel.raw"), new byte[2 << 20]);
+      addPhotos(List.of(small));
+      browser.awaitText(".unsent-warning", "This browser keeps");
+      Files.delete(small);
+      addPhotos(List.of(Files.write(dir.resolve("hold.raw"), new byte[20 << 20])));
+      browser.awaitText(".unsent-warning", "This browser cannot keep them");
+    } finally {
+      browser.driver.executeCdpCommand(quota, Map.of("origin", origin));
+    }
+    browser.awaitText(".unsent-warning", "This browser keeps");
+    assertThat(browser.field("/notes").isEnabled()).isTrue();
+    ship.serve();
+    eventually(() -> assertThat(ship.ours(SURVEY).attachments()).hasSize(2));
   }
 
   @Test

@@ -3,6 +3,8 @@
 import { ApiError, authorization, lostTouch } from './session.js';
 
 const BUSY_MS = 500;
+/** An event stream has a heartbeat every 5 s. */
+const SILENCE_MS = 12_000;
 
 /** Joins names into a path under /v1. */
 export function path(...names) {
@@ -30,13 +32,18 @@ export async function download(target) {
   return whole((await send('GET', target)).blob());
 }
 
-/** Calls back with each event's name and data. It ends only by throwing. */
-export async function listen(onEvent, signal) {
+/**
+ * Calls back with each event's name and data, and with whether the heartbeat has stopped. It ends
+ * only by throwing.
+ */
+export async function listen(onEvent, onSilence, signal) {
   const response = await send('GET', '/v1/events', undefined, signal);
   const reader = response.body.pipeThrough(new TextDecoderStream()).getReader();
   for (let unread = ''; ;) {
-    const { done, value } = await whole(reader.read());
+    const timer = setTimeout(() => onSilence(true), SILENCE_MS);
+    const { done, value } = await whole(reader.read()).finally(() => clearTimeout(timer));
     if (done) throw lostTouch();
+    onSilence(false);
     const blocks = (unread + value).split('\n\n');
     unread = blocks.pop();
     for (const block of blocks) {

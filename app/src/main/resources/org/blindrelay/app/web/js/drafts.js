@@ -41,6 +41,8 @@ export class Draft {
   #lock;
   /** By the id of each photo's record, its storing. An id is random: a name would tell too much. */
   #files = new Map();
+  /** Whether the storage did not say what it has, when it was last asked. */
+  #isUnsure = false;
   #record;
   #version = 0;
 
@@ -90,7 +92,7 @@ export class Draft {
     const outcomes = await Promise.allSettled([record, ...this.#files.values()]);
     if (version !== this.#version) return;
     this.#isSaving = false;
-    this.isKept = outcomes.every((outcome) => outcome.status === 'fulfilled');
+    this.isKept = !this.#isUnsure && outcomes.every((outcome) => outcome.status === 'fulfilled');
     this.hasFailed = !this.isKept;
   }
 
@@ -98,10 +100,14 @@ export class Draft {
   async isMissing() {
     if (this.#isSaving) return false;
     const version = this.#version;
-    const ids = await within(PATIENCE_MS, askKeeper('ids')).catch(() => []);
-    if (version !== this.#version || (ids.includes(this.#id) && !this.hasFailed)) return false;
-    [this.isKept, this.hasFailed] = [false, true];
-    this.#files.clear();
+    const ids = await within(PATIENCE_MS, askKeeper('ids')).catch(() => null);
+    const outcomes = await Promise.allSettled(this.#files.values());
+    if (version !== this.#version || (ids?.includes(this.#id) && !this.hasFailed)) return false;
+    [this.isKept, this.hasFailed, this.#isUnsure] = [false, true, ids === null];
+    // A photo that is stored stays so, since its file may have gone.
+    [...this.#files.keys()]
+      .filter((id, at) => outcomes[at].status === 'rejected' || ids?.includes(id) === false)
+      .forEach((id) => this.#files.delete(id));
     return true;
   }
 

@@ -28,6 +28,7 @@ let space = null;
 let view = null;
 let connecting = false;
 let inTouch = true;
+let isSilent = false;
 
 const sync = syncStatus();
 const unsent = unsentWarnings(() => editors);
@@ -110,7 +111,8 @@ function update() {
   list.select(space, view?.editor.name, canWrite());
   unsent.update();
   view?.update();
-  sync.update(inTouch ? status : null, unsentStatus(editors), blockedPorts.size > 0);
+  if (inTouch && isSilent) sync.showSilence();
+  else sync.update(inTouch ? status : null, unsentStatus(editors), blockedPorts.size > 0);
 }
 
 function showStatus(latest) {
@@ -148,6 +150,14 @@ function refresh(documents) {
     view.editor.refresh();
 }
 
+/** The first event may take long, and the page then says that it is indexing. */
+function showSilence(isSo) {
+  if (connecting || isSilent === isSo) return;
+  isSilent = isSo;
+  document.body.classList.toggle('following', !isSo);
+  update();
+}
+
 function showFailure(error) {
   inTouch = false;
   sync.update(null);
@@ -163,20 +173,23 @@ function showFailure(error) {
 
 /** The first event waits for all indexing, which the list's own indexes should be part of. */
 async function showFirstStatus() {
-  if (status !== null) return;
   await unlockStorage();
   // Nothing can be typed before the browser is ready to keep it, unless that never happens.
   await Promise.race([takeUpDrafts(), new Promise((resume) => setTimeout(resume, STORAGE_MS))]);
-  // A full disk must not keep the reports from being read.
-  await watchFormerPorts(takeUpDrafts, () => status && update()).catch((error) => {
-    if (error.code !== 'refused') throw error;
-  });
+  await lookAtFormerPorts();
   const place = await lastPlace();
   showStatus(await call('GET', '/v1/status'));
   sync.element.hidden = false;
   if (!status.spaces.some((each) => each.name === place?.space)) return;
   spaces.value = space = place.space;
   open(place.name);
+}
+
+/** A full disk must not keep the reports from being read. */
+function lookAtFormerPorts() {
+  return watchFormerPorts(takeUpDrafts, () => status && update()).catch((error) => {
+    if (error.code !== 'refused') throw error;
+  });
 }
 
 /** Without storage there are no drafts, and the warning about unsent edits then says so. */
@@ -199,10 +212,10 @@ async function follow() {
       document.body.classList.add('following');
     };
     if (!document.hidden)
-      await showFirstStatus()
-        .then(() => listen(onEvent, hidden.signal))
+      await (status === null ? showFirstStatus() : lookAtFormerPorts())
+        .then(() => listen(onEvent, showSilence, hidden.signal))
         .catch((error) => hidden.signal.aborted || showFailure(error));
-    connecting = false;
+    connecting = isSilent = false;
     document.body.classList.remove('following');
     await new Promise((resume) => setTimeout(resume, RECONNECT_MS));
   }
@@ -221,6 +234,7 @@ for (const type of ['pointerdown', 'beforeunload', 'visibilitychange']) {
   addEventListener(type, () => editors.forEach((editor) => editor.releaseKeys()), true);
 }
 setInterval(recheck, RECHECK_MS);
+setInterval(unsent.checkOtherTabs, RECHECK_MS);
 setInterval(() => editors.forEach((editor) => editor.checkDraft()), RECHECK_MS);
 ignoreSecondTaps();
 acceptLink();

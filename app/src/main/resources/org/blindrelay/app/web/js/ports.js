@@ -11,38 +11,58 @@ import { askKeeper, deviceTag, unsealSlices } from './storage.js';
 const RETRY_MS = 3000;
 const PATIENCE_MS = 60_000;
 
-/** The former ports that this browser cannot look at, each with the function that dismisses it. */
+/**
+ * The former ports that this page cannot look at. Each has the function that will `dismiss` it, and
+ * `needsReload` if the app had it only after this page was loaded.
+ */
 export const blockedPorts = new Map();
 
-/** Records this page's port. It calls back when drafts may have come, or those ports change. */
+/** By each port that is being watched, the mark of the last time that a page ran there. */
+const openings = new Map();
+/** The ports that this page's security policy lets it frame. */
+let frameable = null;
+
+/**
+ * Records this page's port, whenever the app may have restarted. It calls back when drafts may have
+ * come, or those ports change.
+ */
 export async function watchFormerPorts(onDrafts, onBlocked) {
   navigator.locks.request(pageLock(), { mode: 'shared' }, () => new Promise(() => {}));
   const { former } = await call('POST', '/v1/pages', { port: Number(location.port || 80) });
-  former.forEach((each) => watch(each, onDrafts, onBlocked).catch(() => {}));
+  frameable ??= former.map(({ port }) => port);
+  for (const { port, opening } of former) {
+    const isWatched = openings.has(port);
+    openings.set(port, opening);
+    if (!isWatched) watch(port, onDrafts, onBlocked).catch(() => {});
+  }
 }
 
 function pageLock() {
   return `page ${deviceTag()}`;
 }
 
-async function watch({ port, opening }, onDrafts, onBlocked) {
+async function watch(port, onDrafts, onBlocked) {
   const name = `emptied ${port} ${deviceTag()}`;
   const dismissal = `dismissed ${name}`;
+  const needsReload = !frameable.includes(port);
   const setBlocked = (isBlocked) => {
-    if (isBlocked && localStorage.getItem(dismissal) !== opening) blockedPorts.set(port, dismiss);
+    if (isBlocked && localStorage.getItem(dismissal) !== openings.get(port))
+      blockedPorts.set(port, { dismiss, needsReload });
     else blockedPorts.delete(port);
     onBlocked();
   };
   const dismiss = () => {
-    localStorage.setItem(dismissal, opening);
+    localStorage.setItem(dismissal, openings.get(port));
     setBlocked(false);
   };
-  while (localStorage.getItem(name) !== opening) {
-    const isEmptied = await visit(port, onDrafts).catch(() => null);
+  while (localStorage.getItem(name) !== openings.get(port)) {
+    const opening = openings.get(port);
+    const isEmptied = needsReload ? null : await visit(port, onDrafts).catch(() => null);
     setBlocked(isEmptied === null);
     if (isEmptied) localStorage.setItem(name, opening);
     else await new Promise((resume) => setTimeout(resume, RETRY_MS));
   }
+  openings.delete(port);
   setBlocked(false);
 }
 

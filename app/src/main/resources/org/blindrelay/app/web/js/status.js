@@ -12,6 +12,12 @@ const BADGES = {
   undecided: ['Needs a decision', 'alert'],
 };
 
+const SILENT = {
+  tone: 'bad',
+  title: 'App not answering',
+  detail: 'It is busy or stuck. This page carries on by itself once it answers.',
+};
+
 export function badge(status) {
   const [words, symbol] = BADGES[status];
   return h(`span.badge.${status}`, {}, icon(symbol), words);
@@ -22,8 +28,8 @@ export function syncStatus() {
   const pill = h('button.sync', { type: 'button', onclick: () => sheet('Sync', details) });
   const details = h('div.sync-details');
   /** `unsent` is the badge of the page's own outboxes; `mayLack`, whether drafts are out of reach. */
-  const update = (status, unsent, mayLack) => {
-    const { tone, title, detail } = summarize(status, unsent, mayLack);
+  const update = (status, unsent, mayLack) => show(status, summarize(status, unsent, mayLack));
+  const show = (status, { tone, title, detail }) => {
     pill.dataset.tone = tone;
     redraw(pill, title, () => [h('i'), h('span', {}, title)]);
     const notes = status ? [...status.sync.problems, ...noticesOf(status)] : [];
@@ -41,7 +47,7 @@ export function syncStatus() {
       ...(status ? meteredControls(status.metered) : []),
     ]);
   };
-  return { element: pill, update };
+  return { element: pill, update, showSilence: () => show(null, SILENT) };
 }
 
 function noticesOf(status) {

@@ -4,6 +4,7 @@ import { button, h, icon, redraw, saveAs } from './dom.js';
 import { contentOf, othersDrafts } from './drafts.js';
 import { captionOf, titleOf } from './layout.js';
 import { blockedPorts } from './ports.js';
+import { isUnreadElsewhere, setUnread } from './remarks.js';
 import { aboutReport } from './warnings.js';
 
 /**
@@ -25,12 +26,16 @@ export function unsentReports(editors) {
 export function unsentWarnings(editors) {
   const element = h('div.unsent-list', { role: 'alert' });
   addEventListener('beforeunload', (event) => {
-    if (editors().some((editor) => !editor.outbox.isEmpty)) event.preventDefault();
+    if (editors().some(({ outbox, remarks }) => !outbox.isEmpty || remarks.length > 0))
+      event.preventDefault();
   });
+  let isElsewhere = false;
   const update = () => {
     const stuck = editors().filter((editor) => editor.outbox.problem);
     const remarked = editors().filter((editor) => editor.remarks.length > 0);
+    setUnread(remarked.length > 0);
     const data = [
+      isElsewhere,
       stuck.map(({ name, outbox, draft }) => [name, outbox.problem.message, keeping(draft)]),
       remarked.map(({ name, remarks }) => [name, remarks]),
       [...blockedPorts.keys()],
@@ -38,10 +43,15 @@ export function unsentWarnings(editors) {
     redraw(element, data, () => [
       ...stuck.map(warning),
       ...remarked.map(remark),
+      isElsewhere && remarkElsewhere(),
       ...[...blockedPorts].map(blockedPort),
     ]);
   };
-  return { element, update };
+  const checkOtherTabs = async () => {
+    isElsewhere = await isUnreadElsewhere();
+    update();
+  };
+  return { element, update, checkOtherTabs };
 }
 
 function keeping(draft) {
@@ -76,10 +86,16 @@ function remark(editor) {
   );
 }
 
-function blockedPort([port, dismiss]) {
+function remarkElsewhere() {
+  return banner('An edit was not made. ', 'Another tab of this app says which, and why.');
+}
+
+function blockedPort([port, { dismiss, needsReload }]) {
+  const advice = needsReload ? 'Reload to fetch them.' : 'End the program that holds that port.';
   return banner(
     'Edits from a time when the app was down may be missing here. ',
-    `It ran on port ${port} then, and this browser gives them up only there. End the program that holds that port.`,
+    `It ran on port ${port} then, and this browser gives them up only there. ${advice}`,
+    needsReload && button('plain', 'Reload', () => location.reload()),
     button('plain', 'There were none', dismiss),
   );
 }
