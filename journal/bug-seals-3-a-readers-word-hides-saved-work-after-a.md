@@ -1,13 +1,19 @@
-# seals-3: a reader's word hides saved work after a short sync
+# seals-3: a reader's word hid saved work after a short sync
 
-Status: open. No fix has been tried.
+Status: fixed. It came with the fix of [checks-2](bug-checks-2-members-differ-during-a-demotion.md).
 
-A tester of the dates that travel found it. The account and the proposal are theirs, and the cause is from reading the code.
+A tester of the dates that travel found it, and proposed the first two options below. After `sync --access-only`, a member held a report that it had from the cluster, and that the replicas had dated as in time.
 
-It came with the fix of [checks-2](bug-checks-2-members-differ-during-a-demotion.md).
+**Cause.** The replicas' dating named a bundle that the member lacked, so a reader's empty word was in force. A member answered such words at sea and after a failed sync, but not after one that completed.
 
-**Cause.** The replicas' dating names a bundle that the member lacks, so a reader's empty word is in force. A sync that completes gives no word of its own.
+| Option | Verdict |
+| --- | --- |
+| Members' words hold nothing once any valid dating is here | Argued only. A thief's edits would show on every member that lacks a bundle which the dating names. |
+| Answer at the end of every sync | Argued only. A sync that is up to date would leave a record unsent. |
+| Answer in each round, once the replicas have | Built. The same sync uploads the word. |
 
-**To try.** Give one at the end of every sync. Or let members' words hold nothing once any valid dating is here.
+**The same mistake elsewhere.** Work that came from a shipmate was not spoken for until a full sync, even once it was acked and the replicas had not called it late. It now is.
 
-**Script.** `known-bugs/run seals-3`
+**Cost.** One more record, from a member that lacks what the dating names and knows of work that no word names.
+
+**Tests.** `LateWorkStoriesTest.aWordThatAShortSyncBringsHidesNoSavedWork`, which I saw fail without the fix. `OpenCasePropertyTest` now has short syncs too.

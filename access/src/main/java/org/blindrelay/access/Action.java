@@ -176,6 +176,7 @@ public sealed interface Action {
   /**
    * A member's own word.
    *
+   * @param decision for a revocation its entry, or for lost work its term; else a record
    * @param bundles the heads of the device's bundles that it takes to have come in time
    * @param records those of its records
    * @param lost whether it knew them to be saved, and a restore has since made them look late

@@ -206,6 +206,99 @@ class LateWorkStoriesTest {
     assertThat(List.of(held(admin), held(mate))).containsOnly(List.of());
   }
 
+  @Test
+  void aWordOnAVoidRevocationHidesNothingUnderARealOne() {
+    core(admin).with(parts -> parts.administration().promote(thief.name));
+    syncAll();
+    revoke(thief);
+    quay.upToDate(admin);
+    quay.edit(other, space, 1);
+    quay.meet(other, thief);
+    core(thief).with(parts -> parts.revoker().revoke(other.name, Erase.NO));
+    quay.meet(thief, mate);
+    assertThat(held(mate)).as("while it is believed").containsExactly(other.name);
+    quay.upToDate(mate);
+    quay.edit(other, space, 1);
+    List.of(other, admin, mate).forEach(quay::upToDate);
+
+    revoke(other);
+    assertThat(held(admin)).isEmpty();
+    quay.meet(admin, mate);
+    assertThat(List.of(held(admin), held(mate))).containsOnly(List.of());
+
+    quay.edit(other, space, 1);
+    quay.meet(other, chief);
+    quay.meet(chief, mate);
+    assertThat(List.of(held(chief), held(mate))).containsOnly(List.of(other.name));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aWordThatAShortSyncBringsHidesNoSavedWork(boolean camePastAShipmate) {
+    core(admin).grant(space, Map.of(chief.name, Role.WRITER));
+    syncAll();
+    syncAll();
+    quay.edit(thief, space, 1);
+    quay.upToDate(thief);
+    if (camePastAShipmate) {
+      quay.meet(thief, mate);
+    } else {
+      quay.upToDate(mate);
+    }
+    quay.meet(thief, chief);
+    quay.edit(thief, space, 1);
+    quay.upToDate(thief);
+    revokeWithoutRemoving(thief);
+    SyncOptions accessOnly = SyncOptions.defaults().withAccessOnly(true);
+    quay.sync(other, accessOnly);
+    quay.meet(chief, other);
+    assertThat(held(other)).as("at sea").containsExactly(thief.name);
+    quay.upToDate(other);
+
+    assertThat(quay.sync(mate, accessOnly).problems()).isEmpty();
+
+    assertThat(held(mate)).isEmpty();
+    assertThat(core(mate).transact(() -> core(mate).outbox().saved().unsaved().items())).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aRevokedAdminsRemovalHidesNoWorkThatCameFromItsTarget(boolean isRemoved) {
+    give(thief, Role.ADMIN);
+    core(admin).grant(space, Map.of(chief.name, Role.WRITER));
+    syncAll();
+    syncAll();
+    revokeWithoutRemoving(thief);
+    if (isRemoved) {
+      quay.upToDate(admin);
+    }
+    quay.upToDate(mate);
+    quay.edit(other, space, 1);
+    quay.upToDate(other);
+    quay.meet(other, mate);
+    core(thief).remove(space, other.name);
+    for (Item item : Quay.inOrder(thief, space)) {
+      if (!core(mate).holdings().store().space(space).knows(item.id())) {
+        core(mate).run(() -> core(mate).outbox().publish(item, new Batch()));
+      }
+    }
+    core(mate).run(() -> core(mate).removals().bearWitness());
+    assertThat(held(mate)).isEmpty();
+    quay.edit(other, space, 1);
+    List<Item> ofTarget = Quay.inOrder(other, space);
+    Item next = ofTarget.get(ofTarget.size() - 1);
+
+    quay.meet(other, chief);
+    quay.meet(chief, mate);
+
+    assertThat(Quay.inOrder(mate, space)).extracting(Item::id).contains(next.id());
+    List<HeldEdits> held = core(mate).with(parts -> parts.membership(space).held());
+    assertThat(held)
+        .extracting(HeldEdits::bundle)
+        .as("only a suspension that the records show holds the next edit")
+        .isEqualTo(isRemoved ? List.of(next.id()) : List.of());
+  }
+
   @ParameterizedTest
   @EnumSource
   void aShipmateAtSeaHoldsWhatTheReplicasHaveCalledLate(Decision decision) {

@@ -12,10 +12,12 @@ import java.util.Map;
 import java.util.Set;
 import org.blindrelay.access.Role;
 import org.blindrelay.client.HeldEdits;
+import org.blindrelay.client.SyncOptions;
 import org.blindrelay.format.Bundle;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.Item;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * A device goes on editing after a decision that no admin has settled, while its shipmates meet and
@@ -26,12 +28,13 @@ class OpenCasePropertyTest {
   private static final int SEEDS = Integer.getInteger("seeds", 9);
   private static final int STEPS = 14;
 
-  @Test
-  void whatIsHeldFollowsFromTheItems() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void whatIsHeldFollowsFromTheItems(boolean shortSyncs) {
     List<Decision> decisions = List.of(Decision.values());
     for (int seed = 0; seed < SEEDS; seed++) {
       try {
-        new Voyage(seed).run(decisions.get(seed % decisions.size()));
+        new Voyage(seed).run(decisions.get(seed % decisions.size()), shortSyncs);
       } catch (AssertionError | RuntimeException e) {
         throw new AssertionError("seed " + seed, e);
       }
@@ -61,7 +64,7 @@ class OpenCasePropertyTest {
       tablets.forEach(quay::upToDate);
     }
 
-    void run(Decision decision) {
+    void run(Decision decision, boolean shortSyncs) {
       for (int i = 0; i < 3; i++) {
         quay.edit(target, space, 1);
         quay.upToDate(target);
@@ -74,6 +77,11 @@ class OpenCasePropertyTest {
       for (int step = 0; step < STEPS; step++) {
         step();
         crew.forEach(this::check);
+        if (shortSyncs) {
+          Tablet one = any();
+          quay.sync(one, SyncOptions.defaults().withAccessOnly(true));
+          check(one);
+        }
       }
       crew.forEach(this::sync);
       crew.forEach(this::sync);

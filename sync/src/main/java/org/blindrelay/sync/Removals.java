@@ -72,4 +72,10 @@ public interface Removals {
    * can be had. Returns those spaces.
    */
   List<Hash> bearWitness();
+
+  /**
+   * The same, but only to keep what others' words would hold. Call it once the replicas have
+   * answered: their word decides nothing on a device that lacks what it names.
+   */
+  void answerWitnesses();
 }

@@ -115,8 +115,16 @@ final class RevocationRound {
       // A removal makes lasting whatever the other cases hold, so those are dated first.
       due.sort(Comparator.comparing(each -> each.record() == null));
       beforeRemovals = (int) due.stream().filter(each -> each.record() != null).count();
+      askNext(
+          () -> {
+            if (round.troubles.isEmpty()) {
+              removals.answerWitnesses();
+            }
+            done.run();
+          });
+    } else {
+      askNext(done);
     }
-    askNext(done);
   }
 
   private void askNext(Runnable done) {

@@ -7,6 +7,7 @@ import java.util.Collection;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.blindrelay.format.Bundle;
 import org.blindrelay.format.Decoder;
 import org.blindrelay.format.Encoder;
@@ -57,6 +58,7 @@ final class LateBundles {
     private final OpenCase open;
     private final Dating dating;
     private final boolean wasEverDated;
+    private @Nullable BitSet unsaved;
 
     private Belief(Hash space, OpenCase open) {
       this.store = holdings.store().space(space);
@@ -90,7 +92,14 @@ final class LateBundles {
 
     /** Whether the cluster had it, and as far as this device knows in time. */
     boolean isSure(Hash item) {
-      return !mayBeLate(item) && !isCarried(item);
+      return !mayBeLate(item) && (!isCarried(item) || (isDated(item) && isSaved(item)));
+    }
+
+    private boolean isSaved(Hash item) {
+      if (unsaved == null) {
+        unsaved = outbox.saved().unsavedPositions(store.id());
+      }
+      return !unsaved.get(Math.toIntExact(store.position(item)));
     }
 
     /** Whether any item of the device may be late. */
@@ -211,7 +220,14 @@ final class LateBundles {
     }
   }
 
-  /** Tells the items that were saved by then. */
+  /** For a revocation that has proved void, so that a real one finds nothing noted. */
+  void forget(Hash space, OpenCase open, Batch batch) {
+    Stream.of(key(space, open), savedKey(space, open))
+        .filter(key -> engine.get(PRIVATE, key) != null)
+        .forEach(key -> batch.delete(PRIVATE, key));
+  }
+
+  /** Tells the items that were saved when this device heard. */
   Predicate<Hash> savedBefore(Hash space, OpenCase open) {
     byte[] row = engine.get(PRIVATE, savedKey(space, open));
     Dating then = row == null ? new Dating(1, Set.of()) : decode(row);

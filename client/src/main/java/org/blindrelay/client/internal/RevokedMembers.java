@@ -44,6 +44,7 @@ final class RevokedMembers implements Removals {
   void review(SpaceAccess access, Batch batch) {
     Set<PublicKey> due = dueIn(access);
     byte[] key = Rows.REVOKED_MEMBERS.key(access.space());
+    forgetVoidRevocations(access, batch);
     noteWhatIsSaved(access, batch);
     if (!due.isEmpty()
         || !workspace.trust.unremoved(access).isEmpty()
@@ -53,6 +54,15 @@ final class RevokedMembers implements Removals {
       batch.put(PRIVATE, key, new Encoder().id(access.space()).ids(due).toBytes());
     } else {
       batch.delete(PRIVATE, key);
+    }
+  }
+
+  private void forgetVoidRevocations(SpaceAccess access, Batch batch) {
+    RevocationList list = workspace.revocations.list();
+    if (!list.entries().isEmpty()) {
+      access.rights().everGranted().stream()
+          .filter(device -> list.names(device) && !list.isRevoked(device))
+          .forEach(device -> late().forget(access.space(), OpenCase.revoked(device), batch));
     }
   }
 
@@ -292,5 +302,10 @@ final class RevokedMembers implements Removals {
     List<Hash> spaces = spacesUnderReview();
     spaces.removeIf(space -> !new Witnessing(workspace, space).testify());
     return spaces;
+  }
+
+  @Override
+  public void answerWitnesses() {
+    spacesUnderReview().forEach(space -> new Witnessing(workspace, space).answer());
   }
 }

@@ -1,12 +1,18 @@
 package org.blindrelay.client.internal;
 
+import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.toList;
+
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Supplier;
 import org.blindrelay.access.AccessRecord;
 import org.blindrelay.access.Action;
+import org.blindrelay.access.RevocationEntry;
+import org.blindrelay.access.RevocationList;
 import org.blindrelay.access.Rights;
 import org.blindrelay.access.Role;
 import org.blindrelay.access.SpaceAccess;
@@ -68,7 +74,7 @@ final class Testimonies {
                   words.add(traced(access, record, source, proof.bundles(), proof.records()));
                 });
       } else if (record.action() instanceof Action.Witness witness
-          && witness.decision().equals(decision)
+          && (witness.lost() ? List.of(decision) : groundsOf(open)).contains(witness.decision())
           && mayWitness(access, open, record.author(), witness.lost())) {
         words.add(
             witness.lost()
@@ -77,6 +83,21 @@ final class Testimonies {
       }
     }
     return new Testimony(access, kept, decision, words);
+  }
+
+  /**
+   * What a member's word must name to count, the best first: the case's record, or a revocation
+   * that is in force. Its term would not do, since one that proves void has the same as the next.
+   */
+  List<Hash> groundsOf(OpenCase open) {
+    Hash record = open.record();
+    RevocationList list = trust.list();
+    return record != null
+        ? List.of(record)
+        : list.revocationsOf(open.device()).stream()
+            .sorted(Comparator.comparing(entry -> list.against(entry) != null))
+            .map(RevocationEntry::id)
+            .collect(toList());
   }
 
   private Optional<CutoffProof> proofIn(
@@ -92,6 +113,7 @@ final class Testimonies {
   /**
    * A word for lost work lasts, so it takes one who could write the same. Any other takes a member,
    * or one whom only revoked devices have put out. A demotion holds nothing without the replicas.
+   * Nor does a suspension that is all that is left of a thief's discounted removal.
    */
   boolean mayWitness(SpaceAccess access, OpenCase open, PublicKey author, boolean lost) {
     if (author.equals(open.device()) || trust.distrusts(access, author)) {
@@ -99,7 +121,16 @@ final class Testimonies {
     }
     return lost
         ? Recorder.grantOf(access, author, Role.WRITER) != null
-        : open.kind() != OpenCase.Kind.DEMOTED && grantOfWitness(access, author) != null;
+        : open.kind() != OpenCase.Kind.DEMOTED
+            && !(mayBeThiefs(access, open)
+                && access.rights().takesEffect(requireNonNull(open.record())))
+            && grantOfWitness(access, author) != null;
+  }
+
+  /** Whether the case is a suspension, by the removal of a device that may be a thief's. */
+  boolean mayBeThiefs(SpaceAccess access, OpenCase open) {
+    return open.kind() == OpenCase.Kind.SUSPENDED
+        && trust.distrusts(access, access.record(requireNonNull(open.record())).author());
   }
 
   @Nullable Hash grantOfWitness(SpaceAccess access, PublicKey device) {

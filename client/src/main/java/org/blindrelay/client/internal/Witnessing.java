@@ -60,6 +60,11 @@ final class Witnessing {
         open -> cases().verdict(open).isInForce() ? holdsSureWork(open) : belief(open).hasDoubts());
   }
 
+  /** Only keeps what it is sure of from others' holds. */
+  void answer() {
+    testify(cases().all(), open -> cases().verdict(open).isInForce() && holdsSureWork(open));
+  }
+
   /** Only begins to hold, before anybody can read an item of that device's that has just come. */
   boolean doubt(PublicKey device, Hash item) {
     return testify(
@@ -84,30 +89,44 @@ final class Witnessing {
   }
 
   private boolean holdsSureWork(OpenCase open) {
-    Belief belief = belief(open);
+    Predicate<Hash> isSure = sureIn(open);
     Testimony testimony = cases().verdict(open);
     List<Hash> items = OpenCases.adminRecordsBy(access(), open.device());
     workspace.membership(space).held().stream()
         .filter(held -> held.authorId().equals(open.device()))
         .forEach(held -> items.add(held.bundle()));
-    return items.stream().anyMatch(id -> testimony.mayBeLate(id) && belief.isSure(id));
+    return items.stream().anyMatch(id -> testimony.mayBeLate(id) && isSure.test(id));
+  }
+
+  /** What may be a thief's removal takes away nothing that was here before it, saved or not. */
+  private Predicate<Hash> sureIn(OpenCase open) {
+    Belief belief = belief(open);
+    return workspace.holds.testimonies.mayBeThiefs(access(), open)
+        ? id -> !belief.mayBeLate(id)
+        : belief::isSure;
   }
 
   private void testify(OpenCase open) {
-    Belief belief = belief(open);
+    Predicate<Hash> isSure = sureIn(open);
     List<Hash> records = OpenCases.adminRecordsBy(access(), open.device());
-    records.removeIf(id -> !belief.isSure(id));
+    records.removeIf(isSure.negate());
     Action word =
         new Action.Witness(
             open.device(),
-            open.decision(workspace.trust.list()),
-            new KeptBundles(workspace, space).headsOf(open.device(), belief::isSure),
+            workspace.holds.testimonies.groundsOf(open).get(0),
+            new KeptBundles(workspace, space).headsOf(open.device(), isSure),
             Chunks.last(access().newestOf(records), CutoffProof.MAX_HEADS),
             false);
     Hash grant = workspace.holds.testimonies.grantOfWitness(access(), self);
-    if (grant != null) {
+    if (grant != null && !hasGiven(open, word)) {
       workspace.recorder.record(space, grant, word, Wrapping.NONE, new Batch());
     }
+  }
+
+  /** A word may fail to keep all that it is meant to, and would then be given at every round. */
+  private boolean hasGiven(OpenCase open, Action word) {
+    return access().testimonyOn(open.device()).stream()
+        .anyMatch(record -> record.author().equals(self) && record.action().equals(word));
   }
 
   /** The directory has no bundles to hold. */

@@ -137,8 +137,9 @@ class TestimonyTest {
   }
 
   private Action word(Signatories replicas, List<Hash> heads, boolean ofLostWork) {
-    return new Action.Witness(
-        lost.identity().id(), replicas.termOf(lost), heads, List.of(), ofLostWork);
+    Hash entry = admin.revocations().list().revocationsOf(lost.identity().id()).get(0).id();
+    Hash decision = ofLostWork ? replicas.termOf(lost) : entry;
+    return new Action.Witness(lost.identity().id(), decision, heads, List.of(), ofLostWork);
   }
 
   private Hash write(String field) {
