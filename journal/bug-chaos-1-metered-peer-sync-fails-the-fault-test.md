@@ -1,6 +1,6 @@
 # chaos-1: `chaos --extras` reports a metered tablet's peer sync as a violation
 
-Status: fixed, in the load. Nobody but its author has checked the change yet.
+Status: fixed, in the load. A second reader then [made it stricter](stricter-checks.md#a-second-pass).
 
 `./blindrelay chaos --extras --moves --nodes 5 --faults 24` at 51a35b21, one run, ended with three violations of PROGRESS and none of any other check. In each, the metered tablet dialled a
 shipmate, which left out a bundle whose attachment that tablet lacks.

@@ -151,6 +151,28 @@ class DeadEndsTest extends OpenSurvey {
   }
 
   @Test
+  void valuesThatNoFieldCanShowAreShownAsTheyAre() {
+    ship.theirs(SURVEY)
+        .edit(
+            edit -> {
+              edit.set("/date", "5 January");
+              edit.set("/findings/0/action", "Repair before sailing");
+            });
+    ship.meet();
+    browser.awaitText("article.finding", "Repair before sailing");
+    browser.awaitText("article.report", "5 January");
+  }
+
+  @Test
+  void aTitleWithLoneSignsFindsItsReport() {
+    ship.ours("second").put("{\"title\": \"Keel - hull & safety\"}");
+    browser.find("[type=search]").sendKeys("nothing");
+    eventually(() -> assertThat(browser.find("nav.list").getText()).doesNotContain("Keel"));
+    browser.find("[type=search]").sendKeys(Keys.chord(Keys.CONTROL, "a"), "- hull & safety");
+    browser.awaitText("button.row", "Keel");
+  }
+
+  @Test
   void aRedoOutlastsALookAtAnotherReport() {
     ship.ours("second").put("{\"title\": \"Keel check\"}");
     browser.rate("Shell plating", "defect");

@@ -4,6 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.blindrelay.app.Browser.eventually;
 
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.openqa.selenium.Keys;
 import org.openqa.selenium.WebElement;
 import org.openqa.selenium.interactions.Actions;
@@ -26,6 +29,78 @@ class SlipsTest extends OpenSurvey {
         field.dispatchEvent(new Event('selectionchange'));
         window.left = field.value.slice(field.selectionEnd);""");
     assertThat(browser.driver.executeScript("return window.left")).isEqualTo("");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          ["Weld", "Rust", "Rail"]                               | ''
+          [{"text": "Weld"}, {"text": "Rust"}, {"text": "Rail"}] | /text
+          """)
+  void typingStaysInAFindingWithoutAnIdWhileOthersComeAndGo(String rows, String member) {
+    ship.theirs(SURVEY).put("{\"findings\": " + rows + "}");
+    ship.meet();
+    eventually(() -> assertThat(value(browser.field("/findings/2" + member))).isEqualTo("Rail"));
+    browser.field("/findings/1" + member).sendKeys(" is");
+    awaitStored();
+    ship.theirs(SURVEY).edit(edit -> edit.remove("/findings/0"));
+    ship.meet();
+    eventually(() -> assertThat(value(browser.field("/findings/1" + member))).isEqualTo("Rail"));
+    new Actions(browser.driver).sendKeys(" deep").perform();
+    eventually(() -> assertThat(stored("/findings/0" + member)).isEqualTo("Rust is deep"));
+
+    ship.meet();
+    ship.theirs(SURVEY).edit(edit -> edit.remove("/findings/0"));
+    ship.meet();
+    browser.awaitText(".unsent-list", "has been removed");
+    assertThat(browser.driver.switchTo().activeElement().getTagName()).isEqualTo("body");
+  }
+
+  @Test
+  void typingOnInNotesThatWereOverwrittenMeanwhileSettlesNothing() {
+    browser.field("/notes").sendKeys(" Keel");
+    awaitStored();
+    ship.theirs(SURVEY).edit(edit -> edit.set("/notes", "All sound."));
+    ship.meet();
+    browser.find(".disputed");
+    new Actions(browser.driver).sendKeys(" bent.").perform();
+    eventually(
+        () ->
+            assertThat(ship.ours(SURVEY).conflicts().toString())
+                .contains("All sound.", "Bow sound. Stern dry. Keel bent."));
+    browser.field("/vessel").click();
+    eventually(() -> assertThat(value(browser.field("/notes"))).isEqualTo("All sound."));
+  }
+
+  @Test
+  void typingGoesOnInAFindingThatAShipmateMovesUp() {
+    browser.field("/findings/1/text").sendKeys(" is");
+    awaitStored();
+    ship.theirs(SURVEY).edit(edit -> edit.move("/findings", 1, 0));
+    ship.meet();
+    eventually(() -> assertThat(value(browser.field("/findings/1/text"))).isEqualTo("Worn anode"));
+    new Actions(browser.driver).sendKeys(" deep").perform();
+    eventually(() -> assertThat(stored("/findings/0/text")).isEqualTo("Cracked weld is deep"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aDateThatArrivesBetweenTwoKeysIsNotBlendedWithThem(boolean theirsIsDeeper) {
+    for (int i = theirsIsDeeper ? 0 : 5; i < 5; i++) {
+      ship.theirs(SURVEY).edit(edit -> edit.set("/port", "Oslo"));
+    }
+    ship.theirs(SURVEY).edit(edit -> edit.set("/date", "2027-06-21"));
+    browser.field("/date").sendKeys("03");
+    awaitStored();
+    ship.meet();
+    browser.find(".disputed");
+    new Actions(browser.driver).sendKeys("04").perform();
+    eventually(
+        () ->
+            assertThat(ship.ours(SURVEY).conflicts().toString())
+                .contains("2027-06-21", "2027-03-04"));
   }
 
   @Test

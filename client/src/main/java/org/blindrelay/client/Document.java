@@ -128,6 +128,9 @@ public interface Document {
    */
   OptionalInt follow(List<Hash> seen, String pointer, int position);
 
+  /** The index that a list's item of such a version has now. Empty if it was since removed. */
+  OptionalInt followItem(List<Hash> seen, String pointer);
+
   /** Hides the document. This wins over concurrent edits, which {@link #restore} brings back. */
   Hash delete();
 

@@ -4,7 +4,7 @@ import java.util.OptionalInt;
 import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
-/** Follows a position in a text from one version to a later one, by which characters are which. */
+/** Follows a position in a text or list from one version to a later one, by identity. */
 public final class Caret {
   private Caret() {}
 
@@ -43,6 +43,26 @@ public final class Caret {
     int before = characters.indexOf(left);
     boolean shows = before < characters.visibleLength() && characters.idAt(before) == left;
     return OptionalInt.of(shows ? before + 1 : before);
+  }
+
+  /** The index that a list's item has now. Empty if there was none, or it has been removed. */
+  public static OptionalInt followItem(Document earlier, String pointer, Document later) {
+    Location item = new Location(earlier.state().wholeValue()).find(pointer);
+    if (item == null
+        || item.path.length < 2
+        || item.path.key != null
+        || !earlier.heads().stream().allMatch(later::contains)) {
+      return OptionalInt.empty();
+    }
+    Path path = item.path.withItems(id -> earlier.history.renumber(id, later.history));
+    Slot parent = find(later.state().wholeValue(), path.prefix(path.length - 1));
+    if (parent == null || parent.type() != ValueType.LIST) {
+      return OptionalInt.empty();
+    }
+    SharedList list = parent.list();
+    int index = list.slot(path.item) == null ? list.size() : list.indexOf(path.item);
+    boolean shows = index < list.size() && list.itemAt(index).id == path.item;
+    return shows ? OptionalInt.of(index) : OptionalInt.empty();
   }
 
   private static long idAt(Location text, int index) {

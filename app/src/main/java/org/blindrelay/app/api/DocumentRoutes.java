@@ -41,7 +41,8 @@ final class DocumentRoutes {
       Map<String, Hash> attachmentIds,
       List<Held> held,
       List<String> warnings,
-      @Nullable List<Integer> selection) {}
+      @Nullable List<Integer> selection,
+      @Nullable Integer index) {}
 
   /** What there is to know even of a document that is deleted, or whose every edit is held. */
   private record State(List<Hash> heads, List<Conflict> conflicts, List<Held> held) {}
@@ -71,7 +72,7 @@ final class DocumentRoutes {
 
   /** Each read takes the device's lock anew, so a change may land between two of them. */
   private View view(Call call) {
-    Fields asked = call.parameters("seen", "text", "from", "to");
+    Fields asked = call.parameters("seen", "text", "from", "to", "item");
     for (int attempt = 0; attempt < MAX_READ_ATTEMPTS; attempt++) {
       Document document = targets.document(call);
       List<Hash> heads = document.heads();
@@ -100,15 +101,30 @@ final class DocumentRoutes {
         document.attachmentIds(),
         held(document),
         document.warnings(),
-        selection(document, asked));
+        selection(document, asked),
+        index(document, asked));
+  }
+
+  /** Where a list's item of an earlier version is now, if that is asked and it is still there. */
+  private static @Nullable Integer index(Document document, Fields asked) {
+    if (asked.value("item").isEmpty()) {
+      return null;
+    }
+    OptionalInt index = document.followItem(seen(asked), asked.requiredText("item"));
+    return index.isPresent() ? index.getAsInt() : null;
+  }
+
+  private static List<Hash> seen(Fields asked) {
+    return Targets.changes(List.of(asked.requiredText("seen").split(",", -1)));
   }
 
   /** Where a selection in a text of an earlier version is now, if that is asked and can be told. */
   private static @Nullable List<Integer> selection(Document document, Fields asked) {
-    if (Stream.of("seen", "text", "from", "to").allMatch(key -> asked.value(key).isEmpty())) {
+    if (Stream.of("text", "from", "to").allMatch(key -> asked.value(key).isEmpty())
+        && (asked.value("seen").isEmpty() || asked.value("item").isPresent())) {
       return null;
     }
-    List<Hash> seen = Targets.changes(List.of(asked.requiredText("seen").split(",", -1)));
+    List<Hash> seen = seen(asked);
     String text = asked.requiredText("text");
     asked.required("from");
     int from = asked.number("from", 0, 999_999_999, 0);

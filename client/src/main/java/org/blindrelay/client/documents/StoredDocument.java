@@ -16,6 +16,7 @@ import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -163,6 +164,17 @@ final class StoredDocument implements Document {
 
   @Override
   public OptionalInt follow(List<Hash> seen, String pointer, int position) {
+    return follow(seen, (then, now) -> Caret.follow(then, pointer, position, now));
+  }
+
+  @Override
+  public OptionalInt followItem(List<Hash> seen, String pointer) {
+    return follow(seen, (then, now) -> Caret.followItem(then, pointer, now));
+  }
+
+  private OptionalInt follow(
+      List<Hash> seen,
+      BiFunction<org.blindrelay.merge.Document, org.blindrelay.merge.Document, OptionalInt> find) {
     return locked(
         () -> {
           requireHistory();
@@ -174,7 +186,7 @@ final class StoredDocument implements Document {
                     base.names(now.merged(), now.held())
                         ? now.merged()
                         : SeenVersion.of(now.source, base).merged;
-                return Caret.follow(then, pointer, position, now.merged());
+                return find.apply(then, now.merged());
               });
         });
   }

@@ -37,8 +37,8 @@ export function redraw(element, data, children) {
 }
 
 /**
- * Keeps a view for each key as the parent's children, in order. Views that stay are not moved
- * unless the order has changed, since moving an element takes its focus away.
+ * Keeps a view for each key as the parent's children, in order. The one with the focus is never
+ * moved, since that would take its focus away.
  */
 export function keyed(parent, create) {
   const views = new Map();
@@ -54,7 +54,8 @@ export function keyed(parent, create) {
     return keys.map((key) => {
       if (!views.has(key)) views.set(key, create(key));
       const view = views.get(key);
-      if (view.element === next) next = next.nextSibling;
+      if (view.element === next || view.element.contains(document.activeElement))
+        next = view.element.nextSibling;
       else parent.insertBefore(view.element, next);
       return view;
     });

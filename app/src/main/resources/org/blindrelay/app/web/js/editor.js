@@ -17,6 +17,18 @@ const MAX_SPLICE_CODE_POINTS = 8000;
 const MAX_BATCH_CHARACTERS = 32_000;
 const UNDO_PATIENCE_MS = 2000;
 
+function splices(pointer, before, text, caret) {
+  let { at, delete: erase, insert } = spliceFromField(before, text, caret);
+  const all = [];
+  while (erase > 0 || insert.length > 0) {
+    const piece = insert.splice(0, MAX_SPLICE_CODE_POINTS);
+    all.push({ op: 'splice', path: pointer, at, delete: erase, insert: piece.join('') });
+    at += piece.length;
+    erase = 0;
+  }
+  return all;
+}
+
 export class Editor extends EventTarget {
   value = {};
   conflicts = [];
@@ -45,12 +57,17 @@ export class Editor extends EventTarget {
   selection = () => null;
   /** What that gave for the text that was last replaced, with `from` and `to` as they are now. */
   movedSelection = null;
+  /** Gives the pointer of the row that is being typed in, if nothing in it says which it is. */
+  row = () => null;
+  /** Until the list has shown it, the index that this row has moved to, or null if it is gone. */
+  movedRow = undefined;
   /** While an undo is on its way to the screen, the keys that wait for it. */
   keysAfterUndo = null;
   #undoTimer;
   #drafted = 0;
   #base = { seen: [] };
   #edits = 0;
+  #reversals = 0;
   #composing = false;
   #stale = false;
   #reading = false;
@@ -90,12 +107,26 @@ export class Editor extends EventTarget {
   /** Records what the user did to a field of shared text, as splices. */
   type(pointer, text, caret) {
     if (typeof this.get(pointer) !== 'string') this.set(pointer, '', true);
-    let { at, delete: erase, insert } = spliceFromField(this.get(pointer), text, caret);
-    while (erase > 0 || insert.length > 0) {
-      const piece = insert.splice(0, MAX_SPLICE_CODE_POINTS);
-      this.edit({ op: 'splice', path: pointer, at, delete: erase, insert: piece.join('') }, true);
-      at += piece.length;
-      erase = 0;
+    splices(pointer, this.get(pointer), text, caret).forEach((each) => this.edit(each, true));
+  }
+
+  /** A text as it is now, for {@link typeAside}; null if there is none. */
+  entryAt(pointer) {
+    const text = this.get(pointer);
+    if (typeof text !== 'string') return null;
+    return { pointer, text, base: this.#base, reversals: this.#reversals };
+  }
+
+  /** Whether an entry is still as the user left it. */
+  isCurrent(entry) {
+    return entry?.reversals === this.#reversals;
+  }
+
+  /** Types on in an entry that a shipmate has overwritten, which leaves their conflict open. */
+  typeAside(entry, text, caret) {
+    for (const splice of splices(entry.pointer, entry.text, text, caret)) {
+      entry.text = apply({ text: entry.text }, { ...splice, path: '/text' }).text;
+      this.#addOperation(splice, entry.base, this.steps.current(entry.pointer));
     }
   }
 
@@ -176,6 +207,7 @@ export class Editor extends EventTarget {
     this.endUndo();
     const step = this.steps.take(stack);
     if (!step) return;
+    this.#reversals++;
     this.#add({ undo: true, step, id: crypto.randomUUID() });
     if (this.outbox.problem || this.outbox.writes.some((write) => write.photo)) return;
     this.keysAfterUndo = [];
@@ -315,32 +347,36 @@ export class Editor extends EventTarget {
     while (this.#stale && this.#isQuiet) {
       this.#stale = false;
       const edits = this.#edits;
-      const selection = this.selection();
-      const answer = await this.#fetch(selection).catch((error) => error);
+      const [selection, row] = [this.selection(), this.row()];
+      const answer = await this.#fetch(selection, row).catch((error) => error);
       if (['deleted', 'not_found'].includes(answer.code)) {
         answer.state = await call('GET', this.path('state')).catch(() => undefined);
       }
-      const hasMoved = JSON.stringify(selection) !== JSON.stringify(this.selection());
+      const hasMoved =
+        JSON.stringify(selection) !== JSON.stringify(this.selection()) || row !== this.row();
       if (edits !== this.#edits || !this.#isQuiet || hasMoved) this.#stale = true;
-      else this.#take(answer, selection);
+      else this.#take(answer, selection, row);
     }
     this.#reading = false;
   }
 
-  /** Only the device knows whose letter is whose, so it says where the selection has gone. */
-  async #fetch(selection) {
+  /** Only the device knows whose letter is whose, so it says where the caret has gone. */
+  async #fetch(selection, row) {
     const plain = () => call('GET', this.path());
     const { seen } = this.#base;
     const stored = selection && this.get(selection.pointer);
-    if (typeof stored !== 'string' || seen.length === 0 || selection.text !== asInField(stored))
-      return plain();
-    const [from, to] = [selection.from, selection.to].map((at) => fromField(stored, at));
-    const query = new URLSearchParams({ seen, text: selection.pointer, from, to });
+    const asked = row ? { item: row } : {};
+    if (typeof stored === 'string' && selection.text === asInField(stored)) {
+      const [from, to] = [selection.from, selection.to].map((at) => fromField(stored, at));
+      Object.assign(asked, { text: selection.pointer, from, to });
+    }
+    if (seen.length === 0 || Object.keys(asked).length === 0) return plain();
+    const query = new URLSearchParams({ seen, ...asked });
     // The report must show even if that earlier version can no longer be had.
     return call('GET', `${this.path()}?${query}`).catch(plain);
   }
 
-  #take(answer, selection) {
+  #take(answer, selection, row) {
     const [from, to] = answer.selection ?? [];
     this.movedSelection = answer.selection ? { ...selection, from, to } : null;
     if (!(answer instanceof Error)) {
@@ -348,6 +384,7 @@ export class Editor extends EventTarget {
       const attachments = answer.attachments.map((name) => [name, answer.attachment_ids[name]]);
       Object.assign(this, { value, conflicts, attachments, held, warnings, status });
       this.#base = { seen: answer.heads };
+      this.movedRow = row ? (answer.index ?? null) : undefined;
       this.loaded = true;
       this.absence = null;
     } else if (answer.code !== 'unreachable') {

@@ -8,11 +8,21 @@ import { asInField, moveCaret } from './text.js';
 
 let groups = 0;
 
-/** Text of several lines, which shipmates can type together. */
+/**
+ * Text of several lines, which shipmates can type together. If one overwrites it meanwhile, the
+ * user's own version carries on until the field is left: a key must not settle that conflict.
+ */
 export function textField(editor, place, label, { lines, ...options }) {
+  let entry = null;
+  let isAside = false;
   const area = h('textarea', {
     rows: lines,
-    oninput: () => editor.type(place(), area.value.toWellFormed(), area.selectionEnd),
+    oninput: () => {
+      const typed = [area.value.toWellFormed(), area.selectionEnd];
+      if (isAside && editor.isCurrent(entry)) editor.typeAside(entry, ...typed);
+      else editor.type(place(), ...typed);
+    },
+    onblur: () => isAside && update(),
     onfocus: () => (editor.selection = selection),
   });
   const selection = () => {
@@ -22,7 +32,12 @@ export function textField(editor, place, label, { lines, ...options }) {
     return { text, pointer: place(), from, to };
   };
   const field = typedField(editor, place, label, area, options);
-  const update = () => field.show(asText(editor.get(place()))) && fitHeight(area);
+  const update = () => {
+    const isOverwritten = ![undefined, 'text'].includes(editor.conflictAt(place())?.kind);
+    isAside = isOverwritten && document.activeElement === area && editor.isCurrent(entry);
+    if (!isAside) entry = isOverwritten ? null : editor.entryAt(place());
+    if (field.show(isAside ? entry.text : asText(editor.get(place())))) fitHeight(area);
+  };
   return { element: field.element, update };
 }
 
@@ -68,6 +83,7 @@ function markDispute(element, editor, pointer) {
 
 export function dateField(editor, pointer, label) {
   let isHalfTyped = false;
+  let entry = null;
   const input = h('input', {
     type: 'date',
     name: pointer,
@@ -76,15 +92,20 @@ export function dateField(editor, pointer, label) {
       isHalfTyped = input.value.startsWith('0') || input.validity.badInput;
       if (!isHalfTyped || document.activeElement !== input) store();
     },
-    onblur: () => isHalfTyped && store(),
+    onblur: () => {
+      if (isHalfTyped) store();
+      entry = null;
+      update();
+    },
   });
   const store = () => {
     isHalfTyped = false;
-    if (input.value !== editor.get(pointer)) editor.set(pointer, input.value, true);
+    if (input.value !== shown()) entry = editor.typeLine(pointer, input.value, entry);
   };
+  const shown = () => (editor.rivalOf(pointer, entry) ? entry.text : editor.get(pointer));
   const element = h('label.field', {}, h('span', {}, label), input);
   const update = () => {
-    const date = asText(editor.get(pointer));
+    const date = asText(shown());
     if (input.value !== date && !isHalfTyped) input.value = date;
     markDispute(element, editor, pointer);
   };

@@ -10,9 +10,32 @@ const REMOVED = 'The finding that you were typing in has been removed. The histo
 export function findingsSection(editor) {
   const list = h('div.findings');
   const show = keyed(list, (key) => (key.startsWith('plain') ? plainFinding : finding)(editor));
+  let keys = [];
+  const focusedRow = () =>
+    [...list.children].findIndex((row) => row.contains(document.activeElement));
+  const unnamedRow = () => {
+    const [findings, at] = [findingsOf(editor.value), focusedRow()];
+    const twins = findings.filter((item) => at >= 0 && kindOf(item) === kindOf(findings[at]));
+    return twins.length > 1 || (at >= 0 && findings[at]?.id === undefined)
+      ? `/findings/${at}`
+      : null;
+  };
+  list.addEventListener('focusin', () => (editor.row = unnamedRow));
+  const starts = new Map();
   const update = () => {
     const field = list.querySelector('textarea:focus, input:not([type]):focus');
-    show(keysOf(findingsOf(editor.value))).forEach((view, index) => view.update(index));
+    const findings = findingsOf(editor.value);
+    const key = keys[focusedRow()];
+    if (key && editor.movedRow !== undefined) {
+      // Renumbers its like, so that the row keeps its name, or no other gets it.
+      const now = keysOf(findings, starts)[editor.movedRow];
+      const shift = now?.kind === key.kind ? key.number - now.number : keys.length;
+      starts.set(key.kind, (starts.get(key.kind) ?? 0) + shift);
+    }
+    editor.movedRow = undefined;
+    keys = keysOf(findings, starts);
+    const names = keys.map(({ kind, number }) => `${kind} ${number}`);
+    show(names).forEach((view, index) => view.update(index));
     if (field && !field.isConnected && !editor.keysAfterUndo) editor.remark(REMOVED);
   };
   const add = () => {
@@ -32,13 +55,16 @@ export function findingsSection(editor) {
 }
 
 /** Names each finding, so that its fields stay in place while others come and go. */
-function keysOf(findings) {
-  const repeats = new Map();
-  return findings.map((item) => {
-    const key = isObject(item) ? `id ${asText(item.id)}` : 'plain';
-    repeats.set(key, (repeats.get(key) ?? 0) + 1);
-    return `${key} ${repeats.get(key)}`;
+function keysOf(findings, starts) {
+  const repeats = new Map(starts);
+  return findings.map(kindOf).map((kind) => {
+    repeats.set(kind, (repeats.get(kind) ?? 0) + 1);
+    return { kind, number: repeats.get(kind) };
   });
+}
+
+function kindOf(item) {
+  return isObject(item) ? `id ${asText(item.id)}` : 'plain';
 }
 
 function finding(editor) {
@@ -47,7 +73,20 @@ function finding(editor) {
     lineField(editor, () => `${place()}/location`, 'Location', { hint: 'Frame, tank or deck' }),
     choiceField(editor, () => `${place()}/severity`, 'Severity', SEVERITIES),
     checkField(editor, () => `${place()}/closed`, 'Rectified'),
+    otherMembers(editor, place),
   ]);
+}
+
+/** Whatever other programs have written in a finding that the form has no place for. */
+function otherMembers(editor, place) {
+  const element = h('pre.wide');
+  const update = () => {
+    const { id, text, location, severity, closed, ...others } = editor.get(place());
+    if (closed !== undefined && typeof closed !== 'boolean') others.closed = closed;
+    element.hidden = Object.keys(others).length === 0;
+    element.textContent = JSON.stringify(others, null, 2);
+  };
+  return { element, update };
 }
 
 /** A finding that another program wrote as one value. */

@@ -63,6 +63,8 @@ function unshown(key, value) {
     );
     return rest.length > 0 ? [[key, Object.fromEntries(rest)]] : [];
   }
+  if (key === 'date')
+    return h('input', { type: 'date', value }).value === value ? [] : [[key, value]];
   const isShown =
     key === 'findings'
       ? Array.isArray(value)

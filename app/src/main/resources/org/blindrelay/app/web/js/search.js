@@ -19,7 +19,9 @@ export function newName(date) {
 
 /** Up to `limit` rows that have these words and pass the filter, newest first. */
 export async function search(space, words, filter, { limit, select }) {
-  const where = { and: [filter, ...words.toWellFormed().split(/\s+/).map(hasWord)] };
+  // Signs that stand alone are no word, so they stay with the next one, or the last.
+  const pieces = words.toWellFormed().split(/(?<=[\p{L}\p{N}]\S*)\s+(?=.*?[\p{L}\p{N}])/u);
+  const where = { and: [filter, ...pieces.map(hasWord)] };
   const query = { where, order_by: 'app-date', descending: true, select };
   // Long reports make a page short.
   const found = new Map();

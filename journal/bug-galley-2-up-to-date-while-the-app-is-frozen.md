@@ -1,8 +1,8 @@
-# deck-7: a page kept its status while the app was frozen
+# galley-2: a page kept its status while the app was frozen
 
 Status: fixed.
 
-It was a lead of the tester of the app's newest fixes. With the process stopped or stuck, and nothing typed, a page went on saying "Up to date" while shipmates' work was acked.
+It was a lead of the tester of the app's newest fixes, which the tester of clients and connectors then showed. With the process stopped or stuck, and nothing typed, a page went on saying "Up to date" while shipmates' work was acked.
 
 **Cause.** The event stream stayed open, and the page took silence for no news. The stream has a heartbeat every 5 s, which only the server made use of.
 
