@@ -1,13 +1,12 @@
-# rows-2: after an undone choice, removing each copy of a row loses it
+# rows-2: after an undone choice, removing each copy of a row lost it
 
-Status: open. No fix has been tried.
+Status: fixed.
 
-The tester of the newest merge fixes found it. The account and the proposal are theirs, and the cause is from reading the code.
+The tester of the newest merge fixes found it, in 3 of 3 runs; the cause and the proposal are theirs. It was a gap in the fix of [pages-6](bug-pages-6-two-saves-doubled-a-row.md).
 
-It is a gap in the fix of [pages-6](bug-pages-6-two-saves-doubled-a-row.md), and showed in 3 of 3 runs.
+**Cause.** Removing one copy marks the others as chosen, so that a shipmate's removal of those is a conflict. It looked for them among the rows that the list itself shows to be doubled. After an undo
+the conflict is only a reopened one, which is worked out from the history, so none was marked.
 
-**Cause.** Removing one copy marks the others as chosen, but looks for them only among rows with an origin. The copy that the undo made has none.
+**Fix.** The other copies are the like rows of that list whose listed conflicts offer their removal, whatever raised those.
 
-**To try.** Take the other copies from the `removed` conflicts of like rows in that list.
-
-**Script.** `known-bugs/run rows-2`
+**Test.** `SavedRowsTest.norAfterAChoiceBetweenThemWasUndone`, which I saw fail without the fix.

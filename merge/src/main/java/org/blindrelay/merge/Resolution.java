@@ -3,7 +3,6 @@ package org.blindrelay.merge;
 import com.google.gson.JsonElement;
 import com.google.gson.JsonObject;
 import java.util.AbstractMap.SimpleEntry;
-import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -73,7 +72,7 @@ public final class Resolution implements Consumer<Transaction> {
         () -> {
           Discrepancies crossed = editor.state().discrepancies(editor.history(), past);
           if (!WHOLE.equals(start) || !settlesGuess(editor, finding, chosen, all)) {
-            pointer[0] = settle(editor, finding.conflict(), finding.path(), chosen, start);
+            pointer[0] = settle(editor, finding, chosen, start, all);
           }
           if (crossed != null) {
             crossed.forgetOriginals(finding.path(), editor);
@@ -89,10 +88,12 @@ public final class Resolution implements Consumer<Transaction> {
 
   private @Nullable String settle(
       Editor editor,
-      Conflict conflict,
-      Path path,
+      Finding finding,
       Conflict.Value chosen,
-      UnaryOperator<JsonElement> start) {
+      UnaryOperator<JsonElement> start,
+      List<Finding> all) {
+    Conflict conflict = finding.conflict();
+    Path path = finding.path();
     if (conflict.kind() == Conflict.Kind.ATTACHMENT) {
       String kept = chosen.value().isJsonArray() ? null : chosen.value().getAsString();
       Attachments.settle(editor, String.valueOf(path.key), kept);
@@ -131,7 +132,7 @@ public final class Resolution implements Consumer<Transaction> {
           : Pointer.child(list, "" + bringBack(editor, parent, conflict, chosen.value(), start));
     } else if (chosen.removed()) {
       if (path.key == null) {
-        keepOtherCopies(editor, parent, parent.slot().list().indexOf(path.item));
+        keepOtherCopies(editor, parent, path, all);
       }
       editor.remove(parent, path);
       return null;
@@ -175,13 +176,14 @@ public final class Resolution implements Consumer<Transaction> {
 
   /** Makes the choice inside a restored document that gives it this value. */
   private void settleBeneath(Editor editor, JsonElement whole) {
-    for (Finding inner : ConflictFinder.find(editor.state(), editor.history(), past)) {
+    List<Finding> all = ConflictFinder.find(editor.state(), editor.history(), past);
+    for (Finding inner : all) {
       for (Conflict.Value each : inner.conflict().values()) {
         if (!inner.isOfFile()
             && inner.path().length > 0
             && !each.removed()
             && Json.equal(whole, Deletion.valueWith(editor.state(), inner.conflict(), each))) {
-          settle(editor, inner.conflict(), inner.path(), each, UnaryOperator.identity());
+          settle(editor, inner, each, UnaryOperator.identity(), all);
           RestoreMark.add(new Transaction(editor), List.of());
           return;
         }
@@ -191,13 +193,22 @@ public final class Resolution implements Consumer<Transaction> {
   }
 
   /** Marks them as chosen, so that a shipmate's choice to remove those instead is a conflict. */
-  private static void keepOtherCopies(Editor editor, Location list, int removed) {
-    BitSet doubled = list.slot().list().doubts(editor.history()).doubled();
-    Row row = Row.of(list.item(removed).toJson());
-    for (int index : doubled.get(removed) ? doubled.stream().toArray() : new int[0]) {
-      Row other = Row.of(list.item(index).toJson());
-      if (index != removed && (row.resembles(other) || row.mayBe(other))) {
-        GuessMark.addChoice(editor, list.item(index).path);
+  private static void keepOtherCopies(Editor editor, Location list, Path gone, List<Finding> all) {
+    SharedList items = list.slot().list();
+    Row row = Row.of(items.itemAt(items.indexOf(gone.item)).slot.toJson());
+    // The list alone cannot tell: an undo may have reopened their conflicts.
+    Set<Path> removable =
+        all.stream()
+            .filter(each -> each.conflict().values().stream().anyMatch(Conflict.Value::removed))
+            .map(Finding::path)
+            .collect(Collectors.toSet());
+    for (SharedList.Item item : items.shownItems()) {
+      Path path = list.path.item(item.id);
+      if (item.id != gone.item && removable.contains(path)) {
+        Row other = Row.of(item.slot.toJson());
+        if (row.resembles(other) || row.mayBe(other)) {
+          GuessMark.addChoice(editor, path);
+        }
       }
     }
   }

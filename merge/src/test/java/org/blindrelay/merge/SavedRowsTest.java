@@ -141,6 +141,24 @@ class SavedRowsTest extends TwoDevices {
     assertThat(a.conflicts()).hasSize(2 * other);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void norAfterAChoiceBetweenThemWasUndone(int undone) {
+    start("{'l':[{'frame':'F1','tank':'T3'}]}");
+    a.put("{'l':[{'frame':'F2','tank':'T3'}]}");
+    b.put("{'l':[{'frame':'F3','tank':'T3'}]}");
+    merged();
+    a.undo(a.resolve(a.conflicts().get(undone), 1));
+    merged();
+    a.resolve(a.conflicts().get(0), 1);
+    b.resolve(b.conflicts().get(1), 1);
+    merged();
+    assertThat(a.conflicts().toString()).contains("F2", "F3");
+
+    a.undo(a.edit(edit -> edit.set("/port", "Oslo")));
+    assertThat(a.conflicts().toString()).contains("F2", "F3");
+  }
+
   @Test
   void twoVersionsOfARowThatComeBackAreAConflict() {
     start("{'l':[{'mm':12,'part':'bow'}]}");
