@@ -1,6 +1,6 @@
 # pages-6: two saves of a row without an id left it there twice, with no conflict
 
-Status: partly fixed. Two saves give a conflict; a row without an id can still double if an undo returns it while a shipmate saves its replacement.
+Status: fixed.
 
 **Found** by the fuzzer of the tester of the newest merge fixes, in 7 of 350 documents; I saw 9 of 300. The tester suspected going back, but two plain saves are enough.
 
@@ -24,4 +24,5 @@ devices go back to, or choose, different versions of such a row.
 **Both copies removed.** The tester of holds and snapshots saw once, with merge-4's conflict, that two people who each removed a different copy lost the row in silence. This fix would have made that more common.
 Removing a copy now marks the others as chosen, and removing a chosen row unawares is a conflict. `SavedRowsTest.twoWhoEachRemoveACopyOfARowDoNotLoseIt` failed first.
 
-**Left.** Ada saves such a row anew and undoes that, while Bo, who has her version, saves it anew again. Hers returns beside his, with no conflict. `known-bugs/run pages-6` shows it.
+**Beside an undo.** Ada saved such a row anew and undid that, while Bo, who had her version, saved it anew again. Hers returned beside his, with no conflict, since an undo's copy had no mark.
+It now has the row's [lineage](bug-rows-4-two-saves-still-double-a-row-beside-a.md). `SavedRowsTest.aRowThatAnUndoReturnsBesideItsLaterVersionIsAConflict` failed first.

@@ -1,13 +1,15 @@
-# rows-3: different rows are offered for removal as copies
+# rows-3: different rows were offered for removal as copies
 
-Status: open. No fix has been tried.
+Status: fixed.
 
-The tester of the newest merge fixes found it. The account and the proposal are theirs, and the cause is from reading the code.
+The tester of the newest merge fixes found it; the cause and the proposal are theirs. It came with the fix of [pages-6](bug-pages-6-two-saves-doubled-a-row.md). One restored a row while a shipmate edited another with the same `state`;
+or two rows that were once saved apart later got the same value.
 
-It came with the fix of [pages-6](bug-pages-6-two-saves-doubled-a-row.md), which stays, since a row that doubles in silence is worse. One restores a row while a shipmate edits another with the same `state`; or two rows that were once saved apart later get the same value.
+**Cause.** `Lookalikes` compared present values, and one shared string was enough.
 
-**Cause.** `Lookalikes` compares present values, and one shared string is enough.
+**Fix.** Values are not compared where the rows' [lineages](bug-rows-4-two-saves-still-double-a-row-beside-a.md) say that they differ.
 
-**To try.** Compare only what the inserting change wrote, and demand that both rows replaced the same item.
+**Still asked.** Where lineage cannot tell, a conflict is safer than a silent double: for rows that choices wrote, and for rows of different first changes that two devices each restored by going back.
+One of those may be the other, typed anew.
 
-**Script.** `known-bugs/run rows-3`
+**Tests.** `SavedRowsTest.aRestoredRowIsNoCopyOfALikeOneThatAShipmateEdits` and `differentRowsThatWereSavedApartAreNoCopiesOnceTheyShareAValue`, which I saw fail without the fix.

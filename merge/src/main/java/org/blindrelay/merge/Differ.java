@@ -34,11 +34,19 @@ public final class Differ {
   /** If there is one, it gets the differences, and only lists are edited, to keep their indexes. */
   private final @Nullable Listener listener;
 
+  /** Those of the wanted rows, if they come from a past version. */
+  private final Map<JsonElement, Lineage> lineages;
+
   Differ(Editor editor) {
-    this(editor, null);
+    this(editor, Map.of());
   }
 
-  private Differ(Editor editor, @Nullable Listener listener) {
+  Differ(Editor editor, Map<JsonElement, Lineage> lineages) {
+    this(editor, null, lineages);
+  }
+
+  private Differ(Editor editor, @Nullable Listener listener, Map<JsonElement, Lineage> lineages) {
+    this.lineages = lineages;
     this.editor = editor;
     this.listener = listener;
   }
@@ -48,7 +56,7 @@ public final class Differ {
     document.edit(
         transaction -> {
           Editor editor = transaction.editor;
-          new Differ(editor, listener).update(editor.root(), wanted);
+          new Differ(editor, listener, Map.of()).update(editor.root(), wanted);
           editor.operations().clear();
         });
   }
@@ -115,6 +123,10 @@ public final class Differ {
       had.add(list.item(i));
     }
     Arrays.stream(oldIndexes).filter(old -> old != RowPairing.NEW).forEach(kept::set);
+    Map<Integer, Lineage> inherited =
+        listener == null
+            ? new Heirs(list.slot().list(), pairing, editor.history()).among(wanted, lineages)
+            : Map.of();
     for (int i = had.size() - 1; i >= 0; i--) {
       if (!kept.get(i)) {
         editor.remove(list, had.get(i).path);
@@ -135,6 +147,10 @@ public final class Differ {
           listener.insert(pointer, next, wanted.get(i));
         } else if (pairing.mayBeOld(i)) {
           GuessMark.add(editor, list.item(next).path);
+        }
+        Lineage lineage = inherited.get(i);
+        if (lineage != null) {
+          lineage.mark(editor, list.item(next).path);
         }
         next++;
         continue;

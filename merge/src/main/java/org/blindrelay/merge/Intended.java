@@ -259,7 +259,8 @@ final class Intended {
   /** On the original, the mark of an inserted row would pass for a guess. */
   private static boolean marksTwin(Operation operation, Map<Long, Long> paired) {
     Path path = operation.path();
-    return GuessMark.is(operation) && paired.containsKey(path.prefix(path.length - 1).item);
+    return (GuessMark.is(operation) || Lineage.markedBy(operation) != null)
+        && paired.containsKey(path.prefix(path.length - 1).item);
   }
 
   private void noteEditOfRepair(Operation operation, int editor) {

@@ -42,12 +42,23 @@ final class ListCorrection {
       int before = editor.operations().size();
       if (standIn == null) {
         correction.fill(list.item(index), item.slot, here.item(item.id));
+        passOnLineage(item, list.item(index));
       } else {
         correction.value(list.item(index), item.slot, here.item(item.id));
       }
       if (standIn == null || editor.operations().size() > before) {
         removeAgain(item, standIn == null ? Ids.START : standIn.id);
       }
+    }
+  }
+
+  private void passOnLineage(Item original, Location copy) {
+    Lineage lineage =
+        Row.of(copy.toJson()).needsLineage()
+            ? Lineage.of(original, correction.intended.wanted.history)
+            : null;
+    if (lineage != null) {
+      lineage.mark(editor, copy.path);
     }
   }
 

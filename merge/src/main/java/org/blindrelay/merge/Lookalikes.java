@@ -10,8 +10,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the rows that may be one row, which devices wrote anew while apart: by saving it, going
- * back or choosing. Without an id, such rows have a value in common that no other row has, and are
- * {@linkplain Row#mayBe alike}.
+ * back or choosing. Without an id, such rows have one {@link Lineage}. Where that is in doubt, they
+ * have a value in common that no other row has, and are {@linkplain Row#mayBe alike}.
  */
 final class Lookalikes {
   private Lookalikes() {}
@@ -19,6 +19,7 @@ final class Lookalikes {
   /** Reports their indexes. */
   static void among(List<Item> items, History history, IntConsumer found) {
     amongNamesakes(items, history, found);
+    amongRelatives(items, history, found);
     if (!wereWrittenApart(items, history)) {
       return;
     }
@@ -32,12 +33,44 @@ final class Lookalikes {
     for (List<Row> rows : byValue.values()) {
       if (rows.size() > 1 && rows.size() <= Doubts.MAX_COPIES && areApart(rows, items, history)) {
         for (Row row : rows) {
-          if (rows.stream().anyMatch(other -> areCopies(row, other, items))) {
+          if (rows.stream().anyMatch(other -> areCopies(row, other, items, history))) {
             found.accept(row.index);
           }
         }
       }
     }
+  }
+
+  private static void amongRelatives(List<Item> items, History history, IntConsumer found) {
+    if (items.stream().allMatch(item -> item.origin.lineage() == null)) {
+      return;
+    }
+    Map<Integer, List<Integer>> byHint = new HashMap<>();
+    for (int i = 0; i < items.size(); i++) {
+      Item item = items.get(i);
+      List<Integer> others =
+          byHint.computeIfAbsent(Lineage.hintOf(item, history), unused -> new ArrayList<>(1));
+      for (int other : others.subList(0, Math.min(others.size(), Doubts.MAX_COPIES))) {
+        if (areVersions(item, items.get(other), history)) {
+          found.accept(i);
+          found.accept(other);
+        }
+      }
+      others.add(i);
+    }
+  }
+
+  /** A correction leaves one of two equal rows that came back, so nobody need choose. */
+  private static boolean areVersions(Item one, Item other, History history) {
+    return (one.origin.lineage() != null || other.origin.lineage() != null)
+        && Lineage.isShared(one, other, history)
+        && !(cameBack(one)
+            && cameBack(other)
+            && Json.equal(one.slot.toJson(), other.slot.toJson()));
+  }
+
+  private static boolean cameBack(Item item) {
+    return item.origin.hasTwins() || item.origin.isCopy();
   }
 
   /** Going back has restored a row with the id of one that someone else was editing. */
@@ -119,11 +152,26 @@ final class Lookalikes {
   }
 
   /** A correction leaves one of two twins, so nobody need choose. */
-  private static boolean areCopies(Row one, Row other, List<Item> items) {
+  private static boolean areCopies(Row one, Row other, List<Item> items, History history) {
+    Item first = items.get(one.index);
+    Item second = items.get(other.index);
     boolean areTwins =
-        one.printed.equals(other.printed)
-            && items.get(one.index).origin.hasTwins()
-            && items.get(other.index).origin.hasTwins();
-    return one.index != other.index && !areTwins && one.mayBe(other);
+        one.printed.equals(other.printed) && first.origin.hasTwins() && second.origin.hasTwins();
+    return one.index != other.index
+        && !areTwins
+        && !lineageTells(first, second, history)
+        && !lineageTells(second, first, history)
+        && one.mayBe(other);
+  }
+
+  /** Of two rows that both came back, one may have been typed anew after the other's time. */
+  private static boolean lineageTells(Item one, Item other, History history) {
+    if (!Lineage.isSure(one)) {
+      return false;
+    }
+    return one.origin.isRestored()
+        ? (history.saw(Ids.node(one.id), Ids.node(other.id))
+            || (Lineage.isSure(other) && Lineage.beganTogether(one, other, history)))
+        : Lineage.isSure(other);
   }
 }

@@ -88,6 +88,7 @@ record Operation(Kind kind, Path path, Place place, long subject, Value value, l
         || ChoiceMark.is(this)
         || RestoreMark.is(this)
         || GuessMark.is(this)
+        || Lineage.markedBy(this) != null
         || WriteMark.is(this)
         || PieceMark.is(this);
   }

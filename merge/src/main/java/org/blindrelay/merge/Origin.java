@@ -12,8 +12,9 @@ import org.jspecify.annotations.Nullable;
  * @param source why it may be a row that the list has had before
  * @param replaced the item that it removed, if it had no mark and only put one item for another. So
  *     did the choices of earlier releases, which make no {@link Twins}.
+ * @param lineage null unless it was marked with one
  */
-record Origin(Source source, long replaced) {
+record Origin(Source source, long replaced, @Nullable Lineage lineage, boolean isOverwritten) {
   /** By the mark: none, a {@link RestoreMark}, a {@link ChoiceMark} or a {@link GuessMark}. */
   enum Source {
     NEW,
@@ -23,6 +24,7 @@ record Origin(Source source, long replaced) {
   }
 
   static final Origin NONE = new Origin(Source.NEW, Ids.START);
+  static final Origin OVERWRITTEN = new Origin(Source.NEW, Ids.START, null, true);
   private static final Origin RESTORED = new Origin(Source.RESTORED, Ids.START);
   private static final Origin CHOSEN = new Origin(Source.CHOSEN, Ids.START);
 
@@ -30,6 +32,12 @@ record Origin(Source source, long replaced) {
   private static final List<Source> SOURCES = List.of(Source.values());
 
   private static final int REPLACES = SOURCES.size();
+  private static final int HAS_LINEAGE = 2 * REPLACES;
+  private static final int IS_OVERWRITTEN = 2 * HAS_LINEAGE;
+
+  private Origin(Source source, long replaced) {
+    this(source, replaced, null, false);
+  }
 
   boolean isRestored() {
     return source == Source.RESTORED;
@@ -42,7 +50,20 @@ record Origin(Source source, long replaced) {
 
   /** For an item that got a {@link GuessMark} as it was inserted. */
   Origin guessed() {
-    return source == Source.NEW ? new Origin(Source.SAVED, replaced) : this;
+    return source == Source.NEW ? new Origin(Source.SAVED, replaced, lineage, false) : this;
+  }
+
+  Origin with(Lineage marked) {
+    return new Origin(source, replaced, marked, false);
+  }
+
+  /** Whether an undo wrote it. */
+  boolean isCopy() {
+    return source == Source.NEW && lineage != null;
+  }
+
+  long footprint() {
+    return lineage == null ? 0 : 56;
   }
 
   /** Of the items that a change inserts. */
@@ -81,17 +102,28 @@ record Origin(Source source, long replaced) {
   }
 
   static Origin read(Decoder from, StateReader in) {
-    int code = from.varint(2 * REPLACES - 1);
-    return code == 0
-        ? NONE
-        : new Origin(SOURCES.get(code % REPLACES), code < REPLACES ? Ids.START : in.id(from));
+    int code = from.varint(IS_OVERWRITTEN);
+    if (code == 0 || code == IS_OVERWRITTEN) {
+      return code == 0 ? NONE : OVERWRITTEN;
+    }
+    Origin origin =
+        new Origin(SOURCES.get(code % REPLACES), (code & REPLACES) == 0 ? Ids.START : in.id(from));
+    return code < HAS_LINEAGE
+        ? origin
+        : origin.with(new Lineage(from.fixed(Long.BYTES), from.varint(1) == 1));
   }
 
   void write(Encoder to, StateWriter out) {
-    if (replaced == Ids.START) {
-      to.varint(SOURCES.indexOf(source));
-    } else {
-      out.id(to.varint(REPLACES + SOURCES.indexOf(source)), replaced);
+    to.varint(
+        SOURCES.indexOf(source)
+            + (replaced == Ids.START ? 0 : REPLACES)
+            + (lineage == null ? 0 : HAS_LINEAGE)
+            + (isOverwritten ? IS_OVERWRITTEN : 0));
+    if (replaced != Ids.START) {
+      out.id(to, replaced);
+    }
+    if (lineage != null) {
+      to.fixed(lineage.tag(), Long.BYTES).varint(lineage.isSure() ? 1 : 0);
     }
   }
 }

@@ -195,7 +195,8 @@ public final class Resolution implements Consumer<Transaction> {
   /** Marks them as chosen, so that a shipmate's choice to remove those instead is a conflict. */
   private static void keepOtherCopies(Editor editor, Location list, Path gone, List<Finding> all) {
     SharedList items = list.slot().list();
-    Row row = Row.of(items.itemAt(items.indexOf(gone.item)).slot.toJson());
+    SharedList.Item removed = items.itemAt(items.indexOf(gone.item));
+    Row row = Row.of(removed.slot.toJson());
     // The list alone cannot tell: an undo may have reopened their conflicts.
     Set<Path> removable =
         all.stream()
@@ -206,7 +207,9 @@ public final class Resolution implements Consumer<Transaction> {
       Path path = list.path.item(item.id);
       if (item.id != gone.item && removable.contains(path)) {
         Row other = Row.of(item.slot.toJson());
-        if (row.resembles(other) || row.mayBe(other)) {
+        if (row.resembles(other)
+            || row.mayBe(other)
+            || Lineage.isShared(removed, item, editor.history())) {
           GuessMark.addChoice(editor, path);
         }
       }

@@ -54,16 +54,25 @@ final class Row {
     return id != null && id.equals(other);
   }
 
+  /** Whether only a {@link Lineage} can tell its versions from other rows. */
+  boolean needsLineage() {
+    return id == null && !isScalar;
+  }
+
+  long equalFields(Row other) {
+    return fields.entrySet().stream().filter(other.fields.entrySet()::contains).count();
+  }
+
   /** Whether they have one id, or have none and agree in most of their members. */
   boolean resembles(Row other) {
-    long equal = fields.entrySet().stream().filter(other.fields.entrySet()::contains).count();
+    long equal = equalFields(other);
     return (id != null || other.id != null)
         ? hasId(other.id)
         : printed.equals(other.printed) || 2 * equal > Math.min(fields.size(), other.fields.size());
   }
 
   boolean agreesInHalf(Row other) {
-    long equal = fields.entrySet().stream().filter(other.fields.entrySet()::contains).count();
+    long equal = equalFields(other);
     return 2 * equal >= Math.min(fields.size(), other.fields.size());
   }
 

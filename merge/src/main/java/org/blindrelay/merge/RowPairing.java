@@ -117,6 +117,10 @@ final class RowPairing {
         : gone.stream().anyMatch(row::mayBe);
   }
 
+  Predecessors predecessors() {
+    return new Predecessors(gone, all.unpaired().after);
+  }
+
   /** For each item of the new list, its index in the old one, or {@link #NEW}. */
   int[] oldIndexes() {
     return all.after.stream()

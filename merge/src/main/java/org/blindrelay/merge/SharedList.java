@@ -252,8 +252,13 @@ final class SharedList implements Container {
       requireNonNull(removed.get(id)).apply(operation, steps, context);
     }
     if (context.held || context.node == Ids.node(id)) {
-      if (item != null && !context.held && GuessMark.isAt(operation, steps)) {
-        item.origin = item.origin.guessed();
+      if (item != null && !context.held && operation.path().length == steps + 1) {
+        Lineage lineage = Lineage.markedBy(operation);
+        if (lineage != null) {
+          item.origin = item.origin.with(lineage);
+        } else if (GuessMark.is(operation)) {
+          item.origin = item.origin.guessed();
+        }
       }
       return;
     }
@@ -264,7 +269,7 @@ final class SharedList implements Container {
       if (operation.kind() == Kind.SET
           && operation.path().length == steps
           && !context.insertsTwin) {
-        item.origin = Origin.NONE;
+        item.origin = Origin.OVERWRITTEN;
       }
       item.editors = old.with(context);
       item.guesses = guesses.with(operation, steps, old, context);
@@ -408,7 +413,8 @@ final class SharedList implements Container {
             Footprint.ITEM
                 + item.slot.footprint()
                 + item.editors.footprint()
-                + item.guesses.footprint();
+                + item.guesses.footprint()
+                + item.origin.footprint();
       }
     }
     for (Slot slot : removed.values()) {

@@ -5,6 +5,7 @@ import com.google.gson.JsonObject;
 import com.google.gson.JsonPrimitive;
 import java.math.BigDecimal;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.merge.Operation.Kind;
@@ -45,10 +46,15 @@ public final class Transaction {
 
   /** Makes the document equal to this object, writing only what differs, and undeletes it. */
   public void put(JsonObject wanted) {
+    put(wanted, Map.of());
+  }
+
+  /** With the lineages of its rows, if it is a past version. */
+  void put(JsonObject wanted, Map<JsonElement, Lineage> lineages) {
     editor.atomically(
         () -> {
           undelete();
-          new Differ(editor).update(editor.root(), wanted);
+          new Differ(editor, lineages).update(editor.root(), wanted);
         });
   }
 

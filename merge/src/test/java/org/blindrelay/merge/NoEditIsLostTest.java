@@ -74,7 +74,7 @@ class NoEditIsLostTest {
   /** Whether someone has chosen or gone back, and so written words anew. */
   private boolean isRewritten;
 
-  /** The letters that someone had twice as they chose, went back, or saved over a conflict. */
+  /** The letters that someone had twice as they chose or went back. */
   private final Set<Integer> chosenTwice = new HashSet<>();
 
   /** Each text as a splice left it. */
@@ -244,9 +244,6 @@ class NoEditIsLostTest {
     JsonObject value = device.document.value();
     RandomEdits.Set edit = report.change(value, random);
     if (edit != null) {
-      if (!device.conflicts().isEmpty()) {
-        chosenTwice.addAll(twiceIn(device.json()));
-      }
       Hash change = commit(device, "a", "saves " + edit, made -> made.put(value));
       ledger.wrote(device, change, "a", Ledger.letters(edit));
     }

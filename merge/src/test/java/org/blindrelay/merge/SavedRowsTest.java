@@ -11,6 +11,7 @@ import java.util.Random;
 import java.util.function.BiConsumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.blindrelay.format.Hash;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -157,6 +158,170 @@ class SavedRowsTest extends TwoDevices {
 
     a.undo(a.edit(edit -> edit.set("/port", "Oslo")));
     assertThat(a.conflicts().toString()).contains("F2", "F3");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void twoSavesOfARowAreAConflictBesideALikeRow(boolean comesLater) {
+    String like = "{'frame':'F9','tank':'T3'}";
+    String rest = comesLater ? "]}" : "," + like + "]}";
+    start("{'l':[{'frame':'F1','tank':'T3'}" + rest);
+    a.put("{'l':[{'frame':'F2','tank':'T3'}" + rest);
+    b.put("{'l':[{'frame':'F3','tank':'T3'}" + rest);
+    merged();
+    if (comesLater) {
+      b.patch("{'op':'add','path':'/l/-','value':" + like + "}");
+    }
+    merged();
+
+    assertThat(a.conflicts()).extracting(Conflict::pointer).containsExactly("/l/0", "/l/1");
+    a.resolveUndoAndResolve(0);
+    a.undo(a.edit(edit -> edit.set("/port", "Oslo")));
+    merged();
+    assertThat(rows(b)).hasSize(3);
+    assertThat(b.conflicts()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aRowThatAnUndoReturnsBesideItsLaterVersionIsAConflict(boolean isSynced) {
+    start("{'l':[{'frame':'F1','tank':'T3'}]}");
+    Change save = a.put("{'l':[{'frame':'F2','tank':'T3'}]}");
+    merged();
+    b.put("{'l':[{'frame':'F3','tank':'T3'}]}");
+    if (isSynced) {
+      merged();
+    }
+    a.undo(save);
+    merged();
+    assertThat(a.conflicts()).extracting(Conflict::pointer).contains("/l/0", "/l/1");
+    a.correct();
+    merged();
+
+    assertThat(b.conflicts()).extracting(Conflict::pointer).containsExactly("/l/0", "/l/1");
+    b.resolveUndoAndResolve(1);
+    assertThat(rows(b)).hasSize(1);
+    assertThat(b.conflicts()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void removingACopyBeforeACrossedUndoIsCorrectedLosesNoRow(int index) {
+    start("{'l':[{'frame':'F1','tank':'T3'}]}");
+    a.undo(a.edit(edit -> edit.remove("/l/0")));
+    b.put("{'l':[{'frame':'F3','tank':'T3'}]}");
+    merged();
+    b.resolve(
+        b.conflicts().stream()
+            .filter(each -> each.pointer().equals("/l/" + index))
+            .findFirst()
+            .orElseThrow(),
+        1);
+    String kept = rows(b).get(0).toString();
+    a.correct();
+    merged();
+    a.correct();
+
+    assertThat(rows(a) + a.conflicts().toString()).contains(kept);
+  }
+
+  @Test
+  void copiesThatNoLongerShareAValueAreNotBothLost() {
+    start("{'l':[{'frame':'F1','tank':'T3'}]}");
+    a.put("{'l':[{'frame':'F2','tank':'T3'}]}");
+    a.put("{'l':[{'frame':'F2','tank':'T4'}]}");
+    b.put("{'l':[{'frame':'F3','tank':'T3'}]}");
+    merged();
+    a.resolve(a.conflicts().get(0), 1);
+    b.resolve(b.conflicts().get(1), 1);
+    merged();
+
+    assertThat(a.conflicts().toString()).contains("F2", "F3");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "{'op':'add','path':'/l/0/note','value':'deep'}",
+        "{'op':'replace','path':'/l/0','value':{'state':'open','what':'hole'}}"
+      })
+  void aRestoredRowIsNoCopyOfALikeOneThatAShipmateEdits(String edit) {
+    start("{'l':[{'state':'open','what':'crack'},{'state':'open','what':'rust'}]}");
+    Rollback back = new Rollback(a.document);
+    a.patch("{'op':'remove','path':'/l/0'}");
+    merged();
+    a.edit(back);
+    b.patch(edit);
+    merged();
+
+    assertThat(rows(a)).hasSize(2);
+    assertThat(a.conflicts()).isEmpty();
+  }
+
+  @Test
+  void differentRowsThatWereSavedApartAreNoCopiesOnceTheyShareAValue() {
+    String list = "{'l':[{'frame':'F1','tank':'T1'},{'frame':'F2','tank':'T2'}]}";
+    start(list);
+    a.put(list.replace("F1", "F5"));
+    b.put(list.replace("F2", "F6"));
+    merged();
+    a.edit(edit -> List.of("/l/0/by", "/l/1/by").forEach(member -> edit.set(member, "Ada")));
+    merged();
+
+    assertThat(rows(a)).hasSize(2);
+    assertThat(a.conflicts()).isEmpty();
+  }
+
+  @Test
+  void aRowShowsOnceOrInConflictAmongSavesUndosAndReturns() {
+    Seeds.forEach(200, this::relabelAtRandom);
+  }
+
+  /** Rows of one ship, and each of its own tank, get new frames. */
+  private void relabelAtRandom(Random random) {
+    List<Device> devices =
+        Device.sharing(
+            3,
+            "{'l':[{'frame':'F0','ship':'S1','tank':'T1'},{'frame':'F1','ship':'S1','tank':'T2'}]}");
+    Rollback back = new Rollback(devices.get(0).document);
+    List<String> story = new ArrayList<>();
+    for (int step = 2, last = 4 + random.nextInt(10); step < last; step++) {
+      Device device = devices.get(random.nextInt(3));
+      JsonObject value = device.document.value();
+      JsonArray rows = value.getAsJsonArray("l");
+      rows.get(random.nextInt(rows.size())).getAsJsonObject().addProperty("frame", "F" + step);
+      int kind = random.nextInt(6);
+      if (kind < 3) {
+        Hash save = device.commit(null, edit -> edit.put(value));
+        if (kind == 0) {
+          Device other = devices.get(random.nextInt(3));
+          other.pull(device);
+          other.correct();
+          device.undo(save);
+        }
+      } else if (kind == 3) {
+        device.commit(null, back);
+      } else {
+        device.pull(devices.get(random.nextInt(3)));
+        device.correct();
+      }
+      story.add(devices.indexOf(device) + " takes step " + kind + ": " + device.json() + "\n");
+    }
+    Device.syncAll(devices);
+    a = devices.get(0);
+    b = devices.get(1);
+    a.correct();
+    merged();
+
+    List<String> tanks = new ArrayList<>();
+    rows(a).forEach(row -> tanks.add(row.getAsJsonObject().get("tank").getAsString()));
+    story.add(a.json() + Device.offers(a.conflicts()));
+    assertThat(tanks).as("%s", story).contains("T1", "T2");
+    for (int i = 0; i < tanks.size(); i++) {
+      assertThat(Device.offers(a.conflicts()).contains("/l/" + i + " removed"))
+          .as("%s", story)
+          .isEqualTo(tanks.indexOf(tanks.get(i)) != tanks.lastIndexOf(tanks.get(i)));
+    }
   }
 
   @Test

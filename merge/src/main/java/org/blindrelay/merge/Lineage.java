@@ -1,0 +1,97 @@
+package org.blindrelay.merge;
+
+import java.nio.ByteBuffer;
+import java.util.Base64;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.blindrelay.merge.Operation.Kind;
+import org.blindrelay.merge.SharedList.Item;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Which row a list item is a version of. It stands in for the id that a row lacks, when a save, an
+ * undo or going back writes the row as a new item. That change says so with a mark: the removal of
+ * a member of the new item whose name starts with NUL.
+ *
+ * <p>Overwriting an item starts a new lineage, which is how both of two versions are kept.
+ *
+ * @param tag names the row's first item, alike on every device
+ * @param isSure whether no row with another tag is likely to be the same
+ */
+record Lineage(long tag, boolean isSure) {
+  private static final String PREFIX = "\0was ";
+  private static final Pattern NAME = Pattern.compile(PREFIX + "([A-Za-z0-9+/]{11})(\\??)");
+
+  /** Null if the edit in the making began it, since that has no hash yet. */
+  static @Nullable Lineage of(Item item, History history) {
+    int node = Ids.node(item.id);
+    if (item.origin.lineage() != null || node >= history.size()) {
+      return item.origin.lineage();
+    }
+    int change = ByteBuffer.wrap(history.ids.id(node).toBytes()).getInt();
+    return new Lineage(
+        (long) hintOf(item, history) << Integer.SIZE | Integer.toUnsignedLong(change),
+        isSure(item));
+  }
+
+  static boolean isSure(Item item) {
+    Lineage marked = item.origin.lineage();
+    return marked != null
+        ? marked.isSure
+        : item.origin.source() == Origin.Source.NEW && !item.origin.isOverwritten();
+  }
+
+  static boolean isShared(Item one, Item other, History history) {
+    Lineage first = of(one, history);
+    Lineage second = of(other, history);
+    return first != null && second != null && first.tag == second.tag;
+  }
+
+  /** Whether one change made the first items of both. */
+  static boolean beganTogether(Item one, Item other, History history) {
+    Lineage first = of(one, history);
+    Lineage second = of(other, history);
+    return first != null && second != null && (int) first.tag == (int) second.tag;
+  }
+
+  /** The first half of an item's tag, which takes no page of a snapshot to tell. */
+  static int hintOf(Item item, History history) {
+    Lineage marked = item.origin.lineage();
+    if (marked != null) {
+      return (int) (marked.tag >> Integer.SIZE);
+    }
+    int node = Ids.node(item.id);
+    int depth = node < history.size() ? history.graph.depth(node) : 0;
+    return depth * 0x9e3779b1 + 2 * Ids.code(item.id) + (item.origin.isOverwritten() ? 1 : 0);
+  }
+
+  Lineage doubted() {
+    return new Lineage(tag, false);
+  }
+
+  /** Marks an item that the edit has inserted. */
+  void mark(Editor editor, Path item) {
+    byte[] bytes = ByteBuffer.allocate(Long.BYTES).putLong(tag).array();
+    String name = PREFIX + Base64.getEncoder().withoutPadding().encodeToString(bytes);
+    editor.emit(Kind.REMOVE, item.key(isSure ? name : name + "?"), Value.NULL);
+  }
+
+  /** What an operation says, or null if it is no such mark. */
+  static @Nullable Lineage markedBy(Operation operation) {
+    Path path = operation.path();
+    String key = path.key;
+    if (operation.kind() != Kind.REMOVE
+        || key == null
+        || !key.startsWith(PREFIX)
+        || path.length <= 2
+        || path.prefix(path.length - 1).key != null) {
+      return null;
+    }
+    Matcher name = NAME.matcher(key);
+    return name.matches()
+        ? new Lineage(
+            ByteBuffer.wrap(Base64.getDecoder().decode(name.group(1))).getLong(),
+            name.group(2).isEmpty())
+        : null;
+  }
+}
