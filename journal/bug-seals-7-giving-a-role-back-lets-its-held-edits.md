@@ -1,13 +1,25 @@
-# seals-7: giving a role back lets its held edits in
+# seals-7: giving a role back let its held edits in
 
-Status: open. No fix has been tried.
+Status: fixed.
 
-A tester of the dates that travel found it. The account and the proposal are theirs, and the cause is from reading the code.
+A tester of the dates that travel found it. A demoted writer's late edit was held, and the administrator, who had never seen it, made him a writer again. The edit then overwrote the report, with no warning.
 
-It is older than those dates. A demoted writer's late edit is held, and the administrator, who has never seen it, makes him a writer again. The edit then overwrites the report, with no warning.
+**Cause.** `Rights.openDemotions` dropped a demotion that a later grant had raised, so nothing ended the first grant.
 
-**Cause.** `Rights.openDemotions` drops a demotion that a later grant has raised, so nothing ends the first grant.
+| Option | Verdict |
+| --- | --- |
+| Keep it open only if a Dating exists | Argued only. The outcome would depend on who had synced, and a reader could get a Dating months later, to hide work. |
+| Keep every such demotion open | Argued only. At the upgrade it would hold work that 0.2.0 had shown for months. |
+| Keep it open if a note says so | Built. An admin records the note before it changes the role again. |
 
-**To try.** Keep the case open for what was written under the earlier grants, and close it as usual.
+**Fix.** The case stays open for what was done under the grants that do not follow the demotion, and is closed as usual, but with no new grant. The closing names only bundles under those grants,
+since naming a later one would keep the held ones before it. For the same reason it goes before any other removal of the device.
 
-**Script.** `known-bugs/run seals-7`
+**The same mistake elsewhere.** Lowering a role twice dropped the first demotion too, and with it the date of an admin's late grants.
+
+**Cost.** A demotion that is taken back at once now holds the device's unsent work, as it would have after a sync. It also takes a note, a closing and a new key.
+
+**Left.** From reading: an admin who lacks the space's documents, and revokes the device before any closing, names the replicas' heads, and so keeps the late edit.
+
+**Tests.** `DisputedGrantStoriesTest.givingARoleBack…` and `aDemotedAdminsLateGrant…`, all six cases of which I saw fail without the fix. `OpenCasePropertyTest` now gives the role back at some step,
+and `RemovalTest.aReversedDemotion…` covers what earlier releases stored.

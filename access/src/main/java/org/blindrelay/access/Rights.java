@@ -119,6 +119,33 @@ public final class Rights {
     return lowest;
   }
 
+  /**
+   * The grants that lowered the device's role while a higher one is still live, and that a later
+   * one has raised or lowered again, in order of arrival.
+   */
+  public List<AccessRecord> supersededDemotions(PublicKey device) {
+    List<AccessRecord> live = unendedGrants(device);
+    List<AccessRecord> superseded = new ArrayList<>(live);
+    superseded.removeIf(
+        grant ->
+            undone().suspender(device, grant.id()) != null
+                || live.stream().noneMatch(other -> lowers(grant, other, device))
+                || live.stream()
+                    .noneMatch(
+                        other -> raises(other, grant, device) || lowers(other, grant, device)));
+    return superseded;
+  }
+
+  /** The superseded demotions, and then the open ones. */
+  public List<AccessRecord> unclosedDemotions(PublicKey device) {
+    List<AccessRecord> unclosed = new ArrayList<>();
+    if (regranted.contains(device)) {
+      unclosed.addAll(supersededDemotions(device));
+      unclosed.addAll(openDemotions(device));
+    }
+    return unclosed;
+  }
+
   private boolean raises(AccessRecord later, AccessRecord earlier, PublicKey device) {
     return !earlier.gives(device, later.roleOf(device)) && graph.follows(later.id(), earlier.id());
   }

@@ -80,7 +80,7 @@ final class Cutoffs {
   private boolean hasLostRole(Hash space, PublicKey device) {
     Rights rights = holdings.access(space).rights();
     return (!rights.removals().isEmpty() && rights.role(device) == null)
-        || (rights.regranted().contains(device) && !rights.openDemotions(device).isEmpty());
+        || !rights.unclosedDemotions(device).isEmpty();
   }
 
   static boolean isAsked(Frame frame) {

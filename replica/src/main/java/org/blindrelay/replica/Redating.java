@@ -92,7 +92,7 @@ final class Redating {
     if (!isRemoved(rights, one.device)) {
       questions.add(about.toBuilder().setRevoked(Wire.bytes(one.device)).build());
     }
-    List<AccessRecord> decisions = new ArrayList<>(rights.openDemotions(one.device));
+    List<AccessRecord> decisions = new ArrayList<>(rights.unclosedDemotions(one.device));
     Suspension suspension = rights.suspension(one.device);
     if (suspension != null) {
       decisions.add(suspension.removal());

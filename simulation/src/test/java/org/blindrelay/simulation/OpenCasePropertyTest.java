@@ -16,6 +16,7 @@ import org.blindrelay.client.SyncOptions;
 import org.blindrelay.format.Bundle;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.Item;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -27,6 +28,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class OpenCasePropertyTest {
   private static final int SEEDS = Integer.getInteger("seeds", 9);
   private static final int STEPS = 14;
+  private static final int NEVER = -1;
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
@@ -34,7 +36,18 @@ class OpenCasePropertyTest {
     List<Decision> decisions = List.of(Decision.values());
     for (int seed = 0; seed < SEEDS; seed++) {
       try {
-        new Voyage(seed).run(decisions.get(seed % decisions.size()), shortSyncs);
+        new Voyage(seed).run(decisions.get(seed % decisions.size()), shortSyncs, NEVER);
+      } catch (AssertionError | RuntimeException e) {
+        throw new AssertionError("seed " + seed, e);
+      }
+    }
+  }
+
+  @Test
+  void soItDoesIfADemotedDeviceGetsItsRoleBackMeanwhile() {
+    for (int seed = 0; seed < SEEDS; seed += 2) {
+      try {
+        new Voyage(seed).run(Decision.DEMOTE, false, 4 + seed % (STEPS - 4));
       } catch (AssertionError | RuntimeException e) {
         throw new AssertionError("seed " + seed, e);
       }
@@ -64,7 +77,7 @@ class OpenCasePropertyTest {
       tablets.forEach(quay::upToDate);
     }
 
-    void run(Decision decision, boolean shortSyncs) {
+    void run(Decision decision, boolean shortSyncs, int raisedAt) {
       for (int i = 0; i < 3; i++) {
         quay.edit(target, space, 1);
         quay.upToDate(target);
@@ -75,6 +88,9 @@ class OpenCasePropertyTest {
       saved = bundles(target);
       decision.makeUnsettled(quay, target, deputy, space);
       for (int step = 0; step < STEPS; step++) {
+        if (step == raisedAt) {
+          core(quay.admin).grant(space, Map.of(target.name, Role.WRITER));
+        }
         step();
         crew.forEach(this::check);
         if (shortSyncs) {
@@ -131,10 +147,12 @@ class OpenCasePropertyTest {
       assertThat(held).noneMatch(knownSaved.getOrDefault(tablet, Set.of())::contains);
     }
 
+    /** Those under the target's first grant. */
     private Set<Hash> bundles(Tablet tablet) {
+      Hash grant = core(tablet).holdings().access(space).rights().allGrants(target.id).get(0).id();
       Set<Hash> ids = new HashSet<>();
       for (Item item : Quay.inOrder(tablet, space)) {
-        if (item instanceof Bundle) {
+        if (item instanceof Bundle bundle && bundle.context().grant().equals(grant)) {
           ids.add(item.id());
         }
       }

@@ -55,23 +55,58 @@ final class Demotions {
     return seen;
   }
 
-  /** Each demoted device with its lower role. */
-  static List<Grantee> dueHere(Workspace workspace, SpaceAccess access) {
+  /** Call it before a device gets another role, so that its open demotions outlast that. */
+  static void carryOver(Workspace workspace, SpaceAccess access, PublicKey device) {
+    for (AccessRecord grant : access.rights().openDemotions(device)) {
+      Notes.record(workspace, access.space(), Notes.about(grant.id(), device).ids(List.of()));
+    }
+  }
+
+  /**
+   * The superseded demotions that are still to be closed. Earlier releases dropped such a demotion
+   * and made no note, so the work that they have shown ever since stays.
+   */
+  static List<AccessRecord> carriedOver(SpaceAccess access, Rights rights, PublicKey device) {
+    List<AccessRecord> grants = rights.supersededDemotions(device);
+    grants.removeIf(
+        grant ->
+            Notes.read(
+                    access,
+                    note -> rights.stands(note.id()),
+                    Notes.about(grant.id(), device),
+                    Decoder::hashes)
+                .isEmpty());
+    return grants;
+  }
+
+  /** The devices with a demotion to close, be it open or carried over. */
+  static List<PublicKey> dueHere(Workspace workspace, SpaceAccess access) {
     Rights rights = access.rights();
-    List<Grantee> due = new ArrayList<>();
+    List<PublicKey> due = new ArrayList<>();
     for (PublicKey device : rights.regranted()) {
-      List<AccessRecord> open = rights.openDemotions(device);
       // Closing grants anew, which would uphold a stranger.
-      if (!open.isEmpty()
+      if (!(rights.openDemotions(device).isEmpty() && carriedOver(access, rights, device).isEmpty())
           && !device.equals(workspace.identity.id())
           && rights.role(workspace.identity.id()) == Role.ADMIN
           && !workspace.trust.strangers(access).contains(device)) {
-        AccessRecord grant = open.get(0);
-        DeviceKeys keys = grant.grants().get(grant.indexOf(device)).device();
-        String name = Names.base(workspace.keyring.deviceName(access.space(), device));
-        due.add(new Grantee(name, keys, grant.roleOf(device)));
+        due.add(device);
       }
     }
     return due;
+  }
+
+  /** Each of these devices that has an open demotion, with its lower role. */
+  static List<Grantee> lowered(Workspace workspace, SpaceAccess access, List<PublicKey> devices) {
+    List<Grantee> lowered = new ArrayList<>();
+    for (PublicKey device : devices) {
+      List<AccessRecord> open = access.rights().openDemotions(device);
+      if (!open.isEmpty()) {
+        AccessRecord grant = open.get(0);
+        DeviceKeys keys = grant.grants().get(grant.indexOf(device)).device();
+        String name = Names.base(workspace.keyring.deviceName(access.space(), device));
+        lowered.add(new Grantee(name, keys, grant.roleOf(device)));
+      }
+    }
+    return lowered;
   }
 }

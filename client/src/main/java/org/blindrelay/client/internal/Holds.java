@@ -135,12 +135,16 @@ final class Holds {
         || endings.stream().anyMatch(removal -> holds(access, view, removal.id(), bundle))
         || view.cases.of(context.author()).stream()
             .anyMatch(
-                open -> concerns(access, open, bundle) && holds.test(view.cases.verdict(open)));
+                open ->
+                    concerns(access, open, bundle, context)
+                        && holds.test(view.cases.verdict(open)));
   }
 
-  private boolean concerns(SpaceAccess access, OpenCase open, Hash bundle) {
+  /** Whether a case against its author would hold a bundle that came late. */
+  boolean concerns(SpaceAccess access, OpenCase open, Hash bundle, ChangeContext context) {
     Hash record = open.record();
     return open.concernsBundles(access)
+        && open.reaches(access, context.grant())
         && !(record != null && kept.keeps(access.space(), record, bundle));
   }
 
@@ -239,12 +243,13 @@ final class Holds {
     }
     return removals.stream().anyMatch(removal -> !kept.keeps(access.space(), removal.id(), bundle))
         || cases(access).of(context.author()).stream()
-            .anyMatch(open -> awaitsDating(access, open, bundle));
+            .anyMatch(open -> awaitsDating(access, open, bundle, context));
   }
 
-  private boolean awaitsDating(SpaceAccess access, OpenCase open, Hash bundle) {
+  private boolean awaitsDating(
+      SpaceAccess access, OpenCase open, Hash bundle, ChangeContext context) {
     LateBundles.Belief belief = late.belief(access.space(), open);
-    return concerns(access, open, bundle)
+    return concerns(access, open, bundle, context)
         && !cases(access).verdict(open).isDated()
         && (belief.mayBeLate(bundle)
             || (open.kind() == OpenCase.Kind.DEMOTED && !belief.isDated(bundle)));

@@ -39,8 +39,15 @@ final class KeptBundles {
 
   private final Workspace workspace;
   private final SpaceStore store;
+  private final Predicate<Hash> grants;
 
   KeptBundles(Workspace workspace, Hash space) {
+    this(workspace, space, grant -> true);
+  }
+
+  /** Chooses only among the bundles that were written under some grants. */
+  KeptBundles(Workspace workspace, Hash space, Predicate<Hash> grants) {
+    this.grants = grants;
     this.workspace = workspace;
     this.store = workspace.holdings.store().space(space);
   }
@@ -127,7 +134,7 @@ final class KeptBundles {
         0,
         (id, header) -> {
           Set<Hash> own = heads.get(header.context().author());
-          if (own == null || isHeld.test(id, header)) {
+          if (own == null || !grants.test(header.context().grant()) || isHeld.test(id, header)) {
             return;
           }
           if (dropped.contains(id) || dropped.contains(header.previous())) {

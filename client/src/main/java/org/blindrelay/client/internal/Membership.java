@@ -14,6 +14,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.BiFunction;
+import java.util.function.Function;
 import org.blindrelay.access.AccessRecord;
 import org.blindrelay.access.Action;
 import org.blindrelay.access.Chunks;
@@ -89,6 +90,7 @@ public final class Membership {
       }
     }
     requireRemovable(demoted);
+    grantees.forEach(each -> Demotions.carryOver(workspace, access, each.keys().id()));
     recordGrants(grantees);
     Demotions.noteSeen(workspace, access(), demoted);
   }
@@ -108,34 +110,53 @@ public final class Membership {
         || !new KeyGaps(workspace, access()).needed().isEmpty()) {
       return false;
     }
-    List<Grantee> demoted = Grantee.sorted(Demotions.dueHere(workspace, access()));
-    if (demoted.isEmpty()) {
+    List<PublicKey> due = Demotions.dueHere(workspace, access());
+    if (due.isEmpty()) {
       return false;
     }
-    Map<PublicKey, Action.Demotion> closed = new TreeMap<>();
-    Map<PublicKey, List<Hash>> late = new TreeMap<>();
+    List<Grantee> demoted = Grantee.sorted(Demotions.lowered(workspace, access(), due));
+    Map<PublicKey, Function<List<Hash>, Action.Remove>> closings = new TreeMap<>();
     Holds.Doubts doubts = workspace.holds.doubts(access(), null);
     for (Grantee each : demoted) {
       PublicKey device = each.keys().id();
-      Hash grant = access().rights().openDemotions(device).get(0).id();
-      closed.put(device, new Action.Demotion(grant, each.role()));
-      List<Hash> overruled = new ArrayList<>(doubts.lateRecordsOf(device));
-      overruled.addAll(
-          new LostWork(workspace, space)
-              .markFor(new OpenCase(OpenCase.Kind.DEMOTED, device, grant)));
-      late.put(device, overruled);
+      closings.put(device, closer(device, access().rights().openDemotions(device).get(0), doubts));
     }
+    due.forEach(this::closeCarriedOver);
     recordRemovals(
-        closed.keySet(),
-        (device, kept) ->
-            closing(
-                device,
-                kept,
-                requireNonNull(late.get(device)),
-                requireNonNull(closed.get(device))));
+        closings.keySet(), (device, kept) -> requireNonNull(closings.get(device)).apply(kept));
     recordGrants(demoted);
     workspace.recorder.rotate(space);
     return true;
+  }
+
+  private void closeCarriedOver(PublicKey device) {
+    closeCarriedOver(device, bundles -> requireNonNull(bundles.of(List.of(device)).get(device)));
+  }
+
+  /**
+   * Goes before any other removal of the device, which would keep its held bundles along with those
+   * that follow them under a later grant.
+   */
+  private void closeCarriedOver(PublicKey device, Function<KeptBundles, List<Hash>> kept) {
+    for (AccessRecord grant : Demotions.carriedOver(access(), access().rights(), device)) {
+      OpenCase open = OpenCase.demoted(device, grant);
+      // An earlier turn may have closed it too, or have revived a removal of this very device.
+      if (access().rights().supersededDemotions(device).contains(grant)
+          && access().rights().role(workspace.identity.id()) == Role.ADMIN) {
+        KeptBundles earlier = new KeptBundles(workspace, space, id -> open.reaches(access(), id));
+        Holds.Doubts doubts = workspace.holds.doubts(access(), null);
+        recordRemoval(closer(device, grant, doubts).apply(kept.apply(earlier)));
+      }
+    }
+  }
+
+  /** Makes a demotion's closing from the bundles that it is to keep. */
+  private Function<List<Hash>, Action.Remove> closer(
+      PublicKey device, AccessRecord grant, Holds.Doubts doubts) {
+    List<Hash> late = new ArrayList<>(doubts.lateRecordsOf(device));
+    late.addAll(new LostWork(workspace, space).markFor(OpenCase.demoted(device, grant)));
+    Action.Demotion demotion = new Action.Demotion(grant.id(), grant.roleOf(device));
+    return kept -> closing(device, kept, late, demotion);
   }
 
   /** It also keeps what the demotion's author had seen, which may not be here yet. */
@@ -236,6 +257,8 @@ public final class Membership {
   private void removeDevices(Collection<PublicKey> devices, Set<PublicKey> closed, boolean erase) {
     if (!devices.isEmpty()) {
       workspace.recorder.epochsToHandOn(access());
+      requireRemovable(devices);
+      devices.forEach(this::closeCarriedOver);
       recordRemovals(
           devices,
           (device, kept) -> {
@@ -250,6 +273,7 @@ public final class Membership {
   /** Removes a revoked device, so that of all its items just the late ones lose effect. */
   void removeRevoked(
       Hash authority, PublicKey device, Collection<Hash> late, Collection<Hash> replicasHeads) {
+    closeCarriedOver(device, bundles -> bundles.before(device, late, replicasHeads));
     List<Hash> kept = new KeptBundles(workspace, space).before(device, late, replicasHeads);
     Set<Hash> overruled = new LinkedHashSet<>(late);
     overruled.removeIf(id -> !access().has(id));
@@ -325,12 +349,12 @@ public final class Membership {
     requireRemovable(devices);
     new KeptBundles(workspace, space)
         .of(devices)
-        .forEach(
-            (device, kept) -> {
-              Action.Remove remove = removal.apply(device, kept);
-              KeptDigest.record(workspace, space, remove);
-              workspace.recorder.record(space, remove, Wrapping.NONE, new Batch());
-            });
+        .forEach((device, kept) -> recordRemoval(removal.apply(device, kept)));
+  }
+
+  private void recordRemoval(Action.Remove remove) {
+    KeptDigest.record(workspace, space, remove);
+    workspace.recorder.record(space, remove, Wrapping.NONE, new Batch());
   }
 
   private void requireRemovable(Collection<PublicKey> devices) {

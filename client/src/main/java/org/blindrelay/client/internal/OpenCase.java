@@ -1,5 +1,7 @@
 package org.blindrelay.client.internal;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
 import java.util.List;
 import org.blindrelay.access.AccessRecord;
@@ -30,36 +32,41 @@ record OpenCase(Kind kind, PublicKey device, @Nullable Hash record) {
     return new OpenCase(Kind.REVOKED, device, null);
   }
 
-  /** The suspensions and demotions that these rights show. */
-  static List<OpenCase> in(Rights rights) {
-    List<OpenCase> cases = new ArrayList<>();
-    rights.suspended().forEach(device -> cases.addAll(of(rights, device)));
-    rights.regranted().stream()
-        .filter(device -> rights.suspension(device) == null)
-        .forEach(device -> cases.addAll(of(rights, device)));
-    return cases;
+  static OpenCase demoted(PublicKey device, AccessRecord grant) {
+    return new OpenCase(Kind.DEMOTED, device, grant.id());
   }
 
-  private static List<OpenCase> of(Rights rights, PublicKey device) {
+  static OpenCase suspended(PublicKey device, AccessRecord removal) {
+    return new OpenCase(Kind.SUSPENDED, device, removal.id());
+  }
+
+  /** The suspensions and demotions that these rights show. */
+  static List<OpenCase> in(SpaceAccess access, Rights rights) {
     List<OpenCase> cases = new ArrayList<>();
-    Suspension suspension = rights.suspension(device);
-    if (suspension != null) {
-      cases.add(new OpenCase(Kind.SUSPENDED, device, suspension.removal().id()));
-    } else if (rights.regranted().contains(device)) {
-      rights
-          .openDemotions(device)
-          .forEach(grant -> cases.add(new OpenCase(Kind.DEMOTED, device, grant.id())));
+    for (PublicKey device : rights.suspended()) {
+      cases.add(suspended(device, requireNonNull(rights.suspension(device)).removal()));
+    }
+    for (PublicKey device : rights.regranted()) {
+      if (rights.suspension(device) == null) {
+        Demotions.carriedOver(access, rights, device)
+            .forEach(grant -> cases.add(demoted(device, grant)));
+        rights.openDemotions(device).forEach(grant -> cases.add(demoted(device, grant)));
+      }
     }
     return cases;
   }
 
-  /** The device's demotions, and a suspension for each removal that could come to be one. */
+  /** The device's cases, and a suspension for each removal that could come to be one. */
   static List<OpenCase> possible(Rights rights, PublicKey device) {
-    List<OpenCase> cases = of(rights, device);
+    List<OpenCase> cases = new ArrayList<>();
+    Suspension suspension = rights.suspension(device);
+    if (suspension != null) {
+      cases.add(suspended(device, suspension.removal()));
+    } else {
+      rights.unclosedDemotions(device).forEach(grant -> cases.add(demoted(device, grant)));
+    }
     for (AccessRecord grant : rights.allGrants(device)) {
-      rights
-          .endings(device, grant.id())
-          .forEach(removal -> cases.add(new OpenCase(Kind.SUSPENDED, device, removal.id())));
+      rights.endings(device, grant.id()).forEach(removal -> cases.add(suspended(device, removal)));
     }
     return cases;
   }
@@ -74,6 +81,11 @@ record OpenCase(Kind kind, PublicKey device, @Nullable Hash record) {
     return kind != Kind.DEMOTED
         || record == null
         || !access.record(record).gives(device, Role.WRITER);
+  }
+
+  /** Whether it bears on what the device did under a grant. A demotion spares the later ones. */
+  boolean reaches(SpaceAccess access, Hash grant) {
+    return kind != Kind.DEMOTED || record == null || !access.follows(grant, record);
   }
 
   /** The bundles that the decision's author had seen, which are never late. */

@@ -44,13 +44,18 @@ final class OpenCases<V extends Verdict> {
     for (int before = -1; before != discounted.size(); ) {
       before = discounted.size();
       rights = access.rightsWithout(discounted);
-      OpenCase.in(rights).forEach(open -> add(open, judge));
+      OpenCase.in(access, rights).forEach(open -> add(open, judge));
     }
   }
 
   /** Of a record that needs an admin. */
   boolean mayBeLate(AccessRecord record) {
-    return of(record.author()).stream().anyMatch(open -> verdict(open).mayBeLate(record.id()));
+    return of(record.author()).stream()
+        .anyMatch(open -> reaches(open, record) && verdict(open).mayBeLate(record.id()));
+  }
+
+  private boolean reaches(OpenCase open, AccessRecord record) {
+    return record.founds() || open.reaches(access, record.authority());
   }
 
   private void add(OpenCase open, Function<OpenCase, V> judge) {
@@ -64,7 +69,7 @@ final class OpenCases<V extends Verdict> {
   /** In order of arrival. */
   List<Hash> lateRecords(OpenCase open) {
     List<Hash> late = adminRecordsBy(access, open.device());
-    late.removeIf(id -> !verdict(open).isLate(id));
+    late.removeIf(id -> !verdict(open).isLate(id) || !reaches(open, access.record(id)));
     return late;
   }
 

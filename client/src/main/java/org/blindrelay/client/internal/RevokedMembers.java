@@ -48,7 +48,7 @@ final class RevokedMembers implements Removals {
     noteWhatIsSaved(access, batch);
     if (!due.isEmpty()
         || !workspace.trust.unremoved(access).isEmpty()
-        || !OpenCase.in(access.rights()).isEmpty()
+        || !OpenCase.in(access, access.rights()).isEmpty()
         || (!workspace.revocations.list().entries().isEmpty()
             && !new Suspects(workspace).in(access).isEmpty())) {
       batch.put(PRIVATE, key, new Encoder().id(access.space()).ids(due).toBytes());
@@ -67,7 +67,7 @@ final class RevokedMembers implements Removals {
   }
 
   private void noteWhatIsSaved(SpaceAccess access, Batch batch) {
-    Set<OpenCase> heard = new LinkedHashSet<>(OpenCase.in(access.rights()));
+    Set<OpenCase> heard = new LinkedHashSet<>(OpenCase.in(access, access.rights()));
     workspace.trust.revokedIn(access).forEach(device -> heard.add(OpenCase.revoked(device)));
     LostWork lostWork = new LostWork(workspace, access.space());
     access.rights().removals().stream()

@@ -327,6 +327,28 @@ class RemovalTest {
     assertThat(office.fields(deputy)).containsExactly("work");
   }
 
+  /** Such a release gave the role back with a grant alone. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aReversedDemotionIsClosedUnlessAnEarlierReleaseReversedIt(boolean earlier) {
+    admin.grant(space, Map.of("leaver", Role.READER));
+    if (earlier) {
+      Action again =
+          admin.holdings().access(space).rights().allGrants(leaver.identity().id()).get(0).action();
+      admin.with(parts -> parts.recorder.record(space, again, Wrapping.NONE, new Batch()));
+    } else {
+      admin.grant(space, Map.of("leaver", Role.WRITER));
+    }
+
+    assertThat(admin.caughtUp(space)).isEqualTo(!earlier);
+    office.write(leaver, "under-the-old-grant");
+    office.carry(leaver, admin);
+
+    assertThat(office.fields(admin)).hasSize(earlier ? 1 : 0);
+    assertThat(roleOf(leaver)).isEqualTo(Role.WRITER);
+    assertThat(admin.caughtUp(space)).isFalse();
+  }
+
   @Test
   void aRevokedAdminsDemotionIsNotClosedBeforeItsAuthorIsRemoved() {
     Core thief = office.member("thief", Role.ADMIN);
