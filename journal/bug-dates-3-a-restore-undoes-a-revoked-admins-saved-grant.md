@@ -1,13 +1,28 @@
 # dates-3: a restore undoes a revoked admin's saved grant
 
-Status: open. No fix has been tried.
+Status: partly fixed. The work stays, but the role can still be undone. It is a gap in the fix of [thieves-4](bug-thieves-4-restore-holds-a-revoked-tablets-work.md); 0.2.0 has it too.
 
-A tester of the dates that travel found it. The account and the proposal are theirs, and the cause is from reading the code.
+A tester of the dates that travel found it. An admin made a reader a writer and was revoked, and the cluster was restored to before both. The grant came back after the revocation, so the restored replicas called it late,
+and the new writer's saved report was held.
 
-It is a gap in the fix of [thieves-4](bug-thieves-4-restore-holds-a-revoked-tablets-work.md); 0.2.0 has it too. The grant comes back after the revocation, so the restored replicas call it late.
+**Cause.** A writer's word for lost work named only bundles of the revoked device itself.
 
-**Cause.** A writer's word for lost work names bundles, and no records.
+**Fix.** It now also names those under that device's grants. They show while the case is open, and an admin admits them after its removal. The word of one who is a writer only by such a grant does not count for them,
+or a thief could promote a reader to speak for itself.
 
-**To try.** Let an admin's word speak for the grant, and a writer's for the bundles under it.
+**Wrong guess.** The writer first spoke only for what it held. My tests passed and the tester's script did not: its writer asked the replicas before it uploaded the grant, and so held nothing. It now speaks as it finds the loss.
 
-**Script.** `known-bugs/run dates-3`
+**The same mistake elsewhere.** So it was if the grant's author was demoted.
+
+**Left.** The role stays only if the admin who records the removal knew the grant to be saved.
+
+| Option | Verdict |
+| --- | --- |
+| A writer's word keeps the grant | Argued only. A hostile writer with the stolen tablet could make itself an admin. So if no admin knew, there is no safe fix. |
+| An admin who knew, and is back later, grants the role again by itself | Not built. It could overturn a later demotion or removal that the restore has also lost, and that has yet to come back. |
+
+**Cost.** One Witness for each author of lost work under such a grant, and a reading of the space's log to make it.
+
+**Tests.** `RestoredWorkStoriesTest.itStaysThoughItsGrantWasLostToo…`, all four cases of which I saw fail without the fix. `itsAuthorCannotSpeak…` guards against admitting too much.
+
+**Script.** `known-bugs/run dates-3` shows what is left.

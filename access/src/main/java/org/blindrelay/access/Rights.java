@@ -1,6 +1,7 @@
 package org.blindrelay.access;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.toList;
 import static java.util.stream.Collectors.toSet;
 
 import java.util.ArrayList;
@@ -250,6 +251,14 @@ public final class Rights {
       }
     }
     return endings;
+  }
+
+  /** The effective removals that undercut an administrator's record itself. */
+  public List<AccessRecord> undercutBy(AccessRecord record) {
+    return undercutters(record).stream()
+        .filter(this::takesEffect)
+        .map(graph::get)
+        .collect(toList());
   }
 
   /** Every removal, effective or not, in order of arrival. */

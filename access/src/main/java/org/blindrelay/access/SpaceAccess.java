@@ -219,6 +219,15 @@ public final class SpaceAccess {
     return graph.get(id);
   }
 
+  /** A grant, then the one that gave its author the role, and so on back to the founding record. */
+  public List<AccessRecord> lineOf(Hash grant) {
+    List<AccessRecord> line = new ArrayList<>(List.of(record(grant)));
+    for (AccessRecord last = line.get(0); !last.founds(); line.add(last)) {
+      last = record(last.authority());
+    }
+    return line;
+  }
+
   /** What a new record names in order to follow every administrator's record. */
   public List<Hash> heads() {
     return graph.heads();

@@ -10,7 +10,12 @@ import java.util.Map;
 import org.blindrelay.access.RevocationEntry.Erase;
 import org.blindrelay.access.Role;
 import org.blindrelay.client.HeldEdits;
+import org.blindrelay.format.Bundle;
 import org.blindrelay.format.Hash;
+import org.blindrelay.format.Item;
+import org.blindrelay.simulation.check.Edits;
+import org.blindrelay.store.Batch;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -85,6 +90,83 @@ class DisputedGrantStoriesTest {
     assertThat(roleOf(mate, other)).isEqualTo(Role.WRITER);
     assertThat(roleOf(mate, thief)).isEqualTo(next);
     assertThat(roleOf(mate, mate)).isEqualTo(next == Role.ADMIN ? Role.ADMIN : Role.WRITER);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aRevokedAdminsLateGrantGivesNoEditEffectAtSea(boolean throughAnother) {
+    give(thief, Role.ADMIN);
+    give(other, Role.READER);
+    Decision.REVOKE.makeUnsettled(quay, thief, chief, space);
+    quay.upToDate(mate);
+    if (throughAnother) {
+      core(thief).grant(space, Map.of(chief.name, Role.ADMIN));
+      quay.meet(thief, chief);
+    }
+    Tablet granter = throughAnother ? chief : thief;
+    core(granter).grant(space, Map.of(other.name, Role.WRITER));
+    quay.meet(granter, other);
+    quay.edit(other, space, 1);
+    List<Hash> forged = List.of(newest(other));
+
+    quay.meet(other, mate);
+
+    assertThat(List.of(held(mate), held(other))).containsOnly(forged);
+    quay.upToDate(mate);
+    assertThat(held(mate)).isEqualTo(forged);
+  }
+
+  @Test
+  void workUnderItsSavedGrantShowsAtSeaOnceAMemberWhoKnowsHasSpoken() {
+    saveWorkUnderAGrantOfTheThiefs();
+    Decision.REVOKE.makeUnsettled(quay, thief, chief, space);
+    quay.upToDate(other);
+
+    quay.meet(other, mate);
+    quay.meet(mate, other);
+
+    assertThat(List.of(held(mate), held(other))).containsOnly(List.of());
+  }
+
+  @Test
+  void aNewcomerAtSeaHoldsNoWorkUnderTheGrantsBeforeItsOwn() {
+    core(admin).remove(space, mate.name);
+    saveWorkUnderAGrantOfTheThiefs();
+    Hash saved = newest(other);
+    quay.upToDate(admin);
+    core(admin).grant(space, Map.of(mate.name, Role.READER));
+    Decision.REVOKE.makeUnsettled(quay, thief, chief, space);
+    quay.upToDate(other);
+    core(mate).run(() -> core(mate).revocations().take(core(other).revocations().list().entries()));
+
+    for (Item item : Quay.inOrder(other, space)) {
+      if (!core(mate).holdings().store().space(space).knows(item.id())) {
+        core(mate).run(() -> core(mate).outbox().publish(item, new Batch()));
+      }
+    }
+    core(mate).run(() -> core(mate).removals().bearWitness());
+
+    assertThat(core(mate).holdings().access(space).testimonyOn(thief.id)).isNotEmpty();
+    assertThat(held(mate)).doesNotContain(saved);
+    assertThat(Reader.open(mate.run(), new Edits.Place(space, "report")).warnings())
+        .anyMatch(warning -> warning.contains("shows edits by") && warning.contains(other.name));
+  }
+
+  private void saveWorkUnderAGrantOfTheThiefs() {
+    core(admin).grant(space, Map.of(thief.name, Role.ADMIN, other.name, Role.READER));
+    List.of(admin, thief).forEach(quay::upToDate);
+    core(thief).grant(space, Map.of(other.name, Role.WRITER));
+    List.of(thief, other).forEach(quay::upToDate);
+    quay.edit(other, space, 1);
+    quay.upToDate(other);
+  }
+
+  private Hash newest(Tablet tablet) {
+    return Quay.inOrder(tablet, space).stream()
+        .filter(item -> item instanceof Bundle)
+        .reduce((first, second) -> second)
+        .orElseThrow()
+        .id();
   }
 
   private void give(Tablet tablet, Role role) {

@@ -131,13 +131,37 @@ final class Holds {
     List<AccessRecord> endings = rights.endings(context.author(), context.grant());
     Predicate<Verdict> holds =
         verdict -> endings.isEmpty() ? verdict.mayBeLate(bundle) : verdict.isLate(bundle);
-    return !rights.stands(context.grant())
+    return (!rights.stands(context.grant()) && !outlivesItsGrant(access, bundle, context.grant()))
         || endings.stream().anyMatch(removal -> holds(access, view, removal.id(), bundle))
         || view.cases.of(context.author()).stream()
             .anyMatch(
                 open ->
                     concerns(access, open, bundle, context)
                         && holds.test(view.cases.verdict(open)));
+  }
+
+  /** Whether its grant only looks late after a restore, and a writer knew it to be saved. */
+  private boolean outlivesItsGrant(SpaceAccess access, Hash bundle, Hash grant) {
+    OpenCases<Testimony> cases = cases(access);
+    List<OpenCase> against = cases.against(grant);
+    return access.rights().stands(grant)
+        && !against.isEmpty()
+        && against.stream()
+            .map(cases::verdict)
+            .allMatch(
+                each -> each.isDated() && !each.isLate(bundle) && hasWord(access, each, bundle));
+  }
+
+  /** Whether a writer whose own role is not in doubt has said that a bundle was saved in time. */
+  boolean hasWord(SpaceAccess access, Testimony testimony, Hash bundle) {
+    return testimony.ids().stream()
+        .map(access::record)
+        .anyMatch(
+            record ->
+                record.action() instanceof Action.Witness word
+                    && word.lost()
+                    && kept.keeps(access.space(), record.id(), bundle)
+                    && !cases(access).isWriterInDoubt(record.author()));
   }
 
   /** Whether a case against its author would hold a bundle that came late. */
@@ -186,7 +210,9 @@ final class Holds {
                 open -> {
                   Verdict belief = late.belief(access.space(), open);
                   return open.equals(dated) ? belief : either(belief, testimonies.of(access, open));
-                }),
+                },
+                // Work under a grant that proves late is held whatever the removal keeps.
+                (verdict, grant) -> false),
             verdict -> Set.of(),
             verdict -> Set.of()));
   }
@@ -243,7 +269,16 @@ final class Holds {
     }
     return removals.stream().anyMatch(removal -> !kept.keeps(access.space(), removal.id(), bundle))
         || cases(access).of(context.author()).stream()
-            .anyMatch(open -> awaitsDating(access, open, bundle, context));
+            .anyMatch(open -> awaitsDating(access, open, bundle, context))
+        || access.lineOf(context.grant()).stream().anyMatch(grant -> awaitsDating(access, grant));
+  }
+
+  private boolean awaitsDating(SpaceAccess access, AccessRecord grant) {
+    OpenCase open = OpenCase.revoked(grant.author());
+    return !grant.founds()
+        && cases(access).all().contains(open)
+        && !cases(access).verdict(open).isDated()
+        && late.belief(access.space(), open).mayBeLate(grant.id());
   }
 
   private boolean awaitsDating(
@@ -331,11 +366,21 @@ final class Holds {
     View<Testimony> view = views.get(access.space());
     if (view == null || !view.stamp.equals(access.stamp()) || !view.list.equals(trust.list())) {
       OpenCases<Testimony> cases =
-          new OpenCases<>(access, trust, open -> testimonies.of(access, open));
+          new OpenCases<>(
+              access,
+              trust,
+              open -> testimonies.of(access, open),
+              (testimony, grant) -> doubtsGrant(access, testimony, grant));
       view = compute(access, cases, Testimony::ids, Testimony::missing);
       views.put(access.space(), view);
     }
     return view;
+  }
+
+  /** A witness accepts the grants before its own, or a newcomer's word would hold all the work. */
+  private static boolean doubtsGrant(SpaceAccess access, Testimony testimony, Hash grant) {
+    return testimony.mayBeLate(grant)
+        && testimony.ids().stream().noneMatch(word -> access.follows(word, grant));
   }
 
   /** The functions say which records a verdict rests on, and which items it awaits. */
@@ -347,7 +392,7 @@ final class Holds {
     SpaceStore store = holdings.store().space(access.space());
     Rights rights = cases.rights();
     Map<Hash, KeptDigest> digests = new HashMap<>();
-    Set<Hash> inEffect = new TreeSet<>();
+    Set<Hash> inEffect = new TreeSet<>(cases.discounted());
     Set<Hash> awaited = new TreeSet<>();
     Set<Hash> admitted = new HashSet<>();
     Map<Hash, Long> untraced = new HashMap<>();

@@ -1,13 +1,18 @@
 package org.blindrelay.client.internal;
 
+import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.toList;
+
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Predicate;
 import org.blindrelay.access.AccessRecord;
 import org.blindrelay.access.Action;
@@ -21,12 +26,14 @@ import org.blindrelay.format.Domain;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.PublicKey;
 import org.blindrelay.store.Batch;
+import org.blindrelay.store.SpaceStore;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps work that was saved before a decision about its author, and that a restore has made look
- * late. A writer who knew it to be saved says so in a record. If the removal has been recorded by
- * then, a mark in that shows that restored replicas dated it, and an admin admits the work.
+ * late. The same goes for a decision about the admin who gave the author its role. A writer who
+ * knew it to be saved says so in a record. If the removal has been recorded by then, a mark in that
+ * shows that restored replicas dated it, and an admin admits the work.
  */
 final class LostWork {
   private final Workspace workspace;
@@ -41,10 +48,12 @@ final class LostWork {
     this.access = workspace.holdings.access(space);
   }
 
-  /** For the overruled ids of a removal that settles this case, and no other of the device's. */
+  /** For the overruled ids of a removal that settles this case, and with it the device's others. */
   List<Hash> markFor(OpenCase open) {
-    return holds.testimonies.isRestored() && holds.cases(access).of(open.device()).size() <= 1
-        ? List.of(mark(open))
+    Set<OpenCase> cases = new LinkedHashSet<>(holds.cases(access).of(open.device()));
+    cases.add(open);
+    return holds.testimonies.isRestored()
+        ? cases.stream().map(this::mark).collect(toList())
         : List.of();
   }
 
@@ -52,15 +61,22 @@ final class LostWork {
     return Domain.RESTORED.begin().id(open.decision(workspace.trust.list())).hash();
   }
 
-  /** The case that a removal has settled by the word of restored replicas, if it has. */
-  @Nullable OpenCase settledBy(AccessRecord removal) {
+  /** The cases that a removal has settled by the word of restored replicas, its own first. */
+  List<OpenCase> settledBy(AccessRecord removal) {
     Action.Remove remove = (Action.Remove) removal.action();
+    PublicKey device = remove.device();
     Action.Demotion closes = remove.closes();
-    OpenCase open =
+    OpenCase own =
         closes == null
-            ? OpenCase.revoked(remove.device())
-            : new OpenCase(OpenCase.Kind.DEMOTED, remove.device(), closes.grant());
-    return !remove.overruled().isEmpty() && remove.overruled().contains(mark(open)) ? open : null;
+            ? OpenCase.revoked(device)
+            : new OpenCase(OpenCase.Kind.DEMOTED, device, closes.grant());
+    if (remove.overruled().isEmpty() || !remove.overruled().contains(mark(own))) {
+      return List.of();
+    }
+    Set<OpenCase> cases = new LinkedHashSet<>(List.of(own, OpenCase.revoked(device)));
+    access.rights().allGrants(device).forEach(each -> cases.add(OpenCase.demoted(device, each)));
+    access.rights().removals().forEach(each -> cases.add(OpenCase.suspended(device, each)));
+    return cases.stream().filter(open -> remove.overruled().contains(mark(open))).collect(toList());
   }
 
   /** Takes from what the replicas call late all that is known to have come in time. */
@@ -82,12 +98,19 @@ final class LostWork {
     return !access.has(id) || access.record(id).action().requires() == Role.ADMIN;
   }
 
-  /** Speaks for a bundle that is about to go up again. */
+  /** Speaks for a bundle that is about to go up again, as may the grants on which it rests. */
   void lost(Hash bundle) {
     ChangeContext context =
         canMend() && !holds.cases(access).all().isEmpty() ? contextOf(bundle) : null;
     if (context != null) {
-      holds.cases(access).of(context.author()).forEach(open -> attest(open, List.of(bundle)));
+      OpenCases<Testimony> cases = holds.cases(access);
+      Set<OpenCase> bearing = new LinkedHashSet<>(cases.of(context.author()));
+      if (access.has(context.grant())) {
+        access.lineOf(context.grant()).stream()
+            .filter(grant -> !grant.founds())
+            .forEach(grant -> bearing.addAll(cases.of(grant.author())));
+      }
+      bearing.forEach(open -> attest(open, List.of(bundle)));
     }
   }
 
@@ -113,7 +136,8 @@ final class LostWork {
     for (Hash id : holds.held(space)) {
       ChangeContext context = contextOf(id);
       if (context != null) {
-        List<OpenCase> cases = holds.cases(access).of(context.author());
+        List<OpenCase> cases = new ArrayList<>(holds.cases(access).of(context.author()));
+        cases.addAll(holds.cases(access).against(context.grant()));
         if (cases.isEmpty()) {
           cases = settledAgainst(id, context);
           settled.put(id, cases);
@@ -135,17 +159,35 @@ final class LostWork {
   /** None, if anything holds the bundle but marked removals. */
   private List<OpenCase> settledAgainst(Hash bundle, ChangeContext context) {
     Rights rights = access.rights();
-    List<OpenCase> cases = new ArrayList<>();
+    List<List<OpenCase>> byRemoval = new ArrayList<>();
     for (AccessRecord removal : rights.endings(context.author(), context.grant())) {
       if (!holds.kept.keeps(space, removal.id(), bundle)) {
-        OpenCase open = settledBy(removal);
-        if (open == null || !rights.stands(context.grant())) {
-          return List.of();
-        }
-        cases.add(open);
+        byRemoval.add(settledBy(removal, open -> concerns(open, bundle, context)));
       }
     }
-    return cases;
+    for (AccessRecord grant : access.lineOf(context.grant())) {
+      for (AccessRecord removal : rights.undercutBy(grant)) {
+        byRemoval.add(settledBy(removal, open -> open.reaches(access, grant.authority())));
+      }
+    }
+    return byRemoval.contains(List.<OpenCase>of())
+        ? List.of()
+        : byRemoval.stream().flatMap(List::stream).distinct().collect(toList());
+  }
+
+  /** Its own case, and those of the others that matter. */
+  private List<OpenCase> settledBy(AccessRecord removal, Predicate<OpenCase> matters) {
+    List<OpenCase> cases = settledBy(removal);
+    return cases.stream()
+        .filter(open -> open.equals(cases.get(0)) || matters.test(open))
+        .collect(toList());
+  }
+
+  /** What a decision's author had seen is traced only while its case is open. */
+  private boolean concerns(OpenCase open, Hash bundle, ChangeContext context) {
+    SpaceStore store = workspace.holdings.store().space(space);
+    open.kept(access).forEach(head -> holds.kept.trace(store, requireNonNull(open.record()), head));
+    return holds.concerns(access, open, bundle, context);
   }
 
   private void admit(Map<Hash, List<OpenCase>> settled) {
@@ -174,13 +216,22 @@ final class LostWork {
     Predicate<Hash> wasSaved = holds.late.savedBefore(space, open);
     Set<Hash> lost = new HashSet<>(items);
     lost.removeIf(id -> access.has(id) || !wasSaved.test(id));
+    PublicKey self = workspace.identity.id();
     if (lost.isEmpty()
-        || !holds.testimonies.mayWitness(access, open, workspace.identity.id(), true)) {
+        || !holds.testimonies.mayWitness(access, open, self, true)
+        || holds.cases(access).isWriterInDoubt(self)) {
       return;
     }
     Testimony testimony = holds.testimonies.of(access, open);
-    if (!lost.stream().allMatch(id -> testimony.proves(id, true))) {
-      List<Hash> heads = new KeptBundles(workspace, space).headsOf(open.device(), wasSaved);
+    Set<PublicKey> authors = new TreeSet<>();
+    for (Hash id : lost) {
+      ChangeContext context = contextOf(id);
+      if (!testimony.proves(id, false) && !holds.hasWord(access, testimony, id)) {
+        authors.add(context == null ? open.device() : context.author());
+      }
+    }
+    for (PublicKey author : authors) {
+      List<Hash> heads = new KeptBundles(workspace, space).headsOf(author, wasSaved);
       Hash decision = open.decision(workspace.trust.list());
       Action word = new Action.Witness(open.device(), decision, heads, List.of(), true);
       workspace.recorder.record(space, word, Wrapping.NONE, new Batch());

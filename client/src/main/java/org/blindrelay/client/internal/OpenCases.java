@@ -9,8 +9,11 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BiPredicate;
 import java.util.function.Function;
 import org.blindrelay.access.AccessRecord;
+import org.blindrelay.access.Action;
+import org.blindrelay.access.Grant;
 import org.blindrelay.access.Rights;
 import org.blindrelay.access.Role;
 import org.blindrelay.access.SpaceAccess;
@@ -19,8 +22,8 @@ import org.blindrelay.format.PublicKey;
 
 /**
  * A space's {@link OpenCase open cases} at one moment, with a verdict on each, and the rights that
- * are left once the records that came late, and the removals that may have, are discounted. Those
- * rights decide only what is held, and never who is a member.
+ * are left once the records that came late, and the removals and grants that may have, are
+ * discounted. Those rights decide only what is held, and never who is a member.
  */
 final class OpenCases<V extends Verdict> {
   private final SpaceAccess access;
@@ -29,11 +32,25 @@ final class OpenCases<V extends Verdict> {
   private final Set<Hash> discounted = new HashSet<>();
   private Rights rights;
 
-  /** A discounted removal suspends its target, whose records may have come late in turn. */
-  OpenCases(SpaceAccess access, Trust trust, Function<OpenCase, V> judge) {
+  /**
+   * A discounted removal suspends its target, whose records may have come late in turn.
+   *
+   * @param doubts whether a verdict on a revoked device has one of its grants taken for late
+   */
+  OpenCases(
+      SpaceAccess access, Trust trust, Function<OpenCase, V> judge, BiPredicate<V, Hash> doubts) {
     this.access = access;
     this.rights = access.rights();
     trust.unremovedOrSelf(access).forEach(device -> add(OpenCase.revoked(device), judge));
+    for (AccessRecord record : verdicts.isEmpty() ? List.<AccessRecord>of() : access.records()) {
+      V verdict = verdicts.get(OpenCase.revoked(record.author()));
+      if (verdict != null
+          && record.action() instanceof Action.Add
+          && doubts.test(verdict, record.id())
+          && record.grants().stream().anyMatch(grant -> raises(record, grant))) {
+        discounted.add(record.id());
+      }
+    }
     for (AccessRecord removal : rights.removals()) {
       AccessRecord grant = access.record(removal.authority());
       if (mayBeLate(removal)
@@ -48,10 +65,50 @@ final class OpenCases<V extends Verdict> {
     }
   }
 
+  /** Discounting a mere demotion would let in what that holds. */
+  private boolean raises(AccessRecord record, Grant grant) {
+    PublicKey device = grant.device().id();
+    List<AccessRecord> earlier = rights.liveGrants(device);
+    earlier.removeIf(
+        each ->
+            each.id().equals(record.id())
+                || !access.follows(record.id(), each.id())
+                || access.lineOf(each.id()).stream().anyMatch(it -> discounted.contains(it.id())));
+    return earlier.isEmpty() || !earlier.stream().allMatch(it -> it.gives(device, grant.role()));
+  }
+
+  /** The cases by which a grant, or one on which it rests, is discounted. */
+  List<OpenCase> against(Hash grant) {
+    List<OpenCase> cases = new ArrayList<>();
+    for (AccessRecord record : access.lineOf(grant)) {
+      if (discounted.contains(record.id()) && !record.founds()) {
+        of(record.author()).stream().filter(open -> mayBeLate(open, record)).forEach(cases::add);
+      }
+    }
+    return cases;
+  }
+
+  /** Whether only discounted records let a device write. */
+  boolean isWriterInDoubt(PublicKey device) {
+    return mayWrite(access.rights(), device) && !mayWrite(rights, device);
+  }
+
+  private static boolean mayWrite(Rights rights, PublicKey device) {
+    Role role = rights.role(device);
+    return role != null && role.includes(Role.WRITER);
+  }
+
+  Set<Hash> discounted() {
+    return discounted;
+  }
+
   /** Of a record that needs an admin. */
   boolean mayBeLate(AccessRecord record) {
-    return of(record.author()).stream()
-        .anyMatch(open -> reaches(open, record) && verdict(open).mayBeLate(record.id()));
+    return of(record.author()).stream().anyMatch(open -> mayBeLate(open, record));
+  }
+
+  private boolean mayBeLate(OpenCase open, AccessRecord record) {
+    return reaches(open, record) && verdict(open).mayBeLate(record.id());
   }
 
   private boolean reaches(OpenCase open, AccessRecord record) {

@@ -9,7 +9,6 @@ import java.util.Collection;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import org.blindrelay.access.AccessRecord;
@@ -70,10 +69,7 @@ final class RevokedMembers implements Removals {
     Set<OpenCase> heard = new LinkedHashSet<>(OpenCase.in(access, access.rights()));
     workspace.trust.revokedIn(access).forEach(device -> heard.add(OpenCase.revoked(device)));
     LostWork lostWork = new LostWork(workspace, access.space());
-    access.rights().removals().stream()
-        .map(lostWork::settledBy)
-        .filter(Objects::nonNull)
-        .forEach(heard::add);
+    access.rights().removals().stream().map(lostWork::settledBy).forEach(heard::addAll);
     heard.forEach(open -> late().heard(access.space(), open, batch));
   }
 
@@ -292,9 +288,23 @@ final class RevokedMembers implements Removals {
 
   @Override
   public boolean carriedIn(Item item) {
-    return item instanceof Bundle bundle
-        && isInQuestion(item.space(), bundle.context().author())
-        && new Witnessing(workspace, item.space()).doubt(bundle.context().author(), item.id());
+    if (!(item instanceof Bundle bundle)) {
+      return false;
+    }
+    SpaceAccess access = workspace.holdings.access(item.space());
+    boolean recorded = doubt(item.space(), bundle.context().author(), item.id());
+    if (access.has(bundle.context().grant())) {
+      for (AccessRecord grant : access.lineOf(bundle.context().grant())) {
+        if (!grant.founds() && workspace.trust.isRevokedOther(grant.author())) {
+          recorded |= doubt(item.space(), grant.author(), grant.id());
+        }
+      }
+    }
+    return recorded;
+  }
+
+  private boolean doubt(Hash space, PublicKey author, Hash item) {
+    return isInQuestion(space, author) && new Witnessing(workspace, space).doubt(author, item);
   }
 
   @Override
