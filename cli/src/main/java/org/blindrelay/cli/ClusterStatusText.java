@@ -78,8 +78,8 @@ final class ClusterStatusText {
     for (Member node : status.nodes()) {
       if (node.needed()) {
         lines.add(
-            ("Node " + node.node() + " cannot hand over its copies, and may have the only one of")
-                + " something that the replicas lack. Bring it back, or give that up: stop it, and"
+            ("Node " + node.node() + " may have had the only copy of something that the replicas")
+                + " lack. Run it with the disk that it had, or give that up: stop it, and"
                 + (" run 'cluster lost --node " + node.node() + "', which says what is at risk."));
       } else if (status.movesLeft() == 0 && node.copies() > node.partitions()) {
         lines.add(

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * if it returns, keeps the voters on sound nodes, and retires those that were told to depart.
  *
  * <p>Safety rests on two kinds of report: a move finishes once its newcomer has voted in the joint
- * epoch, and a node is retired once it is empty or nothing is {@link Endangered}. A stale or wrong
+ * epoch, and a node is retired once it hands nothing over and nothing is {@link Endangered}. A stale or wrong
  * census can otherwise cost time, but no data. It never declares a node lost.
  */
 public final class Controller {
@@ -131,7 +131,7 @@ public final class Controller {
         charter.departures());
   }
 
-  /** A node first hands over its copies. One that cannot goes only if the replicas need none. */
+  /** A node first hands over its copies if it can, and goes only if the replicas need none. */
   private static @Nullable Charter retirement(Charter charter, Census census, long nowMillis) {
     for (Charter.Departure departure : charter.departures()) {
       int node = departure.node();

@@ -62,12 +62,11 @@ public final class Endangered {
   }
 
   /**
-   * Whether a node that is in no partition cannot hand over its copies, being silent or stuck, and
-   * may have the only one of something.
+   * Whether a node that is in no partition is handing over no copies, and yet may have the only one
+   * of something. Its word that it has none is not taken: it may have started without its disk.
    */
   public static boolean byRetiring(int node, ClusterMap map, Census census) {
-    boolean unable = !census.answers(node) || (census.holds(node) > 0 && !census.handsOver(node));
-    return unable
+    return !census.handsOver(node)
         && !map.isGone(node)
         && !new Endangered(map, census, List.of(node)).reasons().isEmpty();
   }

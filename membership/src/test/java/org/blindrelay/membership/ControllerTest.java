@@ -171,12 +171,25 @@ class ControllerTest {
     census.setHindrance(2, Hindrance.STUCK);
     assertThat(controller.next(charter, census, now)).isNull();
 
-    census.heard(2, List.of());
-    assertThat(controller.next(charter, census, now)).matches(next -> next.map().isGone(2));
-
     lacking.clear();
     settle();
     pass(Controller.ABORT_AFTER_MILLIS);
+    assertThat(charter.map().isGone(2)).isTrue();
+  }
+
+  @Test
+  void aLeaverThatAnswersWithNoCopiesStaysTooSinceItMayHaveStartedWithoutItsDisk() {
+    order(Order.newBuilder().addDrain(2));
+    settle();
+    lacking.add(3);
+    order(Order.newBuilder().addDrain(2).addDepart(new Charter.Departure(2, null).toWire()));
+    pass(LONG_MILLIS);
+    assertThat(census.answers(2)).isTrue();
+    assertThat(census.holds(2)).isZero();
+    assertThat(charter.map().isGone(2)).isFalse();
+
+    lacking.clear();
+    settle();
     assertThat(charter.map().isGone(2)).isTrue();
   }
 

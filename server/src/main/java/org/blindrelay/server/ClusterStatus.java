@@ -51,7 +51,7 @@ public record ClusterStatus(
    * @param pid 0 unless it runs in the background on this machine
    * @param partitions of how many it is a replica
    * @param copies how many it has data of, those arriving and leaving included
-   * @param needed whether it is drained, cannot hand over its copies, and may have the only one of
+   * @param needed whether it is drained, is handing over no copies, and may have the only one of
    *     something
    * @param mayStop whether every partition that it is in has a quorum of other nodes that can ack
    * @param lagMs the longest time since one of its replicas had all that a peer had
