@@ -1,6 +1,6 @@
 # checks-2: two members showed different values for the same changes
 
-Status: fixed, but for [dates-7](bug-dates-7-after-a-key-rotation-members-with-the-same.md). It came with the fix of [K24](bug-k24-old-role-until-closed.md).
+Status: fixed, with a gap that was closed as [dates-7](bug-dates-7-after-a-key-rotation-members-with-the-same.md). It came with the fix of [K24](bug-k24-old-role-until-closed.md).
 
 One run of `chaos --extras --faults 12` broke P3 while the checks were being made stricter, and its record was lost. I ran it in a loop; one run in the first twelve, with seed 12, showed it again.
 
@@ -32,7 +32,6 @@ takes to be right. In the usual revocation nothing is late, and there is none.
 - A Witness is its author's word. Until any member has been in port, a hostile one can make a thief's edit show, with a warning. It is the same record as an honest member's for saved work.
 - Two new tags, so nodes must be upgraded first.
 
-**Limits.** From reading; I have not shown these. Signatures are checked against the device's cluster, so one that has none pinned passes over every Dating. And a founding node's key has no endorsement: once it is
-rotated, a device with the new map passes over that Dating, and gets a new one in the same sync. The two name the same acked work. Last, a hostile host can make devices [disagree on whether a revocation is late](../docs/revocation.md#the-rules), and so on whether it holds anything.
+**Limits.** From reading; I have not shown these. Signatures are checked against the device's cluster, so one that has none pinned passes over every Dating. And a hostile host can make devices [disagree on whether a revocation is late](../docs/revocation.md#the-rules), and so on whether it holds anything.
 
 **Tests.** `OpenCasePropertyTest`, `LateWorkStoriesTest.aShipmateAtSeaHolds…` and `soDoesOneThatBringsIt…`, each of which I saw fail without the fix. `TestimonyTest` tries forged records, and cannot run on the old code.

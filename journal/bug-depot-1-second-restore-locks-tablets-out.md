@@ -23,4 +23,4 @@ Nodes are unchanged: one that knows a later serial begins a generation that has 
 **Cost.** Such a device takes one more round trip, and the whole map, for each change of the map, until the nodes are rotated or confirmed with the key. Tablets of 0.2.0 stay locked out until then, or until they are upgraded.
 
 **Tests.** `MoveStoriesTest.aDeviceFollowsASecondRestoreThatHasEarlierSerialsAndStillRefusesRotatedKeys` and `RestoredClusterTest.aFolderThatKnowsASignedRestoreFollowsALaterUnsignedOne`. I saw both fail without the fix.
-No test covers the courier's or the search's part.
+The courier's part got its tests later, `DeliveryTest` and `SyncFilesTest.receiptsCountThoughASecondRestoreTookTheirNodesBackToEarlierSerials`, each seen to fail without it. No test covers the search's part.

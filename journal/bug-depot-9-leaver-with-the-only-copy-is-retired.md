@@ -25,5 +25,5 @@ that was away when the change was acked may never have heard of it, and would pa
 `cluster lost --accept-data-loss`. Its partitions move as before. Replicas of 0.2.0 do not report what they lack, and a leading voter of 0.2.0 does not ask.
 
 **Tests.** `ControllerTest.aSilentOrStuckLeaverStaysWhileAReplicaLacksSomething` and the two after it; `MoveStoriesTest.aLeaverKeepsWhatItFailsToReadAndNobodyElseHas` (two more lines) and
-`aLeaverThatRestartsIsNeverTakenToBeEmpty`. I saw all five fail without the fix. The command's wait is covered by the script only:
+`aLeaverThatRestartsIsNeverTakenToBeEmpty`. I saw all five fail without the fix. The command's wait got its test later, `OrdersTest.aDrainedNodeThatIsSilentIsNotRetiredWhileTheReplicasCannotDoWithoutIt`, which was seen to fail without it too.
 The tester's script holds, also with `--restart`.

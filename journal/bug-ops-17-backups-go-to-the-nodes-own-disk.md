@@ -8,4 +8,4 @@ Status: fixed.
 
 **Cost.** A host that has its backup disk mounted higher up, such as at `/var/backups`, needs a bind mount or an edited unit.
 
-**Test.** `ServerStartTest.theDailyBackupNeverGoesToTheNodesOwnDiskForWantOfAMount` only reads the unit. `systemd-analyze condition` refused the assertion for a path with no mount, and passed it for one with. I did not run the unit under systemd.
+**Test.** `ServerStartTest.theDailyBackupNeverGoesToTheNodesOwnDiskForWantOfAMount` only reads the unit, and fails without the assertion. `systemd-analyze condition` refused the assertion for a path with no mount, and passed it for one with. I did not run the unit under systemd.

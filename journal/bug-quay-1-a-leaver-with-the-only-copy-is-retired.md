@@ -1,13 +1,19 @@
-# quay-1: a leaver with the only copy is retired if it starts without its store
+# quay-1: a leaver with the only copy was retired if it started without its store
 
-Status: open. No fix has been tried.
+Status: fixed.
 
-The tester of the servers' newest fixes found it. The account and the proposal are theirs, and the cause is from reading the code.
+**Found by** the tester of the servers' newest fixes. The account and the two proposals are theirs.
 
-It is [depot-9](bug-depot-9-leaver-with-the-only-copy-is-retired.md) by another way in. The node is stopped to mend its disk, and starts once with an empty `data/`. It is retired, though the replicas report that they lack objects, and is refused when it returns with the disk.
+**How it showed.** It is [depot-9](bug-depot-9-leaver-with-the-only-copy-is-retired.md) by another way in. The node is stopped to mend its disk, and starts once with an empty `data/`. It was retired, though the replicas reported that they lacked objects, and was refused when it returned with the disk.
 
-**Cause.** `Endangered.byRetiring` asks the replicas only about a leaver that is silent or stuck. One that answers and holds nothing is taken to have handed everything over.
+**Cause.** `Endangered.byRetiring` asked the replicas only about a leaver that was silent or stuck. One that answered and held nothing was taken to have handed everything over.
 
-**To try.** Treat a leaver that has lost its store like a silent one, by a mark that outlasts vouching. Or retire no node at all while a replica of a moved partition lacks something.
+**Fix.** The replicas are asked about every leaver. `drain`, `remove`, the voters and `cluster status` share that rule.
 
-**Script.** `known-bugs/run quay-1`
+**Not built.** The other proposal was a mark on a node that has lost its store. It would have to live outside the store, and outlast a restore from a backup. An older copy of the disk would carry no mark at all.
+
+**Cost.** Availability of removals. While a partition that has ever moved has fewer than two voting replicas, or an object that nobody can mend, even a sound node waits to leave. Its partitions move as before.
+If the object is gone for good, such as a photo that was given up, the operator stops the emptied node and runs `cluster lost --accept-data-loss`. `cluster status` says so.
+
+**Tests.** `ControllerTest.aLeaverThatAnswersWithNoCopiesStaysTooSinceItMayHaveStartedWithoutItsDisk`, which I saw fail without the fix. The test before it had demanded the bug, in two lines that this one replaces.
+The tester's script holds, also with `--index` and `--control`.

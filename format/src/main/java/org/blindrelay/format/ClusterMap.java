@@ -61,7 +61,7 @@ public record ClusterMap(
    * @param address its host and port
    * @param key signs its receipts and answers
    * @param tlsPin the hash of its TLS certificate
-   * @param endorsement needed unless the cluster was founded with this entry
+   * @param endorsement null only if a release before 0.3.0 founded the cluster with this entry
    * @param changed the version of the map that last changed this entry
    */
   public record Node(

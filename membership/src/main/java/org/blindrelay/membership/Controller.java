@@ -19,8 +19,8 @@ import org.jspecify.annotations.Nullable;
  * if it returns, keeps the voters on sound nodes, and retires those that were told to depart.
  *
  * <p>Safety rests on two kinds of report: a move finishes once its newcomer has voted in the joint
- * epoch, and a node is retired once it hands nothing over and nothing is {@link Endangered}. A stale or wrong
- * census can otherwise cost time, but no data. It never declares a node lost.
+ * epoch, and a node is retired once it hands nothing over and nothing is {@link Endangered}. A
+ * stale or wrong census can otherwise cost time, but no data. It never declares a node lost.
  */
 public final class Controller {
   /** How many partitions one node copies at a time. */

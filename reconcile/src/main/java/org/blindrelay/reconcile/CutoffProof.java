@@ -43,6 +43,17 @@ public record CutoffProof(List<Hash> bundles, List<Hash> records, boolean restor
       return out.hash();
     }
 
+    /** The same as {@link #isAnsweredBy}, under the key that the node has now. */
+    public boolean isFreshlyAnsweredBy(SignedCutoff cutoff, ClusterMap map) {
+      return isAnsweredBy(cutoff, map)
+          && cutoff.getNode() < map.nodes().size()
+          && isSignedBy(map.nodes().get(cutoff.getNode()), cutoff, map);
+    }
+
+    private boolean isSignedBy(ClusterMap.Node node, SignedCutoff cutoff, ClusterMap map) {
+      return node.key().signed(digest(map.cluster(), cutoff), cutoff.getSignature().toByteArray());
+    }
+
     /** Whether a node of the cluster signed this: an endorsed one, or one that the map names. */
     public boolean isAnsweredBy(SignedCutoff cutoff, ClusterMap map) {
       try {
@@ -54,9 +65,7 @@ public record CutoffProof(List<Hash> bundles, List<Hash> records, boolean restor
         return (isNamed || entry.isEndorsedBy(map.cluster(), number))
             && cutoff.getEpoch() >= 0
             && cutoff.getPlacementList().stream().allMatch(node -> node >= 0)
-            && entry
-                .key()
-                .signed(digest(map.cluster(), cutoff), cutoff.getSignature().toByteArray());
+            && isSignedBy(entry, cutoff, map);
       } catch (FormatException e) {
         return false;
       }

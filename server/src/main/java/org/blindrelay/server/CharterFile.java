@@ -98,8 +98,16 @@ final class CharterFile {
 
   /** Also writes the map for devices to pin. */
   static void publish(Path dir, Charter charter) {
+    publish(dir, charter, dir);
+  }
+
+  /** The same, with the founding keys that the operator's folder knows. */
+  static void publish(Path dir, Charter charter, Path operators) {
+    Path earlier = operators.resolve(NodeDirectory.MAP_FILE);
+    String json =
+        ClusterMapJson.printAfter(Files.exists(earlier) ? Disk.read(earlier) : "", charter.map());
     write(dir, charter);
-    Disk.write(dir.resolve(NodeDirectory.MAP_FILE), ClusterMapJson.print(charter.map()));
+    Disk.write(dir.resolve(NodeDirectory.MAP_FILE), json);
   }
 
   private static <T> List<T> numbers(@Nullable List<T> nodes) {

@@ -92,7 +92,7 @@ public final class ClusterLayout {
           && node.signer().publicKey().equals(charter.map().nodes().get(number).key())) {
         Disk.write(
             node.path().resolve(ORGANIZATION_FILE), Disk.read(dir.resolve(ORGANIZATION_FILE)));
-        CharterFile.publish(node.path(), charter);
+        CharterFile.publish(node.path(), charter, dir);
       }
     }
   }
@@ -121,7 +121,7 @@ public final class ClusterLayout {
     List<ClusterMap.Node> nodes =
         IntStream.range(0, hosts.size())
             .parallel()
-            .mapToObj(i -> node(dir, i).create(hosts.get(i)))
+            .mapToObj(i -> node(dir, i).create(hosts.get(i)).endorsed(operator, i, 0))
             .toList();
     ClusterMap map = new ClusterMap(operator.publicKey(), nodes, partitions);
     share(dir, hosts.size(), ORGANIZATION_FILE, organizationJson);

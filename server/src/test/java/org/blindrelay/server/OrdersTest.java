@@ -8,9 +8,18 @@ import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
+import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.List;
+import org.blindrelay.format.ClusterMap;
+import org.blindrelay.format.Hash;
+import org.blindrelay.format.PublicKey;
+import org.blindrelay.format.Signer;
+import org.blindrelay.membership.Census;
+import org.blindrelay.membership.Charter;
+import org.blindrelay.membership.Orders;
 import org.blindrelay.server.ClusterLayout.Host;
+import org.blindrelay.transport.ClusterMapJson;
 import org.blindrelay.wire.control.Order;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -91,6 +100,52 @@ class OrdersTest {
     assertThat(Polling.until(PATIENCE, () -> operator.status().canChangeMap())).isTrue();
     Administration brief = new Administration(operator, line -> {}, Duration.ofSeconds(1));
     assertThatThrownBy(brief::awaitSettled).hasMessageContaining("partitions wait");
+  }
+
+  @Test
+  void aDrainedNodeThatIsSilentIsNotRetiredWhileTheReplicasCannotDoWithoutIt() {
+    cluster.up();
+    admin.add(List.of(host(3)), List.of());
+    cluster.refresh();
+    cluster.up();
+    admin.drain(List.of(0));
+    admin.awaitEmpty(List.of(0));
+    List.of(0, 1, 2).forEach(cluster::kill);
+
+    Administration brief = new Administration(operator, line -> {}, Duration.ofSeconds(1));
+    assertThatThrownBy(() -> brief.awaitEmpty(List.of(0)))
+        .hasMessageContaining("the only copy of something may be on node 0");
+    assertThatThrownBy(() -> brief.retire(List.of(0))).hasMessageContaining("not done yet");
+  }
+
+  @Test
+  void foundingNodesAreEndorsedSoThatTheirDatesOutlastTheirKeys() {
+    ClusterMap map = operator.charter().map();
+    for (int node = 0; node < 3; node++) {
+      assertThat(map.nodes().get(node).isEndorsedBy(map.cluster(), node)).isTrue();
+    }
+  }
+
+  @Test
+  void theMapForDevicesGoesOnNamingAFoundingKeyThatHadNoEndorsement() {
+    ClusterMap map = operator.charter().map();
+    List<ClusterMap.Node> bare =
+        map.nodes().stream()
+            .map(
+                node -> new ClusterMap.Node(node.address(), node.zone(), node.key(), node.tlsPin()))
+            .toList();
+    ClusterMap founded = new ClusterMap(map.cluster(), bare, map.partitions());
+    Path file = dir.resolve(NodeDirectory.MAP_FILE);
+    Disk.write(file, ClusterMapJson.print(founded));
+    PublicKey key = Signer.generate(new SecureRandom()).publicKey();
+    ClusterMap.Node fresh = new ClusterMap.Node(bare.get(0).address(), "", key, Hash.ZERO);
+    Order rotation = Order.newBuilder().addPut(operator.endorse(0, fresh, 2)).build();
+
+    Operator.keep(dir, Orders.apply(Charter.founding(founded), rotation, new Census()));
+
+    assertThat(ClusterMapJson.parse(Disk.read(file)).nodes().get(0).key()).isEqualTo(key);
+    assertThat(ClusterMapJson.parseWithFoundingKeys(Disk.read(file)).nodes().get(0).key())
+        .isEqualTo(bare.get(0).key());
   }
 
   @Test

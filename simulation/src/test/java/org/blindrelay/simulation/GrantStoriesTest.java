@@ -148,6 +148,24 @@ class GrantStoriesTest {
   }
 
   @Test
+  void aNoticeThatLookedLikeJunkStillLeadsToItsSpaceWhenTheGrantComes() {
+    Quay quay = new Quay(HONEST);
+    Hash space = quay.found(quay.anna);
+    quay.loses = (from, frame) -> isPut(frame, space);
+    assertThat(quay.sync(quay.admin).upToDate()).isFalse();
+    quay.upToDate(quay.anna);
+    quay.upToDate(quay.anna);
+    SpaceStore inbox = core(quay.anna).holdings().store().space(Notice.inboxOf(quay.anna.id));
+    assertThat(inbox.end().position()).isOne();
+
+    quay.loses = (from, frame) -> false;
+    quay.upToDate(quay.admin);
+    quay.upToDate(quay.anna);
+
+    assertThat(isMember(quay.anna, space)).isTrue();
+  }
+
+  @Test
   void aRelayedGrantWaitsForANoticeThatItsDeviceAlreadyHeld() {
     relayGrantAfterReadingItsNotice(false);
   }

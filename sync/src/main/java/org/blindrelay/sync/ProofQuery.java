@@ -65,7 +65,7 @@ final class ProofQuery {
       return;
     } else if (!reply.hasCutoff()) {
       refusals.add(round.refused(node, reply.getRefusal()));
-    } else if (!question.isAnsweredBy(cutoff, round.host.map())) {
+    } else if (!question.isFreshlyAnsweredBy(cutoff, round.host.map())) {
       refusals.add(round.wronglySigned(node, "date"));
     } else if (cutoff.getEpoch() != quorums.epoch()
         || !cutoff.getPlacementList().equals(quorums.signedPlacement())) {

@@ -5,6 +5,8 @@ import com.google.gson.JsonParseException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
+import java.util.TreeMap;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.ClusterMap;
 import org.blindrelay.format.FixedBytes;
@@ -24,7 +26,8 @@ public final class ClusterMapJson {
       @Nullable Long generation,
       List<NodeText> nodes,
       List<PartitionText> partitions,
-      @Nullable List<String> seeds) {}
+      @Nullable List<String> seeds,
+      @Nullable Map<Integer, String> foundingKeys) {}
 
   private record NodeText(
       String address,
@@ -42,6 +45,32 @@ public final class ClusterMapJson {
   private ClusterMapJson() {}
 
   public static String print(ClusterMap map) {
+    return print(map, Map.of());
+  }
+
+  /**
+   * The text that takes the place of an earlier one. Before 0.3.0 a cluster was founded with no
+   * endorsements, so only the text can go on saying which keys those nodes had.
+   */
+  public static String printAfter(String earlier, ClusterMap map) {
+    Map<Integer, String> keys = new TreeMap<>();
+    try {
+      ClusterMap known = parseWithFoundingKeys(earlier);
+      for (int number = 0; number < Math.min(known.nodes().size(), map.nodes().size()); number++) {
+        ClusterMap.Node node = known.nodes().get(number);
+        if (known.cluster().equals(map.cluster())
+            && node.endorsement() == null
+            && map.nodes().get(number).endorsement() != null) {
+          keys.put(number, node.key().toString());
+        }
+      }
+    } catch (FormatException ignored) {
+      // There was none, or this is to replace one that cannot be read.
+    }
+    return print(map, keys);
+  }
+
+  private static String print(ClusterMap map, Map<Integer, String> foundingKeys) {
     MapText text =
         new MapText(
             map.cluster().toString(),
@@ -49,7 +78,8 @@ public final class ClusterMapJson {
             map.generation() == 0 ? null : map.generation(),
             new ArrayList<>(),
             new ArrayList<>(),
-            map.seeds().isEmpty() ? null : map.seeds());
+            map.seeds().isEmpty() ? null : map.seeds(),
+            foundingKeys.isEmpty() ? null : foundingKeys);
     map.nodes().forEach(node -> text.nodes.add(text(node)));
     for (ClusterMap.Partition partition : map.partitions()) {
       ClusterMap.Move move = partition.move();
@@ -78,10 +108,23 @@ public final class ClusterMapJson {
 
   /** Throws {@link FormatException} unless the text is a whole and consistent map. */
   public static ClusterMap parse(String json) {
+    return parse(json, false);
+  }
+
+  /**
+   * The same, but each node that was founded with no endorsement has the key that it had then. This
+   * is for checking dates only: no receipt or answer may count under it.
+   */
+  public static ClusterMap parseWithFoundingKeys(String json) {
+    return parse(json, true);
+  }
+
+  private static ClusterMap parse(String json, boolean withFoundingKeys) {
     try {
       MapText text = present(GSON.fromJson(json, MapText.class), "content");
       List<ClusterMap.Node> nodes = new ArrayList<>();
       present(text.nodes, "nodes").forEach(node -> nodes.add(node(present(node, "node"))));
+      List<ClusterMap.Node> founded = founded(nodes, text.foundingKeys);
       List<ClusterMap.Partition> partitions = new ArrayList<>();
       for (PartitionText partition : present(text.partitions, "partitions")) {
         partitions.add(partition(present(partition, "partition")));
@@ -92,7 +135,7 @@ public final class ClusterMapJson {
       return new ClusterMap(
           cluster,
           text.version == null ? 1 : text.version,
-          nodes,
+          withFoundingKeys ? founded : nodes,
           partitions,
           seeds,
           text.generation == null ? 0 : text.generation);
@@ -101,6 +144,33 @@ public final class ClusterMapJson {
     } catch (BlindrelayException e) {
       throw refusal(e.getMessage(), e);
     }
+  }
+
+  private static List<ClusterMap.Node> founded(
+      List<ClusterMap.Node> nodes, @Nullable Map<Integer, String> keys) {
+    List<ClusterMap.Node> founded = new ArrayList<>(nodes);
+    if (keys != null) {
+      keys.forEach(
+          (number, hex) -> {
+            FormatException.check(
+                number >= 0 && number < nodes.size(), "a founding key has no node");
+            ClusterMap.Node now = nodes.get(number);
+            PublicKey key = PublicKey.fromHex(present(hex, "founding key"));
+            if (now.key().equals(key) || founded.stream().noneMatch(one -> one.key().equals(key))) {
+              founded.set(
+                  number,
+                  new ClusterMap.Node(
+                      now.address(),
+                      now.zone(),
+                      key,
+                      now.tlsPin(),
+                      null,
+                      now.state(),
+                      now.changed()));
+            }
+          });
+    }
+    return founded;
   }
 
   private static ClusterMap.Partition partition(PartitionText partition) {

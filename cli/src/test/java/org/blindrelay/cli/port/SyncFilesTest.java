@@ -43,6 +43,7 @@ import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.ClusterMap;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.MapCodec;
+import org.blindrelay.format.MapEdit;
 import org.blindrelay.format.Notice;
 import org.blindrelay.format.Signer;
 import org.blindrelay.reconcile.Link;
@@ -205,9 +206,29 @@ class SyncFilesTest extends WithPort {
     assertThat(shipmate.status().unackedChanges()).isEqualTo(1);
   }
 
-  private static String mapWithNewKey(int number) throws IOException {
+  @Test
+  void receiptsCountThoughASecondRestoreTookTheirNodesBackToEarlierSerials() throws IOException {
+    Device author = port.writer("serials");
+    author.space("serials").document("log").put("{}");
+    Path receipts = receiptsFor(written(author));
+    ClusterMap map = port.cluster.map();
+    MapEdit signedRestore = map.edit();
+    for (int node = 0; node < map.nodes().size(); node++) {
+      signedRestore.putNode(node, map.nodes().get(node).endorsed(operator(), node, 9));
+    }
+    author.connect(ClusterMapJson.print(signedRestore.build()));
+
+    assertThat(author.files().read(receipts).problems()).isEmpty();
+    assertThat(author.status().unackedChanges()).isZero();
+  }
+
+  private static Signer operator() throws IOException {
     Path key = port.cluster.logFile(0).getParent().resolveSibling("operator.key");
-    Signer operator = new Signer(HexFormat.of().parseHex(Files.readString(key).strip()));
+    return new Signer(HexFormat.of().parseHex(Files.readString(key).strip()));
+  }
+
+  private static String mapWithNewKey(int number) throws IOException {
+    Signer operator = operator();
     ClusterMap map = port.cluster.map();
     ClusterMap.Node old = map.nodes().get(number);
     ClusterMap.Node fresh =

@@ -13,6 +13,7 @@ final class ClusterPin {
   private final Engine engine;
   private final Identity identity;
   private @Nullable ClusterMap map;
+  private @Nullable ClusterMap forDates;
 
   ClusterPin(Engine engine, Identity identity) {
     this.engine = engine;
@@ -32,8 +33,15 @@ final class ClusterPin {
     return map;
   }
 
-  @Nullable ClusterMap mapIfAny() {
-    return map == null && identity.clusterJson().isEmpty() ? null : map();
+  /**
+   * The map, if any, under which dates are checked. A date counts under every key that its node
+   * ever had, or members would differ by whether they have heard of a rotation.
+   */
+  @Nullable ClusterMap forDates() {
+    if (forDates == null && !identity.clusterJson().isEmpty()) {
+      forDates = ClusterMapJson.parseWithFoundingKeys(identity.clusterJson());
+    }
+    return forDates;
   }
 
   /** Pins a cluster in one write with the batch. If the text is no map, nothing is written. */
@@ -46,6 +54,7 @@ final class ClusterPin {
     }
     engine.write(Identity.putCluster(batch, clusterJson));
     map = parsed;
+    forDates = null;
   }
 
   /**
@@ -69,15 +78,16 @@ final class ClusterPin {
 
   void adopt(ClusterMap other) {
     if (!other.equals(map())) {
-      engine.write(
-          Identity.putCluster(
-              NodeKeys.keep(new Batch(), map(), other), ClusterMapJson.print(other)));
+      String json = ClusterMapJson.printAfter(identity.clusterJson(), other);
+      engine.write(Identity.putCluster(NodeKeys.keep(new Batch(), map(), other), json));
       map = other;
+      forDates = null;
     }
   }
 
   /** Reads it from the store again at its next use. */
   void reload() {
     map = null;
+    forDates = null;
   }
 }

@@ -150,7 +150,7 @@ public final class Core implements LoopHost {
             "directory", identity, credential, recovery, List.of(), device -> false, random);
     Organization organization = new Organization(name, recovery, founding.record().id());
     workspace =
-        new Workspace(engine, identity, organization, random, bundleLimit, cluster::mapIfAny);
+        new Workspace(engine, identity, organization, random, bundleLimit, cluster::forDates);
     Batch batch = identity.putSelf(new Batch());
     keeper.keep(new RecoveryKit(root.seed(), organization, ""), batch);
     Identity.putMembership(batch, organization, credential);
@@ -437,7 +437,7 @@ public final class Core implements LoopHost {
                 + " 'device join INVITE_FILE'.");
       }
       workspace =
-          new Workspace(engine, identity, organization, random, bundleLimit, cluster::mapIfAny);
+          new Workspace(engine, identity, organization, random, bundleLimit, cluster::forDates);
     }
     return workspace;
   }

@@ -7,6 +7,7 @@ import org.blindrelay.format.ClusterMap;
 import org.blindrelay.format.Encoder;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.MapCodec;
+import org.blindrelay.format.MapEdit;
 import org.blindrelay.format.Signer;
 import org.blindrelay.reconcile.CutoffProof.Question;
 import org.blindrelay.reconcile.Wire;
@@ -22,6 +23,7 @@ final class Signatories {
 
   private final Office office;
   private final List<Signer> nodes = new ArrayList<>();
+  private final Signer operator;
   private final ClusterMap map;
 
   /** Pins the cluster on these devices. */
@@ -40,8 +42,31 @@ final class Signatories {
               "node:" + (node + 1), "z" + node, nodes.get(node).publicKey(), Hash.ZERO));
     }
     List<ClusterMap.Partition> partitions = List.of(new ClusterMap.Partition(1, PLACEMENT));
-    map = new ClusterMap(signer().publicKey(), 1, entries, partitions, List.of(), generation);
+    operator = signer();
+    map = new ClusterMap(operator.publicKey(), 1, entries, partitions, List.of(), generation);
     List.of(devices).forEach(device -> device.connect(ClusterMapJson.print(map)));
+  }
+
+  ClusterMap map() {
+    return map;
+  }
+
+  /** The next version of a map, in which every node has a new key. */
+  ClusterMap rotated(ClusterMap from) {
+    MapEdit edit = from.edit();
+    for (int number : PLACEMENT) {
+      ClusterMap.Node old = from.nodes().get(number);
+      ClusterMap.Node fresh =
+          new ClusterMap.Node(old.address(), old.zone(), signer().publicKey(), old.tlsPin());
+      edit.putNode(number, fresh.endorsed(operator, number, old.serial() + 2));
+    }
+    return edit.build();
+  }
+
+  SignedCutoff withEndorsedEntry(SignedCutoff cutoff) {
+    Encoder entry = new Encoder();
+    MapCodec.node(entry, map.nodes().get(cutoff.getNode()).endorsed(operator, cutoff.getNode(), 0));
+    return cutoff.toBuilder().setEntry(Wire.bytes(entry.toBytes())).build();
   }
 
   private Signer signer() {
