@@ -6,6 +6,6 @@ The tester of the newest merge fixes found it, in 14 of 24 documents. Two tablet
 
 **Cause.** The removal was made to take the other copy's equal write too. But that write is the string that the typing is in.
 
-**Fix.** That rule is gone, with its test. So the removed member comes back again, which loses nothing.
+**Fix.** That rule is gone. The one that replaced it spares a write in which someone has typed.
 
 **Test.** `CrossedWorkTest.aRemovalInARowThatTwoRestoredGarblesNoTyping`. I saw three of its four cases fail with the rule in place.

@@ -1,13 +1,17 @@
-# rows-5: typing in a row that several restored can double
+# rows-5: typing in a row that several restored could double
 
-Status: open. No fix has been tried.
+Status: fixed.
 
-The tester of the newest merge fixes found it. The account and the proposal are theirs, and the cause is from reading the code.
+The tester of the newest merge fixes found it, and the cause. After three tablets restored one row, an unrelated undo made its note `old crackcrack` in 3 of 40 reports, and most no longer offered the first typist's word.
 
-After three tablets restored one row, an unrelated undo made its note `old crackcrack` in 3 of 40 reports. It is older than the fixes that were being tested.
+**Cause.** Each copy of the row writes every member to the one original. The equal strings stayed rivals, so typing in one made a conflict with the others, and later typing could bring one of those into the text.
 
-**Cause.** The copies' equal strings stay rival writes of one member, and an equal loser is erased only while it is still a plain string.
+**Fix.** `TwinWrites` leaves an equal string out of the intended document if someone has typed in another, and nobody in it. If people typed in two, both stay, with a conflict, as before.
+The same rule fixes the rest of [pages-3](bug-pages-3-confirming-a-guessed-row.md). The proposal was to make one string a copy of the other; but an editor who had only the later one cannot erase the earlier one's letters.
 
-**To try.** Treat the second string as a copy of the first, so that typing in either acts on one text.
+**Wrong guesses.** What counts as typing in a string took three tries, and the new random test refused two. Counting every splice that names it counted a correction's own erasures, so the next undo brought a conflict back.
+Counting every adoption counted those that only follow an undone splice, and doubled the note again. What counts is whose letters were in the real text as it was spliced.
 
-**Script.** `known-bugs/run rows-5`
+**Cost.** An undo or a correction in such a document merges the history once more.
+
+**Tests.** `RestoredRowTest.typingInOneCopyShowsOnce` failed at each of 600 seeds without the fix. `theNoteIsNeverGarbledNorDoubledInSilence` failed at 67 of 6,000 without it, and at none with it.

@@ -51,6 +51,7 @@ final class Intended {
   private final Set<Withdrawal> contested;
 
   private final EditedRepairs repairs;
+  private final TwinWrites twinWrites;
 
   private final BitSet cancelled = new BitSet();
 
@@ -91,16 +92,19 @@ final class Intended {
   private static Intended of(
       UndoHistory history, Set<Hash> undone, @Nullable Predicate<Operation> concerns) {
     EditedRepairs repairs = new EditedRepairs();
-    Intended intended = new Intended(history, undone, concerns, repairs, List.of(), Set.of());
-    if (repairs.decide(intended.now.history, intended.switches)) {
+    TwinWrites writes = new TwinWrites();
+    Intended intended =
+        new Intended(history, undone, concerns, repairs, writes, List.of(), Set.of());
+    boolean leavesOut = writes.decide(intended.now.history);
+    if (repairs.decide(intended.now.history, intended.switches) || leavesOut) {
       intended = null;
-      intended = new Intended(history, undone, concerns, repairs, List.of(), Set.of());
+      intended = new Intended(history, undone, concerns, repairs, writes, List.of(), Set.of());
     }
     List<BuiltOn.Write> needed = intended.builtOn.neededIn(intended.wanted.state());
     Set<Withdrawal> crossed = intended.withdrawals.crossedIn(intended, intended.switches);
     if (!needed.isEmpty() || !crossed.isEmpty()) {
       intended = null; // A tablet has no room for both.
-      intended = new Intended(history, undone, concerns, repairs, needed, crossed);
+      intended = new Intended(history, undone, concerns, repairs, writes, needed, crossed);
     }
     return intended;
   }
@@ -110,9 +114,11 @@ final class Intended {
       Set<Hash> undone,
       @Nullable Predicate<Operation> concerns,
       EditedRepairs repairs,
+      TwinWrites twinWrites,
       List<BuiltOn.Write> spared,
       Set<Withdrawal> contested) {
     this.repairs = repairs;
+    this.twinWrites = twinWrites;
     this.history = history;
     this.undone = undone;
     this.concerns = concerns;
@@ -197,6 +203,7 @@ final class Intended {
     context.origin = origin;
     context.keepsRemoved = concerns != null;
     wanted.apply(operation, context);
+    twinWrites.applied(operation, context);
     if (concerns != null) {
       Step step = new Step(operation, context.node, context.held);
       steps.computeIfAbsent(context.node, unused -> new ArrayList<>(1)).add(step);
@@ -331,8 +338,17 @@ final class Intended {
     boolean isInValue = kind.isInValue();
     Copies here = copies.at(operation.path());
     int node = context.node;
+    Path target = kind == Kind.INSERT ? here.path.item(operation.id()) : here.path;
+    if (!isHeld && !isCancelled(node) && twins.isChoice(node) && fillsOwnItem(operation, node)) {
+      twinWrites.filled(target, new Slot.Write(node, operation.value()));
+      if (twinWrites.isLeftOut(target, node)) {
+        if (kind == Kind.INSERT) {
+          translation.apply(operation, here, Context.ofNewest(wanted.history, true));
+        }
+        return;
+      }
+    }
     if (isCancelled(node)) {
-      Path target = kind == Kind.INSERT ? here.path.item(operation.id()) : here.path;
       boolean isSpared =
           isInValue
               && (spared.stream().anyMatch(write -> write.covers(node, here.path))
@@ -341,6 +357,9 @@ final class Intended {
       builtOn.undone(operation, here, node);
     } else if (isInValue && !isHeld) {
       Context author = context;
+      if (kind.editsText()) {
+        twinWrites.spliced(operation, here, now, author);
+      }
       builtOn.standing(operation, copies, edit -> showed(edit, author));
     }
     context.insertsTwin = insertsTwin;
@@ -352,6 +371,15 @@ final class Intended {
     } else if (!removesItem(operation) || noteRemoval(operation, context)) {
       translation.apply(operation, here, context);
     }
+  }
+
+  private static boolean fillsOwnItem(Operation operation, int node) {
+    Path item = operation.path();
+    while (item.length > 0 && item.key != null) {
+      item = item.prefix(item.length - 1);
+    }
+    return operation.kind() == Kind.INSERT
+        || (operation.kind() == Kind.SET && item.length > 0 && Ids.node(item.item) == node);
   }
 
   private void noteVeils(Step clear, Context author) {

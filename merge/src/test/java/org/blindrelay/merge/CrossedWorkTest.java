@@ -289,6 +289,25 @@ class CrossedWorkTest {
 
   @ParameterizedTest
   @ValueSource(ints = {0, 1, 2, 3})
+  void aMemberThatIsRemovedFromARowThatTwoRestoredStaysRemoved(int lead) {
+    Rollback back = new Rollback(ada.document);
+    ada.edit(edit -> edit.remove("/l/1"));
+    Device.syncAll(devices);
+    ada.edit(edit -> edit.set("/count", 0));
+    ada.edit(back);
+    Change removal = ada.edit(edit -> edit.remove("/l/1/t"));
+    IntStream.range(0, lead).forEach(n -> bo.edit(edit -> edit.set("/count", n)));
+    bo.edit(back);
+    settleDown();
+
+    assertThat(cy.json()).isEqualTo(START.replace(",'t':'crack'", ""));
+    assertThat(cy.conflicts()).isEmpty();
+    ada.undo(removal);
+    assertThat(ada.json()).isEqualTo(START);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2, 3})
   void aRemovalInARowThatTwoRestoredGarblesNoTyping(int lead) {
     Rollback back = new Rollback(ada.document);
     ada.edit(edit -> edit.remove("/l/1"));
@@ -301,7 +320,7 @@ class CrossedWorkTest {
     bo.edit(edit -> edit.splice("/l/1/t", 5, 0, " is long"));
     settleDown();
 
-    assertThat(cy.json() + cy.conflicts()).contains("crack is long");
+    assertThat(cy.json()).isEqualTo(START.replace("crack", "crack is long"));
   }
 
   @Test
