@@ -1,6 +1,6 @@
 # app-11: smaller wrong answers and dead ends in the app
 
-Status: partly fixed. A conflict that an undo brings back still names the undoing device for every entry.
+Status: fixed.
 
 The tester of the app found these.
 
@@ -27,10 +27,11 @@ fix had cured it.
 Two clashes in one text still share one card. That is the rule in `docs/merging.md`: a text has one conflict, which offers each
 author's whole version. Nothing is lost or misstated by it, and a mix can be typed.
 
-## What is left
+## The wrong author
 
-An undo writes the values that return as its own, so the card says "by" the undoing device under a shipmate's entry. The history has
-the true author. It is a matter of how undos are stored, and I did not try it.
-`known-bugs/shown/app-11-undone-choice-names-the-wrong-author.py` shows it.
+An undo writes the values that return as its own, so a card said "by" the undoing device under a shipmate's entry. Such a place is now
+marked as reopened, like those whose conflict no write can express, and the authors come from the history. Rival files had the same fault.
+The cost is that listing such a conflict reads the history of its key, and that an undo starts from no snapshot while it is open.
+`CrossedWorkTest.aConflictThatAnUndoBringsBackNamesItsAuthors` failed without the fix.
 
 Tests: `DeadEndsTest`, in Chromium. I saw the ten others that I wrote for it fail without the fixes.

@@ -172,6 +172,8 @@ final class ConflictFinder {
     for (Finding finding : state.reopened.findings(history, past)) {
       if (finding.file() != null) {
         files.add(finding);
+      } else if (finding.isOfFile()) {
+        found.replaceAll(each -> withTrueAuthors(each, finding));
       } else if (finding.path().length > 0) {
         Site site = Site.of(finding.path(), state.value);
         if (site.path().equals(finding.path())) {
@@ -252,6 +254,7 @@ final class ConflictFinder {
       values = new ArrayList<>(isFirstThere ? other.values().subList(0, 1) : other.values());
       kind = other.kind() == Kind.TEXT ? kind : other.kind();
     }
+    values.replaceAll(each -> withTrueAuthor(each, intended));
     values.addAll(intended.values());
     int index =
         site.index() < 0 || intended.index() < 0
@@ -260,6 +263,30 @@ final class ConflictFinder {
     if (report(kind, site.path(), site.pointer(), index, values) && isGuess) {
       noteGuess(site.path(), true);
     }
+  }
+
+  /** A reversal has attached the rival files again, so their conflict lacks only that. */
+  private static Finding withTrueAuthors(Finding real, Finding intended) {
+    Conflict old = real.conflict();
+    if (old.kind() != Kind.ATTACHMENT || !real.path().equals(intended.path())) {
+      return real;
+    }
+    List<Conflict.Value> values = new ArrayList<>(old.values());
+    values.replaceAll(each -> withTrueAuthor(each, intended.conflict()));
+    return new Finding(
+        new Conflict(old.id(), old.kind(), old.pointer(), old.index(), values), real.path(), null);
+  }
+
+  private static Conflict.Value withTrueAuthor(Conflict.Value outcome, Conflict intended) {
+    return intended.values().stream()
+        .filter(
+            each ->
+                each.removed() == outcome.removed() && Json.equal(each.value(), outcome.value()))
+        .findFirst()
+        .map(
+            each ->
+                new Conflict.Value(outcome.value(), each.removed(), each.author(), each.change()))
+        .orElse(outcome);
   }
 
   /** Takes back such a report of a place, for the caller to add to. */

@@ -171,7 +171,10 @@ final class Intended {
       disputed = new HashSet<>();
       for (ConflictFinder.Finding found :
           IntendedConflicts.in(withSteps(IntendedConflicts.about(twinned)))) {
-        disputed.add(found.path());
+        disputed.add(
+            found.conflict().kind() == Conflict.Kind.ATTACHMENT
+                ? Reopened.placeOf(found)
+                : found.path());
       }
     }
     return IntStream.rangeClosed(1, place.length)

@@ -30,11 +30,9 @@ final class IntendedConflicts {
             || keys.contains(Reopened.placeOf(operation).prefix(1));
   }
 
-  /** With the intended document's paths. Rival files are left out: a reversal attaches them. */
+  /** With the intended document's paths. */
   static List<Finding> in(Intended intended) {
-    List<Finding> found = ConflictFinder.findEvenIfDeleted(intended.wanted, intended.steps());
-    found.removeIf(finding -> finding.conflict().kind() == Conflict.Kind.ATTACHMENT);
-    return found;
+    return ConflictFinder.findEvenIfDeleted(intended.wanted, intended.steps());
   }
 
   /** Those at some places of the real document, with its paths. */

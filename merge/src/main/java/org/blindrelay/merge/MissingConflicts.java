@@ -82,16 +82,29 @@ final class MissingConflicts {
           suspect.needsHistory()
               || Stream.concat(sides.stream(), realSides.stream())
                   .anyMatch(Integer.class::isInstance);
+      isRecalled |= suspect instanceof AtSlot at && hasOtherAuthors(at.slot(), place);
       sides.removeAll(realSides);
       sides.removeAll(values(Translation.slotAt(real, place)));
       if (!sides.isEmpty() || (isRecalled && intended.isAffected(suspect.path()))) {
         suspected.add(suspect.path());
       }
     }
+    Set<List<Attachments.File>> contested = new HashSet<>(Attachments.contested(real));
+    for (List<Attachments.File> rivals : Attachments.contested(intended.wanted.state())) {
+      if (!contested.contains(rivals)) {
+        suspected.add(Reopened.placeOfFile(rivals.get(0).name()));
+      }
+    }
     if (hasOtherDeletionThatMissedChanges()) {
       suspected.add(Reopened.DELETION);
     }
     return suspected;
+  }
+
+  /** A reversal writes rival values as its own, so only the history has their authors. */
+  private boolean hasOtherAuthors(Slot wanted, Path place) {
+    Slot slot = Translation.slotAt(real, place);
+    return values(wanted).size() > 1 && (slot == null || !slot.writes().equals(wanted.writes()));
   }
 
   private Map<Path, Set<Object>> offered() {

@@ -32,16 +32,23 @@ final class Reopened extends MarkedPlaces {
   static Path placeOf(Operation operation) {
     Kind kind = operation.kind();
     if (kind.writesFile()) {
-      return FILES.key(String.valueOf(operation.path().key));
+      return placeOfFile(String.valueOf(operation.path().key));
     }
     return kind == Kind.DELETE || kind == Kind.UNDELETE ? DELETION : operation.path();
   }
 
   static Path placeOf(Finding finding) {
     if (finding.file() != null) {
-      return FILES.key(finding.file().key());
+      return placeOfFile(finding.file().key());
+    }
+    if (finding.isOfFile()) {
+      return placeOfFile(String.valueOf(finding.path().key));
     }
     return finding.path().length == 0 ? DELETION : finding.path();
+  }
+
+  static Path placeOfFile(String name) {
+    return FILES.key(name);
   }
 
   void apply(Operation operation, Context context) {

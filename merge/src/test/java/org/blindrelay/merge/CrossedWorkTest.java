@@ -323,6 +323,25 @@ class CrossedWorkTest {
     assertThat(cy.json()).isEqualTo(START.replace("crack", "crack is long"));
   }
 
+  @ParameterizedTest
+  @CsvSource({"0,false", "1,false", "0,true", "1,true", "2,true"})
+  void aConflictThatAnUndoBringsBackNamesItsAuthors(int choice, boolean isOfFiles) {
+    if (isOfFiles) {
+      ada.edit(edit -> edit.attach("bow.jpg", new byte[] {1}));
+      bo.edit(edit -> edit.attach("bow.jpg", new byte[] {2}));
+    } else {
+      ada.edit(edit -> edit.set("/vessel", "Australis"));
+      bo.edit(edit -> edit.set("/vessel", "Borealis"));
+    }
+    Device.syncAll(devices);
+    List<Conflict.Value> before = cy.conflicts().get(0).values();
+    cy.undo(cy.resolve(cy.conflicts().get(0), choice));
+    cy.undo(cy.edit(edit -> edit.set("/port", "Oslo")));
+    settleDown();
+
+    assertThat(ada.conflicts()).extracting(Conflict::values).containsExactly(before);
+  }
+
   @Test
   void aRowWithoutAnIdThatCameBackTwiceIsAConflictToo() {
     ada.put("{'l':[{'part':'bow','text':'dent'}]}");
