@@ -39,6 +39,11 @@ groups:
         expr: time() - (blindrelay_backup_success_time_seconds > 0) > 2 * 86400
         annotations:
           summary: No backup of the node has succeeded for two days. Check blindrelay-backup.service.
+      - alert: BackupNeverMade
+        expr: blindrelay_backup_success_time_seconds == 0
+        for: 2d
+        annotations:
+          summary: The node has no record of a backup. Check blindrelay-backup.service.
       - alert: DiskFailing
         expr: increase(blindrelay_scrub_finds_total[1d]) > 0 or increase(blindrelay_store_reopenings_total[1d]) > 0 or blindrelay_rows_lost_total > 0
         annotations:

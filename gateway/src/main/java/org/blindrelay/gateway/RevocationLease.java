@@ -6,6 +6,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.IntPredicate;
@@ -18,6 +19,7 @@ import org.blindrelay.reconcile.Quorums;
 import org.blindrelay.reconcile.RevocationWire;
 import org.blindrelay.wire.Frame;
 import org.blindrelay.wire.Refusal;
+import org.blindrelay.wire.Revocations;
 import org.blindrelay.wire.Revocations.Doubt;
 import org.jspecify.annotations.Nullable;
 
@@ -42,7 +44,7 @@ final class RevocationLease {
   private static final int RETRY_MILLIS = 100;
 
   /** This node has all that another had at some moment after it asked. */
-  private record Answer(long askedAt, Doubt doubt) {}
+  private record Answer(long askedAt, Doubt doubt, boolean isLapsed) {}
 
   private final int self;
   private final Loop loop;
@@ -128,15 +130,15 @@ final class RevocationLease {
         last -> {
           asking.remove(node);
           if (last != null && settles(last)) {
-            answered(node, askedAt, last.getRevocations().getDoubt(), last.getMapVersion());
+            answered(node, askedAt, last.getRevocations(), last.getMapVersion());
           }
         });
   }
 
   /** The node's list is the same as this one's. Under a newer map it may be in no quorum. */
-  void answered(int node, long askedAt, Doubt doubt, long mapVersion) {
+  void answered(int node, long askedAt, Revocations word, long mapVersion) {
     if (mapVersion <= maps.current().version()) {
-      answers.put(node, new Answer(askedAt, doubt));
+      answers.put(node, new Answer(askedAt, word.getDoubt(), word.getLapsed()));
       if (askedAt > renewedAt) {
         judge();
       }
@@ -176,26 +178,27 @@ final class RevocationLease {
   }
 
   private @Nullable Answer answerOf(int node) {
-    return node == self ? new Answer(loop.nowMillis(), known.doubt()) : answers.get(node);
+    return node == self
+        ? new Answer(loop.nowMillis(), known.doubt(), known.isLapsed())
+        : answers.get(node);
   }
 
   private void recover(ClusterMap map, Quorums partition) {
     List<Integer> members = present(map, partition);
-    List<Doubt> doubts = new ArrayList<>();
-    for (int node : members) {
-      Answer answer = answerOf(node);
-      if (answer != null) {
-        doubts.add(answer.doubt);
-      }
-    }
+    List<Answer> given = members.stream().map(this::answerOf).filter(Objects::nonNull).toList();
     if (areEnough(map, partition, node -> sureAt(node) > Long.MIN_VALUE)) {
       known.beSure();
-    } else if (doubts.size() == members.size()) {
-      long kept = doubts.stream().filter(Doubt.KEPT::equals).count();
+    } else if (given.size() == members.size()) {
+      // One that has merely lost nothing may have been out while the other two acked.
+      boolean isKnown = given.stream().anyMatch(each -> each.doubt == Doubt.SURE && !each.isLapsed);
+      long kept =
+          given.stream()
+              .filter(each -> each.doubt == Doubt.SURE || each.doubt == Doubt.KEPT)
+              .count();
       boolean restored =
           known.doubt() == Doubt.RESTORED
               || answers.values().stream().anyMatch(answer -> answer.doubt == Doubt.RESTORED);
-      if (doubts.contains(Doubt.SURE) || !restored || kept > 1) {
+      if (isKnown || !restored || kept > 1) {
         known.beSure();
       } else {
         awaitsAdministrator = true;

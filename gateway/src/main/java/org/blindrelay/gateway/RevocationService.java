@@ -157,7 +157,7 @@ public final class RevocationService implements RevocationSync.Holder {
   /** Adds this node's word for its list to its reply to another's news. Any thread may call. */
   public Frame vouch(Frame reply) {
     return reply.toBuilder()
-        .setKnownRevocations(Revocations.newBuilder().setDoubt(known.doubt()))
+        .setKnownRevocations(withDoubt(Revocations.newBuilder()))
         .setRevocationsHash(known.shortHash())
         .build();
   }
@@ -165,8 +165,7 @@ public final class RevocationService implements RevocationSync.Holder {
   /** Takes such a reply. Its request's number is the time at which the news was sent. */
   public void tookNews(int node, Frame reply) {
     if (reply.getRevocationsHash() == known.shortHash()) {
-      lease.answered(
-          node, reply.getRequest(), reply.getKnownRevocations().getDoubt(), reply.getMapVersion());
+      lease.answered(node, reply.getRequest(), reply.getKnownRevocations(), reply.getMapVersion());
     }
   }
 
@@ -182,7 +181,11 @@ public final class RevocationService implements RevocationSync.Holder {
   }
 
   private Frame.Builder withDoubt(Frame.Builder reply) {
-    return reply.setRevocations(reply.getRevocations().toBuilder().setDoubt(known.doubt()));
+    return reply.setRevocations(withDoubt(reply.getRevocations().toBuilder()));
+  }
+
+  private Revocations.Builder withDoubt(Revocations.Builder word) {
+    return word.setDoubt(known.doubt()).setLapsed(known.isLapsed());
   }
 
   /** Whether a device's request needs no reply. */

@@ -30,6 +30,7 @@ public final class KnownRevocations {
   private volatile RevocationList list;
   private volatile Doubt doubt;
   private volatile long currentUntil = Long.MIN_VALUE;
+  private volatile boolean isJustRecovered;
   private int writing;
 
   /** {@code intact} says whether the store is proved to have lost nothing. */
@@ -101,6 +102,7 @@ public final class KnownRevocations {
   /** The list has again whatever was acked before this node started. */
   public void beSure() {
     if (doubt != Doubt.SURE) {
+      isJustRecovered = true;
       doubt = Doubt.SURE;
       save(List.of(), () -> {});
     }
@@ -119,9 +121,15 @@ public final class KnownRevocations {
     return environment.gateway().nowMillis() < currentUntil;
   }
 
+  /** Whether it has no lease, and has not just been given all that was acked either. */
+  public boolean isLapsed() {
+    return !isCurrent() && !isJustRecovered;
+  }
+
   /** No entry that the list lacks will be acked before this time. */
   public void currentUntil(long millis) {
     currentUntil = Math.max(currentUntil, millis);
+    isJustRecovered &= !isCurrent();
   }
 
   /**

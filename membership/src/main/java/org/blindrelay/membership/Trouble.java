@@ -31,7 +31,8 @@ public record Trouble(
         true,
         IntStream.range(0, map.partitions().size()).boxed().toList(),
         "the cluster was restored, and cannot know which devices were revoked since its backups",
-        "have an administrator of the organization sync, best the one who last revoked a device",
+        "have an administrator of the organization sync, best the one who last revoked a device;"
+            + " upgrade it first if it has 0.1.0",
         "");
   }
 

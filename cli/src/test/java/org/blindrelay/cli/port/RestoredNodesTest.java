@@ -95,6 +95,31 @@ class RestoredNodesTest {
     }
   }
 
+  @Test
+  void aSurvivorThatMissedARevocationDoesNotOpenTwoRestoredNodes() throws IOException {
+    try (Port port = new Port(dir)) {
+      Device lost = port.writer("ship");
+      Path real = dir.resolve("cluster");
+      restoreElsewhere(real, dir.resolve("ghosts"));
+      port.cluster.stop(2);
+      port.admin.organization().revoke(lost.name(), false);
+      sync(port.admin);
+      port.cluster.down();
+      for (int node : List.of(0, 1)) {
+        Disk.deleteTree(ClusterLayout.node(real, node).data().getParent());
+        new Backups(dir.resolve("backups-" + node)).restore(ClusterLayout.node(real, node), null);
+      }
+      port.cluster.up();
+      assertThat(lost.sync(Port.SYNC.withTimeout(TIME_TO_VOTE)).upToDate()).isFalse();
+      try (Operator operator = new Operator(real)) {
+        assertThat(operator.status().troubles())
+            .anyMatch(each -> each.remedy().matches("have an administrator.*upgrade it.*"));
+      }
+      sync(port.admin);
+      assertThat(lost.sync(Port.SYNC).problems()).anyMatch(each -> each.contains("revoked"));
+    }
+  }
+
   private LocalCluster restoreElsewhere(Path cluster, Path copy) throws IOException {
     for (int node : FOUNDERS) {
       Backups backups = new Backups(dir.resolve("backups-" + node));
