@@ -73,7 +73,7 @@ final class CutoffSigner {
             .setBundles(
                 Wire.bytes(Chunks.last(new ArrayList<>(reading.bundles), CutoffProof.MAX_HEADS)))
             .setRecords(Wire.bytes(Chunks.last(reading.records, CutoffProof.MAX_HEADS)))
-            .setRestored(map.generation() > 0)
+            .setRestored(replica.quorums().generation() > 0)
             .setEpoch(replica.quorums().epoch())
             .addAllPlacement(replica.quorums().signedPlacement())
             .addAllIncarnations(replica.incarnations())

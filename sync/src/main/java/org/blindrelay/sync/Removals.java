@@ -55,7 +55,7 @@ public interface Removals {
    */
   void complete(Due due, Collection<Hash> late, Collection<Hash> heads);
 
-  /** Whether something is to be held, or is, and no record has the replicas' word for that. */
+  /** Whether something is to be held or kept, and no record has the replicas' word for that. */
   boolean lacksProof(Due due);
 
   /** Records their word. */

@@ -40,6 +40,13 @@ final class LateBundles {
    */
   record Dating(long firstUndated, Set<Hash> late) {}
 
+  /** What the replicas have said of one item. */
+  enum Date {
+    UNKNOWN,
+    EARLY,
+    LATE
+  }
+
   private final Holdings holdings;
   private final Engine engine;
   private final Trust trust;
@@ -222,22 +229,76 @@ final class LateBundles {
 
   /** For a revocation that has proved void, so that a real one finds nothing noted. */
   void forget(Hash space, OpenCase open, Batch batch) {
-    Stream.of(key(space, open), savedKey(space, open))
+    Stream.of(key(space, open), savedKey(space, open), unprovedKey(space, open))
         .filter(key -> engine.get(PRIVATE, key) != null)
         .forEach(key -> batch.delete(PRIVATE, key));
   }
 
   /** Tells the items that were saved when this device heard. */
   Predicate<Hash> savedBefore(Hash space, OpenCase open) {
-    byte[] row = engine.get(PRIVATE, savedKey(space, open));
-    Dating then = row == null ? new Dating(1, Set.of()) : decode(row);
+    Dating then = whenHeard(space, open);
     SpaceStore store = holdings.store().space(space);
     return id ->
         store.knows(id) && store.position(id) < then.firstUndated && !then.late.contains(id);
   }
 
+  private Dating whenHeard(Hash space, OpenCase open) {
+    byte[] row = engine.get(PRIVATE, savedKey(space, open));
+    return row == null ? new Dating(1, Set.of()) : decode(row);
+  }
+
+  /**
+   * Call it once the replicas have answered. Notes whether there is work that only that answer
+   * shows to have come in time, and that a restore could therefore make look late.
+   */
+  void noteUnproved(Hash space, OpenCase open) {
+    SpaceStore store = holdings.store().space(space);
+    Dating then = whenHeard(space, open);
+    long first = then.late.stream().mapToLong(store::position).min().orElse(then.firstUndated);
+    Predicate<Hash> isKnown = savedBefore(space, open).or(of(space, open).late::contains);
+    StoredBundles.forEach(
+        store,
+        Math.max(0, first - 1),
+        (id, header) -> {
+          if (header.context().author().equals(open.device())
+              && !isKnown.test(id)
+              && !hasUnproved(space, open)) {
+            note(unprovedKey(space, open), Set.of());
+          }
+        });
+  }
+
+  boolean hasUnproved(Hash space, OpenCase open) {
+    return engine.get(PRIVATE, unprovedKey(space, open)) != null;
+  }
+
+  /** For one item that matters although its author's case may be settled. */
+  void noteDate(Hash space, OpenCase open, Hash item, boolean isLate) {
+    note(dateKey(space, open, item), isLate ? Set.of(item) : Set.of());
+  }
+
+  Date dateOf(Hash space, OpenCase open, Hash item) {
+    byte[] row = engine.get(PRIVATE, dateKey(space, open, item));
+    if (row == null) {
+      return Date.UNKNOWN;
+    }
+    return decode(row).late.isEmpty() ? Date.EARLY : Date.LATE;
+  }
+
+  private void note(byte[] key, Set<Hash> ids) {
+    engine.write(new Batch().put(PRIVATE, key, encode(new Dating(NONE, ids))));
+  }
+
   private byte[] savedKey(Hash space, OpenCase open) {
     return Rows.LATE.key(space, new Encoder().id(cause(open)).string("saved").hash());
+  }
+
+  private byte[] unprovedKey(Hash space, OpenCase open) {
+    return Rows.LATE.key(space, new Encoder().id(cause(open)).string("unproved").hash());
+  }
+
+  private byte[] dateKey(Hash space, OpenCase open, Hash item) {
+    return Rows.LATE.key(space, new Encoder().id(cause(open)).string("date").id(item).hash());
   }
 
   /** Of a bundle or an access record. */

@@ -46,6 +46,7 @@ final class RevokedMembers implements Removals {
     forgetVoidRevocations(access, batch);
     noteWhatIsSaved(access, batch);
     if (!due.isEmpty()
+        || new LapsedWords(workspace, access.space()).exist()
         || !workspace.trust.unremoved(access).isEmpty()
         || !OpenCase.in(access, access.rights()).isEmpty()
         || (!workspace.revocations.list().entries().isEmpty()
@@ -180,6 +181,13 @@ final class RevokedMembers implements Removals {
                 && !late().awaitsDating(each.space(), caseOf(each))
                 && !lacksProof(each)
                 && !isToOverrule(each));
+    for (Hash space : spacesUnderReview()) {
+      new LapsedWords(workspace, space)
+          .undated().stream()
+              .map(open -> new Due(space, open.device(), open.record()))
+              .filter(each -> !due.contains(each))
+              .forEach(due::add);
+    }
     return due;
   }
 
@@ -201,12 +209,10 @@ final class RevokedMembers implements Removals {
 
   @Override
   public boolean isRipe(Due due) {
+    BitSet unsaved = workspace.outbox.saved().unsavedPositions(due.space());
     return !workspace.holdings.isAccessDamaged(due.space())
-        && (late()
-                .isRipe(
-                    due.space(),
-                    caseOf(due),
-                    workspace.outbox.saved().unsavedPositions(due.space()))
+        && (late().isRipe(due.space(), caseOf(due), unsaved)
+            || new LapsedWords(workspace, due.space()).isRipe(caseOf(due), unsaved)
             || isToOverrule(due));
   }
 
@@ -257,6 +263,7 @@ final class RevokedMembers implements Removals {
     List<Hash> late = new LostWork(workspace, due.space()).unlessSaved(caseOf(due), calledLate);
     BitSet unsaved = workspace.outbox.saved().unsavedPositions(due.space());
     late().dated(due.space(), caseOf(due), late, unsaved);
+    new LapsedWords(workspace, due.space()).dated(caseOf(due), calledLate, unsaved);
     Hash authority = null;
     if (due.record() == null && dueIn(access).contains(due.device())) {
       authority =
@@ -269,6 +276,7 @@ final class RevokedMembers implements Removals {
       late().dated(due.space(), caseOf(due), late, new BitSet());
       workspace.membership(due.space()).removeRevoked(authority, due.device(), late, heads);
     }
+    new Witnessing(workspace, due.space()).dated(caseOf(due));
   }
 
   @Override

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.function.Predicate;
 import org.blindrelay.access.Action;
 import org.blindrelay.access.Chunks;
+import org.blindrelay.access.Role;
 import org.blindrelay.access.SpaceAccess;
 import org.blindrelay.client.internal.LateBundles.Belief;
 import org.blindrelay.format.Hash;
@@ -15,7 +16,8 @@ import org.blindrelay.store.Batch;
 
 /**
  * Turns what this device knows of a space's open cases into records, since only those decide what
- * is shown. It records nothing while they already show what it takes to be right.
+ * is shown. It records nothing while they already show what it takes to be right, and would after a
+ * restore.
  */
 final class Witnessing {
   private final Workspace workspace;
@@ -38,10 +40,22 @@ final class Witnessing {
     boolean anyLate =
         workspace.holds.late.of(space, open).late().stream()
             .anyMatch(id -> access.has(id) || open.concernsBundles(access));
-    return (anyLate || testimony.hasMembersWord())
+    return (anyLate || testimony.hasMembersWord() || workspace.holds.late.hasUnproved(space, open))
         && !testimony.isDated()
         && !testimony.hasProofBy(self)
         && !(testimony.hasProof() && workspace.coverage.isBehind(space));
+  }
+
+  /** Call it once the replicas have answered. An admin's closing will itself name the work. */
+  void dated(OpenCase open) {
+    boolean closes =
+        open.kind() == OpenCase.Kind.DEMOTED && access().rights().role(self) == Role.ADMIN;
+    if (!closes
+        && cases().all().contains(open)
+        && open.concernsBundles(access())
+        && !cases().verdict(open).hasProof()) {
+      workspace.holds.late.noteUnproved(space, open);
+    }
   }
 
   void proved(OpenCase open, Action.Dating dating) {
