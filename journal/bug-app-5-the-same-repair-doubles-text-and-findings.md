@@ -1,6 +1,6 @@
 # app-5: the same repair on two tablets doubled text and findings
 
-Status: partly fixed. A sentence that was edited inside one of its two copies stays doubled; see [pages-1](bug-pages-1-edit-of-a-restored-sentence.md). For a row with an id that is now [a conflict](bug-pages-6-two-saves-doubled-a-row.md).
+Status: fixed. A sentence that was edited inside one of its two copies shows twice, with a conflict; see [pages-1](bug-pages-1-edit-of-a-restored-sentence.md). For a row with an id that is now [a conflict](bug-pages-6-two-saves-doubled-a-row.md).
 
 **Found by** the tester of the app, in five forms. [K31](bug-k31-item-brought-back-twice.md)'s fix had mended two: both pressing Bring back, and undoing a Bring back.
 
@@ -17,6 +17,10 @@ Status: partly fixed. A sentence that was edited inside one of its two copies st
 
 **A loss that the new test found.** When twins differed in a field, the correction wrote the winner in a change that had to follow the row's insertion, and so overwrote the rival that this had brought: no conflict was left. `Rivals.writeAround`
 now counts the inserters before it decides.
+
+**An edited copy.** Neither copy can stand for the other, and both stayed in silence. I first left out the copy that nobody had edited. That passed the script, but if a third person erased the edited copy before the
+correction came, the sentence was gone altogether; and two edited copies still stayed. So both stay, and `DoubledText` makes that a conflict, which offers the text without each side's concurrent work. It ends with a choice,
+or when one copy is erased. It appears with the correction. `CrossedWorkTest.aSentenceThatCameBackTwiceAndWasEditedIsAConflict` failed first.
 
 **Cost.** Going back takes about 50 bytes more. An undo in a document where it overlaps with going back merges the history once more.
 

@@ -148,6 +148,10 @@ final class Intended {
     return wanted.isDeleted() || !wanted.exists();
   }
 
+  List<DoubledText> doubledTexts() {
+    return repairs.doubled();
+  }
+
   /** Whether a change is a reversal, or is undone. */
   boolean isCancelled(int node) {
     return cancelled.get(node);
@@ -297,7 +301,7 @@ final class Intended {
     if (text == null || !twins.pairTyping(operation, here, text, real)) {
       return false;
     }
-    repairs.paired(real.node, Ids.node(here.original(operation.id())));
+    repairs.paired(here.path, real.node, Ids.node(here.original(operation.id())));
     noteReach(operation);
     addWithAllAbove(here.path, twinned);
     return true;
@@ -350,6 +354,10 @@ final class Intended {
         }
         return;
       }
+    }
+    boolean erases = kind == Kind.ERASE || kind == Kind.ERASE_ONE;
+    if (!isHeld && (isCancelled(node) ? erases : (kind == Kind.TYPE && twins.isChoice(node)))) {
+      repairs.spliced(here.path, node);
     }
     if (isCancelled(node)) {
       boolean isSpared =

@@ -32,7 +32,16 @@ final class IntendedConflicts {
 
   /** With the intended document's paths. */
   static List<Finding> in(Intended intended) {
-    return ConflictFinder.findEvenIfDeleted(intended.wanted, intended.steps());
+    List<Finding> found = ConflictFinder.findEvenIfDeleted(intended.wanted, intended.steps());
+    for (DoubledText doubled : intended.doubledTexts()) {
+      boolean isContested =
+          found.stream().anyMatch(each -> !each.isOfFile() && each.path().equals(doubled.text()));
+      Finding finding = isContested ? null : doubled.finding(intended);
+      if (finding != null) {
+        found.add(finding);
+      }
+    }
+    return found;
   }
 
   /** Those at some places of the real document, with its paths. */

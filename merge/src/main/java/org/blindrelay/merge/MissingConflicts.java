@@ -89,6 +89,7 @@ final class MissingConflicts {
         suspected.add(suspect.path());
       }
     }
+    intended.doubledTexts().forEach(doubled -> suspected.add(doubled.text()));
     Set<List<Attachments.File>> contested = new HashSet<>(Attachments.contested(real));
     for (List<Attachments.File> rivals : Attachments.contested(intended.wanted.state())) {
       if (!contested.contains(rivals)) {

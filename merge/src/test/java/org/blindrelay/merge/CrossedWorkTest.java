@@ -342,6 +342,40 @@ class CrossedWorkTest {
     assertThat(ada.conflicts()).extracting(Conflict::values).containsExactly(before);
   }
 
+  @ParameterizedTest
+  @CsvSource({"true,false", "true,true", "false,false", "false,true"})
+  void aSentenceThatCameBackTwiceAndWasEditedIsAConflict(boolean byUndo, boolean erasesOne) {
+    ada.edit(edit -> edit.splice("/n", 0, 0, "Plate is 12 mm. "));
+    Rollback back = new Rollback(ada.document);
+    Change erasure = ada.edit(edit -> edit.splice("/n", 0, 16, ""));
+    Device.syncAll(devices);
+    bo.edit(back);
+    ada.edit(edit -> edit.set("/count", 0));
+    if (byUndo) {
+      ada.undo(erasure);
+    } else {
+      ada.edit(back);
+    }
+    ada.edit(edit -> edit.splice("/n", 9, 2, "9"));
+    settleDown();
+    String wanted = "Plate is 9 mm. Hull is not sound.";
+
+    assertThat(Device.offers(cy.conflicts()))
+        .containsOnly(
+            "/n \"" + cy.string("/n") + "\"",
+            "/n \"" + wanted + "\"",
+            "/n \"" + wanted.replace("9", "12") + "\"");
+    if (erasesOne) {
+      cy.edit(edit -> edit.splice("/n", cy.string("/n").indexOf("Plate is 12"), 16, ""));
+    } else {
+      cy.resolveUndoAndResolve(byUndo ? 1 : 2);
+    }
+    settleDown();
+    bo.undo(bo.edit(edit -> edit.set("/port", "Oslo")));
+    assertThat(bo.string("/n")).isEqualTo(wanted);
+    assertThat(bo.conflicts()).isEmpty();
+  }
+
   @Test
   void aRowWithoutAnIdThatCameBackTwiceIsAConflictToo() {
     ada.put("{'l':[{'part':'bow','text':'dent'}]}");

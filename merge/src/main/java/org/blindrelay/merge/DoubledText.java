@@ -1,0 +1,79 @@
+package org.blindrelay.merge;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.gson.JsonElement;
+import java.util.ArrayList;
+import java.util.List;
+import org.blindrelay.merge.ConflictFinder.Finding;
+import org.blindrelay.merge.CoveredWork.Site;
+import org.blindrelay.merge.Operation.Kind;
+import org.blindrelay.merge.Recall.Step;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A text of the {@link Intended} document in which both of two {@link EditedRepairs} stay. That is
+ * a conflict until one copy is gone, or someone who had both overwrites the text.
+ *
+ * @param one an undo, or a repair that typed
+ * @param other a repair that typed
+ * @param undone the erasure that the first took back, or -1
+ */
+record DoubledText(Path text, int one, int other, int undone) {
+  /** It offers the text as it shows, and without each side's concurrent work. */
+  @Nullable Finding finding(Intended intended) {
+    History history = intended.wanted.history;
+    State state = intended.wanted.state();
+    Site site = Site.of(text, state.value);
+    Slot slot = site.slot();
+    if (slot == null || !site.path().equals(text) || slot.type() != ValueType.TEXT) {
+      return null;
+    }
+    List<Step> steps = requireNonNull(state.recall(List.of(text), intended.steps())).at(text);
+    if (steps.stream()
+        .anyMatch(
+            step ->
+                step.clears(text)
+                    && history.saw(step.node(), one)
+                    && history.saw(step.node(), other))) {
+      return null;
+    }
+    List<Step> stillErased = new ArrayList<>(steps);
+    stillErased.replaceAll(
+        step -> step.node() == undone ? new Step(step.operation(), undone, false) : step);
+    JsonElement shown = slot.toJson();
+    JsonElement first = without(other, one, steps, history);
+    JsonElement second = without(one, other, stillErased, history);
+    if (first == null || second == null || shown.equals(first) || shown.equals(second)) {
+      return null;
+    }
+    List<Conflict.Value> values = new ArrayList<>();
+    add(values, shown, history.latest(List.of(one, other)), history);
+    add(values, first, one, history);
+    add(values, second, other, history);
+    String id = ConflictIds.print(ConflictIds.of(Conflict.Kind.VALUE, text, values, history));
+    return new Finding(
+        new Conflict(id, Conflict.Kind.VALUE, site.pointer(), -1, values), text, null);
+  }
+
+  /** Only splices are left out, so that the text keeps its place. */
+  private @Nullable JsonElement without(int side, int kept, List<Step> steps, History history) {
+    return Removed.valueAfter(
+        text,
+        Step.holding(
+            steps,
+            step ->
+                step.operation().kind().editsText()
+                    && step.operation().kind() != Kind.ADOPT
+                    && history.saw(step.node(), side)
+                    && !history.saw(step.node(), kept)),
+        history);
+  }
+
+  private static void add(
+      List<Conflict.Value> values, JsonElement value, int node, History history) {
+    if (values.stream().noneMatch(each -> each.value().equals(value))) {
+      values.add(new Conflict.Value(value, false, history.ids.author(node), history.ids.id(node)));
+    }
+  }
+}
