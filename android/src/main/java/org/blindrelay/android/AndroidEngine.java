@@ -20,6 +20,7 @@ import java.util.function.Function;
 import org.blindrelay.store.Batch;
 import org.blindrelay.store.DamagedException;
 import org.blindrelay.store.DiskRoom;
+import org.blindrelay.store.DisputedRow;
 import org.blindrelay.store.Engine;
 import org.blindrelay.store.Keys;
 import org.blindrelay.store.StoreException;
@@ -64,7 +65,9 @@ final class AndroidEngine implements Engine {
         table == Table.BODIES && (connection == null || !connection.hasUncommitted());
     ByteArrayOutputStream value = new ByteArrayOutputStream();
     try {
-      return use(database -> read(database, table, key, value)) ? value.toByteArray() : null;
+      return use(database -> read(database, value, nameOf(table) + SqliteSchema.WHERE_KEY, key))
+          ? value.toByteArray()
+          : null;
     } catch (StoreException e) {
       if (onlyThisRow && e.getCause() instanceof SQLiteDatabaseCorruptException cause) {
         throw new DamagedException(String.valueOf(e.getMessage()), cause);
@@ -74,12 +77,10 @@ final class AndroidEngine implements Engine {
   }
 
   private static boolean read(
-      Connection database, Table table, byte[] key, ByteArrayOutputStream value) {
+      Connection database, ByteArrayOutputStream value, String source, byte[]... arguments) {
     for (int from = 0; value.size() == from; from += SLICE_BYTES) {
       String slice = "substr(v, " + (from + 1) + ", " + SLICE_BYTES + ")";
-      try (Cursor row =
-          database.query(
-              "SELECT " + slice + " FROM " + nameOf(table) + SqliteSchema.WHERE_KEY, key)) {
+      try (Cursor row = database.query("SELECT " + slice + " FROM " + source, arguments)) {
         if (!row.moveToFirst()) {
           return false;
         }
@@ -185,6 +186,23 @@ final class AndroidEngine implements Engine {
   @Override
   public synchronized boolean isInOrder(Table table) {
     return use(database -> database.number(SqliteSchema.countMisplaced(table)) == 0);
+  }
+
+  @Override
+  public synchronized List<DisputedRow> disputed(Table table) {
+    return table == Table.INDEX ? List.of() : use(database -> disputed(database, table));
+  }
+
+  private static List<DisputedRow> disputed(Connection database, Table table) {
+    List<DisputedRow> found = new ArrayList<>();
+    try (Cursor rows = database.query(SqliteSchema.disputed(table, false))) {
+      while (rows.moveToNext()) {
+        ByteArrayOutputStream value = new ByteArrayOutputStream();
+        read(database, value, nameOf(table) + " WHERE rowid = " + rows.getLong(0));
+        found.add(new DisputedRow(table, rows.getBlob(1), rows.getBlob(2), value.toByteArray()));
+      }
+    }
+    return found;
   }
 
   @Override

@@ -1,5 +1,6 @@
 package org.blindrelay.android;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -82,6 +83,26 @@ public class AndroidTest {
     contract().keepsLargeValues();
     contract().aRollbackDropsWhatIsUnsyncedForGood();
     contract().severalThreadsMayWriteAndSync();
+  }
+
+  @Test
+  public void aRowWhoseKeyHasRottedInTheTreeIsDisputedAndFoundAgain() throws IOException {
+    byte[] key = "a key".getBytes(ISO_8859_1);
+    try (Engine engine = android.openStore(path("a.db"), true)) {
+      engine.write(new Batch().put(BODIES, key, KEY));
+    }
+    byte[] file = Files.readAllBytes(path("a.db"));
+    file[new String(file, ISO_8859_1).lastIndexOf("a key")] ^= 2;
+    Files.write(path("a.db"), file);
+    try (Engine engine = android.openStore(path("a.db"), true)) {
+      assertThat(engine.isInOrder(BODIES)).isFalse();
+      assertThat(engine.disputed(BODIES)).hasSize(1);
+
+      engine.reindex(BODIES);
+
+      assertThat(engine.get(BODIES, key)).isEqualTo(KEY);
+      assertThat(engine.isInOrder(BODIES)).isTrue();
+    }
   }
 
   @Test

@@ -94,14 +94,7 @@ public final class Foresight {
   /** Whether a change could make a document that is too large fit again. */
   public static boolean mayShrink(Change change) {
     return ChangeSummary.operations(change.plaintext()).stream()
-        .anyMatch(each -> Recall.isClearing(each) && !each.isMark() && mayShrink(each));
-  }
-
-  private static boolean mayShrink(Operation clear) {
-    return clear.kind() == Kind.REMOVE
-        || isInMaps(clear.path())
-        || clear.value().nests()
-        || clear.value().type() == ValueType.STRING;
+        .anyMatch(each -> Recall.isClearing(each) && !each.isMark());
   }
 
   /** The operation, with a short string for a long one that is going to be overwritten. */

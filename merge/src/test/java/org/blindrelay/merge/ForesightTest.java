@@ -138,4 +138,15 @@ class ForesightTest {
     history.forEach(shortening::apply);
     assertThat(shortening.snapshot().root()).isEqualTo(foreseeing.snapshot().root());
   }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"\"\"", "\"sound\"", "null", "12", "true", "[]"})
+  void anyValueThatOverwritesAStringInARowIsWorthAnotherTry(String value) {
+    Device desk = Device.sharing(1, "{'rows':[{}]}").get(0);
+    desk.edit(edit -> edit.set("/rows/0/scan", "word ".repeat(20_000)));
+
+    Change clear = desk.edit(edit -> edit.set("/rows/0/scan", Json.parse(value)));
+
+    assertThat(Foresight.mayShrink(clear)).isTrue();
+  }
 }

@@ -1,5 +1,6 @@
 package org.blindrelay.store;
 
+import java.util.List;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -86,9 +87,15 @@ public interface Engine extends AutoCloseable {
     return true;
   }
 
+  /** None if the table {@link #isInOrder}. It reads every key. */
+  default List<DisputedRow> disputed(Table table) {
+    return List.of();
+  }
+
   /**
    * Makes a table's search tree again, as a write. A key that is there twice keeps its later value.
-   * The index cannot tell which that is, and keeps an empty one.
+   * The index cannot tell which that is, and keeps an empty one. A {@link #disputed} row stays
+   * under its own key, unless another row has that.
    */
   default void reindex(Table table) {}
 

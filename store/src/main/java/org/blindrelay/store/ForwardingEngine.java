@@ -1,5 +1,6 @@
 package org.blindrelay.store;
 
+import java.util.List;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -49,6 +50,11 @@ public abstract class ForwardingEngine implements Engine {
   @Override
   public boolean isInOrder(Table table) {
     return engine.isInOrder(table);
+  }
+
+  @Override
+  public List<DisputedRow> disputed(Table table) {
+    return engine.disputed(table);
   }
 
   @Override

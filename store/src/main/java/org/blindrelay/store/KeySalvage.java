@@ -22,16 +22,13 @@ final class KeySalvage {
   private static final byte[] PAST_ALL = {(byte) 0xff, (byte) 0xff};
 
   private final Engine rows;
-  private final boolean filled;
-  private final Predicate<byte[]> opens;
+  private final Predicate<Batch.Write> opens;
   private final List<Batch.Write> unsoundMirrors = new ArrayList<>();
   private final List<Batch.Write> unmirrored = new ArrayList<>();
   private final Batch mending = new Batch();
 
-  /** {@code filled} says whether every row was given a mirror. */
-  KeySalvage(Engine rows, boolean filled, Predicate<byte[]> opens) {
+  KeySalvage(Engine rows, Predicate<Batch.Write> opens) {
     this.rows = rows;
-    this.filled = filled;
     this.opens = opens;
   }
 
@@ -39,12 +36,10 @@ final class KeySalvage {
   boolean run() {
     List<Table> disordered = new ArrayList<>(List.of(Table.values()));
     disordered.removeIf(rows::isInOrder);
-    disordered.forEach(rows::reindex);
+    disordered.forEach(this::reindex);
     boolean anyVanished = !vanishedPrivateKeys().isEmpty();
-    if (anyVanished && !disordered.contains(PRIVATE)) {
-      rows.reindex(PRIVATE); // A key that has changed may still be in order.
-    }
-    rows.scan(INDEX, START, PAST_ALL, this::noteIfOdd);
+    boolean filled = Mirror.areAllMade(rows);
+    rows.scan(INDEX, START, PAST_ALL, (key, value) -> noteIfOdd(key, value, filled));
     unsoundMirrors.forEach(mirror -> mending.delete(INDEX, mirror.key()));
     unmirrored.forEach(
         row -> mending.writes().add(isStray(row) ? deletion(INDEX, row.key()) : Mirror.of(row)));
@@ -56,6 +51,24 @@ final class KeySalvage {
     rows.write(mending);
     rows.sync();
     return anyVanished || indexHadRot || !disordered.isEmpty();
+  }
+
+  /** A disputed row keeps the key under which it opens, or both if that cannot be told now. */
+  private void reindex(Table table) {
+    List<DisputedRow> disputed = rows.disputed(table);
+    rows.reindex(table);
+    for (DisputedRow row : disputed) {
+      Batch batch = new Batch();
+      if (opens.test(row.asListed)) {
+        batch.writes().add(row.asListed);
+        if (Arrays.equals(row.asWritten.value(), rows.get(table, row.asWritten.key()))) {
+          batch.delete(table, row.asWritten.key());
+        }
+      } else if (!opens.test(row.asWritten) && rows.get(table, row.asListed.key()) == null) {
+        batch.writes().add(row.asListed);
+      }
+      rows.write(batch);
+    }
   }
 
   private static Batch.Write deletion(Table table, byte[] key) {
@@ -70,13 +83,18 @@ final class KeySalvage {
   }
 
   private boolean noPrivateKeyHasChanged() {
-    List<byte[]> keys = new ArrayList<>();
-    rows.scanKeys(
-        PRIVATE, START, END, key -> Mirror.read(rows, PRIVATE, key) != null || keys.add(key));
-    return keys.stream().allMatch(opens);
+    List<Batch.Write> found = new ArrayList<>();
+    rows.scan(
+        PRIVATE,
+        START,
+        END,
+        (key, value) ->
+            Mirror.read(rows, PRIVATE, key) != null
+                || found.add(new Batch.Write(PRIVATE, key, value)));
+    return found.stream().allMatch(opens);
   }
 
-  private boolean noteIfOdd(byte[] key, byte[] value) {
+  private boolean noteIfOdd(byte[] key, byte[] value, boolean filled) {
     if (!Mirror.isOne(INDEX, key)) {
       if (filled && Mirror.read(rows, INDEX, key) == null) {
         unmirrored.add(new Batch.Write(INDEX, key, value));

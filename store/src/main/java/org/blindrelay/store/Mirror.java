@@ -28,6 +28,10 @@ final class Mirror {
 
   private Mirror() {}
 
+  static boolean areAllMade(Engine rows) {
+    return rows.get(INDEX, FILLED) != null;
+  }
+
   static boolean isOne(Table table, byte[] key) {
     return table == INDEX && key.length > 0 && (key[0] == OF_PRIVATE || key[0] == OF_INDEX);
   }

@@ -3,7 +3,6 @@ package org.blindrelay.store;
 import static org.blindrelay.store.Engine.Table.BODIES;
 import static org.blindrelay.store.Engine.Table.INDEX;
 import static org.blindrelay.store.Engine.Table.PRIVATE;
-import static org.bouncycastle.util.Arrays.compareUnsigned;
 
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -35,12 +34,12 @@ public final class MirroredEngine extends ForwardingEngine {
 
   public MirroredEngine(Engine rows) {
     super(rows);
-    this.rows = rows;
+    this.rows = new KeyOrder(rows);
   }
 
   /** Mirrors the rows that an earlier version wrote, in durable steps, while there is room. */
   public void fill(BooleanSupplier roomToSpare) {
-    if (rows.get(INDEX, Mirror.FILLED) == null) {
+    if (!Mirror.areAllMade(rows)) {
       if (!fill(INDEX, roomToSpare) || !fill(PRIVATE, roomToSpare)) {
         return;
       }
@@ -104,11 +103,13 @@ public final class MirroredEngine extends ForwardingEngine {
    * Puts every search tree in order, and returns whether a rotten key had done any harm. A private
    * row that stays away counts as damaged from now on.
    *
-   * @param opens whether a private row is authentic under its key
+   * @param opens whether a body or private row, as it is stored, is authentic under its key
    */
-  public boolean beginSalvage(Predicate<byte[]> opens) {
+  public boolean beginSalvage(Predicate<Batch.Write> opens) {
     salvaging = true;
-    return new KeySalvage(rows, filled, opens).run();
+    boolean harmed = new KeySalvage(rows, opens).run();
+    filled = Mirror.areAllMade(rows); // A rotten key may have hidden that.
+    return harmed;
   }
 
   private void merge(
@@ -125,7 +126,7 @@ public final class MirroredEngine extends ForwardingEngine {
         from,
         to,
         (key, value) -> {
-          if (!Mirror.isOne(table, key) && !isOutside(key, from, to)) {
+          if (!Mirror.isOne(table, key)) {
             more[0] = visit(table, key, value, mirrors, visitor, alone);
           }
           return more[0];
@@ -133,11 +134,6 @@ public final class MirroredEngine extends ForwardingEngine {
     if (more[0]) {
       mirrors.visitBefore(to, alone);
     }
-  }
-
-  /** Only a row whose key has changed in place can be. */
-  private static boolean isOutside(byte[] key, byte[] from, byte[] to) {
-    return compareUnsigned(key, from) < 0 || compareUnsigned(key, to) >= 0;
   }
 
   private boolean visit(
@@ -181,12 +177,9 @@ public final class MirroredEngine extends ForwardingEngine {
   }
 
   private StoreException vanished() {
-    String message =
-        "A row of this device's store is damaged. Run 'device salvage' to keep all that can still"
-            + " be read.";
     return salvaging
-        ? new DamagedException(message, new FormatException("the row has vanished"))
-        : new StoreException(message);
+        ? new DamagedException(KeyOrder.DAMAGED, new FormatException("the row has vanished"))
+        : new StoreException(KeyOrder.DAMAGED);
   }
 
   @Override

@@ -260,6 +260,7 @@ public final class Store {
     if (numbers == null) {
       return false;
     }
+    KeyOrder.require(engine);
     Runnable makeRoom =
         () -> {
           if (!engine.hasRoom()) {

@@ -17,6 +17,7 @@ import org.blindrelay.secrets.ContentKey;
 import org.blindrelay.secrets.KeyLock;
 import org.blindrelay.store.BufferedEngine;
 import org.blindrelay.store.Engine;
+import org.blindrelay.store.KeyOrder;
 import org.blindrelay.store.MirroredEngine;
 import org.blindrelay.store.Store;
 import org.blindrelay.store.StoreException;
@@ -155,9 +156,7 @@ public final class DeviceHome implements AutoCloseable {
       }
       SalvageReport report;
       try (DeviceHome opened = new DeviceHome(directory, mode, keyFile, random)) {
-        boolean reindexed =
-            opened.mirrored.beginSalvage(
-                key -> opened.encrypted.getUnlessDamaged(Engine.Table.PRIVATE, key) != null);
+        boolean reindexed = opened.mirrored.beginSalvage(opened.encrypted::opens);
         report = Salvage.run(opened.engine, random, Files.exists(cutMark));
         if (reindexed && report.damagedRows() == 0) {
           report = new SalvageReport(1, report.notes(), report.toEnterAgain());
@@ -228,6 +227,7 @@ public final class DeviceHome implements AutoCloseable {
     keyLock.requireHardToGuess();
     try {
       engine.sync();
+      KeyOrder.require(engine);
       if (keyFile.read().size() > 1) {
         dropOldKeys();
       }

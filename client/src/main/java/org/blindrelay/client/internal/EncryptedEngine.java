@@ -15,7 +15,9 @@ import org.blindrelay.secrets.SecretBox;
 import org.blindrelay.store.Batch;
 import org.blindrelay.store.DamagedException;
 import org.blindrelay.store.ForwardingEngine;
+import org.blindrelay.store.KeyOrder;
 import org.blindrelay.store.Keys;
+import org.blindrelay.store.StoreException;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -74,6 +76,7 @@ final class EncryptedEngine extends ForwardingEngine {
    */
   void moveToFirstOf(List<ContentKey> storeKeys) {
     boxes = boxesOf(storeKeys);
+    KeyOrder.require(plain); // A row under a rotten key would not open, and so not be moved.
     for (Table table : List.of(Table.PRIVATE, Table.BODIES)) {
       List<Batch.Write> rows = storedRows(table, new byte[] {0});
       while (!rows.isEmpty()) {
@@ -112,6 +115,16 @@ final class EncryptedEngine extends ForwardingEngine {
           return bytes[0] < STEP_BYTES;
         });
     return rows;
+  }
+
+  /** Whether a row, as the file has it, can be read now and is authentic under its key. */
+  boolean opens(Batch.Write row) {
+    try {
+      byte[] stored = plain.resolve(row.table(), requireNonNull(row.value()));
+      return open(0, row.table(), row.key(), stored) != null;
+    } catch (StoreException e) {
+      return false;
+    }
   }
 
   private byte[] seal(Table table, byte[] key, byte[] value) {

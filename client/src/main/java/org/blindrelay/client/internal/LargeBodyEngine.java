@@ -16,6 +16,7 @@ import org.blindrelay.store.Batch;
 import org.blindrelay.store.DamagedException;
 import org.blindrelay.store.Engine;
 import org.blindrelay.store.ForwardingEngine;
+import org.blindrelay.store.KeyOrder;
 import org.blindrelay.store.StoreException;
 import org.blindrelay.store.sqlite.SqliteTrouble;
 import org.jspecify.annotations.Nullable;
@@ -78,7 +79,8 @@ final class LargeBodyEngine extends ForwardingEngine {
     rows.scan(table, from, to, (key, stored) -> visitor.row(key, resolve(table, stored)));
   }
 
-  private byte[] resolve(Table table, byte[] stored) {
+  /** The value for what the engine beneath has stored. */
+  byte[] resolve(Table table, byte[] stored) {
     try {
       return table == Table.BODIES && stored.length == PLACE_BYTES
           ? files.read(decode(stored, 0))
@@ -144,6 +146,9 @@ final class LargeBodyEngine extends ForwardingEngine {
   private void emptyFiles(boolean all, BinaryOperator<byte[]> replacement) {
     rows.sync();
     try {
+      if (!files.numbers().isEmpty()) {
+        KeyOrder.require(rows); // A body that a search misses would count as unused.
+      }
       List<Integer> stillUsed = new ArrayList<>();
       for (int file : files.numbers()) {
         long used = used(file, new Batch()).stream().mapToLong(row -> place(row).length()).sum();

@@ -6,11 +6,14 @@ import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.util.ArrayList;
 import java.util.EnumMap;
+import java.util.List;
 import java.util.Map;
 import org.blindrelay.store.Batch;
 import org.blindrelay.store.DamagedException;
 import org.blindrelay.store.DiskRoom;
+import org.blindrelay.store.DisputedRow;
 import org.blindrelay.store.Engine;
 import org.blindrelay.store.StoreException;
 import org.blindrelay.store.UnknownOutcomeException;
@@ -209,6 +212,26 @@ public final class SqliteEngine implements Engine {
           ResultSet misplaced = sql.executeQuery(SqliteSchema.countMisplaced(table))) {
         return misplaced.getLong(1) == 0;
       }
+    } catch (SQLException e) {
+      throw failed(e);
+    }
+  }
+
+  @Override
+  public synchronized List<DisputedRow> disputed(Table table) {
+    List<DisputedRow> found = new ArrayList<>();
+    if (table == Table.INDEX) {
+      return found;
+    }
+    try {
+      resume();
+      try (Statement sql = connection.createStatement();
+          ResultSet rows = sql.executeQuery(SqliteSchema.disputed(table, true))) {
+        while (rows.next()) {
+          found.add(new DisputedRow(table, rows.getBytes(2), rows.getBytes(3), rows.getBytes(4)));
+        }
+      }
+      return found;
     } catch (SQLException e) {
       throw failed(e);
     }

@@ -82,10 +82,30 @@ public final class SqliteSchema {
         + (table == Table.INDEX ? " WITHOUT ROWID" : "");
   }
 
-  /** Counts the keys that a search misses or finds twice. Android 8 has no pragma that does. */
+  /**
+   * Counts the rows that a search misses, finds twice, or takes another for. Android 8 has no
+   * pragma that does.
+   */
   public static String countMisplaced(Table table) {
-    String found = "SELECT count(*) FROM " + nameOf(table) + " b WHERE b.k >= a.k AND b.k <= a.k";
-    return "SELECT count(*) FROM " + nameOf(table) + " a WHERE (" + found + ") != 1";
+    String search = " FROM " + nameOf(table) + " b WHERE b.k >= a.k AND b.k <= a.k)";
+    String misplaced = "(SELECT count(*)" + search + " != 1";
+    return ("SELECT count(*) FROM " + nameOf(table))
+        + (table == Table.INDEX
+            ? " a WHERE " + misplaced
+            : " a NOT INDEXED WHERE " + misplaced + " OR (SELECT b.rowid" + search + " != a.rowid");
+  }
+
+  /**
+   * Selects the rowid, the tree's key, the row's key and, if asked, the value of each row whose two
+   * keys differ. Not for the index, which has each key once.
+   */
+  public static String disputed(Table table, boolean values) {
+    return "SELECT own.rowid, tree.k, own.k" + (values ? ", own.v" : "") + fromDisputed(table);
+  }
+
+  private static String fromDisputed(Table table) {
+    return (" FROM " + nameOf(table) + " tree CROSS JOIN " + nameOf(table) + " own NOT INDEXED")
+        + " ON own.rowid = tree.rowid WHERE tree.k >= x'' AND +own.k != +tree.k";
   }
 
   /** Copies a table in one transaction. REINDEX would fail on a key that was written twice. */
@@ -98,7 +118,10 @@ public final class SqliteSchema {
           ("UPDATE sorted SET v = x'' WHERE k IN (SELECT a.k FROM " + name + " a")
               + " CROSS JOIN sorted b ON b.k = a.k WHERE b.v != a.v)");
     } else {
-      statements.add("REPLACE INTO sorted SELECT k, v FROM " + name + " ORDER BY rowid");
+      String copy = " INTO sorted SELECT k, v FROM " + name + " WHERE rowid";
+      String disputed = " IN (SELECT own.rowid" + fromDisputed(table) + ") ORDER BY rowid";
+      statements.add("REPLACE" + copy + " NOT" + disputed);
+      statements.add("INSERT OR IGNORE" + copy + disputed);
     }
     statements.add("DROP TABLE " + name);
     statements.add("ALTER TABLE sorted RENAME TO " + name);

@@ -19,6 +19,7 @@ import org.blindrelay.store.Batch;
 import org.blindrelay.store.DamagedException;
 import org.blindrelay.store.Engine;
 import org.blindrelay.store.EngineContract;
+import org.blindrelay.store.MirroredEngine;
 import org.blindrelay.store.StoreException;
 import org.junit.jupiter.api.Test;
 
@@ -72,6 +73,18 @@ public class SqliteEngineTest extends EngineContract {
         assertThat(engine.get(table, key(ABC + 5))).isEqualTo(key(5));
         assertThat(engine.get(table, key(ABC + 6)))
             .isEqualTo(table == INDEX ? new byte[0] : key(60));
+      }
+    }
+  }
+
+  @Test
+  void aScanThatARottenKeyHasMisledGivesNoRowFromBeforeItsStart() throws IOException {
+    for (Engine.Table table : Engine.Table.values()) {
+      try (Engine engine = new MirroredEngine(withARottenKey(table, 3))) {
+        List<byte[]> keys = new ArrayList<>();
+        assertThatThrownBy(() -> engine.scanKeys(table, key(ABC + 6), key(ABC << 1), keys::add))
+            .hasMessageContaining("device salvage");
+        assertThat(keys).doesNotContain(key(ABC + 4), key(ABC + 5));
       }
     }
   }
