@@ -9,6 +9,6 @@ Rows that share an `id` are treated alike.
 
 **Dropped on paper.** Matching rows by their content guesses wrongly among equal rows. Moving the focus to the right row would have left keys that wait for an undo with the old one.
 
-**Cost.** While such a row has the focus, each refresh reads the earlier version once more.
+**Cost.** While a row has the focus, each refresh reads the earlier version once more.
 
 **Test.** `SlipsTest.typingStaysInAFindingWithoutAnIdWhileOthersComeAndGo`. I saw both cases fail without the fix.

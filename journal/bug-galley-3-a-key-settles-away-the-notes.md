@@ -12,6 +12,6 @@ The page said "Saved", and only the history had the words.
 **Wrong guesses.** I first meant to copy the one-line guard, which looks for the user's text among the outcomes. That fails if a third person has typed there too. I also weighed taking no new version while any field has the focus: it is one
 rule, but the page would say "Up to date" over an old report.
 
-**Cost.** Until she leaves the field or presses Undo, it shows her side and not the winner; it is marked as disputed. Typing there afterwards settles the conflict, as in a one-line field.
+**Cost.** Until she leaves the field, it shows her side and not the winner; it is marked as disputed. Typing there afterwards settles the conflict, as in a one-line field.
 
 **Test.** `SlipsTest.typingOnInNotesThatWereOverwrittenMeanwhileSettlesNothing`. I saw it fail without the fix.

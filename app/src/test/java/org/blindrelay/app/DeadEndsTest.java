@@ -161,6 +161,9 @@ class DeadEndsTest extends OpenSurvey {
     ship.meet();
     browser.awaitText("article.finding", "Repair before sailing");
     browser.awaitText("article.report", "5 January");
+    ship.theirs(SURVEY).put("{\"date\": 45296.0}");
+    ship.meet();
+    browser.awaitText("article.report", "45296.0");
   }
 
   @Test

@@ -3,6 +3,9 @@ package org.blindrelay.app;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.blindrelay.app.Browser.eventually;
 
+import com.google.gson.JsonParser;
+import java.time.Duration;
+import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -65,6 +68,8 @@ class SlipsTest extends OpenSurvey {
     ship.theirs(SURVEY).edit(edit -> edit.set("/notes", "All sound."));
     ship.meet();
     browser.find(".disputed");
+    browser.field("/notes").sendKeys(Keys.chord(Keys.CONTROL, "z"));
+    browser.awaitText(".unsent-list", "Nothing was undone");
     new Actions(browser.driver).sendKeys(" bent.").perform();
     eventually(
         () ->
@@ -72,6 +77,75 @@ class SlipsTest extends OpenSurvey {
                 .contains("All sound.", "Bow sound. Stern dry. Keel bent."));
     browser.field("/vessel").click();
     eventually(() -> assertThat(value(browser.field("/notes"))).isEqualTo("All sound."));
+  }
+
+  @Test
+  void notesThatTheUserHasNotTypedInFollowAConflict() {
+    browser.field("/notes").click();
+    ship.ours(SURVEY).edit(edit -> edit.set("/notes", "One text."));
+    ship.theirs(SURVEY).edit(edit -> edit.set("/notes", "Another text."));
+    ship.meet();
+    browser.find(".disputed");
+    String other =
+        ship.ours(SURVEY).get("/notes").orElseThrow().getAsString().contains("One")
+            ? "Another"
+            : "One";
+    browser.press(other + " text.");
+    eventually(() -> assertThat(value(browser.field("/notes"))).startsWith(other));
+    browser.field("/notes").sendKeys(Keys.chord(Keys.CONTROL, "z"));
+    browser.find(".disputed");
+    eventually(() -> assertThat(value(browser.field("/notes"))).isEqualTo(stored("/notes")));
+  }
+
+  @Test
+  void aCopyHasWhatWasTypedOnInOverwrittenNotes() {
+    browser.field("/notes").sendKeys(" Keel");
+    awaitStored();
+    ship.theirs(SURVEY).edit(edit -> edit.set("/notes", "All sound."));
+    ship.meet();
+    browser.find(".disputed");
+    ship.stop();
+    new Actions(browser.driver).sendKeys(" bent.").perform();
+    browser.press("Save a copy");
+    eventually(() -> assertThat(downloads.resolve("survey.json")).content().contains("Keel bent."));
+  }
+
+  @Test
+  void typingStaysInAFindingThatGainsATwinOrIsRemovedAndBroughtBack() {
+    browser.field("/findings/0/text").sendKeys(" is");
+    awaitStored();
+    ship.meet();
+    ship.theirs(SURVEY)
+        .edit(edit -> edit.insert("/findings", 0, JsonParser.parseString("{id: a, text: Rail}")));
+    ship.meet();
+    browser.field("/findings/2/text");
+    new Actions(browser.driver).sendKeys(" deep").perform();
+    eventually(() -> assertThat(stored("/findings/1/text")).isEqualTo("Worn anode is deep"));
+
+    ship.meet();
+    ship.theirs(SURVEY).edit(edit -> edit.remove("/findings/1"));
+    ship.theirs(SURVEY).undo();
+    ship.theirs(SURVEY).edit(edit -> edit.set("/vessel", "MV Borealis"));
+    ship.meet();
+    eventually(() -> assertThat(value(browser.field("/vessel"))).isEqualTo("MV Borealis"));
+    new Actions(browser.driver).sendKeys("!").perform();
+    eventually(() -> assertThat(stored("/findings/1/text")).isEqualTo("Worn anode is deep!"));
+  }
+
+  @Test
+  void aDateThatArrivesWhileTheYearIsHalfTypedIsNotOverwritten() {
+    ship.theirs(SURVEY).edit(edit -> edit.set("/date", ""));
+    ship.meet();
+    eventually(() -> assertThat(value(browser.field("/date"))).isEmpty());
+    browser.field("/date").sendKeys("031420");
+    ship.theirs(SURVEY).edit(edit -> edit.set("/date", "2027-06-21"));
+    ship.meet();
+    LockSupport.parkNanos(Duration.ofSeconds(2).toNanos()); // The form is to show nothing of it.
+    new Actions(browser.driver).sendKeys("28").perform();
+    eventually(
+        () ->
+            assertThat(ship.ours(SURVEY).conflicts().toString())
+                .contains("2027-06-21", "2028-03-14"));
   }
 
   @Test

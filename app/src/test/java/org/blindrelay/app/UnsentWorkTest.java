@@ -18,6 +18,7 @@ import org.blindrelay.access.Role;
 import org.junit.jupiter.api.Test;
 import org.openqa.selenium.By;
 import org.openqa.selenium.WebElement;
+import org.openqa.selenium.WindowType;
 
 /** What the page holds while the device has not stored it, and what it says meanwhile. */
 class UnsentWorkTest extends OpenSurvey {
@@ -43,6 +44,17 @@ class UnsentWorkTest extends OpenSurvey {
     browser.awaitText(".sync", "App not answering");
     ship.resume();
     eventually(() -> assertThat(browser.find(".sync").getText()).doesNotContain("App not"));
+  }
+
+  @Test
+  void aTabThatComesBackIntoSightNoticesASilentProcess() {
+    browser.find("body.following");
+    String first = browser.driver.getWindowHandle();
+    browser.driver.switchTo().newWindow(WindowType.TAB);
+    ship.pause();
+    browser.driver.close();
+    browser.driver.switchTo().window(first);
+    browser.awaitText(".sync", "App not answering");
   }
 
   @Test

@@ -4,7 +4,7 @@ import { ApiError, authorization, lostTouch } from './session.js';
 
 const BUSY_MS = 500;
 /** An event stream has a heartbeat every 5 s. */
-const SILENCE_MS = 12_000;
+export const SILENCE_MS = 12_000;
 
 /** Joins names into a path under /v1. */
 export function path(...names) {

@@ -16,6 +16,7 @@ import { aboutLostPhoto, pinned, send } from './writes.js';
 const MAX_SPLICE_CODE_POINTS = 8000;
 const MAX_BATCH_CHARACTERS = 32_000;
 const UNDO_PATIENCE_MS = 2000;
+const NOT_UNDONE = 'Nothing was undone, since this text is in conflict. Leave the field first.';
 
 function splices(pointer, before, text, caret) {
   let { at, delete: erase, insert } = spliceFromField(before, text, caret);
@@ -57,17 +58,22 @@ export class Editor extends EventTarget {
   selection = () => null;
   /** What that gave for the text that was last replaced, with `from` and `to` as they are now. */
   movedSelection = null;
-  /** Gives the pointer of the row that is being typed in, if nothing in it says which it is. */
+  /** Gives the pointer of the row that is being typed in, or null. */
   row = () => null;
   /** Until the list has shown it, the index that this row has moved to, or null if it is gone. */
   movedRow = undefined;
   /** While an undo is on its way to the screen, the keys that wait for it. */
   keysAfterUndo = null;
+  /** Rises with each undo, choice or going back, after which earlier typing is not "going on". */
+  turn = 0;
+  /** Whether the field with the focus shows the user's side of a conflict, and not the value. */
+  isTypingAside = () => false;
   #undoTimer;
   #drafted = 0;
   #base = { seen: [] };
   #edits = 0;
-  #reversals = 0;
+  /** By their places, what has been typed beside a conflict since the last read. */
+  #asides = new Map();
   #composing = false;
   #stale = false;
   #reading = false;
@@ -114,20 +120,22 @@ export class Editor extends EventTarget {
   entryAt(pointer) {
     const text = this.get(pointer);
     if (typeof text !== 'string') return null;
-    return { pointer, text, base: this.#base, reversals: this.#reversals };
+    return { pointer, text, base: this.#base };
   }
 
-  /** Whether an entry is still as the user left it. */
-  isCurrent(entry) {
-    return entry?.reversals === this.#reversals;
+  /** The report with all that the user has typed, also beside conflicts. */
+  get asTyped() {
+    const operations = [...this.#asides].map(([path, value]) => ({ op: 'replace', path, value }));
+    return operations.reduce((value, each) => apply(value, each), structuredClone(this.value));
   }
 
   /** Types on in an entry that a shipmate has overwritten, which leaves their conflict open. */
-  typeAside(entry, text, caret) {
+  typeAside(entry, pointer, text, caret) {
     for (const splice of splices(entry.pointer, entry.text, text, caret)) {
       entry.text = apply({ text: entry.text }, { ...splice, path: '/text' }).text;
       this.#addOperation(splice, entry.base, this.steps.current(entry.pointer));
     }
+    this.#asides.set(pointer, entry.text);
   }
 
   /**
@@ -142,6 +150,7 @@ export class Editor extends EventTarget {
       return { pointer, text, base: this.#base };
     }
     own.value = text;
+    this.#asides.set(pointer, text);
     const operation = { op: 'add', path: entry.pointer, value: text };
     this.#addOperation(operation, entry.base, this.steps.current(entry.pointer));
     return { ...entry, text };
@@ -160,6 +169,7 @@ export class Editor extends EventTarget {
 
   /** Takes back what lies between a past version and the one with the heads `seen`. */
   goBack(version, seen) {
+    this.turn++;
     const id = crypto.randomUUID();
     this.#add({ edit: { back_to: version }, id, base: { seen }, step: this.steps.alone() });
   }
@@ -187,6 +197,7 @@ export class Editor extends EventTarget {
 
   /** Settles a conflict with one of its values. The device refuses if it has changed since. */
   choose({ id }, choice) {
+    this.turn++;
     this.conflicts = this.conflicts.filter((conflict) => conflict.id !== id);
     const body = { conflict: id, choice, id: crypto.randomUUID() };
     this.command({ method: 'POST', target: ['resolve'], body, isChoice: true });
@@ -205,9 +216,14 @@ export class Editor extends EventTarget {
   /** Takes back the latest step of the "undo" or the "redo" stack. A redo is the undo of an undo. */
   reverse(stack) {
     this.endUndo();
+    // Its result would replace the user's side, and her next key would then settle the conflict.
+    if (this.isTypingAside()) {
+      this.remark(NOT_UNDONE);
+      return;
+    }
     const step = this.steps.take(stack);
     if (!step) return;
-    this.#reversals++;
+    this.turn++;
     this.#add({ undo: true, step, id: crypto.randomUUID() });
     if (this.outbox.problem || this.outbox.writes.some((write) => write.photo)) return;
     this.keysAfterUndo = [];
@@ -327,9 +343,10 @@ export class Editor extends EventTarget {
 
   /** Drops the conflicts that an operation settles, or whose place in a list it may shift. */
   #forgetConflicts({ op, path: pointer }) {
-    if (op === 'splice') return;
     const place = op === 'remove' ? parentOf(pointer) : pointer;
-    this.conflicts = this.conflicts.filter((c) => !`${c.pointer}/`.startsWith(`${place}/`));
+    const stays = (other) => !`${other}/`.startsWith(`${place}/`);
+    this.#asides = new Map([...this.#asides].filter(([other]) => stays(other)));
+    if (op !== 'splice') this.conflicts = this.conflicts.filter((each) => stays(each.pointer));
   }
 
   #settle() {
@@ -384,6 +401,7 @@ export class Editor extends EventTarget {
       const attachments = answer.attachments.map((name) => [name, answer.attachment_ids[name]]);
       Object.assign(this, { value, conflicts, attachments, held, warnings, status });
       this.#base = { seen: answer.heads };
+      this.#asides.clear();
       this.movedRow = row ? (answer.index ?? null) : undefined;
       this.loaded = true;
       this.absence = null;

@@ -15,15 +15,20 @@ let groups = 0;
 export function textField(editor, place, label, { lines, ...options }) {
   let entry = null;
   let isAside = false;
+  let typedInTurn = null;
   const area = h('textarea', {
     rows: lines,
     oninput: () => {
       const typed = [area.value.toWellFormed(), area.selectionEnd];
-      if (isAside && editor.isCurrent(entry)) editor.typeAside(entry, ...typed);
+      typedInTurn = editor.turn;
+      if (isAside) editor.typeAside(entry, place(), ...typed);
       else editor.type(place(), ...typed);
     },
     onblur: () => isAside && update(),
-    onfocus: () => (editor.selection = selection),
+    onfocus: () => {
+      editor.selection = selection;
+      editor.isTypingAside = () => isAside && document.activeElement === area;
+    },
   });
   const selection = () => {
     if (document.activeElement !== area) return null;
@@ -34,7 +39,8 @@ export function textField(editor, place, label, { lines, ...options }) {
   const field = typedField(editor, place, label, area, options);
   const update = () => {
     const isOverwritten = ![undefined, 'text'].includes(editor.conflictAt(place())?.kind);
-    isAside = isOverwritten && document.activeElement === area && editor.isCurrent(entry);
+    isAside = isOverwritten && document.activeElement === area;
+    isAside &&= entry !== null && typedInTurn === editor.turn;
     if (!isAside) entry = isOverwritten ? null : editor.entryAt(place());
     if (field.show(isAside ? entry.text : asText(editor.get(place())))) fitHeight(area);
   };
@@ -92,8 +98,12 @@ export function dateField(editor, pointer, label) {
       isHalfTyped = input.value.startsWith('0') || input.validity.badInput;
       if (!isHalfTyped || document.activeElement !== input) store();
     },
+    // Like a word that is being composed, a part of a date is an edit of the version before it.
+    onkeydown: ({ key }) => /^\d$/.test(key) && editor.setComposing(true),
+    onkeyup: () => editor.setComposing(isHalfTyped || input.validity.badInput),
     onblur: () => {
       if (isHalfTyped) store();
+      editor.setComposing(false);
       entry = null;
       update();
     },

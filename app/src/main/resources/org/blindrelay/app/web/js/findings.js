@@ -12,15 +12,9 @@ export function findingsSection(editor) {
   const show = keyed(list, (key) => (key.startsWith('plain') ? plainFinding : finding)(editor));
   let keys = [];
   const focusedRow = () =>
-    [...list.children].findIndex((row) => row.contains(document.activeElement));
-  const unnamedRow = () => {
-    const [findings, at] = [findingsOf(editor.value), focusedRow()];
-    const twins = findings.filter((item) => at >= 0 && kindOf(item) === kindOf(findings[at]));
-    return twins.length > 1 || (at >= 0 && findings[at]?.id === undefined)
-      ? `/findings/${at}`
-      : null;
-  };
-  list.addEventListener('focusin', () => (editor.row = unnamedRow));
+    [...list.children].findIndex((each) => each.contains(document.activeElement));
+  const row = () => (focusedRow() < 0 ? null : `/findings/${focusedRow()}`);
+  list.addEventListener('focusin', () => (editor.row = row));
   const starts = new Map();
   const update = () => {
     const field = list.querySelector('textarea:focus, input:not([type]):focus');
@@ -28,7 +22,8 @@ export function findingsSection(editor) {
     const key = keys[focusedRow()];
     if (key && editor.movedRow !== undefined) {
       // Renumbers its like, so that the row keeps its name, or no other gets it.
-      const now = keysOf(findings, starts)[editor.movedRow];
+      const all = keysOf(findings, starts);
+      const now = all[editor.movedRow] ?? soleLike(key, keys, all);
       const shift = now?.kind === key.kind ? key.number - now.number : keys.length;
       starts.set(key.kind, (starts.get(key.kind) ?? 0) + shift);
     }
@@ -57,10 +52,19 @@ export function findingsSection(editor) {
 /** Names each finding, so that its fields stay in place while others come and go. */
 function keysOf(findings, starts) {
   const repeats = new Map(starts);
-  return findings.map(kindOf).map((kind) => {
+  return findings.map((item) => {
+    const kind = kindOf(item);
     repeats.set(kind, (repeats.get(kind) ?? 0) + 1);
-    return { kind, number: repeats.get(kind) };
+    return { kind, number: repeats.get(kind), id: item?.id, json: JSON.stringify(item) };
   });
+}
+
+/** A row that was written anew, as by an undo, is known by an id or a content that no other has. */
+function soleLike(key, before, now) {
+  const sole = (isLike) =>
+    [before, now].every((keys) => keys.filter(isLike).length === 1) ? now.find(isLike) : undefined;
+  const byId = key.id === undefined ? undefined : sole(({ kind }) => kind === key.kind);
+  return byId ?? sole(({ json }) => json === key.json);
 }
 
 function kindOf(item) {

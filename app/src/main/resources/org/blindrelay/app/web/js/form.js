@@ -63,11 +63,11 @@ function unshown(key, value) {
     );
     return rest.length > 0 ? [[key, Object.fromEntries(rest)]] : [];
   }
-  if (key === 'date')
+  if (key === 'date' && typeof value === 'string')
     return h('input', { type: 'date', value }).value === value ? [] : [[key, value]];
   const isShown =
     key === 'findings'
       ? Array.isArray(value)
-      : KNOWN_KEYS.includes(key) && !Object.hasOwn(CHECKLISTS, key);
+      : KNOWN_KEYS.includes(key) && key !== 'date' && !Object.hasOwn(CHECKLISTS, key);
   return isShown ? [] : [[key, value]];
 }

@@ -1,7 +1,7 @@
 // Puts the page together, and feeds it the device's events.
 // Which report is open is kept out of the address, since browsers record addresses unencrypted.
 
-import { call, listen } from './api.js';
+import { SILENCE_MS, call, listen } from './api.js';
 import { fill, h, icon, redraw } from './dom.js';
 import { resumeDrafts } from './drafts.js';
 import { Editor } from './editor.js';
@@ -150,9 +150,8 @@ function refresh(documents) {
     view.editor.refresh();
 }
 
-/** The first event may take long, and the page then says that it is indexing. */
 function showSilence(isSo) {
-  if (connecting || isSilent === isSo) return;
+  if (status === null || isSilent === isSo) return;
   isSilent = isSo;
   document.body.classList.toggle('following', !isSo);
   update();
@@ -203,7 +202,9 @@ async function follow() {
     const hidden = new AbortController();
     document.onvisibilitychange = () => document.hidden && hidden.abort();
     connecting = !document.hidden;
+    const unanswered = setTimeout(() => showSilence(true), SILENCE_MS);
     const onEvent = (event, data) => {
+      clearTimeout(unanswered);
       if (event === 'status') showStatus(data);
       if (connecting) takeUpDrafts();
       if (connecting) refresh();
@@ -215,7 +216,8 @@ async function follow() {
       await (status === null ? showFirstStatus() : lookAtFormerPorts())
         .then(() => listen(onEvent, showSilence, hidden.signal))
         .catch((error) => hidden.signal.aborted || showFailure(error));
-    connecting = isSilent = false;
+    clearTimeout(unanswered);
+    connecting = false;
     document.body.classList.remove('following');
     await new Promise((resume) => setTimeout(resume, RECONNECT_MS));
   }

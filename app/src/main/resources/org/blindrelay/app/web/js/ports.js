@@ -21,13 +21,14 @@ export const blockedPorts = new Map();
 const openings = new Map();
 /** The ports that this page's security policy lets it frame. */
 let frameable = null;
+let lock = null;
 
 /**
  * Records this page's port, whenever the app may have restarted. It calls back when drafts may have
  * come, or those ports change.
  */
 export async function watchFormerPorts(onDrafts, onBlocked) {
-  navigator.locks.request(pageLock(), { mode: 'shared' }, () => new Promise(() => {}));
+  lock ??= navigator.locks.request(pageLock(), { mode: 'shared' }, () => new Promise(() => {}));
   const { former } = await call('POST', '/v1/pages', { port: Number(location.port || 80) });
   frameable ??= former.map(({ port }) => port);
   for (const { port, opening } of former) {

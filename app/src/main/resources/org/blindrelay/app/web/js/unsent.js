@@ -87,7 +87,7 @@ function remark(editor) {
 }
 
 function remarkElsewhere() {
-  return banner('An edit was not made. ', 'Another tab of this app says which, and why.');
+  return banner('An edit was not made, or was cut short. ', 'Another tab of this app says which.');
 }
 
 function blockedPort([port, { dismiss, needsReload }]) {
@@ -121,7 +121,7 @@ function banner(lead, text, ...actions) {
 }
 
 async function saveCopy(editor) {
-  saveAs(`${editor.name}.json`, new Blob([JSON.stringify(editor.value, null, 2)]));
+  saveAs(`${editor.name}.json`, new Blob([JSON.stringify(editor.asTyped, null, 2)]));
   for (const { photo } of editor.outbox.writes) {
     const content = photo && (await contentOf(photo));
     if (content) saveAs(captionOf(photo.name), new Blob([content]));
