@@ -71,14 +71,14 @@ final class BackupCommand {
     Backup restored = new Backups(from).restore(new NodeDirectory(dir), id);
     report.print(
         restored,
-        ("Restored " + describe(restored) + ". Start the node to catch up. It votes once a node")
-            + " that was not restored vouches for it; if none is left, see 'backup confirm'.");
+        ("Restored " + describe(restored) + ". Start the node to catch up. It votes once voters")
+            + " that were not restored vouch for it; if too few are left, see 'backup confirm'.");
   }
 
   @Command(
       description = {
         "Say that the whole cluster was restored, so that its nodes may vote again.",
-        "Run it for any one restored node, and only if no node of the cluster is left anywhere."
+        "Run it for any one restored node, and only if every node that is left runs and is in reach."
       })
   void confirm(
       @Option(names = "--dir", required = true, paramLabel = "D", description = NODE_HELP) Path dir,
@@ -91,7 +91,7 @@ final class BackupCommand {
     String done = "This node may vote, and will vouch for the other restored nodes.";
     Output.note(
         switch (new Confirmation(new NodeDirectory(dir)).give(key)) {
-          case NEEDLESS -> "This node was not waiting for that, or another vouches for it.";
+          case NEEDLESS -> "This node was not waiting for that, or enough others vouch for it.";
           case SIGNED -> done;
           case UNSIGNED ->
               done + " If keys were rotated since the backups, run this with --operator-key too.";

@@ -132,19 +132,22 @@ final class MembershipCommands {
 
   @Command(
       name = "may-stop",
-      description = "Exit with 0 if no sync would wait while this node is stopped or rebooted.")
+      description = "Exit with 0 if no sync would wait while these nodes are stopped or rebooted.")
   static final class MayStop extends Signed {
-    @Mixin ClusterCommand.Node node;
+    @Mixin Nodes nodes;
 
     @Override
     void run(Operator operator) {
-      if (!operator.status().node(node.number).mayStop()) {
+      if (!operator.mayStop(nodes.numbers)) {
         throw new BlindrelayException(
-            ("node " + node.number + " is needed for a quorum, since another cannot ack. Syncs")
-                + " would wait until it is back and, if it is rebooted, until the other is too."
-                + " See 'cluster status'.");
+            nodes.numbers.size() > 1
+                ? nodes
+                    + " cannot all be spared: some partition would be left without a quorum that can ack. Ask about fewer, and see 'cluster status'."
+                : (nodes + " is needed for a quorum, since another cannot ack. Syncs")
+                    + " would wait until it is back and, if it is rebooted, until the other is too."
+                    + " See 'cluster status'.");
       }
-      Output.note("Node " + node.number + " may be stopped or rebooted now.");
+      Output.note("N" + nodes.toString().substring(1) + " may be stopped or rebooted now.");
     }
   }
 

@@ -32,6 +32,8 @@ class MembershipTest {
 
     shell.fails(Exit.FAILED, lost + "0", "no answer from node 1", "--accept-data-loss");
     shell.ok("blindrelay cluster up --dir c; blindrelay cluster may-stop --dir c --node 0");
+    shell.fails(
+        Exit.FAILED, "blindrelay cluster may-stop --dir c --node 0,1", "cannot all be spared");
     shell.ok("blindrelay cluster stop --dir c --node 0");
     shell.fails(Exit.FAILED, "blindrelay cluster may-stop --dir c --node 1", "needed for a quorum");
     shell.ok(lost + "0");

@@ -35,6 +35,15 @@ class ServerStartTest {
   }
 
   @Test
+  void bothUnitsCanWriteADataFolderOnAnotherDiskAndWaitForItsMount() {
+    for (String unit : new String[] {"blindrelay.service", "blindrelay-backup.service"}) {
+      assertThat(Checkout.ROOT.resolve("deploy").resolve(unit))
+          .content()
+          .contains("\nProtectSystem=full\n", "\nRequiresMountsFor=/var/lib/blindrelay/data");
+    }
+  }
+
+  @Test
   void theDailyBackupNeverGoesToTheNodesOwnDiskForWantOfAMount() {
     assertThat(Checkout.ROOT.resolve("deploy/blindrelay-backup.service"))
         .content()

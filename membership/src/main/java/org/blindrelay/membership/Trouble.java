@@ -36,6 +36,18 @@ public record Trouble(
         "");
   }
 
+  /**
+   * The nodes and the operator's folder have maps of two histories, so neither takes the other's.
+   */
+  public static Trouble otherHistory(ClusterMap map) {
+    return new Trouble(
+        true,
+        IntStream.range(0, map.partitions().size()).boxed().toList(),
+        "the nodes' map and this folder's do not continue each other, as after a restore, so what is shown here may be wrong",
+        "start every node, and run 'blindrelay backup confirm --operator-key FILE' on one host",
+        "");
+  }
+
   /** Explains every such partition, those that wait first. */
   public static List<Trouble> find(Charter charter, Census census) {
     Plan plan = Plan.of(charter.map());
@@ -143,9 +155,9 @@ public record Trouble(
       if (!restored.isEmpty()) {
         return of(
             name(restored)
-                + " came from a backup or lost its store, and no other node has vouched for the map",
-            "start any node that was not restored. Only if the whole cluster was lost, run"
-                + " 'blindrelay backup confirm' on one restored node's host",
+                + " came from a backup or lost its store, and too few voters have vouched for the map",
+            "start the voters that were not restored. Only if the whole cluster or most of its voters were"
+                + " lost, run 'blindrelay backup confirm' on one restored node's host",
             "");
       }
       if (!full.isEmpty()) {

@@ -39,9 +39,14 @@ final class CharterFile {
   private CharterFile() {}
 
   static Charter read(Path dir) {
-    Charter decided = read(dir, NAME);
+    Charter decided = readDecided(dir);
     Charter confirmed = Files.exists(dir.resolve(CONFIRMED)) ? read(dir, CONFIRMED) : decided;
     return confirmed.version() > decided.version() ? confirmed : decided;
+  }
+
+  /** Leaves out what the operator has confirmed, unless the node has gone on from that. */
+  static Charter readDecided(Path dir) {
+    return read(dir, NAME);
   }
 
   /** When the operator last confirmed a restore here, or zero. */

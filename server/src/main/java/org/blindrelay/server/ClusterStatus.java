@@ -78,10 +78,12 @@ public record ClusterStatus(
     }
   }
 
-  static ClusterStatus of(Path dir, Charter charter, Watch watch) {
+  /** Takes the version that the folder had before the survey, and the charter that it has now. */
+  static ClusterStatus of(Path dir, long asked, Charter charter, Watch watch) {
     ClusterMap map = charter.map();
     Census census = watch.census();
     Map<Integer, Note> replies = watch.replies();
+    boolean split = isSplit(asked, charter, watch);
     int[] held = new int[map.nodes().size()];
     int[] voting = new int[held.length];
     for (int partition = 0; partition < map.partitions().size(); partition++) {
@@ -140,7 +142,7 @@ public record ClusterStatus(
               entry.state() == ClusterMap.State.DRAINING
                   && loads[node] == 0
                   && Endangered.byRetiring(node, map, census),
-              mayStop(node, map, census),
+              !split && mayStop(List.of(node), map, census),
               condition.getLagMillis(),
               condition.getDiskFreeBytes(),
               condition.getDiskTotalBytes()));
@@ -150,6 +152,7 @@ public record ClusterStatus(
         && replies.values().stream().anyMatch(one -> one.getCondition().getAwaitsAdministrator())) {
       troubles = List.of(Trouble.awaitingAdministrator(map));
     }
+    troubles = split ? List.of(Trouble.otherHistory(map)) : troubles;
     return new ClusterStatus(
         (int) members.stream().filter(member -> member.state == State.SERVING).count(),
         members,
@@ -165,15 +168,28 @@ public record ClusterStatus(
         troubles);
   }
 
-  private static boolean mayStop(int node, ClusterMap map, Census census) {
+  /** A survey leaves both sides with the newer charter, unless that does not continue the older. */
+  private static boolean isSplit(long asked, Charter charter, Watch watch) {
+    List<Long> versions =
+        watch.replies().values().stream()
+            .filter(reply -> reply.hasCondition() && !reply.getCondition().getRestored())
+            .map(Note::getVersion)
+            .toList();
+    return !versions.isEmpty()
+        && versions.stream().allMatch(version -> version < asked || version > charter.version());
+  }
+
+  /** Whether every partition that any of them is in has a quorum of other nodes that can ack. */
+  static boolean mayStop(List<Integer> nodes, ClusterMap map, Census census) {
     return IntStream.range(0, map.partitions().size())
         .allMatch(
             partition -> {
               Quorums quorums = new Quorums(map, partition);
               List<Integer> members = quorums.members();
-              List<Integer> others = members.stream().filter(other -> other != node).toList();
+              List<Integer> others =
+                  members.stream().filter(other -> !nodes.contains(other)).toList();
               List<Integer> able = census.acking(others, partition, map);
-              return !members.contains(node)
+              return others.size() == members.size()
                   || quorums.canForm(slot -> able.contains(members.get(slot)));
             });
   }

@@ -12,6 +12,7 @@ import org.blindrelay.format.Signer;
 import org.blindrelay.membership.Census;
 import org.blindrelay.membership.Charter;
 import org.blindrelay.membership.Generation;
+import org.blindrelay.membership.Vouchers;
 import org.blindrelay.membership.link.Caller;
 import org.blindrelay.membership.link.Knowledge;
 import org.blindrelay.membership.steward.Watch;
@@ -19,14 +20,14 @@ import org.blindrelay.wire.control.Note;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The operator's word that the whole cluster was restored, so that no node is left to vouch for
- * this one. It begins a {@link Generation} from the newest charter that any running node has. The
- * node may be running or not, and will vouch for the others.
+ * The operator's word that the whole cluster was restored, or so much of it that too few are left
+ * to vouch for this one. It begins a {@link Generation} from the newest charter that any running
+ * node has. The node may be running or not, and will vouch for the others.
  */
 public final class Confirmation {
   /** What came of it. */
   public enum Outcome {
-    /** The node was not restored, or another vouches for it. */
+    /** The node was not restored, or enough others vouch for it. */
     NEEDLESS,
     /** Without the operator's key, so keys that were rotated since the backups still count. */
     UNSIGNED,
@@ -95,7 +96,9 @@ public final class Confirmation {
           "the cluster lives on, and has rotated this node's keys since its backup. The other"
               + (" replicas hold its data; run 'cluster replace --node " + self + "' instead"));
     }
-    boolean vouched = watch.replies().values().stream().anyMatch(Confirmation::vouches);
+    Map<Integer, Note> vouching = new TreeMap<>(watch.replies());
+    vouching.values().removeIf(reply -> !vouches(reply));
+    boolean vouched = Vouchers.suffice(newest, vouching.keySet());
     if (keyFile == null && !outdated && (vouched || !mark.isDue())) {
       return Outcome.NEEDLESS;
     }

@@ -62,7 +62,7 @@ final class Membership implements Steward.Host, AutoCloseable {
     this.mark = new RestoreMark(directory);
     if (mark.isSet()) {
       Log.warn(
-          "this node came from a backup or lost its store, and votes only once another vouches for"
+          "this node came from a backup or lost its store, and votes only once others vouch for"
               + " its map. If the whole cluster was lost, run 'blindrelay backup confirm'");
     }
   }
@@ -174,6 +174,11 @@ final class Membership implements Steward.Host, AutoCloseable {
     }
     takeConfirmed();
     return false;
+  }
+
+  @Override
+  public long restoredGeneration() {
+    return mark.generation();
   }
 
   @Override

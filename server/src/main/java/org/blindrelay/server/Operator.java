@@ -84,10 +84,18 @@ public final class Operator implements AutoCloseable {
 
   /** Asks every node, again if that brings new nodes or keys to light. */
   public ClusterStatus status() {
+    long asked = charter().version();
     Watch watch = nodes.survey();
     watch.replies().values().forEach(Operator::requireAccepted);
     census = watch.census();
-    return ClusterStatus.of(dir, charter(), watch);
+    return ClusterStatus.of(dir, asked, charter(), watch);
+  }
+
+  /** Whether no sync would wait while all these nodes are stopped together. */
+  public boolean mayStop(List<Integer> stopped) {
+    List<ClusterStatus.Member> members = stopped.stream().map(status()::node).toList();
+    return members.stream().allMatch(ClusterStatus.Member::mayStop)
+        && ClusterStatus.mayStop(stopped, charter().map(), census);
   }
 
   /** What the nodes said to the last call of {@link #status}. */

@@ -1,7 +1,10 @@
 package org.blindrelay.server;
 
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /**
  * A file that says that a node came from a backup or lost its store, and that nobody has vouched
@@ -9,13 +12,33 @@ import java.nio.file.Path;
  * the node's keys and map are as old as the backup too.
  */
 record RestoreMark(NodeDirectory node) {
+  private static final String TEXT =
+      "This node was restored from a backup, or lost its store. See docs/backup.md.\n";
+  private static final Pattern GENERATION = Pattern.compile("generation (\\d{1,18})\n");
+
   private Path file() {
     return node.path().resolve("restored");
   }
 
   void set() {
-    Disk.write(
-        file(), "This node was restored from a backup, or lost its store. See docs/backup.md.\n");
+    Disk.write(file(), TEXT);
+  }
+
+  /** That of the node's map at its first start with this mark. It may have learnt a later one. */
+  long generation() {
+    Matcher noted = GENERATION.matcher(text());
+    return noted.find()
+        ? Long.parseLong(noted.group(1))
+        : CharterFile.readDecided(node.path()).map().generation();
+  }
+
+  /** Empty if there is no mark. The operator may clear it at any moment. */
+  private String text() {
+    try {
+      return Files.readString(file());
+    } catch (IOException absent) {
+      return "";
+    }
   }
 
   boolean isSet() {
@@ -30,7 +53,7 @@ record RestoreMark(NodeDirectory node) {
   /** Call it before the store is opened, which makes an empty one if there is none. */
   void beforeStart() {
     if (isDue()) {
-      set();
+      Disk.write(file(), TEXT + "It came back in generation " + generation() + "\n");
     } else if (node.store().isEmpty() && !isUnproven()) {
       Disk.write(novice(), "This node began empty, and has yet to meet the cluster.\n");
     }

@@ -199,6 +199,46 @@ class RestoredClusterTest {
     assertThat(CharterFile.read(node(0).path()).map().generation()).isPositive();
   }
 
+  @Test
+  void aSurvivorThatIsNoVoterLeavesTheRestoredVotersToTheOperator() {
+    try (Operator operator = new Operator(dir)) {
+      Administration admin = new Administration(operator, line -> {}, PATIENCE);
+      String address = "127.0.0.1:" + (basePort + 3);
+      admin.add(List.of(new Host(address, address, "")), List.of());
+      admin.drain(List.of(3));
+      cluster.refresh();
+      cluster.start(3);
+    }
+    assertThat(Polling.until(PATIENCE, () -> !new RestoreMark(node(3)).isNovice())).isTrue();
+    FOUNDERS.forEach(node -> backups(node).create(node(node), 1, 0));
+    FOUNDERS.forEach(cluster::stop);
+    FOUNDERS.forEach(this::restore);
+    FOUNDERS.forEach(cluster::start);
+
+    await(
+        dir,
+        now -> now.nodes().stream().allMatch(Member::answers) && hasTrouble(now, "backup confirm"));
+    assertThat(new Confirmation(node(1)).give(null)).isEqualTo(Confirmation.Outcome.SIGNED);
+    await(dir, now -> now.serving() == 4 && now.canChangeMap());
+  }
+
+  @Test
+  void aFolderWithAnotherHistorySaysSoAndSparesNoNode() {
+    await(dir, now -> now.serving() == 3);
+    Path laptop = copyOfFolder("laptop");
+    Charter founded = CharterFile.read(dir);
+    rotate(List.of(0));
+    await(dir, now -> now.serving() == 3 && now.mapVersion() == 2);
+    ClusterMap lost = founded.map().edit().build().edit().build().edit().build();
+    CharterFile.publish(laptop, new Charter(lost, founded.voters(), 1, 0, List.of()));
+
+    ClusterStatus status = await(laptop, now -> hasTrouble(now, "start every node"));
+    assertThat(status.nodes()).noneMatch(Member::mayStop);
+
+    new Confirmation(node(1)).give(laptop.resolve("operator.key"));
+    await(laptop, now -> now.serving() == 3 && now.troubles().isEmpty());
+  }
+
   private static boolean hasTrouble(ClusterStatus status, String remedy) {
     return status.troubles().stream().anyMatch(each -> each.remedy().contains(remedy));
   }

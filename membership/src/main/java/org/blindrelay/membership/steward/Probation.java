@@ -8,11 +8,12 @@ import java.util.Set;
 import java.util.stream.IntStream;
 import org.blindrelay.format.ClusterMap;
 import org.blindrelay.membership.Charter;
+import org.blindrelay.membership.Vouchers;
 import org.blindrelay.membership.consensus.Voter;
 import org.blindrelay.wire.control.Note;
 
 /**
- * A restored node's search for one that vouches for its map. Nodes that were restored together
+ * A restored node's search for {@link Vouchers} for its map. Nodes that were restored together
  * agree on their old map, though the cluster may have gone on without them. Any other node of the
  * map refuses a caller that has left, and otherwise leaves it with a charter as new as its own.
  *
@@ -32,6 +33,7 @@ final class Probation {
   private final Steward.Host host;
   private final Runnable passed;
   private final Set<Integer> novices = new HashSet<>();
+  private final Set<Integer> vouching = new HashSet<>();
   private boolean over;
 
   Probation(int self, Voter.Surroundings world, Steward.Host host, Runnable passed) {
@@ -46,7 +48,8 @@ final class Probation {
   }
 
   /**
-   * Asks until a node vouches, or the operator does. A node that was not restored passes at once.
+   * Asks until enough nodes vouch, or the operator does. A node that was not restored passes at
+   * once.
    */
   void ask() {
     if (!host.isRestored()) {
@@ -61,6 +64,7 @@ final class Probation {
       askSome(
           IntStream.range(0, world.knowledge().map().nodes().size()).boxed().toList(),
           ASKED_AT_ONCE);
+      askSome(charter.voters(), charter.voters().size());
     } else {
       askSome(charter.voters(), 1);
       askSome(votes ? uncounted() : List.of(), COUNTED_AT_ONCE);
@@ -99,13 +103,21 @@ final class Probation {
     }
     if (!reply.getCondition().getNovice()) {
       host.settledIn();
-      pass();
+      vouching.add(node);
+      if (isNewlyConfirmed(known) || Vouchers.suffice(world.knowledge().charter(), vouching)) {
+        pass();
+      }
     } else {
       novices.add(node);
       if (over && uncounted().isEmpty()) {
         host.settledIn();
       }
     }
+  }
+
+  /** One node begins a generation, so it alone must get the voters going. */
+  private boolean isNewlyConfirmed(ClusterMap map) {
+    return map.version() == map.generation() && map.generation() > host.restoredGeneration();
   }
 
   private void pass() {

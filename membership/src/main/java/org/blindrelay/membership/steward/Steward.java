@@ -39,6 +39,9 @@ public final class Steward implements Callee.Service {
     /** Whether the node came from a backup or lost its store, and nobody has vouched for it. */
     boolean isRestored();
 
+    /** The generation of the map that a restored node came back with. */
+    long restoredGeneration();
+
     /** Whether the node has never had a store before, and so may be an old one's bare keys. */
     boolean isNovice();
 

@@ -2,12 +2,14 @@ package org.blindrelay.membership.steward;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import org.blindrelay.membership.Charter;
+import org.blindrelay.membership.Generation;
 import org.blindrelay.membership.Maps;
 import org.blindrelay.membership.TestLoop;
 import org.blindrelay.membership.consensus.Voter;
@@ -17,8 +19,10 @@ import org.blindrelay.wire.control.Condition;
 import org.blindrelay.wire.control.Keys;
 import org.blindrelay.wire.control.Note;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** A node whose folder never had a store, among others that answer as they are told to. */
+/** A node that was restored or never had a store, among others that answer as they are told to. */
 class ProbationTest implements Steward.Host {
   private static final Condition NOVICE = Condition.newBuilder().setNovice(true).build();
   private static final Condition RESTORED = Condition.newBuilder().setRestored(true).build();
@@ -28,6 +32,8 @@ class ProbationTest implements Steward.Host {
   private final Map<Integer, Condition> running = new HashMap<>();
   private final List<Integer> asked = new ArrayList<>();
   private boolean novice = true;
+  private boolean restored;
+  private long restoredGeneration;
 
   @Test
   void anotherNoviceDoesNotMakeItFitToVouchForABackup() {
@@ -70,6 +76,47 @@ class ProbationTest implements Steward.Host {
     assertThat(novice).isFalse();
   }
 
+  @Test
+  void aRestoredNodeWaitsForAMajorityOfFiveVoters() {
+    restored = true;
+    List.of(3, 4, 5, 6).forEach(node -> running.put(node, SETTLED));
+    running.put(1, RESTORED);
+    running.put(2, NOVICE);
+    start(Maps.ring(7, 7), 0);
+    loop.run(10_000);
+    assertThat(restored).isTrue();
+
+    running.put(2, SETTLED);
+    loop.run(1000);
+    assertThat(restored).isFalse();
+  }
+
+  @Test
+  void oneOfThreeVotersIsEnoughButNoOtherNodeIs() {
+    restored = true;
+    running.put(3, SETTLED);
+    start(Maps.ring(4, 4), 0);
+    loop.run(10_000);
+    assertThat(restored).isTrue();
+
+    running.put(2, SETTLED);
+    loop.run(1000);
+    assertThat(restored).isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void anyNodeVouchesForAGenerationThatBeganSinceTheBackup(boolean since) {
+    Charter first =
+        new Generation(Maps.ring(7, 7), 6, Instant.parse("2026-01-01T00:00:00Z")).build();
+    restored = true;
+    restoredGeneration = since ? 0 : first.version();
+    running.put(6, SETTLED);
+    start(first, 0);
+    loop.run(10_000);
+    assertThat(restored).isEqualTo(!since);
+  }
+
   private void start(Charter charter, int self) {
     Calls calls =
         (node, request, timeout, reply) -> {
@@ -96,11 +143,18 @@ class ProbationTest implements Steward.Host {
 
   @Override
   public boolean isRestored() {
-    return false;
+    return restored;
   }
 
   @Override
-  public void vouchedFor(long version) {}
+  public long restoredGeneration() {
+    return restoredGeneration;
+  }
+
+  @Override
+  public void vouchedFor(long version) {
+    restored = false;
+  }
 
   @Override
   public Condition.Builder condition(boolean withLag) {
