@@ -23,6 +23,6 @@ One node begins a generation, so any node may vouch for one that is newer than t
 
 **Left.** A never-started folder still becomes fit to vouch on one node's word ([ops-13](bug-ops-13-unstarted-folders-vouch-for-a-backup.md)), and then counts if it is a voter.
 
-**Tests.** `ProbationTest`, and in `RestoredClusterTest` `aSurvivorThatIsNoVoterLeavesTheRestoredVotersToTheOperator` and `aFolderWithAnotherHistorySaysSoAndSparesNoNode`.
+**Tests.** `ProbationTest`, and in `RestoredClusterTest` `aSurvivorThatIsNoVoterLeavesTheRestoredVotersToTheOperator` and `aFolderWithAnotherHistorySaysSoAndSparesNoNode`. I saw them fail with the fix taken out.
 
 **The tester's script was changed.** It required the restored nodes to serve with no operator. It now runs `backup confirm` if they wait. Its verdict is unchanged.
