@@ -42,7 +42,7 @@ final class Writes {
   /** Keeps the reply within a frame. The uploader hears of the rest when it tries again. */
   private static final int MAX_REPORTED_IDS = 12_000;
 
-  private static final int MAX_UNREADABLE_IDS = 4096;
+  private static final int MAX_EXPLAINED_IDS = 4096;
 
   private final Replica replica;
   private final Holdings holdings;
@@ -57,6 +57,7 @@ final class Writes {
   private final Set<Hash> missingItems = new LinkedHashSet<>();
   private final Set<Hash> missingParts = new LinkedHashSet<>();
   private final Set<Hash> unreadableItems = new LinkedHashSet<>();
+  private final Set<Hash> absentParts = new LinkedHashSet<>();
   private final Stored.Builder stored = Stored.newBuilder();
   private long lastPosition;
   private @Nullable Refused refused;
@@ -97,7 +98,8 @@ final class Writes {
     }
     stored.addAllIncarnations(replica.incarnations());
     stored.setMissingItems(reported(missingItems)).setMissingParts(reported(missingParts));
-    stored.setUnreadableItems(reported(unreadableItems, MAX_UNREADABLE_IDS));
+    stored.setUnreadableItems(reported(unreadableItems, MAX_EXPLAINED_IDS));
+    stored.setAbsentParts(reported(absentParts, MAX_EXPLAINED_IDS));
     if (!held.isEmpty() && isOrWasMember()) {
       stored.setEpochsWithoutSheets(Wire.bytes(replica.sheets.epochsWithout(space)));
     }
@@ -167,6 +169,9 @@ final class Writes {
     for (Hash id : Wire.hashes(put.getOfferedParts())) {
       if (!space.holdsPart(id)) {
         missingParts.add(id);
+        if (isAbsent(id)) {
+          absentParts.add(id);
+        }
       }
     }
   }
@@ -180,10 +185,21 @@ final class Writes {
     }
   }
 
+  /** Whether a missing part was never here or is given up. Any other may yet be read or mended. */
+  private boolean isAbsent(Hash part) {
+    return !space.isDamaged(part) || space.isGivenUp(part);
+  }
+
   private void noteIfUnreadable(Hash item) {
-    if (space.knows(item)) {
+    if (space.knows(item) && !isHeldWithPartsGivenUp(item)) {
       unreadableItems.add(item);
     }
+  }
+
+  private boolean isHeldWithPartsGivenUp(Hash id) {
+    Item item = space.holds(id) ? holdings.item(space.id(), space.position(id)) : null;
+    List<Hash> missing = item == null ? List.of() : holdings.missingParts(item);
+    return !missing.isEmpty() && missing.stream().allMatch(space::isGivenUp);
   }
 
   /** Adds a stored item to the receipt, unless one of its parts has been lost since. */
@@ -228,16 +244,25 @@ final class Writes {
     return !missing.isEmpty();
   }
 
+  /** A bundle that has a place here was once stored whole, but for what is given up already. */
   private boolean comesWithoutParts(Item item) {
-    return item instanceof Bundle && withoutParts.contains(item.id()) && isOrWasMember();
+    return item instanceof Bundle
+        && withoutParts.contains(item.id())
+        && isOrWasMember()
+        && holdings.missingParts(item).stream()
+            .allMatch(space.knows(item.id()) ? space::isGivenUp : this::isAbsent);
   }
 
   /** They stay marked, so that a peer or a device that has them still supplies them. */
   private void giveUpParts(Item item) {
     if (comesWithoutParts(item)) {
-      holdings.access(space.id()).check(item, holdings.verifier());
-      holdings.missingParts(item).forEach(space::markPartGivenUp);
+      markParts(item, space::markPartGivenUp);
     }
+  }
+
+  private void markParts(Item item, Consumer<Hash> mark) {
+    holdings.access(space.id()).check(item, holdings.verifier());
+    holdings.missingParts(item).forEach(mark);
   }
 
   private void takePart(Part part) {
@@ -265,7 +290,10 @@ final class Writes {
     Verified verified = holdings.verifier().verify(item);
     noteIfUnreadable(item.id());
     List<Hash> needs = holdings.missingNeeds(item);
-    if (lacksParts(item) || !needs.isEmpty()) {
+    // A damaged bundle is mended even so, for what builds on it. It gets no receipt until whole.
+    boolean mends = item instanceof Bundle && space.knows(item.id());
+    boolean lacksParts = lacksParts(item);
+    if ((lacksParts && !mends) || !needs.isEmpty()) {
       missingItems.add(item.id());
       missingItems.addAll(needs);
       replica.pullNow(space.id());
@@ -275,11 +303,14 @@ final class Writes {
         item.encoded(),
         () -> {
           giveUpParts(item);
+          if (lacksParts) {
+            markParts(item, space::markPartDamaged);
+          }
           holdings.admit(verified, new Batch());
         });
     noteArrival(item);
     stored.addAdded(index);
-    if (!addToReceipt(item.id(), space.position(item.id()))) {
+    if (lacksParts || !addToReceipt(item.id(), space.position(item.id()))) {
       missingItems.add(item.id());
     }
   }

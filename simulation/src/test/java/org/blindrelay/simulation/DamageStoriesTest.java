@@ -15,6 +15,7 @@ import org.blindrelay.client.SyncResult;
 import org.blindrelay.format.Bundle;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.Item;
+import org.blindrelay.format.Part;
 import org.blindrelay.format.PublicKey;
 import org.blindrelay.reconcile.Holdings;
 import org.blindrelay.reconcile.Wire;
@@ -24,6 +25,7 @@ import org.blindrelay.simulation.machine.Program;
 import org.blindrelay.store.Batch;
 import org.blindrelay.store.Cursor;
 import org.blindrelay.store.Engine;
+import org.blindrelay.store.SpaceStore;
 import org.blindrelay.store.Store;
 import org.blindrelay.wire.Frame;
 import org.junit.jupiter.api.Test;
@@ -243,6 +245,120 @@ class DamageStoriesTest {
     quay.upToDate(quay.anna);
     quay.scheduler.sleep(8 * SECOND);
     assertThat(quay.world.servers).allMatch(server -> server.disk().holdsIntact(chunk));
+  }
+
+  /** Returns the bodies of a saved photo and, last, of its bundle, which is all that Ben has. */
+  private List<ByteString> photoThatBenLeftOut() {
+    List<ByteString> bodies = saved(this::photograph);
+    core(quay.ben).following().coverage().setMetered(true);
+    quay.upToDate(quay.ben);
+    return bodies;
+  }
+
+  private Item bundleWithThePhoto() {
+    List<Item> items = Quay.inOrder(quay.anna, space);
+    return items.get(items.size() - 1);
+  }
+
+  /** Restarts a node, which has then tried to read the photo and its bundle, as a scrub does. */
+  private void failToRead(Server server, List<ByteString> bodies) {
+    server.kill(quay.scheduler.now() + SECOND);
+    bodies.forEach(body -> server.disk().rot(body, FAILS_CHECKSUM));
+    Engine engine = server.disk().open(new Program(quay.scheduler, "bench", 1));
+    SpaceStore stored = new Store(engine, 0).space(space);
+    Item bundle = bundleWithThePhoto();
+    assertThat(stored.body(bundle.id())).isNull();
+    for (Hash part : core(quay.anna).holdings().reachableParts(bundle)) {
+      assertThat(stored.part(part)).isNull();
+    }
+    engine.sync();
+  }
+
+  private void assertThatThePhotoIsAwaited() {
+    assertThat(quay.sync(quay.admin).upToDate()).isFalse();
+    assertThat(quay.sync(quay.ben).warnings()).noneMatch(one -> one.contains("has lost"));
+    assertThat(quay.sync(quay.admin).upToDate()).isFalse();
+  }
+
+  private void assertThatThePhotoComes(List<ByteString> bodies) {
+    quay.scheduler.sleep(30 * SECOND);
+    quay.upToDate(quay.ben);
+    quay.upToDate(quay.admin);
+    assertThat(quay.admin.image().disk().bodies()).containsAll(bodies);
+  }
+
+  @Test
+  void aPhotoThatNoReplicaCanReadJustNowIsNotGivenUpAndLaterWorkIsSaved() {
+    List<ByteString> bodies = photoThatBenLeftOut();
+    quay.world.servers.forEach(server -> failToRead(server, bodies));
+    quay.awaitVoting();
+    document(quay.ben, quay.anna.name).edit(edit -> edit.set("/hull", "cracked"));
+
+    assertThatThePhotoIsAwaited();
+    assertThat(document(quay.admin, quay.anna.name).read().has("hull")).isTrue();
+    document(quay.admin, quay.anna.name).edit(edit -> edit.set("/keel", "sound"));
+    List.of(quay.admin, quay.ben).forEach(quay::sync);
+    assertThat(document(quay.ben, quay.anna.name).read().has("keel")).isTrue();
+
+    bodies.forEach(body -> disks.forEach(disk -> disk.recover(body)));
+    assertThatThePhotoComes(bodies);
+  }
+
+  /** One replica cannot read the bundle either, so the third never learns what it names. */
+  @Test
+  void aPhotoThatOnlyAStoppedReplicaCanReadIsNotGivenUp() {
+    List<Server> servers = quay.world.servers;
+    servers.get(2).kill(Long.MAX_VALUE);
+    List<ByteString> bodies = photoThatBenLeftOut();
+    servers.get(1).kill(Long.MAX_VALUE);
+    failToRead(servers.get(0), bodies);
+    servers.get(2).restartNow();
+    quay.scheduler.sleep(20 * SECOND);
+
+    assertThatThePhotoIsAwaited();
+    assertThat(quay.sync(quay.ben).problems().toString()).contains("cannot read the attachment");
+
+    servers.get(1).restartNow();
+    assertThatThePhotoComes(bodies);
+  }
+
+  @Test
+  void noUploadersWordMakesAReplicaGiveUpAPhotoThatItOnceStored() {
+    List<ByteString> bodies = photoThatBenLeftOut();
+    quay.world.servers.forEach(server -> failToRead(server, bodies));
+    quay.awaitVoting();
+    ByteString bundle = Wire.bytes(bundleWithThePhoto().id());
+    quay.world.network.tap(
+        (from, frame) ->
+            List.of(
+                frame.hasPut()
+                    ? frame.toBuilder()
+                        .setPut(frame.getPut().toBuilder().setWithoutParts(bundle))
+                        .build()
+                    : frame));
+
+    assertThatThePhotoIsAwaited();
+  }
+
+  /** The second has begun to download it, and so brings the list of its chunks. */
+  @Test
+  void aPhotoThatWasGivenUpHoldsUpNoOtherMeteredDevice() {
+    quay.scheduler.sleep(4 * SECOND);
+    Runnable restore = quay.backUp();
+    saved(() -> quay.attach(quay.anna, space, 1_200_000));
+    for (Tablet tablet : List.of(quay.ben, quay.admin)) {
+      core(tablet).following().coverage().setMetered(true);
+      quay.upToDate(tablet);
+    }
+    Hash root = bundleWithThePhoto().parts().get(0);
+    Part list = Part.decode(core(quay.anna).holdings().store().space(space).part(root));
+    assertThat(list.children()).isNotEmpty();
+    core(quay.admin).run(() -> core(quay.admin).holdings().store().space(space).addPart(list));
+    restore.run();
+
+    quay.upToDate(quay.ben);
+    quay.upToDate(quay.admin);
+    quay.upToDate(quay.ben);
   }
 
   /** Version 0.2.0 could store a bundle after its followers, or without its chunks. */

@@ -373,7 +373,10 @@ public final class SpaceStore {
   public void addPart(Part part, @Nullable PublicKey payer) {
     boolean mends = isDamaged(part.id());
     if (mends && partChildren(part.id()) == null) {
-      part.children().stream().filter(child -> !holdsPart(child)).forEach(this::markPartDamaged);
+      byte kind = isGivenUp(part.id()) ? GIVEN_UP_PART : DAMAGED_PART;
+      part.children().stream()
+          .filter(child -> !holdsPart(child) && !isDamaged(child))
+          .forEach(child -> writeDamaged(numbered(new Batch()), child, kind));
     }
     Batch batch = numbered(new Batch());
     byte[] key = key(Row.PART, part.id());

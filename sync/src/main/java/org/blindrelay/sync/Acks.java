@@ -40,6 +40,7 @@ final class Acks {
   private final Set<Hash> withheldOnce = new HashSet<>();
   private final Set<Hash> neverSent = new HashSet<>();
   private final Map<Hash, Integer> absentAttachments = new HashMap<>();
+  private final Set<Hash> sentToMend = new HashSet<>();
   private final Set<Hash> warnedSpaces = new LinkedHashSet<>();
   private final Set<Hash> unreadableSpaces = new HashSet<>();
   private final Set<Hash> reportedOfFreed = new HashSet<>();
@@ -185,6 +186,11 @@ final class Acks {
               + " that has it syncs");
     }
     return times >= 2;
+  }
+
+  /** Whether to send a bundle that cannot be acked. Only once, since that ends the pass early. */
+  boolean takeTurnToMend(Hash bundle) {
+    return sentToMend.add(bundle);
   }
 
   private void warn(String warning) {

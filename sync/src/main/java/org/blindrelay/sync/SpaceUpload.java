@@ -60,8 +60,11 @@ final class SpaceUpload {
   private final Deque<Put.Builder> offers = new ArrayDeque<>();
   private final Set<Hash> lacked = new LinkedHashSet<>();
 
-  /** The parts that each replica has said that it lacks, when all were asked. */
-  private final Map<Vote, Set<Hash>> absentParts = new LinkedHashMap<>();
+  /** The items and parts that each replica has no copy of, sound or not, when all were asked. */
+  private final Map<Vote, Set<Hash>> noCopies = new LinkedHashMap<>();
+
+  /** The items that some replica has, but cannot read with all they need. */
+  private final Set<Hash> unreadable = new HashSet<>();
 
   private final Set<Hash> withoutParts = new HashSet<>();
   private final List<Sent> open = new ArrayList<>();
@@ -179,14 +182,13 @@ final class SpaceUpload {
       if (item instanceof Bundle
           && holdings.missingParts(item).stream().anyMatch(lacked::contains)
           && !givesUpParts(item)) {
-        boolean damaged =
-            holdings.missingParts(item).stream().anyMatch(holdings.store().space(space)::isDamaged);
-        refusals.add(
-            ("neither they nor this device have the attachment of item " + entry.id())
-                + (damaged
-                    ? ", as it is damaged" + Repairs.OR_SALVAGE
-                    : "; a device that has it must sync"));
-      } else if (item != null) {
+        refusals.add(whyItsAttachmentIsAwaited(item));
+        // One that mends a damaged copy gets no receipt, but what builds on it then can.
+        if (!unreadable.contains(item.id()) || !upload.acks.takeTurnToMend(item.id())) {
+          continue;
+        }
+      }
+      if (item != null) {
         List<Hash> parts = holdings.reachableParts(item);
         parts.removeIf(part -> !(everything || lacked.contains(part)) || !plannedParts.add(part));
         plan.add(item, parts);
@@ -202,15 +204,29 @@ final class SpaceUpload {
     release();
   }
 
+  private String whyItsAttachmentIsAwaited(Item bundle) {
+    String what = "the attachment of item " + bundle.id();
+    String nobodyHasIt = "neither they nor this device have " + what;
+    if (holdings.missingParts(bundle).stream().anyMatch(holdings.store().space(space)::isDamaged)) {
+      return nobodyHasIt + ", as it is damaged" + Repairs.OR_SALVAGE;
+    }
+    return unreadable.contains(bundle.id())
+        ? "they cannot read " + what + " just now; try again, or sync a device that has it"
+        : nobodyHasIt + "; a device that has it must sync";
+  }
+
   /**
    * An attachment that a quorum lacks, and that this device never had, must not keep the work that
-   * builds on its bundle from being saved. One that is only damaged here may yet be read.
+   * builds on its bundle from being saved. One that is only damaged, here or there, may yet be
+   * read. A replica that cannot read the bundle has no say, as it may not know what that names.
    */
   private boolean givesUpParts(Item bundle) {
     List<Hash> absent = holdings.missingParts(bundle);
     SpaceStore stored = holdings.store().space(space);
+    Map<Vote, Set<Hash>> witnesses = new LinkedHashMap<>(noCopies);
+    witnesses.values().removeIf(ids -> !ids.contains(bundle.id()));
     if (absent.stream().anyMatch(stored::isDamaged)
-        || absent.stream().noneMatch(part -> quorums.lack(absentParts, part))
+        || absent.stream().noneMatch(part -> quorums.lack(witnesses, part))
         || !upload.acks.givesUpAttachment(space, bundle.id())) {
       return false;
     }
@@ -384,11 +400,7 @@ final class SpaceUpload {
       } else {
         noteAbsent(vote, isOffer ? missing : at(stored.getAddedList()), stored);
       }
-      List<Hash> missingParts = Wire.hashes(stored.getMissingParts());
-      if (isOffer && !isQuery && !missingParts.isEmpty()) {
-        absentParts.computeIfAbsent(vote, unused -> new HashSet<>()).addAll(missingParts);
-      }
-      missing.addAll(missingParts);
+      missing.addAll(Wire.hashes(stored.getMissingParts()));
       lacked.addAll(missing);
       if (!isOffer && !missing.isEmpty()) {
         refusals.add("node " + node + " lacks what an item needs");
@@ -425,8 +437,15 @@ final class SpaceUpload {
     private void noteAbsent(Vote vote, List<Hash> absent, Stored reply) {
       absences.put(vote, new HashSet<>(absent));
       Set<Hash> neverHeardOf = new HashSet<>(absent);
-      Wire.hashes(reply.getUnreadableItems()).forEach(neverHeardOf::remove);
+      List<Hash> notRead = Wire.hashes(reply.getUnreadableItems());
+      notRead.forEach(neverHeardOf::remove);
       unknown.put(vote, neverHeardOf);
+      if (isOffer) {
+        unreadable.addAll(notRead);
+        Set<Hash> ids = noCopies.computeIfAbsent(vote, unused -> new HashSet<>());
+        ids.addAll(neverHeardOf);
+        ids.addAll(Wire.hashes(reply.getAbsentParts()));
+      }
       for (Hash id : absent) {
         Entry entry = unacked.get(id);
         if (entry != null && wasSaved(entry) && quorums.lack(absences, id)) {
