@@ -11,4 +11,4 @@ still found, and can overwrite another. So a row whose two keys differ keeps the
 
 **Cost.** The check reads each row's page, and searches twice for it.
 
-**Test.** `MisledSearchTest.inEitherCopyOfTheKeyOfABody` flips each copy of each body's key.
+**Test.** `MisledSearchTest.inEitherCopyOfTheKeyOfABody` flips each copy of each body's key. I saw it fail without the fix.

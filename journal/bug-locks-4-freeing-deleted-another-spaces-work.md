@@ -9,4 +9,4 @@ Status: fixed.
 **Fix.** Such a scan now stops, as in [locks-2](bug-locks-2-a-rotten-mirror-hung-reads.md). That alone would still delete the rotten row, which a salvage can bring back.
 So the sweep first checks every key, as in [locks-5](bug-locks-5-tidying-destroyed-hidden-photos.md), which has the cost.
 
-**Test.** `MisledSearchTest.inEitherCopyOfTheKeyOfABody` erases the spaces on both sides of the one with unsent work.
+**Test.** `MisledSearchTest.inEitherCopyOfTheKeyOfABody` erases the spaces on both sides of the one with unsent work. I saw it fail without the fix.

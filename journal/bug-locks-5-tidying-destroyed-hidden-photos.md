@@ -13,4 +13,4 @@ The tester's script took any refusal for a failure of the rig. It now accepts on
 
 **Cost.** Freeing and erasing read every key up to twice, and a change of passphrase three times. A device with a rotten key frees and erases nothing until it is salvaged, even if a removal asks for it.
 
-**Tests.** `MisledSearchTest`. Without the fix it never ended, since the change of passphrase spun.
+**Tests.** `MisledSearchTest`. Without the fix its change of passphrase never ended, and its other cases failed. `inTheKeyOfAMirror` lost the photo.

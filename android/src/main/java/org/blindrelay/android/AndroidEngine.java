@@ -22,6 +22,7 @@ import org.blindrelay.store.DamagedException;
 import org.blindrelay.store.DiskRoom;
 import org.blindrelay.store.DisputedRow;
 import org.blindrelay.store.Engine;
+import org.blindrelay.store.KeyOrder;
 import org.blindrelay.store.Keys;
 import org.blindrelay.store.StoreException;
 import org.blindrelay.store.UnknownOutcomeException;
@@ -132,6 +133,10 @@ final class AndroidEngine implements Engine {
     use(
         database -> {
           for (Batch.Write write : batch.writes()) {
+            if (write.table() != Table.INDEX && isDisputed(database, write)) {
+              rollback();
+              throw new StoreException(KeyOrder.DAMAGED);
+            }
             String table = nameOf(write.table());
             byte[] value = write.value();
             if (value == null) {
@@ -142,6 +147,12 @@ final class AndroidEngine implements Engine {
           }
           return true;
         });
+  }
+
+  private static boolean isDisputed(Connection database, Batch.Write write) {
+    try (Cursor row = database.query(SqliteSchema.disputedAtKey(write.table()), write.key())) {
+      return row.moveToFirst();
+    }
   }
 
   @Override

@@ -97,6 +97,8 @@ public class AndroidTest {
     try (Engine engine = android.openStore(path("a.db"), true)) {
       assertThat(engine.isInOrder(BODIES)).isFalse();
       assertThat(engine.disputed(BODIES)).hasSize(1);
+      Batch overwrite = new Batch().put(BODIES, "c key".getBytes(ISO_8859_1), key);
+      assertThatThrownBy(() -> engine.write(overwrite)).hasMessageContaining("device salvage");
 
       engine.reindex(BODIES);
 

@@ -10,7 +10,7 @@ import java.util.function.Predicate;
  * leaves no sign, so whoever destroys data on a search's word calls {@link #require} before.
  */
 public final class KeyOrder extends ForwardingEngine {
-  static final String DAMAGED =
+  public static final String DAMAGED =
       "A row of this device's store is damaged. Run 'device salvage' to keep all that can still"
           + " be read.";
 

@@ -15,6 +15,7 @@ import org.blindrelay.store.DamagedException;
 import org.blindrelay.store.DiskRoom;
 import org.blindrelay.store.DisputedRow;
 import org.blindrelay.store.Engine;
+import org.blindrelay.store.KeyOrder;
 import org.blindrelay.store.StoreException;
 import org.blindrelay.store.UnknownOutcomeException;
 import org.jspecify.annotations.Nullable;
@@ -121,6 +122,10 @@ public final class SqliteEngine implements Engine {
       }
       for (Batch.Write write : batch.writes()) {
         TableStatements table = statements(write.table());
+        if (write.table() != Table.INDEX && table.isDisputed(write.key())) {
+          rollback();
+          throw new StoreException(KeyOrder.DAMAGED);
+        }
         byte[] value = write.value();
         PreparedStatement update = value == null ? table.delete() : table.put();
         update.setBytes(1, write.key());

@@ -103,9 +103,18 @@ public final class SqliteSchema {
     return "SELECT own.rowid, tree.k, own.k" + (values ? ", own.v" : "") + fromDisputed(table);
   }
 
+  /** Selects a row if a write to the key would hit such a one, which may be another key's. */
+  public static String disputedAtKey(Table table) {
+    return "SELECT 1" + fromDisputed(table, "tree.k = ?1 AND +tree.k = ?1");
+  }
+
   private static String fromDisputed(Table table) {
+    return fromDisputed(table, "tree.k >= x''");
+  }
+
+  private static String fromDisputed(Table table, String search) {
     return (" FROM " + nameOf(table) + " tree CROSS JOIN " + nameOf(table) + " own NOT INDEXED")
-        + " ON own.rowid = tree.rowid WHERE tree.k >= x'' AND +own.k != +tree.k";
+        + (" ON own.rowid = tree.rowid WHERE " + search + " AND +own.k != +tree.k");
   }
 
   /** Copies a table in one transaction. REINDEX would fail on a key that was written twice. */

@@ -2,6 +2,7 @@ package org.blindrelay.store.sqlite;
 
 import java.sql.Connection;
 import java.sql.PreparedStatement;
+import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -13,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 /** One table's statements, each prepared when first needed. */
 final class TableStatements {
   private final Connection connection;
+  private final Table table;
   private final String name;
   private final List<PreparedStatement> all = new ArrayList<>();
 
@@ -22,9 +24,11 @@ final class TableStatements {
   private @Nullable PreparedStatement get;
   private @Nullable PreparedStatement put;
   private @Nullable PreparedStatement delete;
+  private @Nullable PreparedStatement disputed;
 
   TableStatements(Connection connection, Table table) {
     this.connection = connection;
+    this.table = table;
     this.name = SqliteSchema.nameOf(table);
   }
 
@@ -49,6 +53,16 @@ final class TableStatements {
       delete = prepare("DELETE FROM " + name + SqliteSchema.WHERE_KEY);
     }
     return delete;
+  }
+
+  boolean isDisputed(byte[] key) throws SQLException {
+    if (disputed == null) {
+      disputed = prepare(SqliteSchema.disputedAtKey(table));
+    }
+    disputed.setBytes(1, key);
+    try (ResultSet row = disputed.executeQuery()) {
+      return row.next();
+    }
   }
 
   PreparedStatement borrowScan() throws SQLException {

@@ -78,6 +78,23 @@ public class SqliteEngineTest extends EngineContract {
   }
 
   @Test
+  void aWriteToTheKeyThatAnotherHasRottedIntoLeavesThatRowAlone() throws IOException {
+    byte[] rotten = key((ABC + 6) ^ (2 << 24));
+    for (Engine.Table table : List.of(BODIES, Engine.Table.PRIVATE)) {
+      try (Engine engine = withARottenKey(table, 6)) {
+        Batch put = new Batch().put(table, key(1), key(1)).put(table, rotten, key(60));
+        for (Batch batch : List.of(put, new Batch().delete(table, rotten))) {
+          assertThatThrownBy(() -> engine.write(batch)).hasMessageContaining("device salvage");
+        }
+
+        engine.reindex(table);
+        assertThat(engine.get(table, key(ABC + 6))).isEqualTo(key(6));
+        assertThat(engine.get(table, key(1))).isNull();
+      }
+    }
+  }
+
+  @Test
   void aScanThatARottenKeyHasMisledGivesNoRowFromBeforeItsStart() throws IOException {
     for (Engine.Table table : Engine.Table.values()) {
       try (Engine engine = new MirroredEngine(withARottenKey(table, 3))) {
