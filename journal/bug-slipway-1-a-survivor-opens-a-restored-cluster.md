@@ -7,7 +7,8 @@ backups. No administrator was asked for, and the revoked tablet read a new repor
 
 **Cause.** A restored node became sure of its list on the word of one sure node. "Sure" says only that a node has lost nothing, and not that it was among those that acked.
 
-**Fix.** A node also says whether it has *lapsed*: it has no lease, and has not just recovered its list. One such node counts only as one kept list, of which two are needed.
+**Fix.** A node also says whether it is *fresh*: it has a lease, or has just recovered its list. Any other counts only as one kept list, of which a quorum is needed.
+[capstan-1](bug-capstan-1-two-survivors-of-a-move.md) and [capstan-2](bug-capstan-2-a-survivor-of-an-earlier-release.md) were gaps in my first form of this.
 
 **A wrong guess.** The proposal was to count every sure node so. But an administrator's sync makes just one node sure, and the others follow on its word; they would have waited for ever.
 

@@ -8,4 +8,4 @@ The tester of the app's newest fixes found it. It came with the fix of [galley-1
 
 **Fix.** A row that has gone is then looked for by its id, or its whole content, if just one row had that before and just one has it now.
 
-**Test.** The second half of [tiller-7](bug-tiller-7-typing-goes-into-a-twin.md)'s, which I saw fail only at its first half. The tester's script failed, and passes.
+**Test.** The second half of [tiller-7](bug-tiller-7-typing-goes-into-a-twin.md)'s, which I saw fail without the fix.

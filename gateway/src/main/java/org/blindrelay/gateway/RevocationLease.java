@@ -6,7 +6,6 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.IntPredicate;
@@ -44,7 +43,7 @@ final class RevocationLease {
   private static final int RETRY_MILLIS = 100;
 
   /** This node has all that another had at some moment after it asked. */
-  private record Answer(long askedAt, Doubt doubt, boolean isLapsed) {}
+  private record Answer(long askedAt, Revocations word) {}
 
   private final int self;
   private final Loop loop;
@@ -138,7 +137,7 @@ final class RevocationLease {
   /** The node's list is the same as this one's. Under a newer map it may be in no quorum. */
   void answered(int node, long askedAt, Revocations word, long mapVersion) {
     if (mapVersion <= maps.current().version()) {
-      answers.put(node, new Answer(askedAt, word.getDoubt(), word.getLapsed()));
+      answers.put(node, new Answer(askedAt, word));
       if (askedAt > renewedAt) {
         judge();
       }
@@ -174,37 +173,51 @@ final class RevocationLease {
 
   private long sureAt(int node) {
     Answer answer = answerOf(node);
-    return answer != null && answer.doubt == Doubt.SURE ? answer.askedAt : Long.MIN_VALUE;
+    return answer != null && answer.word.getDoubt() == Doubt.SURE ? answer.askedAt : Long.MIN_VALUE;
   }
 
   private @Nullable Answer answerOf(int node) {
-    return node == self
-        ? new Answer(loop.nowMillis(), known.doubt(), known.isLapsed())
-        : answers.get(node);
+    return node == self ? new Answer(loop.nowMillis(), known.word()) : answers.get(node);
   }
 
   private void recover(ClusterMap map, Quorums partition) {
     List<Integer> members = present(map, partition);
-    List<Answer> given = members.stream().map(this::answerOf).filter(Objects::nonNull).toList();
+    Map<Integer, Revocations> words = new HashMap<>();
+    for (int node : members) {
+      Answer answer = answerOf(node);
+      if (answer != null) {
+        words.put(node, answer.word);
+      }
+    }
     if (areEnough(map, partition, node -> sureAt(node) > Long.MIN_VALUE)) {
       known.beSure();
-    } else if (given.size() == members.size()) {
-      // One that has merely lost nothing may have been out while the other two acked.
-      boolean isKnown = given.stream().anyMatch(each -> each.doubt == Doubt.SURE && !each.isLapsed);
-      long kept =
-          given.stream()
-              .filter(each -> each.doubt == Doubt.SURE || each.doubt == Doubt.KEPT)
-              .count();
+    } else if (words.size() == members.size()) {
       boolean restored =
           known.doubt() == Doubt.RESTORED
-              || answers.values().stream().anyMatch(answer -> answer.doubt == Doubt.RESTORED);
-      if (isKnown || !restored || kept > 1) {
+              || answers.values().stream()
+                  .anyMatch(answer -> answer.word.getDoubt() == Doubt.RESTORED);
+      if (!restored || haveEveryAck(map, partition, words)) {
         known.beSure();
       } else {
         awaitsAdministrator = true;
         known.learntFromBackups();
       }
     }
+  }
+
+  /**
+   * Whether the nodes that gave these words have, between them, every entry that was acked. One
+   * that has merely lost nothing may have been out while others acked, so it takes a quorum of
+   * those.
+   */
+  static boolean haveEveryAck(ClusterMap map, Quorums partition, Map<Integer, Revocations> words) {
+    IntPredicate kept =
+        node ->
+            words.containsKey(node)
+                && Set.of(Doubt.SURE, Doubt.KEPT).contains(words.get(node).getDoubt());
+    return words.values().stream()
+            .anyMatch(word -> word.getDoubt() == Doubt.SURE && word.getFresh())
+        || areEnough(map, partition, kept);
   }
 
   /** Its own partitions, the one that last renewed the lease, and each of the others in turn. */

@@ -157,7 +157,7 @@ public final class RevocationService implements RevocationSync.Holder {
   /** Adds this node's word for its list to its reply to another's news. Any thread may call. */
   public Frame vouch(Frame reply) {
     return reply.toBuilder()
-        .setKnownRevocations(withDoubt(Revocations.newBuilder()))
+        .setKnownRevocations(known.word())
         .setRevocationsHash(known.shortHash())
         .build();
   }
@@ -181,11 +181,7 @@ public final class RevocationService implements RevocationSync.Holder {
   }
 
   private Frame.Builder withDoubt(Frame.Builder reply) {
-    return reply.setRevocations(withDoubt(reply.getRevocations().toBuilder()));
-  }
-
-  private Revocations.Builder withDoubt(Revocations.Builder word) {
-    return word.setDoubt(known.doubt()).setLapsed(known.isLapsed());
+    return reply.setRevocations(reply.getRevocations().toBuilder().mergeFrom(known.word()));
   }
 
   /** Whether a device's request needs no reply. */

@@ -13,6 +13,7 @@ import org.blindrelay.reconcile.RevocationRows;
 import org.blindrelay.reconcile.RevocationWire;
 import org.blindrelay.store.Batch;
 import org.blindrelay.store.Engine;
+import org.blindrelay.wire.Revocations;
 import org.blindrelay.wire.Revocations.Doubt;
 import org.jspecify.annotations.Nullable;
 
@@ -121,9 +122,12 @@ public final class KnownRevocations {
     return environment.gateway().nowMillis() < currentUntil;
   }
 
-  /** Whether it has no lease, and has not just been given all that was acked either. */
-  public boolean isLapsed() {
-    return !isCurrent() && !isJustRecovered;
+  /** This node's word for its list. */
+  public Revocations word() {
+    return Revocations.newBuilder()
+        .setDoubt(doubt)
+        .setFresh(isCurrent() || isJustRecovered)
+        .build();
   }
 
   /** No entry that the list lacks will be acked before this time. */
