@@ -12,7 +12,7 @@ A tester of the dates that travel found it. A demoted writer's late edit was hel
 | Keep every such demotion open | Argued only. At the upgrade it would hold work that 0.2.0 had shown for months. |
 | Keep it open if a note says so | Built. An admin records the note before it changes the role again. |
 
-**Fix.** The case stays open for what was done under the grants that do not follow the demotion, and is closed as usual, but with no new grant. The closing names only bundles under those grants,
+**Fix.** The case stays open for what was done under the grants that do not follow the demotion, and is closed as usual. Leaving out the new grant was a mistake (wards-1), as was closing one device at a time (wards-3). The closing names only bundles under those grants,
 since naming a later one would keep the held ones before it. For the same reason it goes before any other removal of the device.
 
 **The same mistake elsewhere.** Lowering a role twice dropped the first demotion too, and with it the date of an admin's late grants.

@@ -2,7 +2,9 @@ package org.blindrelay.access;
 
 import static java.util.stream.Collectors.toList;
 
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -27,12 +29,16 @@ import org.blindrelay.format.Verifier;
  * {@link Rights} to say: a removed author's bundle is admissible, but held.
  */
 public final class SpaceAccess {
+  /** Outside the directory, a note starts with the ids of its subject and of a device. */
+  private static final int NOTE_START_BYTES = 64;
+
   private final Organization organization;
   private final Hash space;
   private final RecordGraph graph = new RecordGraph();
   private final Rights rights;
   private final List<AccessRecord> epochs = new ArrayList<>();
   private final Map<PublicKey, List<AccessRecord>> testimony = new HashMap<>();
+  private final Map<ByteBuffer, List<AccessRecord>> notes = new HashMap<>();
 
   private Object stamp = new Object();
 
@@ -118,6 +124,10 @@ public final class SpaceAccess {
         epochs.add(record);
       } else if (record.action() instanceof Action.Testifies word) {
         testimony.computeIfAbsent(word.device(), device -> new ArrayList<>()).add(record);
+      } else if (record.action() instanceof Action.Note note
+          && note.sealedEntries().length >= NOTE_START_BYTES) {
+        ByteBuffer start = ByteBuffer.wrap(Arrays.copyOf(note.sealedEntries(), NOTE_START_BYTES));
+        notes.computeIfAbsent(start, key -> new ArrayList<>(1)).add(record);
       }
     }
   }
@@ -212,6 +222,11 @@ public final class SpaceAccess {
   /** The records that say when a device's items came. */
   public List<AccessRecord> testimonyOn(PublicKey device) {
     return Collections.unmodifiableList(testimony.getOrDefault(device, List.of()));
+  }
+
+  /** The notes that start with these two ids, in order of arrival. */
+  public List<AccessRecord> notesStarting(byte[] ids) {
+    return Collections.unmodifiableList(notes.getOrDefault(ByteBuffer.wrap(ids), List.of()));
   }
 
   /** A record that must be here. */

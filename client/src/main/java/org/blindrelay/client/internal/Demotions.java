@@ -2,7 +2,10 @@ package org.blindrelay.client.internal;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 import org.blindrelay.access.AccessRecord;
+import org.blindrelay.access.Action;
 import org.blindrelay.access.DeviceKeys;
 import org.blindrelay.access.Rights;
 import org.blindrelay.access.Role;
@@ -79,6 +82,12 @@ final class Demotions {
     return grants;
   }
 
+  /** Whether this device may have a demotion to close, or a role to grant again after a closing. */
+  static boolean mayBeDue(Workspace workspace, SpaceAccess access) {
+    return !dueHere(workspace, access).isEmpty()
+        || endingInAClosing(access).stream().anyMatch(access::isMember);
+  }
+
   /** The devices with a demotion to close, be it open or carried over. */
   static List<PublicKey> dueHere(Workspace workspace, SpaceAccess access) {
     Rights rights = access.rights();
@@ -101,12 +110,62 @@ final class Demotions {
     for (PublicKey device : devices) {
       List<AccessRecord> open = access.rights().openDemotions(device);
       if (!open.isEmpty()) {
-        AccessRecord grant = open.get(0);
-        DeviceKeys keys = grant.grants().get(grant.indexOf(device)).device();
-        String name = Names.base(workspace.keyring.deviceName(access.space(), device));
-        lowered.add(new Grantee(name, keys, grant.roleOf(device)));
+        lowered.add(grantee(workspace, access, open.get(0), device));
       }
     }
     return lowered;
+  }
+
+  /**
+   * The members with a closing that no grant follows, each with its present role. Earlier releases
+   * take that for a removal. A new grant would outlast a finding against the author of the present
+   * one, so only that author repeats an admin's.
+   *
+   * @param closed the devices whose demotions this device has just closed
+   */
+  static List<Grantee> toGrantAgain(
+      Workspace workspace, SpaceAccess access, List<PublicKey> closed) {
+    Rights rights = access.rights();
+    PublicKey self = workspace.identity.id();
+    List<Grantee> grantees = new ArrayList<>();
+    for (PublicKey device : endingInAClosing(access)) {
+      Role role = rights.role(device);
+      if (role != null
+          && !device.equals(self)
+          && rights.role(self) == Role.ADMIN
+          && rights.unclosedDemotions(device).isEmpty()
+          && !workspace.trust.strangers(access).contains(device)) {
+        // Leaves out the grants that may have come late.
+        workspace.holds.cases(access).rights().currentGrants(device).stream()
+            .filter(grant -> grant.roleOf(device) == role && rights.isLive(device, grant.id()))
+            .filter(
+                grant ->
+                    grant.author().equals(self) || (role != Role.ADMIN && closed.contains(device)))
+            .findFirst()
+            .ifPresent(grant -> grantees.add(grantee(workspace, access, grant, device)));
+      }
+    }
+    return grantees;
+  }
+
+  private static Set<PublicKey> endingInAClosing(SpaceAccess access) {
+    Set<PublicKey> devices = new TreeSet<>();
+    for (AccessRecord removal : access.rights().removals()) {
+      if (removal.action() instanceof Action.Remove remove
+          && remove.closes() != null
+          && access.rights().takesEffect(removal.id())
+          && access.rights().allGrants(remove.device()).stream()
+              .noneMatch(grant -> access.follows(grant.id(), removal.id()))) {
+        devices.add(remove.device());
+      }
+    }
+    return devices;
+  }
+
+  private static Grantee grantee(
+      Workspace workspace, SpaceAccess access, AccessRecord grant, PublicKey device) {
+    DeviceKeys keys = grant.grants().get(grant.indexOf(device)).device();
+    String name = Names.base(workspace.keyring.deviceName(access.space(), device));
+    return new Grantee(name, keys, grant.roleOf(device));
   }
 }

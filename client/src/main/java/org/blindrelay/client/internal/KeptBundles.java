@@ -19,6 +19,7 @@ import org.blindrelay.access.Chunks;
 import org.blindrelay.access.SpaceAccess;
 import org.blindrelay.format.Bundle;
 import org.blindrelay.format.BundleHeader;
+import org.blindrelay.format.ChangeContext;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.PublicKey;
 import org.blindrelay.reconcile.CutoffProof;
@@ -39,15 +40,15 @@ final class KeptBundles {
 
   private final Workspace workspace;
   private final SpaceStore store;
-  private final Predicate<Hash> grants;
+  private final Predicate<ChangeContext> among;
 
   KeptBundles(Workspace workspace, Hash space) {
-    this(workspace, space, grant -> true);
+    this(workspace, space, context -> true);
   }
 
   /** Chooses only among the bundles that were written under some grants. */
-  KeptBundles(Workspace workspace, Hash space, Predicate<Hash> grants) {
-    this.grants = grants;
+  KeptBundles(Workspace workspace, Hash space, Predicate<ChangeContext> among) {
+    this.among = among;
     this.workspace = workspace;
     this.store = workspace.holdings.store().space(space);
   }
@@ -134,7 +135,7 @@ final class KeptBundles {
         0,
         (id, header) -> {
           Set<Hash> own = heads.get(header.context().author());
-          if (own == null || !grants.test(header.context().grant()) || isHeld.test(id, header)) {
+          if (own == null || !among.test(header.context()) || isHeld.test(id, header)) {
             return;
           }
           if (dropped.contains(id) || dropped.contains(header.previous())) {

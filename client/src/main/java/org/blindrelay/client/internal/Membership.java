@@ -112,7 +112,7 @@ public final class Membership {
     }
     List<PublicKey> due = Demotions.dueHere(workspace, access());
     if (due.isEmpty()) {
-      return false;
+      return grantAgain(due);
     }
     List<Grantee> demoted = Grantee.sorted(Demotions.lowered(workspace, access(), due));
     Map<PublicKey, Function<List<Hash>, Action.Remove>> closings = new TreeMap<>();
@@ -121,32 +121,61 @@ public final class Membership {
       PublicKey device = each.keys().id();
       closings.put(device, closer(device, access().rights().openDemotions(device).get(0), doubts));
     }
-    due.forEach(this::closeCarriedOver);
+    closeCarriedOver(due, KeptBundles::of);
     recordRemovals(
         closings.keySet(), (device, kept) -> requireNonNull(closings.get(device)).apply(kept));
     recordGrants(demoted);
+    grantAgain(due);
     workspace.recorder.rotate(space);
     return true;
   }
 
-  private void closeCarriedOver(PublicKey device) {
-    closeCarriedOver(device, bundles -> requireNonNull(bundles.of(List.of(device)).get(device)));
+  private boolean grantAgain(List<PublicKey> closed) {
+    List<Grantee> grantees = Grantee.sorted(Demotions.toGrantAgain(workspace, access(), closed));
+    recordGrants(grantees);
+    return !grantees.isEmpty();
   }
 
   /**
-   * Goes before any other removal of the device, which would keep its held bundles along with those
-   * that follow them under a later grant.
+   * Goes before any other removal of these devices, which would keep their held bundles along with
+   * those that follow them under a later grant. Each turn closes one demotion of every device.
    */
-  private void closeCarriedOver(PublicKey device, Function<KeptBundles, List<Hash>> kept) {
-    for (AccessRecord grant : Demotions.carriedOver(access(), access().rights(), device)) {
-      OpenCase open = OpenCase.demoted(device, grant);
-      // An earlier turn may have closed it too, or have revived a removal of this very device.
-      if (access().rights().supersededDemotions(device).contains(grant)
-          && access().rights().role(workspace.identity.id()) == Role.ADMIN) {
-        KeptBundles earlier = new KeptBundles(workspace, space, id -> open.reaches(access(), id));
-        Holds.Doubts doubts = workspace.holds.doubts(access(), null);
-        recordRemoval(closer(device, grant, doubts).apply(kept.apply(earlier)));
+  private void closeCarriedOver(
+      Collection<PublicKey> devices,
+      BiFunction<KeptBundles, Set<PublicKey>, Map<PublicKey, List<Hash>>> kept) {
+    List<Map<PublicKey, AccessRecord>> turns = new ArrayList<>();
+    for (PublicKey device : devices) {
+      List<AccessRecord> grants = Demotions.carriedOver(access(), access().rights(), device);
+      for (int turn = 0; turn < grants.size(); turn++) {
+        if (turn == turns.size()) {
+          turns.add(new TreeMap<>());
+        }
+        turns.get(turn).put(device, grants.get(turn));
       }
+    }
+    for (Map<PublicKey, AccessRecord> turn : turns) {
+      KeptBundles earlier =
+          new KeptBundles(
+              workspace,
+              space,
+              bundle ->
+                  OpenCase.demoted(bundle.author(), requireNonNull(turn.get(bundle.author())))
+                      .reaches(access(), bundle.grant()));
+      Holds.Doubts doubts = workspace.holds.doubts(access(), null);
+      Map<PublicKey, Action.Remove> closings = new TreeMap<>();
+      kept.apply(earlier, turn.keySet())
+          .forEach(
+              (device, own) ->
+                  closings.put(
+                      device, closer(device, requireNonNull(turn.get(device)), doubts).apply(own)));
+      closings.forEach(
+          (device, closing) -> {
+            // An earlier one may have closed it too, or have revived a removal of this very device.
+            if (access().rights().supersededDemotions(device).contains(turn.get(device))
+                && access().rights().role(workspace.identity.id()) == Role.ADMIN) {
+              recordRemoval(closing);
+            }
+          });
     }
   }
 
@@ -258,7 +287,7 @@ public final class Membership {
     if (!devices.isEmpty()) {
       workspace.recorder.epochsToHandOn(access());
       requireRemovable(devices);
-      devices.forEach(this::closeCarriedOver);
+      closeCarriedOver(devices, KeptBundles::of);
       recordRemovals(
           devices,
           (device, kept) -> {
@@ -273,7 +302,9 @@ public final class Membership {
   /** Removes a revoked device, so that of all its items just the late ones lose effect. */
   void removeRevoked(
       Hash authority, PublicKey device, Collection<Hash> late, Collection<Hash> replicasHeads) {
-    closeCarriedOver(device, bundles -> bundles.before(device, late, replicasHeads));
+    closeCarriedOver(
+        List.of(device),
+        (bundles, one) -> Map.of(device, bundles.before(device, late, replicasHeads)));
     List<Hash> kept = new KeptBundles(workspace, space).before(device, late, replicasHeads);
     Set<Hash> overruled = new LinkedHashSet<>(late);
     overruled.removeIf(id -> !access().has(id));

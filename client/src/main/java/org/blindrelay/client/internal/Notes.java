@@ -1,7 +1,6 @@
 package org.blindrelay.client.internal;
 
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -42,13 +41,12 @@ final class Notes {
       Function<Decoder, T> rest) {
     byte[] start = about.toBytes();
     List<T> found = new ArrayList<>();
-    for (AccessRecord record : access.records()) {
+    for (AccessRecord record : access.notesStarting(start)) {
       if (record.action() instanceof Action.Note note && counts.test(record)) {
         try {
           Decoder in = new Decoder(note.sealedEntries());
-          if (Arrays.equals(in.raw(start.length), start)) {
-            found.add(rest.apply(in));
-          }
+          in.raw(start.length);
+          found.add(rest.apply(in));
         } catch (FormatException e) {
           // It is some other note.
         }

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param examined the length of the space's log at that time
  * @param name unique on this device; empty until the space's first key arrives
  * @param role null if this device is no member
- * @param closesDemotions whether any {@link Demotions} are due here
+ * @param closesDemotions whether any {@link Demotions} may be due here
  * @param awaitsUpgrade whether this member is to publish the space's {@link Upgrades upgrade}
  */
 public record SpaceState(

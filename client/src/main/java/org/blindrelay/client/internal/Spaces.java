@@ -214,7 +214,7 @@ public final class Spaces {
             role,
             role != null && !new KeyGaps(workspace, access).epochs().isEmpty(),
             !access.rights().removals().isEmpty(),
-            role == Role.ADMIN && !Demotions.dueHere(workspace, access).isEmpty(),
+            role == Role.ADMIN && Demotions.mayBeDue(workspace, access),
             role != null && Upgrades.isDue(access));
     engine.write(batch.put(PRIVATE, Rows.SPACE.key(space), state.encode()));
     return state;

@@ -36,8 +36,12 @@ public final class Office {
   public final Hash space;
 
   public Office(long seed) {
+    this(seed, new MemoryEngine());
+  }
+
+  Office(long seed, Engine adminsEngine) {
     random = new Random(seed);
-    admin = Core.createOrganization(new MemoryEngine(), fork(), BUNDLE_LIMIT, "Tidewater");
+    admin = Core.createOrganization(adminsEngine, fork(), BUNDLE_LIMIT, "Tidewater");
     space = admin.createSpace("aurora");
   }
 
