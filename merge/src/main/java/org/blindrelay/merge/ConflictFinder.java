@@ -65,6 +65,9 @@ final class ConflictFinder {
   /** Where each removed list item that was rebuilt would come back. */
   private final Map<Path, Integer> indexes = new HashMap<>();
 
+  /** The items that are one with another, and wait for a correction. */
+  private Set<Path> twins = Set.of();
+
   private final UnseenEdits unseen;
   private final boolean hasBlindEdits;
 
@@ -90,8 +93,7 @@ final class ConflictFinder {
         }
       }
     } else {
-      finder.examineContent(state, steps);
-      finder.examineReopened(state, past);
+      finder.examineRealContent(state, past);
     }
     Discrepancies discrepancies = state.discrepancies(history, past);
     if (discrepancies != null) {
@@ -106,8 +108,7 @@ final class ConflictFinder {
   /** Those that a deleted document would have once it is restored. */
   private static List<Finding> beneathDeletion(State state, History history, Past past) {
     ConflictFinder finder = new ConflictFinder(state, history);
-    finder.examineContent(state, Steps.of(past, history));
-    finder.examineReopened(state, past);
+    finder.examineRealContent(state, past);
     Discrepancies discrepancies = state.discrepancies(history, past);
     if (discrepancies != null) {
       finder.examine(discrepancies, state);
@@ -121,6 +122,13 @@ final class ConflictFinder {
     finder.examineContent(document.state(), steps);
     finder.examineDeletion(document.state(), steps, () -> finder.found);
     return ConflictIds.nest(finder.found);
+  }
+
+  private void examineRealContent(State state, Past past) {
+    Discrepancies discrepancies = state.discrepancies(history, past);
+    twins = discrepancies == null ? Set.of() : discrepancies.twins();
+    examineContent(state, Steps.of(past, history));
+    examineReopened(state, past);
   }
 
   private void examineContent(State state, @Nullable Steps past) {
@@ -354,7 +362,8 @@ final class ConflictFinder {
       offer(site, history.latest(versions.keySet()), values);
       noteGuess(row.path(), isAlone);
     }
-    if (row.isDoubled()) {
+    // Keeping one twin would overwrite the edits of the other. Their list has a conflict instead.
+    if (row.isDoubled() && !twins.contains(row.path())) {
       int inserter = Ids.node(row.path().item);
       offer(site, inserter, List.of(removal(inserter)));
     }

@@ -176,6 +176,15 @@ final class Copies {
         || (parent != null && parent.isOverwritten(id, change));
   }
 
+  /** Whether a change's author saw another of an element's family. */
+  boolean showedAnother(long id, Context change) {
+    Member member = member(id);
+    return member != null
+        && member.family.stream()
+            .anyMatch(
+                each -> each.id != id && each.showedTo(change) && !isOverwritten(each.id, change));
+  }
+
   void addPosition(long copy, long of) {
     positions.put(copy, originalPosition(of));
   }

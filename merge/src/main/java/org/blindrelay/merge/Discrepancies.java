@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param isKnown false if they could not be worked out in this heap
  * @param outcomes the intended values by their places in the real document; empty for a removal
  * @param returned by the path of a removed item with lost edits, the copy that stands for it
+ * @param twins the real items that stand for the same original as another
  * @param missingFiles the intended files that are not listed
  * @param extraFiles the listed files that are not intended
  */
@@ -30,6 +31,7 @@ record Discrepancies(
     boolean isDeletionWrong,
     Map<Path, Optional<JsonElement>> outcomes,
     Map<Path, Copy> returned,
+    Set<Path> twins,
     List<Attachments.File> missingFiles,
     List<Attachments.File> extraFiles) {
   /** A real item, and its intended value. */
@@ -81,6 +83,7 @@ record Discrepancies(
         isDeletionWrong,
         new LinkedHashMap<>(),
         new LinkedHashMap<>(),
+        new HashSet<>(),
         new ArrayList<>(),
         new ArrayList<>());
   }
@@ -96,7 +99,7 @@ record Discrepancies(
   }
 
   long footprint() {
-    long bytes = (long) ENTRY_BYTES * (missingFiles.size() + extraFiles.size());
+    long bytes = (long) ENTRY_BYTES * (twins.size() + missingFiles.size() + extraFiles.size());
     for (Optional<JsonElement> value : outcomes.values()) {
       bytes += ENTRY_BYTES + value.map(Footprint::of).orElse(0L);
     }
@@ -157,6 +160,25 @@ record Discrepancies(
         }
       } else if (!Json.equal(real.toJson(), wanted.toJson())) {
         add(path, wanted.toJson());
+        findTwins(path, real, here);
+      }
+    }
+
+    private void findTwins(Path path, Slot real, Copies here) {
+      if (here.hasFamilies() && real.type() == ValueType.MAP) {
+        for (Map.Entry<String, Slot> member : real.map().entries()) {
+          findTwins(path.key(member.getKey()), member.getValue(), here.key(member.getKey()));
+        }
+      } else if (here.hasFamilies() && real.type() == ValueType.LIST) {
+        Map<Long, Long> firsts = new HashMap<>();
+        for (SharedList.Item item : real.list().shownItems()) {
+          long original = originalOf(item.id, here);
+          Long first = firsts.putIfAbsent(original, item.id);
+          if (first != null) {
+            found.twins.addAll(List.of(path.item(first), path.item(item.id)));
+          }
+          findTwins(path.item(item.id), item.slot, here.item(original));
+        }
       }
     }
 

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.gson.JsonElement;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 import org.blindrelay.merge.ConflictFinder.Finding;
 import org.blindrelay.merge.CoveredWork.Site;
 import org.blindrelay.merge.Operation.Kind;
@@ -13,7 +14,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A text of the {@link Intended} document in which both of two {@link EditedRepairs} stay. That is
- * a conflict until one copy is gone, or someone who had both overwrites the text.
+ * a conflict until one copy is gone, or someone who had both overwrites the text, makes a choice in
+ * it, or erases in a copy.
  *
  * @param one an undo, or a repair that typed
  * @param other a repair that typed
@@ -31,11 +33,7 @@ record DoubledText(Path text, int one, int other, int undone) {
     }
     List<Step> steps = requireNonNull(state.recall(List.of(text), intended.steps())).at(text);
     if (steps.stream()
-        .anyMatch(
-            step ->
-                step.clears(text)
-                    && history.saw(step.node(), one)
-                    && history.saw(step.node(), other))) {
+        .anyMatch(step -> hadBoth(step, history) && (step.clears(text) || touches(step)))) {
       return null;
     }
     List<Step> stillErased = new ArrayList<>(steps);
@@ -47,6 +45,17 @@ record DoubledText(Path text, int one, int other, int undone) {
     if (first == null || second == null || shown.equals(first) || shown.equals(second)) {
       return null;
     }
+    // Erasing outside the copies shortens all three alike.
+    Predicate<Step> erases = step -> hadBoth(step, history) && isErasure(step);
+    List<Step> unerased = Step.holding(steps, erases);
+    int erased = length(Removed.valueAfter(text, unerased, history)) - length(shown);
+    if (erased > 0
+        && (erased != length(without(other, one, unerased, history)) - length(first)
+            || erased
+                != length(without(one, other, Step.holding(stillErased, erases), history))
+                    - length(second))) {
+      return null;
+    }
     List<Conflict.Value> values = new ArrayList<>();
     add(values, shown, history.latest(List.of(one, other)), history);
     add(values, first, one, history);
@@ -54,6 +63,24 @@ record DoubledText(Path text, int one, int other, int undone) {
     String id = ConflictIds.print(ConflictIds.of(Conflict.Kind.VALUE, text, values, history));
     return new Finding(
         new Conflict(id, Conflict.Kind.VALUE, site.pointer(), -1, values), text, null);
+  }
+
+  private boolean hadBoth(Step step, History history) {
+    return !step.held() && history.saw(step.node(), one) && history.saw(step.node(), other);
+  }
+
+  private static boolean isErasure(Step step) {
+    return step.operation().kind() == Kind.ERASE || step.operation().kind() == Kind.ERASE_ONE;
+  }
+
+  /** Whether it ends a {@link Editor#touch}, as every choice in a text does. */
+  private static boolean touches(Step step) {
+    return step.operation().kind() == Kind.ERASE_ONE
+        && Ids.node(step.operation().subject()) == step.node();
+  }
+
+  private static int length(@Nullable JsonElement text) {
+    return text != null && Json.isString(text) ? text.getAsString().length() : 0;
   }
 
   /** Only splices are left out, so that the text keeps its place. */

@@ -50,6 +50,7 @@ final class Intended {
   private final Withdrawals withdrawals = new Withdrawals();
   private final Set<Withdrawal> contested;
 
+  private final StrayTwins strays;
   private final EditedRepairs repairs;
   private final TwinWrites twinWrites;
 
@@ -127,6 +128,7 @@ final class Intended {
     now = history.start.get();
     wanted = history.start.get();
     covered = now.changeCount();
+    strays = new StrayTwins(twins, item -> Translation.slotAt(wanted.state(), item));
     wanted.state().veils = veils;
     wanted.state().keepsVeils = true;
     translation =
@@ -346,6 +348,9 @@ final class Intended {
     Copies here = copies.at(operation.path());
     int node = context.node;
     Path target = kind == Kind.INSERT ? here.path.item(operation.id()) : here.path;
+    if (insertsTwin && !isHeld && !isCancelled(node)) {
+      withdrawals.uphold(target);
+    }
     if (!isHeld && !isCancelled(node) && twins.isChoice(node) && fillsOwnItem(operation, node)) {
       twinWrites.filled(target, new Slot.Write(node, operation.value()));
       if (twinWrites.isLeftOut(target, node)) {
@@ -379,8 +384,23 @@ final class Intended {
     }
     if (kind.editsText() && here.path.equals(operation.path()) && !isAffected(here.path)) {
       applyToWanted(operation, context); // Even what it erases tells whether texts clash.
-    } else if (!removesItem(operation) || noteRemoval(operation, context)) {
+    } else if (!removesItem(operation)) {
       translation.apply(operation, here, context);
+    } else {
+      remove(operation, context);
+    }
+  }
+
+  private void remove(Operation removal, Context context) {
+    Copies list = listOf(removal);
+    long item = removal.path().item;
+    if (noteRemoval(removal, context) && (context.held || !strays.defers(list, item, context))) {
+      translation.apply(removal, list.item(item), context);
+    }
+    if (!context.held) {
+      for (long like : strays.deferredUntil(list, item, context)) {
+        translation.apply(removal, list.item(like), context);
+      }
     }
   }
 

@@ -50,6 +50,11 @@ final class Row {
     return new Row(0, value);
   }
 
+  /** Its id, or else all of it. */
+  String likeness() {
+    return id == null ? printed : "id " + id;
+  }
+
   boolean hasId(@Nullable String other) {
     return id != null && id.equals(other);
   }
@@ -76,14 +81,21 @@ final class Row {
     return 2 * equal >= Math.min(fields.size(), other.fields.size());
   }
 
-  /** Whether they have no ids, and agree in most members, or in one that is a string. */
+  /**
+   * Whether they have no ids, and agree in most members, or in one that is a string or a list of
+   * something.
+   */
   boolean mayBe(Row other) {
     return id == null
         && other.id == null
         && (resembles(other)
             || fields.entrySet().stream()
                 .filter(other.fields.entrySet()::contains)
-                .anyMatch(field -> field.getValue().startsWith("\"")));
+                .anyMatch(field -> isTelling(field.getValue())));
+  }
+
+  private static boolean isTelling(String printed) {
+    return printed.startsWith("\"") || (printed.startsWith("[") && !printed.equals("[]"));
   }
 
   private void addField(String column, JsonElement value) {

@@ -164,7 +164,6 @@ final class Twins {
 
   private static String likeness(Path item, List<Step> steps, History history) {
     JsonElement value = Removed.valueAfter(item, steps, history);
-    Row row = Row.of(value == null ? JsonNull.INSTANCE : value);
-    return row.id == null ? row.printed : "id " + row.id;
+    return Row.of(value == null ? JsonNull.INSTANCE : value).likeness();
   }
 }

@@ -21,6 +21,13 @@ final class Withdrawals {
 
   private final Set<Withdrawal> all = new HashSet<>();
 
+  /** The items that a twin in effect has inserted too, so that no undo takes them away. */
+  private final Set<Path> upheld = new HashSet<>();
+
+  void uphold(Path item) {
+    upheld.add(item);
+  }
+
   void add(Withdrawal withdrawal) {
     all.add(withdrawal);
   }
@@ -37,6 +44,7 @@ final class Withdrawals {
       List<Integer> reversals = switches.getOrDefault(insertion, List.of());
       boolean stands =
           intended.isCancelled(insertion)
+              && !upheld.contains(each.item)
               && reversals.size() % 2 == 1
               && reversals.get(reversals.size() - 1) == each.undo;
       Slot slot = stands ? Translation.slotAt(intended.wanted.state(), each.item) : null;

@@ -183,6 +183,20 @@ class SavedRowsTest extends TwoDevices {
   }
 
   @ParameterizedTest
+  @ValueSource(strings = {"[11.5,9.8]", "[{'at':'top','mm':11.5}]"})
+  void twoSavesOfARowWithOneLabelAndAListAreAConflict(String readings) {
+    String report = "{'l':[{'readings':" + readings + ",'tank':'T1'}]}";
+    start(report);
+    a.put(report.replace("T1", "T2"));
+    b.put(report.replace("T1", "T3"));
+    merged();
+
+    assertThat(a.conflicts()).extracting(Conflict::pointer).containsExactly("/l/0", "/l/1");
+    a.resolveUndoAndResolve(0);
+    assertThat(a.json()).contains("readings");
+  }
+
+  @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void aRowThatAnUndoReturnsBesideItsLaterVersionIsAConflict(boolean isSynced) {
     start("{'l':[{'frame':'F1','tank':'T3'}]}");

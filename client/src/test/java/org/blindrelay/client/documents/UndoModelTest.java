@@ -3,6 +3,7 @@ package org.blindrelay.client.documents;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.gson.JsonElement;
+import com.google.gson.JsonObject;
 import com.google.gson.JsonPrimitive;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -56,7 +57,7 @@ class UndoModelTest {
   }
 
   static IntStream seeds() {
-    IntStream onceFailed = IntStream.of(254, 273);
+    IntStream onceFailed = IntStream.of(175, 254, 273);
     return IntStream.concat(IntStream.range(0, Integer.getInteger("undo.seeds", 100)), onceFailed);
   }
 
@@ -239,14 +240,25 @@ class UndoModelTest {
     }
   }
 
-  /** What shows at a place, and what a conflict there offers. */
+  /** What shows at a place, and what the conflicts there and over its members offer. */
   private static Stream<Optional<JsonElement>> outcomes(Inspector one, String place) {
     return Stream.concat(
-        Stream.of(one.report().get(place)),
+        Stream.of(one.report().get(place), withoutRemovableMembers(one, place)),
         one.report().conflicts().stream()
             .filter(conflict -> conflict.pointer().equals(place))
             .flatMap(conflict -> conflict.values().stream())
             .map(each -> Optional.of(each.value()).filter(value -> !each.removed())));
+  }
+
+  private static Optional<JsonElement> withoutRemovableMembers(Inspector one, String place) {
+    Optional<JsonElement> value = one.report().get(place).map(JsonElement::deepCopy);
+    if (value.orElse(null) instanceof JsonObject object) {
+      one.report().conflicts().stream()
+          .filter(conflict -> conflict.pointer().startsWith(place + "/"))
+          .filter(conflict -> conflict.values().stream().anyMatch(each -> each.removed()))
+          .forEach(conflict -> object.remove(conflict.pointer().substring(place.length() + 1)));
+    }
+    return value;
   }
 
   private static String plain(JsonElement value) {

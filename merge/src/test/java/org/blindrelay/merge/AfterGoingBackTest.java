@@ -1,0 +1,192 @@
+package org.blindrelay.merge;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.Comparator;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
+import org.blindrelay.format.Hash;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** Two devices go back at once, and work goes on. The seed decides the order of their changes. */
+class AfterGoingBackTest {
+  private static final String NOTE = "Hull sound. Rudder bent";
+
+  private final List<Device> devices =
+      Device.sharing(3, "{'jobs':['paint','weld'],'n':'" + NOTE + "'}");
+  private final Device ada = devices.get(0);
+  private final Device bo = devices.get(1);
+  private final Device cy = devices.get(2);
+  private final Rollback back = new Rollback(ada.document);
+
+  static IntStream seeds() {
+    return IntStream.range(0, 30 * Integer.getInteger("merge.seeds", 1));
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void aChosenTextStaysSettled(int seed) {
+    doubleTheSentence(seed);
+    Conflict conflict = ada.conflicts().get(0);
+    ada.resolve(conflict, seed % conflict.values().size());
+    settleDown();
+
+    assertThat(cy.conflicts()).isEmpty();
+    assertThatAnUnrelatedUndoChangesNothing();
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void soDoesOneThatWasMendedByHand(int seed) {
+    doubleTheSentence(seed);
+    ada.edit(edit -> edit.splice("/n", 12 + seed % 12, 11, ""));
+    settleDown();
+
+    assertThat(cy.conflicts()).isEmpty();
+    assertThatAnUnrelatedUndoChangesNothing();
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void erasingElsewhereLeavesTheConflict(int seed) {
+    ada.edit(edit -> edit.splice("/n", 0, 12, ""));
+    goBackInTurn(seed);
+    bo.edit(edit -> edit.splice("/n", 5, 0, "not "));
+    settleDown();
+    ada.edit(edit -> edit.splice("/n", ada.string("/n").length() - 5, 5, ""));
+    settleDown();
+
+    assertThat(cy.conflicts()).hasSize(1);
+    assertThatAnUnrelatedUndoChangesNothing();
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void anOverwrittenItemStays(int seed) {
+    ada.edit(edit -> edit.splice("/jobs/0", 5, 0, " hull"));
+    ada.edit(edit -> edit.remove("/jobs/1"));
+    part(seed);
+    cy.commit(null, back);
+    bo.undo(bo.commit(null, back));
+    settleDown();
+    bo.edit(edit -> edit.set("/jobs/0", "scrape"));
+    settleDown();
+
+    assertThatAnUnrelatedUndoChangesNothing();
+  }
+
+  /** Cy has both copies before any correction, and may work beside Ada's. */
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void removingOneOfTwoLikeItemsLeavesOne(int seed) {
+    showTheJobTwice(seed);
+    if (seed % 3 == 2) {
+      cy.commit(null, back);
+    } else {
+      cy.edit(edit -> edit.remove("/jobs/" + (1 + seed % 3)));
+    }
+    settleDown();
+
+    assertThat(cy.json()).contains("['paint','weld']");
+    assertThatAnUnrelatedUndoChangesNothing();
+    cy.edit(edit -> edit.remove("/jobs/1"));
+    assertThatAnUnrelatedUndoChangesNothing();
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void removingBothLeavesNone(int seed) {
+    showTheJobTwice(seed);
+    cy.edit(edit -> edit.remove("/jobs/" + (1 + seed % 3 % 2)));
+    cy.edit(edit -> edit.remove("/jobs/1"));
+    settleDown();
+
+    assertThat(cy.json()).contains("['paint']");
+    assertThatAnUnrelatedUndoChangesNothing();
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void keepingBothCopiesOfARowKeepsTheEditOfEither(int seed) {
+    String rest = seed % 2 == 0 ? "'frame':'F1'" : "'readings':[{'id':1,'mm':11}]";
+    ada.put("{'l':[{'tank':'T1'," + rest + "}]}");
+    Rollback toRow = new Rollback(ada.document);
+    ada.edit(edit -> edit.remove("/l/0"));
+    part(seed);
+    ada.commit(null, toRow);
+    bo.commit(null, toRow);
+    Device.syncAll(devices);
+    cy.edit(edit -> edit.set("/l/" + seed % 3 % 2 + "/tank", "T1 aft"));
+    // The conflict of the other copy if it has one, and else that of the list.
+    cy.resolve(
+        cy.conflicts().stream()
+            .filter(each -> !each.pointer().equals("/l/" + seed % 3 % 2))
+            .max(Comparator.comparing(Conflict::pointer))
+            .orElseThrow(),
+        0);
+    settleDown();
+
+    assertThat(cy.json()).contains("T1 aft");
+    assertThatAnUnrelatedUndoChangesNothing();
+  }
+
+  private void showTheJobTwice(int seed) {
+    ada.edit(edit -> edit.remove("/jobs/1"));
+    part(seed);
+    bo.commit(null, back);
+    ada.commit(null, back);
+    ada.edit(edit -> edit.remove("/jobs/1"));
+    ada.commit(null, back);
+    Device.syncAll(devices);
+    assertThat(cy.json()).contains("['paint','weld','weld']");
+    if (seed % 2 == 0) {
+      ada.correct();
+    }
+  }
+
+  private void doubleTheSentence(int seed) {
+    ada.edit(edit -> edit.splice("/n", 12, 11, ""));
+    goBackInTurn(seed);
+    bo.edit(edit -> edit.splice("/n", NOTE.length(), 0, " to port"));
+    settleDown();
+  }
+
+  /** Bo's copy is the later, so that his typing keeps it from counting as Ada's. */
+  private void goBackInTurn(int seed) {
+    part(seed);
+    IntStream.range(0, 3).forEach(lead -> bo.edit(edit -> edit.set("/lead", lead)));
+    ada.commit(null, back);
+    bo.commit(null, back);
+  }
+
+  private void part(int seed) {
+    Device.syncAll(devices);
+    Random random = new Random(seed * 0x9e3779b97f4a7c15L);
+    for (Device device : devices) {
+      for (int lead = random.nextInt(3); lead > 0; lead--) {
+        device.edit(edit -> edit.set("/count" + devices.indexOf(device), random.nextInt()));
+      }
+    }
+  }
+
+  private void settleDown() {
+    for (int round = 0; round < 3; round++) {
+      Device.syncAll(devices);
+      ada.correct();
+    }
+    Device.syncAll(devices);
+  }
+
+  private void assertThatAnUnrelatedUndoChangesNothing() {
+    String before = view();
+    Hash slip = cy.commit(null, edit -> edit.set("/hours", 1));
+    cy.undo(slip);
+    assertThat(view()).isEqualTo(before);
+  }
+
+  private String view() {
+    return cy.json() + Device.offers(cy.conflicts());
+  }
+}
