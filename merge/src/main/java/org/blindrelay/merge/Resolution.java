@@ -2,6 +2,7 @@ package org.blindrelay.merge;
 
 import com.google.gson.JsonElement;
 import com.google.gson.JsonObject;
+import com.google.gson.JsonPrimitive;
 import java.util.AbstractMap.SimpleEntry;
 import java.util.List;
 import java.util.Map;
@@ -240,7 +241,8 @@ public final class Resolution implements Consumer<Transaction> {
   /**
    * Splices by letters, not by words. That mostly only erases, so two devices that make the same
    * choice agree, and typing elsewhere in the text still merges. No like letter stands in for one
-   * that the version has, since a shipmate's choice may erase that.
+   * that the version has, since a shipmate's choice may erase that. A version that only the history
+   * has is compared by whole words, for the same reason.
    */
   private static void settleText(Editor editor, Location text, String wanted) {
     SharedText shared = text.slot().text();
@@ -250,11 +252,7 @@ public final class Resolution implements Consumer<Transaction> {
     }
     int touches = editor.operations().size();
     if (listed == null || !listed.choose(wanted, editor, text)) {
-      int[] letters = wanted.codePoints().toArray();
-      for (Alignment.Gap gap : Alignment.gapsFromEnd(letters(shared.content()), letters(wanted))) {
-        String typed = new String(letters, gap.newStart(), gap.newLength());
-        editor.splice(text, gap.oldStart(), gap.oldLength(), typed);
-      }
+      new Differ(editor).update(text, new JsonPrimitive(wanted));
     }
     boolean hasTyped =
         editor.operations().stream().skip(touches).anyMatch(each -> each.kind() == Kind.TYPE);

@@ -344,4 +344,27 @@ class TextConflictTest extends TwoDevices {
       assertThat(a.json()).isEqualTo(chosen);
     }
   }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"w18x", "w10x", "w16x"})
+  void afterAnUndoneChoiceWhatEachChoseShowsOrIsOffered(String typed) {
+    start("{'t':'w6x w7x '}");
+    a.edit(edit -> edit.splice("/t", 4, 0, "w14x "));
+    b.edit(edit -> edit.splice("/t", 0, 0, "w16x w10x "));
+    b.edit(edit -> edit.splice("/t", 10, 8, ""));
+    merged();
+    a.undo(a.resolve(a.conflicts().get(0), 0));
+    merged();
+    a.edit(edit -> edit.splice("/t", 5, 0, typed + " "));
+    for (Device device : List.of(a, b)) {
+      Conflict conflict = device.conflicts().get(0);
+      device.resolve(conflict, conflict.values().get(1).toString().contains("w7x") ? 1 : 2);
+    }
+    String chosen = a.string("/t");
+    merged();
+    a.correct();
+
+    assertThat(chosen).contains(typed);
+    assertThat(a.json() + Device.offers(a.conflicts())).contains(chosen);
+  }
 }
