@@ -1,6 +1,6 @@
 # merge-6: typing in a string that two wrote alike raised a needless conflict
 
-Status: fixed, but in documents that were edited while work was held.
+Status: fixed, but open in documents that were edited while work was held. `known-bugs/pages/merge-6-needless-conflict-after-held-work.py` shows that; no fix was tried, for lack of time.
 
 **Found** by `ReversalTest` at seeds 9155 and 10663, while [merge-2](bug-merge-2-remains-of-undo-and-text.md) was fixed. Two devices write `dent` to one field apart, which is no conflict. One types `ed`, and a conflict offered `dented` and `dent`.
 
