@@ -6,6 +6,7 @@ import static org.blindrelay.simulation.machine.Scheduler.MILLI;
 
 import java.util.List;
 import java.util.Map;
+import org.blindrelay.access.RevocationEntry.Erase;
 import org.blindrelay.access.Role;
 import org.blindrelay.client.HeldEdits;
 import org.blindrelay.format.ClusterMap;
@@ -128,6 +129,32 @@ class RestoredWorkStoriesTest {
     List.of(author, carrier, admin, author, admin).forEach(quay::upToDate);
 
     assertThat(held(admin)).contains(late).hasSizeGreaterThan(1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true,true", "true,false", "false,false"})
+  void aNewFolderOfTheRevokersSpeaksForNoLateWork(boolean isRestored, boolean isSettledFirst) {
+    Tablet.Image empty = chief.image().copy();
+    core(admin).with(parts -> parts.administration().promote(chief.name));
+    quay.world.tablets.forEach(quay::upToDate);
+    if (isRestored) {
+      comeBackFrom(quay.backUp());
+    }
+    quay.world.tablets.forEach(quay::upToDate);
+    core(chief).with(parts -> parts.revoker().revoke(author.name, Erase.NO));
+    quay.loses = (from, frame) -> !isSettledFirst && frame.hasLocate();
+    quay.sync(chief);
+    quay.loses = (from, frame) -> false;
+    quay.edit(author, space, 1);
+    quay.meet(author, carrier);
+    quay.upToDate(carrier);
+    List<Hash> late = held(carrier);
+    Tablet anew = new Tablet(quay.world, empty, 5 * MILLI, false);
+
+    List.of(anew, anew, admin).forEach(quay::upToDate);
+
+    assertThat(late).hasSize(1);
+    assertThat(List.of(held(anew), held(admin))).containsOnly(late);
   }
 
   private Hash loseSavedWork() {

@@ -211,20 +211,35 @@ final class LateBundles {
     byte[] key = savedKey(space, open);
     if (engine.get(PRIVATE, key) == null) {
       SpaceStore store = holdings.store().space(space);
-      boolean isOwn = trust.isRevokerIn(open);
-      long length = isOwn ? store.end().position() : outbox.saved().lengthWhenInformed(space);
+      long length = outbox.saved().lengthWhenInformed(space);
       Hash record = open.record();
       // A removal may have been here long before it failed.
       length = record == null ? length : Math.min(length, store.position(record));
-      BitSet unsaved = isOwn ? outbox.saved().unsavedPositions(space) : new BitSet();
-      unsaved.set(Math.toIntExact(length + 1));
-      Set<Hash> ids = new TreeSet<>();
-      int at = unsaved.nextSetBit(0);
-      for (; at <= length && ids.size() < MAX_UNSAVED; at = unsaved.nextSetBit(at + 1)) {
-        ids.add(store.entry(at).id());
-      }
-      batch.put(PRIVATE, key, encode(new Dating(at, ids)));
+      batch.put(PRIVATE, key, encode(savedUpTo(store, length, new BitSet())));
     }
+  }
+
+  /**
+   * The same as it makes the decision, when the whole log is older. Having signed it proves no such
+   * thing: another folder with the same key hears of it together with the late work.
+   */
+  void decided(Hash space, OpenCase open, Batch batch) {
+    byte[] key = savedKey(space, open);
+    if (engine.get(PRIVATE, key) == null) {
+      SpaceStore store = holdings.store().space(space);
+      BitSet unsaved = outbox.saved().unsavedPositions(space);
+      batch.put(PRIVATE, key, encode(savedUpTo(store, store.end().position(), unsaved)));
+    }
+  }
+
+  private static Dating savedUpTo(SpaceStore store, long length, BitSet unsaved) {
+    unsaved.set(Math.toIntExact(length + 1));
+    Set<Hash> ids = new TreeSet<>();
+    int at = unsaved.nextSetBit(0);
+    for (; at <= length && ids.size() < MAX_UNSAVED; at = unsaved.nextSetBit(at + 1)) {
+      ids.add(store.entry(at).id());
+    }
+    return new Dating(at, ids);
   }
 
   /** For a revocation that has proved void, so that a real one finds nothing noted. */

@@ -74,6 +74,19 @@ final class RevokedMembers implements Removals {
     heard.forEach(open -> late().heard(access.space(), open, batch));
   }
 
+  /** Call it as this device adds to the list, before any of these spaces is reviewed. */
+  void decided(RevocationList before, List<Hash> spaces) {
+    Batch batch = new Batch();
+    for (Hash space : spaces) {
+      workspace.trust.revokedIn(workspace.holdings.access(space)).stream()
+          .filter(device -> !before.isRevoked(device))
+          .map(OpenCase::revoked)
+          .filter(workspace.trust::isRevokerIn)
+          .forEach(open -> late().decided(space, open, batch));
+    }
+    workspace.engine.write(batch);
+  }
+
   /** Removing a device again settles any dispute that it is part of. */
   private Set<PublicKey> dueIn(SpaceAccess access) {
     RevocationList list = workspace.revocations.list();
