@@ -384,6 +384,8 @@ final class Intended {
     }
     if (kind.editsText() && here.path.equals(operation.path()) && !isAffected(here.path)) {
       applyToWanted(operation, context); // Even what it erases tells whether texts clash.
+    } else if (kind == Kind.TYPE) {
+      translation.applyTyping(operation, here, context.held && !isHeld, context);
     } else if (!removesItem(operation)) {
       translation.apply(operation, here, context);
     } else {

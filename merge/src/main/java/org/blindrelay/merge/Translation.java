@@ -29,6 +29,7 @@ final class Translation {
   /** The strings that the newest change adopts, by their real places. */
   private final Set<Seed> adopted = new HashSet<>();
 
+  private final UndoneReplacements replacements = new UndoneReplacements();
   private final Document now;
   private final Document intended;
   private final Twins twins;
@@ -61,6 +62,7 @@ final class Translation {
   /** Takes a change before its operations. */
   void begin(List<Operation> change) {
     adopted.clear();
+    replacements.begin(change);
     for (Operation operation : change) {
       int seed = operation.kind() == Kind.ADOPT ? Ids.seedNode(operation.place().element()) : -1;
       if (seed >= 0) {
@@ -79,14 +81,16 @@ final class Translation {
     if (kind == Kind.REMOVE && operation.path().length > 1 && !context.held) {
       keep(operation.path().prefix(operation.path().length - 1), here, context);
     }
-    if (here.isEmpty() || !kind.hasPlace() || erasesUncopiedString(operation, here)) {
+    boolean erases = kind == Kind.ERASE || kind == Kind.ERASE_ONE;
+    boolean isLiteral = here.isEmpty() && !(erases && replacements.isReordered(here.path));
+    if (isLiteral || !kind.hasPlace() || erasesUncopiedString(operation, here)) {
       apply(operation, here.path, place, operation.subject(), context);
     } else if (kind == Kind.ADOPT) {
       long first = place.element();
       List<Long> named = new ArrayList<>(here.related(first, first + Ids.SEED_LENGTH - 1));
       named.add(first);
       adopt(named, here, context);
-    } else if (kind == Kind.ERASE || kind == Kind.ERASE_ONE) {
+    } else if (erases) {
       for (long id : erased(operation, here, context)) {
         Place original = Place.after(id);
         sink.accept(
@@ -99,6 +103,27 @@ final class Translation {
       Place moved = placeOf(operation, here, context);
       apply(operation, here.path, moved, here.original(operation.subject()), context);
     }
+  }
+
+  /** Applies typing, and keeps it out of the words that an undone edit had replaced. */
+  void applyTyping(Operation typing, Copies here, boolean isUndone, Context context) {
+    Sequence real = sequence(now, typing.path(), Kind.TYPE);
+    Sequence in = sequence(intended, here.path, Kind.TYPE);
+    long end = Ids.START;
+    if (real != null) {
+      end = isUndone ? replacements.noteUndone(typing, real, here, context) : Ids.START;
+      end = end == Ids.START ? replacements.singleBefore(typing, real, here, context) : end;
+    }
+    if (end == Ids.START || in == null || !in.contains(end)) {
+      apply(typing, here, context);
+      return;
+    }
+    if (!context.held) {
+      dropUnshown(typing, here, context);
+      adopt(List.of(typing.place().element()), here, context);
+    }
+    replacements.noteMove(here.path);
+    apply(typing, here.path, seenAfter(in, end, context), typing.subject(), context);
   }
 
   private static boolean erasesUncopiedString(Operation operation, Copies here) {
