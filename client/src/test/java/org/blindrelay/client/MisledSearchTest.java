@@ -91,25 +91,50 @@ class MisledSearchTest {
   @ParameterizedTest
   @ValueSource(strings = {"erase", "relock", "list"})
   void inEitherCopyOfTheKeyOfABody(String action) throws IOException {
-    Map<String, String> starts = new TreeMap<>();
-    try (Engine rows = SqliteEngine.open(home.resolve("store.db"), false)) {
-      rows.scan(
-          BODIES,
-          new byte[1],
-          new byte[] {-1},
-          (key, value) ->
-              starts.put(new String(key, ISO_8859_1), new String(value, 0, 12, ISO_8859_1))
-                  == null);
-    }
-    assertThat(starts).hasSizeGreaterThan(15);
-    for (String key : starts.keySet()) {
+    Map<String, byte[]> bodies = bodies();
+    for (String key : bodies.keySet()) {
       int listed = placeIn(PAGE_OF_BODY_KEYS, key);
-      int own = file.lastIndexOf(key + starts.get(key));
+      int own = ownPlace(key, bodies.get(key));
       trial(listed + SPACE_NUMBER, 1, tablet -> act(action, tablet));
       trial(listed + SPACE_NUMBER + 1, 0x80, tablet -> act(action, tablet));
       trial(own + key.length() - 1, 1, tablet -> act(action, tablet));
     }
     assertThat(String.join("\n", wrong)).isEmpty();
+  }
+
+  /** The lowest bit of its type makes a key a text with the same bytes. */
+  @Test
+  void inTheTypeOfEitherCopyOfTheKeyOfABody() throws IOException {
+    Map<String, byte[]> bodies = bodies();
+    for (String key : bodies.keySet()) {
+      byte[] value = bodies.get(key);
+      int typeOfValue = 12 + 2 * value.length;
+      int bytesOfThatType = typeOfValue < 1 << 7 ? 1 : typeOfValue < 1 << 14 ? 2 : 3;
+      for (int type :
+          List.of(
+              placeIn(PAGE_OF_BODY_KEYS, key) - 2, ownPlace(key, value) - bytesOfThatType - 1)) {
+        assertThat(file.charAt(type) & 0x7f).isEqualTo((12 + 2 * key.length()) & 0x7f);
+        trial(type, 1, tablet -> act("list", tablet));
+      }
+    }
+    assertThat(String.join("\n", wrong)).isEmpty();
+  }
+
+  private Map<String, byte[]> bodies() {
+    Map<String, byte[]> bodies = new TreeMap<>();
+    try (Engine rows = SqliteEngine.open(home.resolve("store.db"), false)) {
+      rows.scan(
+          BODIES,
+          new byte[1],
+          new byte[] {-1},
+          (key, value) -> bodies.put(new String(key, ISO_8859_1), value) == null);
+    }
+    assertThat(bodies).hasSizeGreaterThan(15);
+    return bodies;
+  }
+
+  private int ownPlace(String key, byte[] value) {
+    return file.lastIndexOf(key + new String(value, 0, 12, ISO_8859_1));
   }
 
   /** A mirror's key that rots to the very end hides the places of bodies, and their mirrors too. */

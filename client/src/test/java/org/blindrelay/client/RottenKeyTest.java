@@ -180,6 +180,25 @@ class RottenKeyTest {
     assertThat(String.join("\n", wrong)).isEmpty();
   }
 
+  @Test
+  void inTheTypeOfTheKeyOfAPageASalvageLosesNothing() throws IOException {
+    Path home = sail();
+    String right = reads(home);
+    String file = latin(Files.readAllBytes(home.resolve("store.db")));
+    Batch.Write page =
+        rows(home).stream()
+            .filter(row -> row.table() == PRIVATE && latin(row.key()).startsWith("up"))
+            .findFirst()
+            .orElseThrow();
+    byte[] flipped = file.getBytes(ISO_8859_1);
+    flipped[placeInItsTree(file, page) - 2] ^= 1;
+    Path rotten = copy(home, new Batch());
+    Files.write(rotten.resolve("store.db"), flipped);
+
+    assertThat(Device.salvage(rotten, KEY, OPTIONS).notes()).isEmpty();
+    assertThat(reads(rotten)).isEqualTo(right);
+  }
+
   /** A deletion that a rotten key has misled can leave this, and no other trace. */
   @Test
   void theMirrorOfAPageThatWasSealedIsNoLoss() throws IOException {

@@ -58,6 +58,9 @@ final class KeySalvage {
     List<DisputedRow> disputed = rows.disputed(table);
     rows.reindex(table);
     for (DisputedRow row : disputed) {
+      if (Arrays.equals(row.asListed.key(), row.asWritten.key())) {
+        continue; // Only the type of one copy had rotted, and reindexing has mended that.
+      }
       Batch batch = new Batch();
       if (opens.test(row.asListed)) {
         batch.writes().add(row.asListed);

@@ -127,7 +127,8 @@ public final class SqliteSchema {
           ("UPDATE sorted SET v = x'' WHERE k IN (SELECT a.k FROM " + name + " a")
               + " CROSS JOIN sorted b ON b.k = a.k WHERE b.v != a.v)");
     } else {
-      String copy = " INTO sorted SELECT k, v FROM " + name + " WHERE rowid";
+      // One bit makes a key a text, which no search would find.
+      String copy = " INTO sorted SELECT CAST(k AS BLOB), v FROM " + name + " WHERE rowid";
       String disputed = " IN (SELECT own.rowid" + fromDisputed(table) + ") ORDER BY rowid";
       statements.add("REPLACE" + copy + " NOT" + disputed);
       statements.add("INSERT OR IGNORE" + copy + disputed);
