@@ -361,6 +361,37 @@ class DamageStoriesTest {
     quay.upToDate(quay.ben);
   }
 
+  /** A node of 0.2.0 does not say why it lacks a part, and this one is never the last to answer. */
+  @Test
+  void aQuickNodeOfAnEarlierVersionDoesNotKeepWorkOnALostPhotoUnsaved() {
+    quay.scheduler.sleep(4 * SECOND);
+    Runnable restore = quay.backUp();
+    photoThatBenLeftOut();
+    document(quay.ben, quay.anna.name).edit(edit -> edit.set("/hull", "cracked"));
+    restore.run();
+    for (int node = 0; node < 3; node++) {
+      quay.world.network.place(Server.host(node), node == 0 ? 100 : SECOND / 25);
+    }
+    quay.world.network.tap(
+        (from, frame) -> {
+          Frame.Builder old = frame.toBuilder();
+          if (frame.getNode() == 0 && from.other().program().equals(quay.ben.run().program)) {
+            if (frame.hasStored()) {
+              old.setStored(frame.getStored().toBuilder().clearAbsentParts());
+            } else if (frame.getReceipt().hasStored()) {
+              old.setReceipt(
+                  frame.getReceipt().toBuilder()
+                      .setStored(frame.getReceipt().getStored().toBuilder().clearAbsentParts()));
+            }
+          }
+          return List.of(old.build());
+        });
+
+    assertThat(quay.upToDate(quay.ben).warnings()).anyMatch(one -> one.contains("has lost"));
+    quay.upToDate(quay.admin);
+    assertThat(document(quay.admin, quay.anna.name).read().has("hull")).isTrue();
+  }
+
   /** Version 0.2.0 could store a bundle after its followers, or without its chunks. */
   @Test
   void aLogThatAnEarlierVersionSpoiledIsMendedWhenItIsOpened() {

@@ -34,6 +34,7 @@ import org.blindrelay.wire.Put;
 import org.blindrelay.wire.Receipt;
 import org.blindrelay.wire.Refusal;
 import org.blindrelay.wire.Stored;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One pass over one space's outbox: offer ids, send what the replicas lack, and collect receipts.
@@ -65,6 +66,12 @@ final class SpaceUpload {
 
   /** The items that some replica has, but cannot read with all they need. */
   private final Set<Hash> unreadable = new HashSet<>();
+
+  /** The offers that went to all replicas. */
+  private final List<Sent> offersToAll = new ArrayList<>();
+
+  /** Set while a quorum has answered every offer, and the others' word is awaited. */
+  private Loop.@Nullable Timer witnessWait;
 
   private final Set<Hash> withoutParts = new HashSet<>();
   private final List<Sent> open = new ArrayList<>();
@@ -313,6 +320,9 @@ final class SpaceUpload {
     Put built = put.build();
     Sent sent = new Sent(built.getSerializedSize(), offering, offering ? offered(built) : items);
     open.add(sent);
+    if (offering && queried < 0) {
+      offersToAll.add(sent);
+    }
     upload.inFlight(sent.bytes);
     round.calls.ask(
         Frame.newBuilder().setPut(built).setNode(Math.max(0, queried)),
@@ -388,10 +398,17 @@ final class SpaceUpload {
       if (stored.getArrivedCount() + stored.getHandedOverCount() > 0) {
         heardOfShipmates(stored);
         return;
-      } else if ((isOffer && !open.contains(this)) || !replied.add(node)) {
-        return;
       }
       Vote vote = new Vote(replicas.indexOf(node), stored.getIncarnationsList());
+      if (isOffer && !open.contains(this)) {
+        if (offering && offersToAll.contains(this) && replied.add(node)) {
+          noteNoCopies(vote, stored);
+          endOfferingIfWitnessed();
+        }
+        return;
+      } else if (!replied.add(node)) {
+        return;
+      }
       withheld |= stored.getWithheld();
       List<Hash> missing = Wire.hashes(stored.getMissingItems());
       boolean isQuery = isOffer && queried >= 0;
@@ -442,9 +459,7 @@ final class SpaceUpload {
       unknown.put(vote, neverHeardOf);
       if (isOffer) {
         unreadable.addAll(notRead);
-        Set<Hash> ids = noCopies.computeIfAbsent(vote, unused -> new HashSet<>());
-        ids.addAll(neverHeardOf);
-        ids.addAll(Wire.hashes(reply.getAbsentParts()));
+        noteNoCopies(vote, reply);
       }
       for (Hash id : absent) {
         Entry entry = unacked.get(id);
@@ -453,6 +468,30 @@ final class SpaceUpload {
         }
       }
     }
+  }
+
+  private void noteNoCopies(Vote vote, Stored reply) {
+    Set<Hash> items = new HashSet<>(Wire.hashes(reply.getMissingItems()));
+    Wire.hashes(reply.getUnreadableItems()).forEach(items::remove);
+    Set<Hash> ids = noCopies.computeIfAbsent(vote, unused -> new HashSet<>());
+    ids.addAll(items);
+    ids.addAll(Wire.hashes(reply.getAbsentParts()));
+  }
+
+  /**
+   * Whether a reply that is still to come may decide that a part is given up. The first quorum to
+   * answer may always include a node of 0.2.0, which does not say why it lacks a part.
+   */
+  private boolean awaitsWitness() {
+    Set<Integer> silent = new HashSet<>(replicas);
+    silent.removeAll(failedNodes);
+    silent.removeIf(node -> offersToAll.stream().allMatch(sent -> sent.replied.contains(node)));
+    SpaceStore stored = holdings.store().space(space);
+    return !silent.isEmpty()
+        && noCopies.values().stream()
+            .flatMap(Set::stream)
+            .anyMatch(
+                id -> !stored.knows(id) && !stored.holdsPart(id) && !quorums.lack(noCopies, id));
   }
 
   /** If so, the next round starts afresh, so that no edit under such a key is acked before them. */
@@ -483,14 +522,33 @@ final class SpaceUpload {
 
   private void settled() {
     if (offering && offers.isEmpty() && open.isEmpty()) {
-      offering = false;
-      if (replacesSheets()) {
-        finish(false);
+      if (awaitsWitness()) {
+        witnessWait = round.after(upload.manner.receiptWaitMillis(), this::endOffering);
       } else {
-        planBodies(withheld);
+        endOffering();
       }
     } else {
       awaitReceiptsIfAllSent();
+    }
+  }
+
+  private void endOfferingIfWitnessed() {
+    if (witnessWait != null && !awaitsWitness()) {
+      witnessWait.cancel();
+      endOffering();
+    }
+  }
+
+  private void endOffering() {
+    witnessWait = null;
+    if (finished) {
+      return;
+    }
+    offering = false;
+    if (replacesSheets()) {
+      finish(false);
+    } else {
+      planBodies(withheld);
     }
   }
 
@@ -550,6 +608,8 @@ final class SpaceUpload {
     failedNodes.add(node);
     if (!quorums.canForm(slot -> !failedNodes.contains(replicas.get(slot)))) {
       giveUp();
+    } else {
+      endOfferingIfWitnessed();
     }
   }
 
