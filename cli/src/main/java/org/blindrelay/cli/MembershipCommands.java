@@ -105,11 +105,19 @@ final class MembershipCommands {
         split = ",",
         paramLabel = "I",
         description = "One or more nodes, counted from 0.")
-    List<Integer> numbers;
+    List<Integer> given;
+
+    /** A lone comma, as from a script's unset variables, is split into nothing. */
+    List<Integer> numbers() {
+      if (given.isEmpty()) {
+        throw new Exit.UsageException("--node names no node");
+      }
+      return given;
+    }
 
     @Override
     public String toString() {
-      return Trouble.name(numbers);
+      return Trouble.name(numbers());
     }
   }
 
@@ -138,9 +146,9 @@ final class MembershipCommands {
 
     @Override
     void run(Operator operator) {
-      if (!operator.mayStop(nodes.numbers)) {
+      if (!operator.mayStop(nodes.numbers())) {
         throw new BlindrelayException(
-            nodes.numbers.size() > 1
+            nodes.numbers().size() > 1
                 ? nodes
                     + " cannot all be spared: some partition would be left without a quorum that can ack. Ask about fewer, and see 'cluster status'."
                 : (nodes + " is needed for a quorum, since another cannot ack. Syncs")
@@ -197,17 +205,17 @@ final class MembershipCommands {
     @Override
     void run(Operator operator, Administration admin) {
       if (undo) {
-        admin.resume(nodes.numbers);
+        admin.resume(nodes.numbers());
       } else {
-        admin.drain(nodes.numbers);
+        admin.drain(nodes.numbers());
       }
       if (noWait.set) {
         Output.note((undo ? "Refilling " : "Draining ") + nodes + ".");
       } else if (undo) {
-        admin.awaitJoined(nodes.numbers);
+        admin.awaitJoined(nodes.numbers());
         Output.note("Refilled " + nodes + ".");
       } else {
-        admin.awaitEmpty(nodes.numbers);
+        admin.awaitEmpty(nodes.numbers());
         Output.note("Drained " + nodes + ".");
       }
     }
@@ -221,8 +229,8 @@ final class MembershipCommands {
 
     @Override
     void run(Operator operator, Administration admin) {
-      admin.remove(nodes.numbers);
-      admin.retire(nodes.numbers);
+      admin.remove(nodes.numbers());
+      admin.retire(nodes.numbers());
       Output.note("Removed " + nodes + ".");
     }
   }
@@ -277,7 +285,7 @@ final class MembershipCommands {
 
     @Override
     void run(Operator operator, Administration admin) {
-      admin.lose(nodes.numbers, acceptLoss);
+      admin.lose(nodes.numbers(), acceptLoss);
       Output.note("Declared " + nodes + " lost. Follow the repair with 'cluster wait'.");
     }
   }
@@ -290,7 +298,7 @@ final class MembershipCommands {
 
     @Override
     void run(Operator operator, Administration admin) {
-      for (int node : nodes.numbers) {
+      for (int node : nodes.numbers()) {
         admin.rotate(node);
         Output.note("Node " + node + " serves under its new key and certificate.");
       }

@@ -34,6 +34,8 @@ class MembershipTest {
     shell.ok("blindrelay cluster up --dir c; blindrelay cluster may-stop --dir c --node 0");
     shell.fails(
         Exit.FAILED, "blindrelay cluster may-stop --dir c --node 0,1", "cannot all be spared");
+    shell.fails(Exit.USAGE, "blindrelay cluster may-stop --dir c --node ,", "names no node");
+    shell.fails(Exit.USAGE, "blindrelay cluster drain --dir c --node ,", "names no node");
     shell.ok("blindrelay cluster stop --dir c --node 0");
     shell.fails(Exit.FAILED, "blindrelay cluster may-stop --dir c --node 1", "needed for a quorum");
     shell.ok(lost + "0");

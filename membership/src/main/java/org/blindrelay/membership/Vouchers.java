@@ -2,6 +2,8 @@ package org.blindrelay.membership;
 
 import java.util.Collection;
 import java.util.List;
+import java.util.function.LongSupplier;
+import org.blindrelay.format.ClusterMap;
 
 /**
  * Whose word shows a restored node that a charter is the last that was decided. One node's does
@@ -24,5 +26,14 @@ public final class Vouchers {
     List<Integer> voters = charter.voters().stream().filter(n -> !charter.map().isGone(n)).toList();
     int needed = Math.min(voters.size() / 2 + 1, voters.size() - MAY_BE_RESTORED);
     return voters.stream().filter(vouching::contains).count() >= Math.max(1, needed);
+  }
+
+  /**
+   * One node begins a generation, so it alone must get the voters going.
+   *
+   * @param restoredIn the generation in which the node that asks came back
+   */
+  public static boolean isNewlyConfirmed(ClusterMap map, LongSupplier restoredIn) {
+    return map.version() == map.generation() && map.generation() > restoredIn.getAsLong();
   }
 }

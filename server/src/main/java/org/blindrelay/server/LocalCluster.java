@@ -4,6 +4,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -16,6 +17,8 @@ import java.util.stream.IntStream;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.ClusterMap;
 import org.blindrelay.format.Hash;
+import org.blindrelay.membership.Charter;
+import org.blindrelay.membership.Vouchers;
 import org.blindrelay.transport.Addresses;
 import org.blindrelay.transport.ClusterMapJson;
 import org.blindrelay.wire.NodeStatus;
@@ -212,9 +215,42 @@ public final class LocalCluster {
               + "' first");
     }
     nodes.forEach(this::requireNoTwin);
+    boolean lacked = unvouched(nodes).isPresent();
+    // Survivors start in any case: a confirmation goes on from the newest map of those that run.
     nodes.forEach(this::spawn);
     nodes.forEach(node -> process(node).awaitListening());
+    Optional<NodeDirectory> waiting = lacked ? unvouched(nodes) : Optional.empty();
+    if (waiting.isPresent()) {
+      throw new BlindrelayException(
+          "the nodes run, but too few voters have kept their stores to vouch for the others."
+              + (" Run 'blindrelay backup confirm --dir " + waiting.get().path())
+              + "', and then 'cluster up' again");
+    }
     nodes.forEach(node -> awaitServing(node, UP_LIMIT));
+  }
+
+  /** A restored node, if all such would wait for the operator though every node ran. */
+  private Optional<NodeDirectory> unvouched(List<Integer> nodes) {
+    List<Integer> sound =
+        nodes.stream().filter(node -> !new RestoreMark(directory(node)).isDue()).toList();
+    List<RestoreMark> marks =
+        nodes.stream()
+            .filter(node -> !sound.contains(node))
+            .map(node -> new RestoreMark(directory(node)))
+            .toList();
+    if (marks.isEmpty()) {
+      return Optional.empty();
+    }
+    Charter newest =
+        nodes.stream()
+            .map(node -> CharterFile.read(directory(node).path()))
+            .max(Comparator.comparingLong(Charter::version))
+            .orElseThrow();
+    boolean vouched =
+        Vouchers.suffice(newest, sound)
+            || marks.stream()
+                .anyMatch(mark -> Vouchers.isNewlyConfirmed(newest.map(), mark::generation));
+    return vouched ? Optional.empty() : Optional.of(marks.get(0).node());
   }
 
   /** Starts a node unless it runs, and returns once it listens, caught up or not. */

@@ -213,13 +213,25 @@ class RestoredClusterTest {
     FOUNDERS.forEach(node -> backups(node).create(node(node), 1, 0));
     FOUNDERS.forEach(cluster::stop);
     FOUNDERS.forEach(this::restore);
-    FOUNDERS.forEach(cluster::start);
+    assertThatThrownBy(cluster::up).hasMessageContainingAll("too few voters", "backup confirm");
 
     await(
         dir,
         now -> now.nodes().stream().allMatch(Member::answers) && hasTrouble(now, "backup confirm"));
     assertThat(new Confirmation(node(1)).give(null)).isEqualTo(Confirmation.Outcome.SIGNED);
     await(dir, now -> now.serving() == 4 && now.canChangeMap());
+  }
+
+  @Test
+  void upNeedsNoOperatorBesideOneVoterOfThree() {
+    assertThat(Polling.until(PATIENCE, () -> !new RestoreMark(node(2)).isNovice())).isTrue();
+    List.of(0, 1).forEach(node -> backups(node).create(node(node), 1, 0));
+    cluster.down();
+    List.of(0, 1).forEach(this::restore);
+
+    cluster.up();
+
+    await(dir, now -> now.serving() == 3);
   }
 
   @Test

@@ -104,7 +104,8 @@ final class Probation {
     if (!reply.getCondition().getNovice()) {
       host.settledIn();
       vouching.add(node);
-      if (isNewlyConfirmed(known) || Vouchers.suffice(world.knowledge().charter(), vouching)) {
+      if (Vouchers.isNewlyConfirmed(known, host::restoredGeneration)
+          || Vouchers.suffice(world.knowledge().charter(), vouching)) {
         pass();
       }
     } else {
@@ -113,11 +114,6 @@ final class Probation {
         host.settledIn();
       }
     }
-  }
-
-  /** One node begins a generation, so it alone must get the voters going. */
-  private boolean isNewlyConfirmed(ClusterMap map) {
-    return map.version() == map.generation() && map.generation() > host.restoredGeneration();
   }
 
   private void pass() {
