@@ -6,6 +6,6 @@ The tester of the app's newest fixes found it. It came with the fix of [galley-3
 
 **Cause.** I had taken the focus for typing.
 
-**Fix.** A field keeps the user's side only if she has typed in it since her last undo, choice or going back.
+**Fix.** A field keeps the user's side only if she has typed in it, and no undo of hers has brought the conflict. My first form of that caused [bilge-1](bug-bilge-1-an-undo-before-an-overwrite.md).
 
 **Test.** `SlipsTest.notesThatTheUserHasNotTypedInFollowAConflict`. I saw it fail without the fix.

@@ -3,6 +3,7 @@ package org.blindrelay.app;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.blindrelay.app.Browser.eventually;
 
+import com.google.gson.JsonArray;
 import com.google.gson.JsonParser;
 import java.time.Duration;
 import java.util.concurrent.locks.LockSupport;
@@ -77,6 +78,45 @@ class SlipsTest extends OpenSurvey {
                 .contains("All sound.", "Bow sound. Stern dry. Keel bent."));
     browser.field("/vessel").click();
     eventually(() -> assertThat(value(browser.field("/notes"))).isEqualTo("All sound."));
+  }
+
+  @Test
+  void anUndoOfASlipDoesNotEndTheUsersTyping() {
+    browser.field("/notes").sendKeys(" Keel");
+    browser.rate("Shell plating", "good");
+    browser.field("/notes").sendKeys(" xx", Keys.chord(Keys.CONTROL, "z"));
+    eventually(() -> assertThat(value(browser.field("/notes"))).endsWith("Keel"));
+    awaitStored();
+    ship.theirs(SURVEY).edit(edit -> edit.set("/notes", "All sound."));
+    ship.meet();
+    browser.find(".disputed");
+    assertThat(value(browser.field("/notes"))).endsWith("Keel");
+  }
+
+  @Test
+  void anUndoShowsThoughTheDateIsHalfTyped() {
+    typeAndAwait();
+    browser.field("/date").sendKeys(Keys.BACK_SPACE, Keys.chord(Keys.CONTROL, "z"));
+    eventually(() -> assertThat(stored("/notes")).doesNotContain("!"));
+    eventually(() -> assertThat(value(browser.field("/notes"))).doesNotContain("!"));
+  }
+
+  @Test
+  void typingFollowsAFindingThatIsWrittenIntoAnothersPlace() {
+    browser.field("/findings/1/text").sendKeys(" is");
+    awaitStored();
+    ship.meet();
+    JsonArray rows = ship.theirs(SURVEY).read().getAsJsonArray("findings");
+    ship.theirs(SURVEY)
+        .edit(
+            edit -> {
+              edit.set("/findings/0", rows.get(1));
+              edit.set("/findings/1", rows.get(0));
+            });
+    ship.meet();
+    eventually(() -> assertThat(value(browser.field("/findings/1/text"))).isEqualTo("Worn anode"));
+    new Actions(browser.driver).sendKeys(" deep").perform();
+    eventually(() -> assertThat(stored("/findings/0/text")).isEqualTo("Cracked weld is deep"));
   }
 
   @Test

@@ -64,8 +64,6 @@ export class Editor extends EventTarget {
   movedRow = undefined;
   /** While an undo is on its way to the screen, the keys that wait for it. */
   keysAfterUndo = null;
-  /** Rises with each undo, choice or going back, after which earlier typing is not "going on". */
-  turn = 0;
   /** Whether the field with the focus shows the user's side of a conflict, and not the value. */
   isTypingAside = () => false;
   #undoTimer;
@@ -75,6 +73,8 @@ export class Editor extends EventTarget {
   /** By their places, what has been typed beside a conflict since the last read. */
   #asides = new Map();
   #composing = false;
+  /** Whether an undo has yet to show. */
+  #isUndoing = false;
   #stale = false;
   #reading = false;
 
@@ -116,10 +116,10 @@ export class Editor extends EventTarget {
     splices(pointer, this.get(pointer), text, caret).forEach((each) => this.edit(each, true));
   }
 
-  /** A text as it is now, for {@link typeAside}; null if there is none. */
+  /** A text as it is now, for {@link typeAside}; null if there is none, or an undo is due. */
   entryAt(pointer) {
     const text = this.get(pointer);
-    if (typeof text !== 'string') return null;
+    if (typeof text !== 'string' || this.#isUndoing) return null;
     return { pointer, text, base: this.#base };
   }
 
@@ -169,7 +169,6 @@ export class Editor extends EventTarget {
 
   /** Takes back what lies between a past version and the one with the heads `seen`. */
   goBack(version, seen) {
-    this.turn++;
     const id = crypto.randomUUID();
     this.#add({ edit: { back_to: version }, id, base: { seen }, step: this.steps.alone() });
   }
@@ -197,7 +196,6 @@ export class Editor extends EventTarget {
 
   /** Settles a conflict with one of its values. The device refuses if it has changed since. */
   choose({ id }, choice) {
-    this.turn++;
     this.conflicts = this.conflicts.filter((conflict) => conflict.id !== id);
     const body = { conflict: id, choice, id: crypto.randomUUID() };
     this.command({ method: 'POST', target: ['resolve'], body, isChoice: true });
@@ -223,7 +221,7 @@ export class Editor extends EventTarget {
     }
     const step = this.steps.take(stack);
     if (!step) return;
-    this.turn++;
+    this.#isUndoing = true;
     this.#add({ undo: true, step, id: crypto.randomUUID() });
     if (this.outbox.problem || this.outbox.writes.some((write) => write.photo)) return;
     this.keysAfterUndo = [];
@@ -355,7 +353,8 @@ export class Editor extends EventTarget {
   }
 
   get #isQuiet() {
-    return !this.#composing && this.outbox.writes.every((write) => write.photo);
+    const waits = this.#composing && !this.#isUndoing;
+    return !waits && this.outbox.writes.every((write) => write.photo);
   }
 
   async #read() {
@@ -402,6 +401,7 @@ export class Editor extends EventTarget {
       Object.assign(this, { value, conflicts, attachments, held, warnings, status });
       this.#base = { seen: answer.heads };
       this.#asides.clear();
+      this.#isUndoing = false;
       this.movedRow = row ? (answer.index ?? null) : undefined;
       this.loaded = true;
       this.absence = null;

@@ -15,12 +15,12 @@ let groups = 0;
 export function textField(editor, place, label, { lines, ...options }) {
   let entry = null;
   let isAside = false;
-  let typedInTurn = null;
+  let hasTyped = false;
   const area = h('textarea', {
     rows: lines,
     oninput: () => {
       const typed = [area.value.toWellFormed(), area.selectionEnd];
-      typedInTurn = editor.turn;
+      hasTyped = true;
       if (isAside) editor.typeAside(entry, place(), ...typed);
       else editor.type(place(), ...typed);
     },
@@ -40,7 +40,7 @@ export function textField(editor, place, label, { lines, ...options }) {
   const update = () => {
     const isOverwritten = ![undefined, 'text'].includes(editor.conflictAt(place())?.kind);
     isAside = isOverwritten && document.activeElement === area;
-    isAside &&= entry !== null && typedInTurn === editor.turn;
+    isAside &&= entry !== null && hasTyped;
     if (!isAside) entry = isOverwritten ? null : editor.entryAt(place());
     if (field.show(isAside ? entry.text : asText(editor.get(place())))) fitHeight(area);
   };

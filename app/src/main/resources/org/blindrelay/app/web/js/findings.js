@@ -23,8 +23,9 @@ export function findingsSection(editor) {
     if (key && editor.movedRow !== undefined) {
       // Renumbers its like, so that the row keeps its name, or no other gets it.
       const all = keysOf(findings, starts);
-      const now = all[editor.movedRow] ?? soleLike(key, keys, all);
-      const shift = now?.kind === key.kind ? key.number - now.number : keys.length;
+      const moved = all[editor.movedRow];
+      const now = moved?.kind === key.kind ? moved : soleLike(key, keys, all);
+      const shift = now ? key.number - now.number : keys.length;
       starts.set(key.kind, (starts.get(key.kind) ?? 0) + shift);
     }
     editor.movedRow = undefined;
