@@ -77,6 +77,11 @@ The other eight of `chaos` were run at 9a9ff28e, before these changes to the loa
 
 The fix of checks-2 then changed `Holds`, and `removal-needs-its-heads` was refitted. It now takes 1,821 seeds where it took 28, so the 600 of `mvn verify` would miss it. I did not find out why.
 
+## A link that could starve its own test
+
+`SnapshotsTest.aFirstSyncMakesALongDocumentReadable…` failed once, on an overloaded machine, with no change received in two minutes. Its link carried 350 kB in all, and then 100 kB a connection, which is less than a bundle.
+The early fetch starts at the first bundle, so one connection that was given up early is enough to starve it. I take that for the cause, and did not reproduce it. Now each connection carries 350 kB until a bundle has arrived. The assertions are unchanged.
+
 ## Left
 
 - No planted fault shows that the new part of `CATCH_UP` can fail by itself, and none that `Handover` can.

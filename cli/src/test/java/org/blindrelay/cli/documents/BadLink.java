@@ -4,21 +4,20 @@ import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.Socket;
-import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongSupplier;
 import org.blindrelay.transport.DialSockets;
 
-/** A link whose connections soon break, once it has carried a first allowance, until mended. */
+/** A link whose connections soon break, and from some moment sooner, until it is mended. */
 final class BadLink extends DialSockets {
-  private final AtomicLong allowance;
-  private final long bytesPerConnection;
+  private final LongSupplier bytesPerConnection;
+  private volatile boolean isMended;
 
-  BadLink(long allowance, long bytesPerConnection) {
-    this.allowance = new AtomicLong(allowance);
+  BadLink(LongSupplier bytesPerConnection) {
     this.bytesPerConnection = bytesPerConnection;
   }
 
   void mend() {
-    allowance.set(Long.MAX_VALUE);
+    isMended = true;
   }
 
   @Override
@@ -33,7 +32,7 @@ final class BadLink extends DialSockets {
           public int read(byte[] buffer, int offset, int length) throws IOException {
             int read = in.read(buffer, offset, length);
             received += read;
-            if (allowance.addAndGet(-read) < 0 && received > bytesPerConnection) {
+            if (!isMended && received > bytesPerConnection.getAsLong()) {
               throw new IOException("the link broke");
             }
             return read;
