@@ -15,6 +15,21 @@ nothing else. Its host was shared. No run had a violation.
 The runs differ more with the host's load than with the commit. Only the second sync's median p99, 357 ms against 310, lies outside the old range. So no cost is shown here, and one
 of a tenth could hide. This workload has no revocation, no restore and no upgraded store, where the larger costs lie; each bug's file names its own.
 
+## The release against the last
+
+The same workload, three times at f9c3d0b0 and three times at b306eab3, alternately, on the same kind of machine. No run had a violation.
+
+| Each run, in order | f9c3d0b0 | b306eab3 |
+| --- | --- | --- |
+| Returning device, to up to date: p50, ms | 202, 89, 99 | 136, 109, 120 |
+| p99, ms | 1,080, 511, 655 | 907, 619, 834 |
+| Server CPU a device, ms | 41.3, 32.3, 34.3 | 37.5, 34.2, 35.2 |
+| CPU of the whole run, with its set-up and audits, s | 1,573, 1,348, 1,434 | 1,643, 1,565, 1,678 |
+| Time that the machine's CPUs waited for the host, s | 30, 3, 7 | 40, 5, 17 |
+
+The medians of p50 and p99 are a fifth and a quarter higher, but inside the old runs' range, which one slow run makes wide. The whole run takes 15% more CPU, and that is outside it.
+Server CPU hardly differs, so I take the cost to be the devices'. I did not profile it.
+
 ## The lease on revocations, and dating
 
 `workloads/port-small.json`, three times at ac9f765e and three times at 9a9ff28e, alternately, on the same kind of machine. No run had a violation, and no cost shows above the runs' spread.

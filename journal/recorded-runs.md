@@ -15,3 +15,20 @@ No record has a lost ack, a false "saved" or a false "up to date". Each slow-lin
 A run with 300 devices was broken off, since the recorder's own proxy fell behind.
 
 At dc65c512 I ran 5,000 seeds of the simulation from 20,000, and 1,000 with moves from 100,020,000. None failed.
+
+## At eb9187f8
+
+The tester of the core ran these, with the same recorder and a load of 60 to 300 on 32 cores. The figures are that tester's. No record has a lost ack, a false "saved" or a false "up to date".
+
+| Nodes | Faults | Acked edits | Complete syncs | What the checker reported |
+| --: | --- | --: | --: | --- |
+| 3 | 20 | 22,299 | 4,934 | 4 slow-link timeouts |
+| 5 | 21, with read errors on all nodes | 9,117 | 2,728 | 150 warnings or reports of loss, 26 late mends, 15 failed syncs and 2 timeouts. This led to [logbook-1](bug-logbook-1-read-errors-gave-up-a-photo.md). |
+| 12 | 21 | 18,879 | 5,107 | 2 slow-link timeouts |
+| 3, with 186 syncs at one gateway | 4 | 16,053 | 2,673 | 90 timeouts of 20 s |
+| The same, with 180 | 9 | 21,172 | 3,923 | None of 90 s, and one of 20 s |
+| 4 | 31 simulated power cuts | 15,407 | 3,295 | Nothing |
+| 4, with moves | 25 simulated power cuts | 10,512 | 2,927 | Nothing |
+| 3 | 174 simulated power cuts of a device | 93 | 54 | Nothing |
+
+The tester of the operator's tools upgraded from both releases under load, six times, two of them with kills: 12,066 acked edits and 2,524 checked syncs, with no fault. Their stores, backups, sync files and exports opened whole.

@@ -28,7 +28,7 @@ class StoredFormatsTest {
   @TempDir Path dir;
 
   @ParameterizedTest
-  @ValueSource(strings = {"0.1.0", "0.2.0"})
+  @ValueSource(strings = {"0.1.0", "0.2.0", "0.3.0"})
   void aReleasesDevicesAndServersStillWork(String release) throws IOException {
     unpack(release, LocalCluster.freeBasePort());
     LocalCluster cluster =
