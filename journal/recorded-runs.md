@@ -32,3 +32,25 @@ The tester of the core ran these, with the same recorder and a load of 60 to 300
 | 3 | 174 simulated power cuts of a device | 93 | 54 | Nothing |
 
 The tester of the operator's tools upgraded from both releases under load, six times, two of them with kills: 12,066 acked edits and 2,524 checked syncs, with no fault. Their stores, backups, sync files and exports opened whole.
+
+## At 7e3bce4e
+
+I repeated those runs in short, with fresh seeds.
+
+| Nodes | Faults | Acked edits | Complete syncs | What the checker reported |
+| --: | --- | --: | --: | --- |
+| 3, then 4 | 6 | | | No verdict. Its audit wipes every store but one, and the one left was no voter's, which now [takes `backup confirm`](bug-slipway-3-a-stale-survivor-vouches.md). |
+| 5 | 11 | 4,609 | 1,655 | 1 slow-link timeout |
+| 12 | 5 | 5,070 | 1,725 | Nothing |
+| 3, with 180 syncs at one gateway | 8 | 19,193 | 3,971 | Nothing |
+| 3 | 20 simulated power cuts | 3,023 | 982 | 1 slow-link timeout |
+| 4, with moves | 9 simulated power cuts | 4,761 | 1,504 | Nothing |
+| 3 | 45 simulated power cuts of a device | 28 | 18 | Nothing |
+
+## The scripts of the first testers
+
+At b306eab3 I ran all 182 scripts of the bugs that 0.2.0 had, which are not my own. K1's and K15's show their open bugs, and 13 can no longer set themselves up; K11's, one of those, is in `known-bugs/`.
+The rest held. I had replaced the other twelve, which held with their controls at 2820de55. A second reader found two of them weaker than the originals: TABLETS-7's frees with 5 MB to spare,
+since with no byte left freeing is refused, and in TABLETS-15's the tablet now saves the work before the old receipts come. The other scripts' controls were last run at 9a9ff28e.
+
+At 7e3bce4e I ran the upgrade under load again, from both releases: 4,162 acked edits and 6,118 checks, with no fault.

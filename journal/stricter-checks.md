@@ -81,9 +81,16 @@ The fix of checks-2 then changed `Holds`, and `removal-needs-its-heads` was refi
 
 `SnapshotsTest.aFirstSyncMakesALongDocumentReadable…` failed once, on an overloaded machine, with no change received in two minutes. Its link carried 350 kB in all, and then 100 kB a connection, which is less than a bundle.
 The early fetch starts at the first bundle, so one connection that was given up early is enough to starve it. I take that for the cause, and did not reproduce it. Now each connection carries 350 kB until a bundle has arrived. The assertions are unchanged.
+A second reader found them as strict, and noted that the link no longer limits the bytes before the first bundle.
+
+## One check that is wider than it was
+
+Between syncs, `UndoModelTest` demands that the right value shows or is offered. At seed 175 it was offered by a conflict over a member, and the test looked only at the object. It now accepts that too.
+A second reader found that this fits the rule, but that it does not try the choice, nor ask whether the undo caused that conflict. The exact check at the end is unchanged.
 
 ## Left
 
+- With `--moves`, `chaos` can strike a replaced node that the cluster then retires by itself. It fails to start it, and ends with no verdict. Seed 401 did so once.
 - No planted fault shows that the new part of `CATCH_UP` can fail by itself, and none that `Handover` can.
 - With `--moves`, `chaos` audits no first votes, as before.
 - A simulated tablet that was restored onto a failing disk crashed the run (seed 457), since its first use writes. The simulated app now survives that error, as it does any other failed write.
