@@ -80,8 +80,8 @@ The fix of checks-2 then changed `Holds`, and `removal-needs-its-heads` was refi
 ## A link that could starve its own test
 
 `SnapshotsTest.aFirstSyncMakesALongDocumentReadable…` failed once, on an overloaded machine, with no change received in two minutes. Its link carried 350 kB in all, and then 100 kB a connection, which is less than a bundle.
-The early fetch starts at the first bundle, so one connection that was given up early is enough to starve it. I take that for the cause, and did not reproduce it. Now each connection carries 350 kB until a bundle has arrived. The assertions are unchanged.
-A second reader found them as strict, and noted that the link no longer limits the bytes before the first bundle.
+The early fetch starts at the first bundle, so one connection that was given up early is enough to starve it. I take that for the cause, and did not reproduce it.
+I tried letting each connection carry 350 kB until a bundle had arrived. That failed in the next full run: the whole history got through, probably on a second connection made before the first bundle was reported. I took it back, so the test can still fail under heavy load.
 
 ## One check that is wider than it was
 

@@ -4,20 +4,21 @@ import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.Socket;
-import java.util.function.LongSupplier;
+import java.util.concurrent.atomic.AtomicLong;
 import org.blindrelay.transport.DialSockets;
 
-/** A link whose connections soon break, and from some moment sooner, until it is mended. */
+/** A link whose connections soon break, once it has carried a first allowance, until mended. */
 final class BadLink extends DialSockets {
-  private final LongSupplier bytesPerConnection;
-  private volatile boolean isMended;
+  private final AtomicLong allowance;
+  private final long bytesPerConnection;
 
-  BadLink(LongSupplier bytesPerConnection) {
+  BadLink(long allowance, long bytesPerConnection) {
+    this.allowance = new AtomicLong(allowance);
     this.bytesPerConnection = bytesPerConnection;
   }
 
   void mend() {
-    isMended = true;
+    allowance.set(Long.MAX_VALUE);
   }
 
   @Override
@@ -32,7 +33,7 @@ final class BadLink extends DialSockets {
           public int read(byte[] buffer, int offset, int length) throws IOException {
             int read = in.read(buffer, offset, length);
             received += read;
-            if (!isMended && received > bytesPerConnection.getAsLong()) {
+            if (allowance.addAndGet(-read) < 0 && received > bytesPerConnection) {
               throw new IOException("the link broke");
             }
             return read;

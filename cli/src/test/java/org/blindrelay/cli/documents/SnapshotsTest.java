@@ -166,14 +166,12 @@ class SnapshotsTest extends WithPort {
   void aFirstSyncMakesALongDocumentReadableBeforeItsHistoryHasArrived() throws Exception {
     String space = "first";
     String value = document(publisher(space), space).json();
-    Heard heard = new Heard();
-    BadLink link = linkForOneBundle(heard);
+    BadLink link = new BadLink(350_000, 100_000);
     Device joined = port.newcomer(space, Role.READER);
     joined.close();
     Device newcomer = port.open(joined.name(), options -> options.withSocketFactory(link));
 
-    CompletableFuture<SyncResult> sync =
-        CompletableFuture.supplyAsync(() -> newcomer.sync(SYNC.withListener(heard)));
+    CompletableFuture<SyncResult> sync = CompletableFuture.supplyAsync(() -> newcomer.sync(SYNC));
     while (!sync.isDone() && !showsASnapshot(newcomer, space)) {
       Thread.sleep(20);
     }
@@ -190,11 +188,11 @@ class SnapshotsTest extends WithPort {
   void aFirstSyncsListenerHearsOfWhatTheFetchBesideItStored() throws Exception {
     String space = "beside";
     publisher(space);
-    Heard heard = new Heard();
-    BadLink link = linkForOneBundle(heard);
+    BadLink link = new BadLink(350_000, 100_000);
     Device joined = port.newcomer(space, Role.READER);
     joined.close();
     Device newcomer = port.open(joined.name(), options -> options.withSocketFactory(link));
+    Heard heard = new Heard();
 
     CompletableFuture<SyncResult> sync =
         CompletableFuture.supplyAsync(() -> newcomer.sync(SYNC.withListener(heard)));
@@ -223,20 +221,13 @@ class SnapshotsTest extends WithPort {
     assertThat(heard.ids).isNotEmpty();
   }
 
-  /** A connection can carry a full bundle only until one has arrived. */
-  private static BadLink linkForOneBundle(Heard heard) {
-    return new BadLink(() -> heard.hasBundle ? 100_000 : 350_000);
-  }
-
   private static final class Heard implements SyncListener {
     final Set<Hash> ids = ConcurrentHashMap.newKeySet();
     volatile long lastNanos;
-    volatile boolean hasBundle;
 
     @Override
     public void stored(Item item) {
       ids.add(item.id());
-      hasBundle |= item instanceof Bundle;
       lastNanos = System.nanoTime();
     }
   }
