@@ -4,7 +4,7 @@
   <parent>
     <groupId>org.blindrelay</groupId>
     <artifactId>blindrelay-parent</artifactId>
-    <version>0.3.0</version>
+    <version>0.4.0</version>
   </parent>
   <artifactId>blindrelay-app</artifactId>
   <description>A device's local JSON API, and the inspector's web app on top of it.</description>

@@ -4,7 +4,7 @@
   <parent>
     <groupId>org.blindrelay</groupId>
     <artifactId>blindrelay-parent</artifactId>
-    <version>0.3.0</version>
+    <version>0.4.0</version>
   </parent>
   <artifactId>blindrelay-format</artifactId>
   <description>Encodings, hashes and signatures. Verifies; cannot decrypt.</description>

@@ -4,7 +4,7 @@
   <parent>
     <groupId>org.blindrelay</groupId>
     <artifactId>blindrelay-parent</artifactId>
-    <version>0.3.0</version>
+    <version>0.4.0</version>
   </parent>
   <artifactId>blindrelay-gateway</artifactId>
   <description>Admits devices, and forwards their requests to replicas. No sockets, threads or clocks.</description>

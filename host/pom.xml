@@ -4,7 +4,7 @@
   <parent>
     <groupId>org.blindrelay</groupId>
     <artifactId>blindrelay-parent</artifactId>
-    <version>0.3.0</version>
+    <version>0.4.0</version>
   </parent>
   <artifactId>blindrelay-host</artifactId>
   <description>What a node's gateway and replicas share: its identity, loops, map and revocation list.</description>

@@ -4,7 +4,7 @@
   <parent>
     <groupId>org.blindrelay</groupId>
     <artifactId>blindrelay-parent</artifactId>
-    <version>0.3.0</version>
+    <version>0.4.0</version>
   </parent>
   <artifactId>blindrelay-sync</artifactId>
   <description>A device's sync with the cluster, with shipmates and by file. No sockets, threads or clocks.</description>
