@@ -1,0 +1,28 @@
+package org.blindrelay.merge;
+
+import java.util.Collection;
+import java.util.List;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.blindrelay.format.Hash;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * As much of a document's history as an {@link Undo} needs.
+ *
+ * @param start makes a new copy of an earlier version: an empty document, or a loaded snapshot
+ * @param changes those that lead from there to the present, each after its dependencies
+ * @param past the whole history, which is read only if a conflict concerns something removed
+ * @param links for the last change of an undo by this device, what {@link Undo#links} returned;
+ *     null for any other change
+ */
+public record UndoHistory(
+    Supplier<Document> start,
+    List<Change> changes,
+    Past past,
+    Function<Hash, byte @Nullable []> links) {
+  /** Whether the start lies in the past of all these changes. If not, take an earlier one. */
+  public boolean startsBefore(Collection<Hash> edit) {
+    return start.get().changeCount() == 0;
+  }
+}
