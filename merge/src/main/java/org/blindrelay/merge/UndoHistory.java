@@ -1,7 +1,9 @@
 package org.blindrelay.merge;
 
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.blindrelay.format.Hash;
@@ -21,8 +23,21 @@ public record UndoHistory(
     List<Change> changes,
     Past past,
     Function<Hash, byte @Nullable []> links) {
-  /** Whether the start lies in the past of all these changes. If not, take an earlier one. */
+  /** Whether the start lies in the past of an edit. If not, take an earlier one. */
   public boolean startsBefore(Collection<Hash> edit) {
-    return start.get().changeCount() == 0;
+    PendingChanges pending = new PendingChanges(changes);
+    if (edit.isEmpty() || !pending.hasAll(edit)) {
+      return false;
+    }
+    Set<Hash> unseen = new HashSet<>(start.get().heads());
+    for (Change earlier : pending.takeUpTo(List.of(pending.find(edit).get(0).id()))) {
+      earlier.dependencies().forEach(unseen::remove);
+    }
+    return unseen.isEmpty();
+  }
+
+  /** The history of an earlier version, which has the start in its past. */
+  UndoHistory upTo(Collection<Hash> heads) {
+    return new UndoHistory(start, new PendingChanges(changes).takeUpTo(heads), past, links);
   }
 }

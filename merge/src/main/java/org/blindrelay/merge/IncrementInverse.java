@@ -1,0 +1,36 @@
+package org.blindrelay.merge;
+
+import java.math.BigDecimal;
+import org.blindrelay.merge.Excerpt.Scalar;
+import org.jspecify.annotations.Nullable;
+
+/** Subtracts what an edit added to the number that one write made. Others' increments stay. */
+record IncrementInverse(long write, BigDecimal amount) implements Inverse {
+  static @Nullable Inverse between(Scalar before, Scalar after) {
+    return Json.equal(before.value(), after.value())
+        ? null
+        : new IncrementInverse(after.writes().id(), numberIn(before).subtract(numberIn(after)));
+  }
+
+  private static BigDecimal numberIn(Scalar scalar) {
+    return new BigDecimal(scalar.value().getAsString());
+  }
+
+  @Override
+  public boolean wasMadeIn(ConflictedPlaces conflicts, Path route) {
+    return conflicts.touches(route);
+  }
+
+  @Override
+  public Excerpt apply(@Nullable Excerpt now, UndoTarget target) {
+    target.requireNoConflict();
+    if (!(now instanceof Scalar number)
+        || number.writes().id() != write
+        || !Json.isNumber(number.value())) {
+      throw target.changed();
+    }
+    target.steps().addSmall(edit -> edit.increment(target.pointer(), amount));
+    String sum = ExactNumber.format(numberIn(number).add(amount));
+    return new Scalar(number.writes(), Value.number(sum).toJson());
+  }
+}
