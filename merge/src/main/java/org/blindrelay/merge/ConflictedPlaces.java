@@ -25,26 +25,28 @@ final class ConflictedPlaces {
 
   /** Finds those under some of the document's keys, and those of its files and its deletion. */
   ConflictedPlaces(Document version, Predicate<String> keys, Past past, ExcerptReader reader) {
-    State state = version.state();
     Predicate<Path> within = path -> path.length == 0 || keys.test(requireNonNull(path.prefix(1).key));
-    Runnable search =
-        () -> {
-          for (Finding finding : ConflictFinder.find(state, version.history, past)) {
-            if (finding.isOfFile()) {
-              files.add(Attachments.listed(requireNonNull(finding.path().key)));
-            } else if (within.test(finding.path())) {
-              add(finding, version, reader);
-            }
-          }
-        };
-    search.run();
-    if (state.isDeleted()) { // That hides its other conflicts.
+    for (Finding finding : findEvenIfDeleted(version, past, within)) {
+      if (finding.isOfFile()) {
+        files.add(Attachments.listed(requireNonNull(finding.path().key)));
+      } else if (within.test(finding.path())) {
+        add(finding, version, reader);
+      }
+    }
+  }
+
+  /** A version's conflicts, with those that its deletion hides. */
+  static List<Finding> findEvenIfDeleted(Document version, Past past, Predicate<Path> within) {
+    State state = version.state();
+    List<Finding> found = new ArrayList<>(ConflictFinder.find(state, version.history, past));
+    if (state.isDeleted()) {
       version.edit(
           trial -> {
             trial.undelete();
-            search.run();
+            found.addAll(ConflictFinder.find(state, version.history, past));
           });
     }
+    return found;
   }
 
   private void add(Finding finding, Document version, ExcerptReader reader) {
