@@ -25,7 +25,8 @@ final class ConflictedPlaces {
 
   /** Finds those under some of the document's keys, and those of its files and its deletion. */
   ConflictedPlaces(Document version, Predicate<String> keys, Past past, ExcerptReader reader) {
-    Predicate<Path> within = path -> path.length == 0 || keys.test(requireNonNull(path.prefix(1).key));
+    Predicate<Path> within =
+        path -> path.length == 0 || keys.test(requireNonNull(path.prefix(1).key));
     for (Finding finding : findEvenIfDeleted(version, past, within)) {
       if (finding.isOfFile()) {
         files.add(Attachments.listed(requireNonNull(finding.path().key)));
@@ -38,12 +39,13 @@ final class ConflictedPlaces {
   /** A version's conflicts, with those that its deletion hides. */
   static List<Finding> findEvenIfDeleted(Document version, Past past, Predicate<Path> within) {
     State state = version.state();
-    List<Finding> found = new ArrayList<>(ConflictFinder.find(state, version.history, past));
+    List<Finding> found =
+        new ArrayList<>(ConflictFinder.find(state, version.history, past, within));
     if (state.isDeleted()) {
       version.edit(
           trial -> {
             trial.undelete();
-            found.addAll(ConflictFinder.find(state, version.history, past));
+            found.addAll(ConflictFinder.find(state, version.history, past, within));
           });
     }
     return found;
@@ -60,11 +62,9 @@ final class ConflictedPlaces {
     }
     Slot slot = requireNonNull(version.state().slotAt(finding.path()));
     IdRuns ids = reader.characters(slot, route);
-    TextReview review = slot.text().review(slot.writes(), version.history);
-    for (Sentences.Clash clash : review.clashes) {
-      int from = 0, to = ids.size();
-      while (from < to && !review.sentences.touches(clash, from, from)) from++;
-      while (from < to && !review.sentences.touches(clash, to, to)) to--;
+    for (Range range : slot.disputedRanges(version.history)) {
+      int from = range.from();
+      int to = range.to();
       // A passage of which nothing shows is known by its neighbours.
       IdRuns passage = from < to ? ids.slice(from, to) : ids.slice(Math.max(from - 1, 0), to + 1);
       if (passage.size() == 0) {

@@ -175,42 +175,14 @@ public final class Differ {
     }
   }
 
-  /** Compares by words: by letters, unrelated words would share some and merge into nonsense. */
   private void updateText(Location text, String pointer, String wanted) {
-    List<String> had = Words.split(text.slot().text().content());
-    List<String> words = Words.split(wanted);
-    int[] starts = new int[had.size() + 1];
-    for (int i = 0; i < had.size(); i++) {
-      starts[i + 1] = starts[i] + had.get(i).codePointCount(0, had.get(i).length());
-    }
-    for (Alignment.Gap gap : phrases(Alignment.gapsFromEnd(had, words), had)) {
-      int at = starts[gap.oldStart()];
-      List<String> inserted = words.subList(gap.newStart(), gap.newStart() + gap.newLength());
-      int erased = starts[gap.oldStart() + gap.oldLength()] - at;
+    for (WordDiff.Splice splice : WordDiff.fromEnd(text.slot().text().content(), wanted)) {
+      int erased = splice.to() - splice.from();
       if (listener == null) {
-        editor.splice(text, at, erased, String.join("", inserted));
+        editor.splice(text, splice.from(), erased, splice.text());
       } else {
-        listener.splice(pointer, at, erased, String.join("", inserted));
+        listener.splice(pointer, splice.from(), erased, splice.text());
       }
     }
-  }
-
-  /** Joins the gaps that only a space parts, so that a rewritten phrase is replaced as one. */
-  private static List<Alignment.Gap> phrases(List<Alignment.Gap> gapsFromEnd, List<String> had) {
-    List<Alignment.Gap> phrases = new ArrayList<>();
-    for (Alignment.Gap gap : gapsFromEnd) {
-      int end = gap.oldStart() + gap.oldLength();
-      Alignment.Gap next = phrases.isEmpty() ? null : phrases.get(phrases.size() - 1);
-      if (next != null && next.oldStart() == end + 1 && had.get(end).equals(" ")) {
-        int oldLength = gap.oldLength() + 1 + next.oldLength();
-        int newLength = gap.newLength() + 1 + next.newLength();
-        phrases.set(
-            phrases.size() - 1,
-            new Alignment.Gap(gap.oldStart(), oldLength, gap.newStart(), newLength));
-      } else {
-        phrases.add(gap);
-      }
-    }
-    return phrases;
   }
 }

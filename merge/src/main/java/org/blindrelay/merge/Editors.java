@@ -7,7 +7,7 @@ import java.util.stream.IntStream;
 import org.blindrelay.format.Decoder;
 import org.blindrelay.format.Encoder;
 
-/** The changes that last edited inside a list item. None of them saw another. Immutable. */
+/** The changes that last edited a list item or a text. None of them saw another. Immutable. */
 final class Editors {
   static final Editors NONE = new Editors(new int[0]);
 
@@ -15,6 +15,14 @@ final class Editors {
 
   private Editors(int[] nodes) {
     this.nodes = nodes;
+  }
+
+  static Editors of(Frontier version) {
+    return new Editors(version.heads().toArray());
+  }
+
+  Frontier toFrontier(History history) {
+    return Frontier.of(Arrays.stream(nodes), history);
   }
 
   static Editors read(Decoder from, StateReader in) {

@@ -22,7 +22,7 @@ import org.blindrelay.format.Encoder;
  */
 final class Erasures {
   /** Of more changes that erased one character concurrently, the first so many are kept. */
-  private static final int MAX_ERASERS = 16;
+  static final int MAX_ERASERS = 16;
 
   /** Characters that one change inserted, with consecutive ids and the same erasers. */
   static final class Piece {
@@ -78,7 +78,7 @@ final class Erasures {
       int inserter = node + in.varint(nodes - 1 - node);
       long id = Ids.of(inserter, in.varint());
       int start = buffer.size();
-      in.string().codePoints().forEachOrdered(buffer::add);
+      buffer.addCodePoints(in.string());
       int length = buffer.size() - start;
       int[] erasers = new int[in.varint(MAX_ERASERS)];
       Arrays.setAll(erasers, i -> inserter + in.varint(nodes - 1 - inserter));

@@ -27,7 +27,9 @@ final class ExcerptReader {
     return new Members(Writes.NONE, members(state.wholeValue(), Path.ROOT, keys));
   }
 
-  /** A snapshot is older than the edit to undo, so nothing in it is that edit's or a later one's. */
+  /**
+   * A snapshot is older than the edit to undo, so nothing in it is that edit's or a later one's.
+   */
   boolean isOwn(int node) {
     return node >= history.graph.covered && history.ids.author(node).equals(self);
   }

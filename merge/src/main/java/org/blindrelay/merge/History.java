@@ -192,6 +192,11 @@ final class History {
     return Ids.of(there, Ids.code(id));
   }
 
+  /** False for an edit in the making, whose author is not known. */
+  boolean haveOneAuthor(int node, int other) {
+    return Math.max(node, other) < size() && ids.author(node).equals(ids.author(other));
+  }
+
   /** Whether the newest node has all others in its past. */
   boolean hasOneHead() {
     return heads.size() == 1;

@@ -38,6 +38,12 @@ final class IntList {
     values[size++] = value;
   }
 
+  void addCodePoints(String text) {
+    for (int i = 0; i < text.length(); i += Character.charCount(last())) {
+      add(text.codePointAt(i));
+    }
+  }
+
   void insert(int index, int value) {
     add(value);
     System.arraycopy(values, index, values, index + 1, size - 1 - index);

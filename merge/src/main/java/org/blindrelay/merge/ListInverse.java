@@ -69,7 +69,9 @@ final class ListInverse implements Inverse {
     for (Item row : list.items()) {
       Inverse inside = written.get(row.id());
       Excerpt value =
-          inside == null ? row.value() : inside.apply(row.value(), target.row(row.id(), rows.size()));
+          inside == null
+              ? row.value()
+              : inside.apply(row.value(), target.row(row.id(), rows.size()));
       if (value != null) {
         rows.add(row.with(value));
       }
@@ -108,7 +110,9 @@ final class ListInverse implements Inverse {
     Set<Object> names = new HashSet<>();
     newer.values().forEach(row -> names.addAll(namesOf(row)));
     return !names.isEmpty()
-        && removed.values().stream().flatMap(row -> namesOf(row).stream()).anyMatch(names::contains);
+        && removed.values().stream()
+            .flatMap(row -> namesOf(row).stream())
+            .anyMatch(names::contains);
   }
 
   private static List<Object> namesOf(Item item) {

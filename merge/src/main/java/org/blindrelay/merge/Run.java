@@ -1,99 +1,69 @@
 package org.blindrelay.merge;
 
-import java.util.Arrays;
-import java.util.List;
+import java.util.function.IntConsumer;
+import java.util.function.IntPredicate;
 
-/**
- * Neighbouring characters of a text, shown or erased, that the same changes inserted and erased.
- * Those beside its ends are cut off as runs of their own, word by word, so that a word never has to
- * be looked for inside a run.
- */
+/** Neighbouring characters of a {@link Transcript} that the same changes inserted and erased. */
 final class Run {
-  static final int[] SHOWN = {};
+  static final int[] NO_ERASERS = {};
 
+  /** That of the first character. The others follow it. */
   final long id;
-  final String text;
+
+  /** Its range in the transcript. */
+  final int from;
+
+  final int to;
   final int[] erasers;
 
-  /** Whether it starts and ends with a character that is in no word. */
-  final boolean separates;
-
-  private Run(long id, String text, int[] erasers) {
+  Run(long id, int from, int to, int[] erasers) {
     this.id = id;
-    this.text = text;
+    this.from = from;
+    this.to = to;
     this.erasers = erasers;
-    this.separates = Words.separates(text.codePointAt(0));
   }
 
-  /** Makes runs of characters that come in document order, however they were cut. */
-  static final class Joiner {
-    private final List<Run> runs;
-    private final StringBuilder text = new StringBuilder();
-    private long first;
-    private long next;
-    private int[] erasers = SHOWN;
-
-    Joiner(List<Run> runs) {
-      this.runs = runs;
-    }
-
-    void add(long id, int length, String characters, int[] theirErasers) {
-      if (id != next || Ids.isKeystroke(id) || !Arrays.equals(erasers, theirErasers)) {
-        finish();
-        first = id;
-        erasers = theirErasers;
-      }
-      text.append(characters);
-      next = id + length;
-    }
-
-    void finish() {
-      cut(first, text.toString(), erasers, runs);
-      text.setLength(0);
-    }
-  }
-
-  private static void cut(long id, String text, int[] erasers, List<Run> runs) {
-    int first = 0;
-    int end = text.length();
-    while (first < end && !Words.separates(text.charAt(first))) {
-      first++;
-    }
-    while (end > first && !Words.separates(text.charAt(end - 1))) {
-      end--;
-    }
-    long next = id;
-    for (int from = 0, to; from < text.length(); from = to) {
-      to = from == first ? end : from + 1;
-      while (to < text.length() && areOneWord(text, to)) {
-        to++;
-      }
-      runs.add(new Run(next, text.substring(from, to), erasers));
-      next += text.codePointCount(from, to);
-    }
-  }
-
-  private static boolean areOneWord(String text, int at) {
-    return Words.isLetterOrDigit(text.charAt(at - 1)) && Words.isLetterOrDigit(text.charAt(at));
+  /** Its part in a range that it overlaps. */
+  Run within(int start, int end) {
+    int first = Math.max(from, start);
+    return first == from && to <= end
+        ? this
+        : new Run(id + first - from, first, Math.min(to, end), erasers);
   }
 
   int inserter() {
     return Ids.node(id);
   }
 
-  long lastId() {
-    return id + text.codePointCount(0, text.length()) - 1;
+  /** Whether it is part of a string that was written whole. */
+  boolean isSeed() {
+    return Ids.seedNode(id) >= 0;
   }
 
   boolean isShown() {
     return erasers.length == 0;
   }
 
-  char first() {
-    return text.charAt(0);
+  /** Whether it shows, given which changes count. */
+  boolean showsIn(IntPredicate version) {
+    boolean shows = version.test(inserter());
+    for (int i = 0; shows && i < erasers.length; i++) {
+      shows = !version.test(erasers[i]);
+    }
+    return shows;
   }
 
-  char last() {
-    return text.charAt(text.length() - 1);
+  boolean isErasedByItsTypist() {
+    return !isSeed() && erasers.length == 1 && erasers[0] == inserter();
+  }
+
+  /** Reports the changes that typed or erased it. */
+  void forEachSplice(IntConsumer action) {
+    if (!isSeed()) {
+      action.accept(inserter());
+    }
+    for (int eraser : erasers) {
+      action.accept(eraser);
+    }
   }
 }

@@ -34,7 +34,9 @@ final class TextInverse implements Inverse {
   }
 
   static @Nullable Inverse between(Text before, Text after) {
-    return before.ids().ranges().equals(after.ids().ranges()) ? null : new TextInverse(before, after);
+    return before.ids().ranges().equals(after.ids().ranges())
+        ? null
+        : new TextInverse(before, after);
   }
 
   private static BitSet ends(Text text) {
@@ -68,12 +70,15 @@ final class TextInverse implements Inverse {
         ids.addAll(idsBefore.slice(gap.oldStart(), gap.oldStart() + gap.oldLength()));
         content.append(present.readTo(start)).append(back);
         present.skipTo(start + gap.newLength());
-        target.steps().add(listener -> listener.splice(target.pointer(), at, gap.newLength(), back));
+        target
+            .steps()
+            .add(listener -> listener.splice(target.pointer(), at, gap.newLength(), back));
       }
       edges.add(from + passage.to - passage.from + ids.size() - present.index());
     }
     ids.addAll(text.ids().slice(present.index(), text.ids().size()));
-    Text result = new Text(text.writes(), content.append(present.readTo(text.ids().size())).toString(), ids);
+    Text result =
+        new Text(text.writes(), content.append(present.readTo(text.ids().size())).toString(), ids);
     BitSet newEnds = ends(result);
     if (!edges.stream().allMatch(edge -> partsSentences(edge, result, newEnds))) {
       throw target.changed(); // It would run into a sentence that someone has written since.

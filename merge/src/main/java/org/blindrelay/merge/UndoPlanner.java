@@ -92,7 +92,8 @@ final class UndoPlanner {
       pending.takeUpTo(List.of(edit.get(next++).id())).forEach(copy::apply);
     } while (next < edit.size() && !pending.hasAny(edit.get(next).dependencies()));
     DocumentInverse inverse = new DocumentInverse(before, VersionExcerpt.of(copy, keys, reader));
-    if (!conflicts.isEmpty() && (inverse.wasMadeIn(conflicts) || !conflicts().containsAll(conflicts))) {
+    if (!conflicts.isEmpty()
+        && (inverse.wasMadeIn(conflicts) || !conflicts().containsAll(conflicts))) {
       throw new UndoRefusedException(Reason.MADE_IN_CONFLICT);
     }
     inverses.addFirst(inverse);

@@ -45,11 +45,6 @@ final class Words {
             && isDigit(codePoints[at + 1]));
   }
 
-  /** Whether it is outside every word, whatever stands beside it. */
-  static boolean separates(int c) {
-    return !isLetterOrDigit(c) && !isDecimalMark(c);
-  }
-
   static boolean isLetterOrDigit(int c) {
     return isDigit(c)
         || (c >= 'A' && c <= 'Z')

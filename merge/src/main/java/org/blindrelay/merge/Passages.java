@@ -1,0 +1,83 @@
+package org.blindrelay.merge;
+
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * Cuts a merged text into the passages that are judged one by one. A passage is usually a sentence.
+ * Only the sentence ends count that the merge and all its branches share.
+ */
+final class Passages {
+  private final Transcript transcript;
+  private final Frontier merge;
+  private final List<Frontier> branches;
+
+  Passages(Transcript transcript, Frontier merge, List<Frontier> branches) {
+    this.transcript = transcript;
+    this.merge = merge;
+    this.branches = branches;
+  }
+
+  /** The passage that holds a character. */
+  Range around(int index) {
+    Range first = betweenEnds(index);
+    Range last = first;
+    while (first.from() > 0) {
+      Range previous = betweenEnds(first.from() - 1);
+      if (!belongTogether(previous, first)) {
+        break;
+      }
+      first = previous;
+    }
+    while (last.to() < transcript.size()) {
+      Range next = betweenEnds(last.to());
+      if (!belongTogether(last, next)) {
+        break;
+      }
+      last = next;
+    }
+    return new Range(first.from(), last.to());
+  }
+
+  private Range betweenEnds(int index) {
+    int before = transcript.findStop(index - 1, -1, merge, this::isSharedEnd);
+    int end = transcript.findStop(index, 1, merge, this::isSharedEnd);
+    return new Range(before + 1, end < 0 ? transcript.size() : end + 1);
+  }
+
+  private boolean isSharedEnd(int index) {
+    return transcript.endsSentence(index, merge) && branchesAgree(index, true);
+  }
+
+  private boolean branchesAgree(int index, boolean isEnd) {
+    return branches.stream().allMatch(branch -> transcript.endsSentence(index, branch) == isEnd);
+  }
+
+  /**
+   * A sentence can be added or erased on either side of a stop, with the same result. So two edits
+   * of one sentence may lie on different sides.
+   */
+  private boolean belongTogether(Range one, Range other) {
+    boolean first = gainedOrLostEnd(one);
+    boolean second = gainedOrLostEnd(other);
+    return (first && second)
+        || ((first || second) && !Collections.disjoint(sentences(one), sentences(other)));
+  }
+
+  private boolean gainedOrLostEnd(Range passage) {
+    int found =
+        transcript.findStop(
+            passage.from(),
+            1,
+            merge,
+            i -> i >= passage.to() || !branchesAgree(i, transcript.endsSentence(i, merge)));
+    return found >= 0 && found < passage.to();
+  }
+
+  private Set<String> sentences(Range passage) {
+    List<Run> runs = transcript.runs(passage.from(), passage.to(), merge);
+    return new HashSet<>(Sentences.in(transcript.text(runs, merge)));
+  }
+}

@@ -1,0 +1,97 @@
+package org.blindrelay.merge;
+
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+
+/**
+ * Judges a passage in which concurrent edits meet. It is in conflict unless the merge reads as
+ * every author who changed it left it, and as at least one saw it. The exception is that different
+ * whole sentences merge quietly.
+ */
+final class SentenceRule {
+  /** Of more authors than this, each is taken to have changed the passage. */
+  private static final int MAX_COMPARED = 16;
+
+  private final Transcript transcript;
+  private final List<Run> runs;
+  private final List<Frontier> sides;
+  private final String merged;
+
+  /** The runs are those of the passage that the merge has. */
+  SentenceRule(Transcript transcript, List<Run> runs, Frontier merge, List<Frontier> sides) {
+    this.transcript = transcript;
+    this.runs = runs;
+    this.sides = sides;
+    this.merged = text(merge);
+  }
+
+  boolean isBroken() {
+    return !readsAsAllLeftIt() && !addsWholeSentences();
+  }
+
+  private boolean readsAsAllLeftIt() {
+    boolean wasSeen = false;
+    for (Frontier side : sides) {
+      String own = text(side);
+      if (own.equals(merged)) {
+        wasSeen = true;
+      } else if (hasChanged(side, own)) {
+        return false;
+      }
+    }
+    return wasSeen;
+  }
+
+  private boolean hasChanged(Frontier side, String own) {
+    return sides.size() > MAX_COMPARED
+        || sides.stream().anyMatch(other -> !own.equals(text(side.and(other))));
+  }
+
+  /** Whether the merge has just each side's new sentences, and no two sides replaced the same. */
+  private boolean addsWholeSentences() {
+    IntPredicate common = edit -> sides.stream().allMatch(side -> side.test(edit));
+    if (runs.stream().anyMatch(run -> isErasedStop(run, common))) {
+      return false; // Each side may be bringing that sentence back, in other words.
+    }
+    Map<String, Integer> old = count(text(common));
+    Map<String, Integer> expected = new HashMap<>(old);
+    Set<String> added = new HashSet<>();
+    for (Frontier side : sides) {
+      Map<String, Integer> difference = count(text(side));
+      old.forEach((sentence, times) -> difference.merge(sentence, -times, Integer::sum));
+      for (Map.Entry<String, Integer> each : difference.entrySet()) {
+        if (each.getValue() > 0 && !added.add(each.getKey())) {
+          return false;
+        }
+        expected.merge(each.getKey(), each.getValue(), Integer::sum);
+      }
+    }
+    expected.values().removeIf(times -> times == 0);
+    return expected.equals(count(merged));
+  }
+
+  private boolean isErasedStop(Run run, IntPredicate common) {
+    return !run.isShown()
+        && IntStream.range(run.from, run.to)
+            .map(transcript::codePointAt)
+            .anyMatch(Sentences::isStop)
+        && common.test(run.inserter())
+        && !sides.stream().allMatch(run::showsIn);
+  }
+
+  private String text(IntPredicate version) {
+    return transcript.text(runs, version);
+  }
+
+  /** How often each sentence occurs. */
+  private static Map<String, Integer> count(String text) {
+    Map<String, Integer> counts = new HashMap<>();
+    Sentences.in(text).forEach(sentence -> counts.merge(sentence, 1, Integer::sum));
+    return counts;
+  }
+}

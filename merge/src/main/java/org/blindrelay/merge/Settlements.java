@@ -1,0 +1,100 @@
+package org.blindrelay.merge;
+
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+
+/** The three ways in which a {@link Dispute} ends. Typing on is not one of them. */
+final class Settlements {
+  /** So many splices after a merge are asked whether they restored an author's wording. */
+  private static final int MAX_REPAIRS = 64;
+
+  private final Transcript transcript;
+  private final History history;
+
+  /** The choices, by the index of the character that each one {@linkplain Editor#touch marked}. */
+  private final NavigableMap<Integer, List<Integer>> choices = new TreeMap<>();
+
+  Settlements(Transcript transcript, History history) {
+    this.transcript = transcript;
+    this.history = history;
+    for (Run run : transcript.runs) {
+      for (int i = run.isErasedByItsTypist() ? run.from : run.to; i < run.to; i++) {
+        if (transcript.codePointAt(i) == ' ') {
+          addChoice(i, run.inserter());
+        }
+      }
+    }
+  }
+
+  private void addChoice(int mark, int chooser) {
+    int marked = mark - 1;
+    while (marked >= 0 && !history.saw(chooser, transcript.runAt(marked).inserter())) {
+      marked = transcript.runAt(marked).from - 1;
+    }
+    if (marked < 0) { // Version 0.3 marked a text's first word at the very start.
+      marked = mark;
+      while (marked < transcript.size() && !isOlder(marked, chooser)) {
+        marked = transcript.runAt(marked).to;
+      }
+    }
+    choices.computeIfAbsent(marked, unused -> new ArrayList<>()).add(chooser);
+  }
+
+  private boolean isOlder(int index, int change) {
+    int typist = transcript.runAt(index).inserter();
+    return typist != change && history.saw(change, typist);
+  }
+
+  /** Whether someone who had it has marked one of its characters. That lasts. */
+  boolean isChosen(Dispute dispute) {
+    return choices.subMap(dispute.from(), dispute.to()).entrySet().stream()
+        .filter(choice -> choice.getValue().stream().anyMatch(dispute::isSeenBy))
+        .anyMatch(choice -> dispute.merge().test(transcript.runAt(choice.getKey()).inserter()));
+  }
+
+  /** Whether the merge said something, and all of that has been erased since. That lasts too. */
+  boolean isErased(Dispute dispute) {
+    Frontier merge = dispute.merge();
+    boolean saidSomething = false;
+    for (Run run : transcript.overlapping(dispute.from(), dispute.to())) {
+      if (run.showsIn(merge) && !isBlank(run.within(dispute.from(), dispute.to()))) {
+        if (run.isShown()) {
+          return false;
+        }
+        saidSomething = true;
+      }
+    }
+    return saidSomething;
+  }
+
+  /** Whether someone has made it read as one author left it, even if they then typed on. */
+  boolean isRepaired(Dispute dispute, Frontier present) {
+    Range extent = dispute.extent(transcript, present);
+    List<Run> runs = transcript.runs(extent.from(), extent.to(), present);
+    Set<String> wordings = new HashSet<>();
+    dispute.sides().stream()
+        .limit(Clash.MAX_SIDES)
+        .forEach(side -> wordings.add(transcript.text(runs, side)));
+    wordings.remove(transcript.text(runs, dispute.merge()));
+    Set<Integer> splices = new HashSet<>();
+    runs.forEach(run -> run.forEachSplice(splices::add));
+    return wordings.contains(transcript.text(runs, present))
+        || splices.stream()
+            .filter(dispute::isSeenBy)
+            .sorted(history::compare)
+            .limit(MAX_REPAIRS)
+            .map(splice -> transcript.text(runs, Frontier.of(splice, history)))
+            .anyMatch(wordings::contains);
+  }
+
+  private boolean isBlank(Run run) {
+    return IntStream.range(run.from, run.to)
+        .map(transcript::codePointAt)
+        .allMatch(Sentences::isBlank);
+  }
+}

@@ -1,0 +1,64 @@
+package org.blindrelay.merge;
+
+import java.util.BitSet;
+import java.util.List;
+import org.blindrelay.merge.Wordings.Wording;
+
+/** A {@link Clash} as the user meets it: whole texts to choose from, and the edit that chooses. */
+final class TextConflict {
+  /** What shows comes first. */
+  final List<Wording> wordings;
+
+  private final Clash clash;
+  private final Transcript transcript;
+  private final int start;
+
+  TextConflict(Clash clash, Transcript transcript, BitSet present, History history) {
+    this.clash = clash;
+    this.transcript = transcript;
+    this.start = clash.among(present).from();
+    this.wordings = Wordings.of(clash, transcript, history);
+  }
+
+  /** The id of a character that is in no other conflict. */
+  long anchor() {
+    return transcript.idAt(clash.disputes.get(0).from());
+  }
+
+  /** The whole text, given how it reads now, with the passage in this wording. */
+  String textWith(Wording wording, String whole) {
+    int from = whole.offsetByCodePoints(0, start);
+    int to = from + wordings.get(0).text().length();
+    return whole.substring(0, from) + wording.text() + whole.substring(to);
+  }
+
+  void choose(Wording wording, Editor editor, Location text) {
+    clash.disputes.stream()
+        .mapToInt(Dispute::from)
+        .distinct()
+        .forEachOrdered(first -> editor.touch(text, transcript.idAt(first)));
+    String shown = wordings.get(0).text();
+    if (!shown.equals(wording.text())) {
+      int[] old = shown.codePoints().toArray();
+      WordDiff.fromEnd(shown, wording.text()).forEach(splice -> write(splice, old, editor, text));
+    }
+  }
+
+  /** Making 89 into 9 only erases the 8, so that two devices which choose alike agree. */
+  private void write(WordDiff.Splice splice, int[] old, Editor editor, Location text) {
+    int[] wanted = splice.text().codePoints().toArray();
+    int shorter = Math.min(wanted.length, splice.to() - splice.from());
+    int head = 0;
+    while (head < shorter && old[splice.from() + head] == wanted[head]) {
+      head++;
+    }
+    int tail = 0;
+    while (head + tail < shorter
+        && old[splice.to() - 1 - tail] == wanted[wanted.length - 1 - tail]) {
+      tail++;
+    }
+    int from = splice.from() + head;
+    String typed = new String(wanted, head, wanted.length - head - tail);
+    editor.splice(text, start + from, splice.to() - tail - from, typed);
+  }
+}

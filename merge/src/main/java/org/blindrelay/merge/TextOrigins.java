@@ -1,0 +1,130 @@
+package org.blindrelay.merge;
+
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Predicate;
+
+/** Finds the parts of a text that belong to different writes of its place. */
+final class TextOrigins {
+  /** By their writes, the texts that it is made of, if it runs several together. */
+  final Map<Integer, String> joined = new LinkedHashMap<>();
+
+  /** The changes that typed into a text which a concurrent write was replacing. */
+  final Set<Integer> stranded = new TreeSet<>();
+
+  /** That write. */
+  int overwrite = -1;
+
+  private final Transcript transcript;
+  private final History history;
+
+  TextOrigins(Transcript transcript, List<Slot.Write> writes, History history) {
+    this.transcript = transcript;
+    this.history = history;
+    for (int i = writes.size() - 1; i >= Math.max(writes.size() - Clash.MAX_SIDES, 0); i--) {
+      if (stranded.isEmpty() && writes.get(i).value().type() == ValueType.TEXT) {
+        findStranded(writes.get(i).node());
+      }
+    }
+    if (writes.size() > 1) {
+      findJoined(writes);
+    }
+  }
+
+  /** Whether the last write was of this string, and only those who had all such have edited it. */
+  static boolean beganAs(
+      Value string, Transcript transcript, List<Slot.Write> writes, History history) {
+    int seed = writes.get(writes.size() - 1).node();
+    StringBuilder first = new StringBuilder();
+    Set<Integer> editors = new HashSet<>();
+    for (Run run : transcript.runs) {
+      if (Ids.seedNode(run.id) == seed) {
+        first.append(transcript.text(run.from, run.to));
+      } else {
+        editors.add(run.inserter());
+      }
+      run.forEachSplice(editors::add);
+    }
+    return string.text().contentEquals(first)
+        && writes.stream()
+            .filter(write -> write.value().equals(string))
+            .allMatch(write -> editors.stream().allMatch(node -> history.saw(node, write.node())));
+  }
+
+  boolean hasStranded() {
+    return !stranded.isEmpty();
+  }
+
+  /** The text without what was stranded in it. */
+  String withoutStranded() {
+    return text(run -> !stranded.contains(run.inserter()));
+  }
+
+  private void findStranded(int write) {
+    Set<Integer> overwritten = new TreeSet<>();
+    for (int i = 0; i < transcript.overwritten.size(); i++) {
+      overwritten.add(transcript.overwritten.get(i));
+    }
+    int first = overwritten.stream().min(history::compare).orElse(write);
+    if (first == write || !history.saw(write, first)) {
+      return;
+    }
+    Predicate<Integer> typedInOldText =
+        typist ->
+            !history.saw(typist, write)
+                && !history.saw(write, typist)
+                && history.saw(typist, first);
+    addTypists(typedInOldText);
+    if (stranded.isEmpty()) {
+      // What was stranded has been removed since, but perhaps not what others typed into it.
+      List<Integer> gone = new ArrayList<>();
+      overwritten.stream()
+          .filter(typedInOldText)
+          .forEachOrdered(typist -> Removed.addUnlessItFollows(gone, typist, history));
+      addTypists(typist -> gone.stream().anyMatch(earlier -> history.saw(typist, earlier)));
+    }
+    overwrite = write;
+  }
+
+  private void addTypists(Predicate<Integer> isStranded) {
+    transcript.runs.stream()
+        .filter(Run::isShown)
+        .map(Run::inserter)
+        .filter(isStranded)
+        .forEach(stranded::add);
+  }
+
+  /** Each write's own text, if several strings that were written at once have been spliced. */
+  private void findJoined(List<Slot.Write> writes) {
+    Set<Integer> seeds = new HashSet<>();
+    transcript.runs.forEach(run -> seeds.add(Ids.seedNode(run.id)));
+    List<Integer> spliced = new ArrayList<>();
+    for (int i = writes.size() - 1; i >= 0 && spliced.size() < Clash.MAX_SIDES; i--) {
+      if (seeds.contains(writes.get(i).node())) {
+        spliced.add(writes.get(i).node());
+      }
+    }
+    Predicate<Run> lackedOne =
+        run -> !spliced.stream().allMatch(w -> history.saw(run.inserter(), w));
+    for (int write : spliced) {
+      Predicate<Run> isOwn = run -> run.isShown() && history.saw(run.inserter(), write);
+      if (transcript.runs.stream().anyMatch(isOwn.and(lackedOne))) {
+        joined.put(write, text(isOwn));
+      }
+    }
+    if (joined.size() < 2) {
+      joined.clear();
+    }
+  }
+
+  private String text(Predicate<Run> isWanted) {
+    List<Run> runs = new ArrayList<>(transcript.runs);
+    runs.removeIf(isWanted.negate());
+    return transcript.text(runs, change -> true);
+  }
+}
