@@ -19,7 +19,7 @@ class AfterGoingBackTest {
   private final Device ada = devices.get(0);
   private final Device bo = devices.get(1);
   private final Device cy = devices.get(2);
-  private final Rollback back = new Rollback(ada.document);
+  private final Rollback back = Rollback.confirmed(ada.document);
 
   static IntStream seeds() {
     return IntStream.range(0, 30 * Integer.getInteger("merge.seeds", 1));
@@ -31,7 +31,7 @@ class AfterGoingBackTest {
     doubleTheSentence(seed);
     Conflict conflict = ada.conflicts().get(0);
     ada.resolve(conflict, seed % conflict.values().size());
-    settleDown();
+    Device.syncAll(devices);
 
     assertThat(cy.conflicts()).isEmpty();
     assertThatAnUnrelatedUndoChangesNothing();
@@ -42,7 +42,7 @@ class AfterGoingBackTest {
   void soDoesOneThatWasMendedByHand(int seed) {
     doubleTheSentence(seed);
     ada.edit(edit -> edit.splice("/n", 12 + seed % 12, 11, ""));
-    settleDown();
+    Device.syncAll(devices);
 
     assertThat(cy.conflicts()).isEmpty();
     assertThatAnUnrelatedUndoChangesNothing();
@@ -54,9 +54,9 @@ class AfterGoingBackTest {
     ada.edit(edit -> edit.splice("/n", 0, 12, ""));
     goBackInTurn(seed);
     bo.edit(edit -> edit.splice("/n", 5, 0, "not "));
-    settleDown();
+    Device.syncAll(devices);
     ada.edit(edit -> edit.splice("/n", ada.string("/n").length() - 5, 5, ""));
-    settleDown();
+    Device.syncAll(devices);
 
     assertThat(cy.conflicts()).hasSize(1);
     assertThatAnUnrelatedUndoChangesNothing();
@@ -70,14 +70,13 @@ class AfterGoingBackTest {
     part(seed);
     cy.commit(null, back);
     bo.undo(bo.commit(null, back));
-    settleDown();
+    Device.syncAll(devices);
     bo.edit(edit -> edit.set("/jobs/0", "scrape"));
-    settleDown();
+    Device.syncAll(devices);
 
     assertThatAnUnrelatedUndoChangesNothing();
   }
 
-  /** Cy has both copies before any correction, and may work beside Ada's. */
   @ParameterizedTest
   @MethodSource("seeds")
   void removingOneOfTwoLikeItemsLeavesOne(int seed) {
@@ -87,7 +86,7 @@ class AfterGoingBackTest {
     } else {
       cy.edit(edit -> edit.remove("/jobs/" + (1 + seed % 3)));
     }
-    settleDown();
+    Device.syncAll(devices);
 
     assertThat(cy.json()).contains("['paint','weld']");
     assertThatAnUnrelatedUndoChangesNothing();
@@ -101,7 +100,7 @@ class AfterGoingBackTest {
     showTheJobTwice(seed);
     cy.edit(edit -> edit.remove("/jobs/" + (1 + seed % 3 % 2)));
     cy.edit(edit -> edit.remove("/jobs/1"));
-    settleDown();
+    Device.syncAll(devices);
 
     assertThat(cy.json()).contains("['paint']");
     assertThatAnUnrelatedUndoChangesNothing();
@@ -112,7 +111,7 @@ class AfterGoingBackTest {
   void keepingBothCopiesOfARowKeepsTheEditOfEither(int seed) {
     String rest = seed % 2 == 0 ? "'frame':'F1'" : "'readings':[{'id':1,'mm':11}]";
     ada.put("{'l':[{'tank':'T1'," + rest + "}]}");
-    Rollback toRow = new Rollback(ada.document);
+    Rollback toRow = Rollback.confirmed(ada.document);
     ada.edit(edit -> edit.remove("/l/0"));
     part(seed);
     ada.commit(null, toRow);
@@ -126,7 +125,7 @@ class AfterGoingBackTest {
             .max(Comparator.comparing(Conflict::pointer))
             .orElseThrow(),
         0);
-    settleDown();
+    Device.syncAll(devices);
 
     assertThat(cy.json()).contains("T1 aft");
     assertThatAnUnrelatedUndoChangesNothing();
@@ -141,16 +140,13 @@ class AfterGoingBackTest {
     ada.commit(null, back);
     Device.syncAll(devices);
     assertThat(cy.json()).contains("['paint','weld','weld']");
-    if (seed % 2 == 0) {
-      ada.correct();
-    }
   }
 
   private void doubleTheSentence(int seed) {
     ada.edit(edit -> edit.splice("/n", 12, 11, ""));
     goBackInTurn(seed);
     bo.edit(edit -> edit.splice("/n", NOTE.length(), 0, " to port"));
-    settleDown();
+    Device.syncAll(devices);
   }
 
   /** Bo's copy is the later, so that his typing keeps it from counting as Ada's. */
@@ -169,14 +165,6 @@ class AfterGoingBackTest {
         device.edit(edit -> edit.set("/count" + devices.indexOf(device), random.nextInt()));
       }
     }
-  }
-
-  private void settleDown() {
-    for (int round = 0; round < 3; round++) {
-      Device.syncAll(devices);
-      ada.correct();
-    }
-    Device.syncAll(devices);
   }
 
   private void assertThatAnUnrelatedUndoChangesNothing() {

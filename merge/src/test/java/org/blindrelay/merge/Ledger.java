@@ -25,6 +25,13 @@ final class Ledger {
       return new View(shown, offered);
     }
 
+    /** The letters in this value that the other lacks. */
+    Set<Integer> shownUnlike(View other) {
+      Set<Integer> letters = new HashSet<>(shown);
+      letters.removeAll(other.shown);
+      return letters;
+    }
+
     /** The letters that left the value, or left altogether. */
     Set<Integer> goneFrom(View after) {
       Set<Integer> gone = new HashSet<>(offered);
@@ -40,9 +47,6 @@ final class Ledger {
   static final int FIRST_LETTER = 0x100;
 
   private final List<Entry> entries = new ArrayList<>();
-
-  /** The undos and redos of each edit, which alternate. */
-  private final Map<Hash, List<Hash>> switches = new HashMap<>();
 
   static Set<Integer> letters(Object printable) {
     Set<Integer> letters = new HashSet<>();
@@ -83,10 +87,6 @@ final class Ledger {
     return entries.stream().filter(each -> letters.contains(each.letter)).map(Entry::key).toList();
   }
 
-  void switched(Hash edit, Hash reversal) {
-    switches.computeIfAbsent(edit, unused -> new ArrayList<>()).add(reversal);
-  }
-
   /** The letters that the device should show or offer, and does not. */
   List<String> lostOn(Device device) {
     Set<Integer> offered = View.of(device).offered;
@@ -101,16 +101,7 @@ final class Ledger {
         && entry.replacers.stream().noneMatch(replacer -> stands(replacer, device));
   }
 
-  private boolean stands(Hash edit, Device device) {
-    List<Hash> reversals = switches.getOrDefault(edit, List.of());
-    int last = reversals.size();
-    while (last > 0 && !counts(reversals.get(last - 1), device)) {
-      last--;
-    }
-    return counts(edit, device) && last % 2 == 0;
-  }
-
-  private static boolean counts(Hash change, Device device) {
+  private static boolean stands(Hash change, Device device) {
     return device.log.containsKey(change) && !device.log.get(change).held();
   }
 }

@@ -24,7 +24,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 /**
  * On every device and after every step, each edit is in the value, or in an outcome of a conflict,
- * or was replaced by someone who had seen it, or is held or undone. {@link Ledger} keeps count.
+ * or was replaced by someone who had seen it, or is held. {@link Ledger} keeps count.
  */
 class NoEditIsLostTest {
   private static final int STEPS = 40;
@@ -49,8 +49,12 @@ class NoEditIsLostTest {
   private static final Set<Step> WHILE_DELETED =
       Set.of(Step.PULL, Step.RELOAD, Step.RESOLVE, Step.DELETE);
 
-  /** An edit, and the change that an undo or a redo of it takes back. */
-  private record Done(Hash edit, Hash last) {}
+  /** A change that can be taken back, its key, and the letters that it showed and hid. */
+  private record Done(Hash change, String key, Set<Integer> added, Set<Integer> removed) {
+    Done(Hash change, String key, View before, View after) {
+      this(change, key, after.shownUnlike(before), before.shownUnlike(after));
+    }
+  }
 
   private final List<Device> devices = Device.sharing(4, "{}");
   private final Ledger ledger = new Ledger();
@@ -264,13 +268,13 @@ class NoEditIsLostTest {
     isRewritten = true;
     Hash version = any(List.copyOf(device.log.keySet()));
     View before = View.of(device);
-    Hash change = device.commit(null, new Rollback(Device.replay(device.upTo(List.of(version)))));
+    Hash change = device.commit(null, Rollback.confirmed(Device.replay(device.upTo(List.of(version)))));
     View after = View.of(device);
     ledger.replaced(change, before.goneFrom(after));
     if (report != null) {
       ledger.overwrote(device, change, "a");
       chosenTwice.addAll(twiceIn(device.json()));
-      done.get(device).push(new Done(change, change));
+      done.get(device).push(new Done(change, "a", before, after));
       undone.get(device).clear();
     }
     Set<Integer> back = new HashSet<>(after.shown());
@@ -314,7 +318,7 @@ class NoEditIsLostTest {
     Set<Integer> gone = before.goneFrom(View.of(device));
     assertThat(ledger.keysOf(gone)).as(this::story).isSubsetOf(key);
     ledger.replaced(change, gone);
-    done.get(device).push(new Done(change, change));
+    done.get(device).push(new Done(change, key, before, View.of(device)));
     undone.get(device).clear();
     tell(device, what);
     return change;
@@ -323,12 +327,23 @@ class NoEditIsLostTest {
   private void flip(
       Device device, String verb, Map<Device, Deque<Done>> from, Map<Device, Deque<Done>> to) {
     Done top = from.get(device).poll();
-    if (top != null && !device.log.get(top.last).held() && !device.log.get(top.edit).held()) {
-      Hash reversal = device.undo(top.last);
-      ledger.switched(top.edit, reversal);
-      to.get(device).push(new Done(top.edit, reversal));
-      tell(device, verb + " " + top.edit.brief());
+    if (top == null || device.log.get(top.change).held()) {
+      return;
     }
+    View before = View.of(device);
+    Hash undo = device.undo(top.change);
+    View after = View.of(device);
+    tell(device, verb + " " + top.change.brief() + (undo == null ? ": " + device.refusal : ""));
+    if (undo == null) {
+      assertThat(after).as(this::story).isEqualTo(before);
+      return;
+    }
+    assertThat(after.offered()).as(this::story).containsAll(top.removed);
+    ledger.overwrote(device, undo, top.key);
+    // Any other letter that goes is lost.
+    ledger.replaced(undo, top.added);
+    ledger.wrote(device, undo, top.key, top.removed);
+    to.get(device).push(new Done(undo, top.key, top.removed, top.added));
   }
 
   private void declare(Device device, Set<Hash> held, String what) {
@@ -360,15 +375,6 @@ class NoEditIsLostTest {
       device.document = new Document();
     }
     device.upTo(inEffect).forEach(device.document::apply);
-    if (device.document.isCrossed()) {
-      Set<Integer> meanwhile = View.of(device).offered();
-      boolean showsNothing = device.document.isDeleted() && device.conflicts().isEmpty();
-      tell(device, why);
-      device.correct();
-      if (!showsNothing) {
-        assertThat(meanwhile).as(this::story).containsAll(View.of(device).shown());
-      }
-    }
     tell(device, why);
   }
 

@@ -93,7 +93,7 @@ class SavedRowsTest extends TwoDevices {
           a.conflicts().get(0).values().stream().map(each -> Json.print(each.value())).toList();
       assertThat(rows).contains(Device.quoted(saved), Device.quoted(noted));
 
-      a.resolveUndoAndResolve(rows.indexOf(Device.quoted(chosen)));
+      a.resolveForGood(rows.indexOf(Device.quoted(chosen)));
       assertThat(merged()).isEqualTo("{'l':[" + chosen + "],'port':'Oslo'}");
       assertThat(b.conflicts()).isEmpty();
     }
@@ -121,7 +121,7 @@ class SavedRowsTest extends TwoDevices {
     merged();
 
     assertThat(a.conflicts()).extracting(Conflict::pointer).containsExactly("/l/0", "/l/1");
-    a.resolveUndoAndResolve(1);
+    a.resolveForGood(1);
     merged();
     assertThat(rows(b)).hasSize(1);
     assertThat(b.conflicts()).isEmpty();
@@ -143,24 +143,6 @@ class SavedRowsTest extends TwoDevices {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {0, 1})
-  void norAfterAChoiceBetweenThemWasUndone(int undone) {
-    start("{'l':[{'frame':'F1','tank':'T3'}]}");
-    a.put("{'l':[{'frame':'F2','tank':'T3'}]}");
-    b.put("{'l':[{'frame':'F3','tank':'T3'}]}");
-    merged();
-    a.undo(a.resolve(a.conflicts().get(undone), 1));
-    merged();
-    a.resolve(a.conflicts().get(0), 1);
-    b.resolve(b.conflicts().get(1), 1);
-    merged();
-    assertThat(a.conflicts().toString()).contains("F2", "F3");
-
-    a.undo(a.edit(edit -> edit.set("/port", "Oslo")));
-    assertThat(a.conflicts().toString()).contains("F2", "F3");
-  }
-
-  @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void twoSavesOfARowAreAConflictBesideALikeRow(boolean comesLater) {
     String like = "{'frame':'F9','tank':'T3'}";
@@ -175,7 +157,7 @@ class SavedRowsTest extends TwoDevices {
     merged();
 
     assertThat(a.conflicts()).extracting(Conflict::pointer).containsExactly("/l/0", "/l/1");
-    a.resolveUndoAndResolve(0);
+    a.resolveForGood(0);
     a.undo(a.edit(edit -> edit.set("/port", "Oslo")));
     merged();
     assertThat(rows(b)).hasSize(3);
@@ -192,13 +174,13 @@ class SavedRowsTest extends TwoDevices {
     merged();
 
     assertThat(a.conflicts()).extracting(Conflict::pointer).containsExactly("/l/0", "/l/1");
-    a.resolveUndoAndResolve(0);
+    a.resolveForGood(0);
     assertThat(a.json()).contains("readings");
   }
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void aRowThatAnUndoReturnsBesideItsLaterVersionIsAConflict(boolean isSynced) {
+  void aRowDoesNotReturnBesideItsLaterVersionWithoutAConflict(boolean isSynced) {
     start("{'l':[{'frame':'F1','tank':'T3'}]}");
     Change save = a.put("{'l':[{'frame':'F2','tank':'T3'}]}");
     merged();
@@ -208,19 +190,20 @@ class SavedRowsTest extends TwoDevices {
     }
     a.undo(save);
     merged();
-    assertThat(a.conflicts()).extracting(Conflict::pointer).contains("/l/0", "/l/1");
-    a.correct();
-    merged();
-
-    assertThat(b.conflicts()).extracting(Conflict::pointer).containsExactly("/l/0", "/l/1");
-    b.resolveUndoAndResolve(1);
+    if (isSynced) {
+      assertThat(a.refusal).isEqualTo(UndoRefusedException.Reason.CHANGED);
+      assertThat(b.json()).contains("F3");
+    } else {
+      assertThat(b.conflicts()).extracting(Conflict::pointer).containsExactly("/l/0", "/l/1");
+      b.resolveForGood(1);
+    }
     assertThat(rows(b)).hasSize(1);
     assertThat(b.conflicts()).isEmpty();
   }
 
   @ParameterizedTest
   @ValueSource(ints = {0, 1})
-  void removingACopyBeforeACrossedUndoIsCorrectedLosesNoRow(int index) {
+  void removingEitherCopyAfterAnUndoLosesNoRow(int index) {
     start("{'l':[{'frame':'F1','tank':'T3'}]}");
     a.undo(a.edit(edit -> edit.remove("/l/0")));
     b.put("{'l':[{'frame':'F3','tank':'T3'}]}");
@@ -232,9 +215,7 @@ class SavedRowsTest extends TwoDevices {
             .orElseThrow(),
         1);
     String kept = rows(b).get(0).toString();
-    a.correct();
     merged();
-    a.correct();
 
     assertThat(rows(a) + a.conflicts().toString()).contains(kept);
   }
@@ -261,7 +242,7 @@ class SavedRowsTest extends TwoDevices {
       })
   void aRestoredRowIsNoCopyOfALikeOneThatAShipmateEdits(String edit) {
     start("{'l':[{'state':'open','what':'crack'},{'state':'open','what':'rust'}]}");
-    Rollback back = new Rollback(a.document);
+    Rollback back = Rollback.confirmed(a.document);
     a.patch("{'op':'remove','path':'/l/0'}");
     merged();
     a.edit(back);
@@ -297,7 +278,7 @@ class SavedRowsTest extends TwoDevices {
         Device.sharing(
             3,
             "{'l':[{'frame':'F0','ship':'S1','tank':'T1'},{'frame':'F1','ship':'S1','tank':'T2'}]}");
-    Rollback back = new Rollback(devices.get(0).document);
+    Rollback back = Rollback.confirmed(devices.get(0).document);
     List<String> story = new ArrayList<>();
     for (int step = 2, last = 4 + random.nextInt(10); step < last; step++) {
       Device device = devices.get(random.nextInt(3));
@@ -310,21 +291,18 @@ class SavedRowsTest extends TwoDevices {
         if (kind == 0) {
           Device other = devices.get(random.nextInt(3));
           other.pull(device);
-          other.correct();
           device.undo(save);
         }
       } else if (kind == 3) {
         device.commit(null, back);
       } else {
         device.pull(devices.get(random.nextInt(3)));
-        device.correct();
       }
       story.add(devices.indexOf(device) + " takes step " + kind + ": " + device.json() + "\n");
     }
     Device.syncAll(devices);
     a = devices.get(0);
     b = devices.get(1);
-    a.correct();
     merged();
 
     List<String> tanks = new ArrayList<>();
@@ -341,15 +319,14 @@ class SavedRowsTest extends TwoDevices {
   @Test
   void twoVersionsOfARowThatComeBackAreAConflict() {
     start("{'l':[{'mm':12,'part':'bow'}]}");
-    Rollback first = new Rollback(a.document);
+    Rollback first = Rollback.confirmed(a.document);
     a.edit(edit -> edit.set("/l/0/mm", 9));
-    Rollback second = new Rollback(a.document);
+    Rollback second = Rollback.confirmed(a.document);
     a.edit(edit -> edit.remove("/l/0"));
     merged();
     a.edit(first);
     b.edit(second);
     merged();
-    a.correct();
 
     assertThat(a.conflicts()).extracting(Conflict::pointer).containsExactly("/l/0", "/l/1");
     a.resolve(a.conflicts().get(0), 0);
@@ -369,18 +346,14 @@ class SavedRowsTest extends TwoDevices {
   }
 
   @ParameterizedTest
-  @CsvSource({"0,false", "1,false", "2,false", "0,true"})
-  void aChoiceOfAGuessedRowLeavesAShipmatesWorkInItAlone(int choice, boolean wasUndone) {
+  @ValueSource(ints = {0, 1, 2})
+  void aChoiceOfAGuessedRowLeavesAShipmatesWorkInItAlone(int choice) {
     String row = "{'l':[{'mm':12,'ok':true,'part':'bow','sub':[{'id':1,'x':1}]}]}";
     start(row);
     a.put(row.replace("12", "11"));
     b.edit(edit -> edit.set("/l/0/note", "crack"));
     merged();
-    if (wasUndone) {
-      a.undo(a.resolve(a.conflicts().get(0), choice));
-      merged();
-    }
-    a.resolve(a.conflicts().get(0), choice);
+    a.resolveForGood(choice);
     assertThat(a.conflicts()).isEmpty();
     String chosen = a.json();
     b.edit(

@@ -90,7 +90,7 @@ class SeenMarkTest {
       assertThat(office.json()).isEqualTo(blind);
       assertThat(office.conflicts()).extracting(Conflict::pointer).containsExactly(pointer);
       assertThat(office.conflicts().get(0).values().get(1).author()).isEqualTo(scene.inspector.key);
-      office.resolveUndoAndResolve(choice);
+      office.resolveForGood(choice);
       assertThat(office.json()).isEqualTo(choice == 0 ? blind : held);
       assertThat(office.conflicts()).isEmpty();
     }
@@ -146,7 +146,7 @@ class SeenMarkTest {
     assertThat(scene.shipmate.conflicts()).isEmpty();
     Device office = scene.admit();
     assertThat(office.conflicts()).singleElement().asString().contains("CRACKED");
-    office.resolveUndoAndResolve(0);
+    office.resolveForGood(0);
     assertThat(office.conflicts()).isEmpty();
   }
 
@@ -182,7 +182,7 @@ class SeenMarkTest {
     office.pull(shipmate);
     office.document = Device.reload(office.document);
     assertThat(office.conflicts()).extracting(Conflict::pointer).containsExactly("attachment:keel");
-    office.resolveUndoAndResolve(choice);
+    office.resolveForGood(choice);
     assertThat(office.conflicts()).isEmpty();
     assertThat(office.document.attachments()).hasSize(1 + left);
     assertThat(office.document.attachments().values().stream().anyMatch(file -> file[0] == 2))

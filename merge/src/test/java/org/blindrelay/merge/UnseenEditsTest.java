@@ -38,7 +38,7 @@ class UnseenEditsTest {
     ada.edit(edit -> edit.get(removed).ifPresent(present -> edit.remove(removed)));
     set(bo, "/hull/l/0/text", "crack");
     assertThat(offers()).contains("{'mm':7,'text':'crack'}");
-    ada.resolveUndoAndResolve(ada.conflicts().get(0).values().size() - 1);
+    ada.resolveForGood(ada.conflicts().get(0).values().size() - 1);
     assertThat(ada.string("/hull/l/0/text")).isEqualTo("crack");
     assertThat(ada.conflicts()).isEmpty();
   }
@@ -82,14 +82,12 @@ class UnseenEditsTest {
   }
 
   @Test
-  void anItemWhoseInsertionWasUndoneIsOfferedWholeAgainOnceTheChoiceIsUndone() {
+  void anItemWhoseInsertionWasUndoneIsOfferedWhole() {
     Change added = ada.patch("{'op':'add','path':'/hull/l/0','value':{'mm':9,'text':'crack'}}");
     bo.pull(ada);
     ada.undo(added);
     bo.edit(edit -> edit.increment("/hull/l/0/mm", 1));
     bo.pull(ada);
-    bo.correct();
-    bo.undo(bo.resolve(bo.conflicts().get(0), 1));
     assertThat(bo.json()).isEqualTo(HULL);
     assertThat(offers()).contains("{'mm':10,'text':'crack'}");
   }

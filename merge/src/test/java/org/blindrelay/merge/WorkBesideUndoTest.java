@@ -1,5 +1,6 @@
 package org.blindrelay.merge;
 
+import org.blindrelay.merge.UndoRefusedException.Reason;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -11,8 +12,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** People read, edit, choose and delete around undos that others' work has crossed. */
-class CrossedWorkTest {
+/** People read, edit, choose and delete while others undo or go back. */
+class WorkBesideUndoTest {
   private static final String START =
       "{'l':[{'id':1,'t':'is  mm'},{'id':2,'t':'crack'}],'n':'Hull is not sound.'}";
 
@@ -21,31 +22,9 @@ class CrossedWorkTest {
   private final Device bo = devices.get(1);
   private final Device cy = devices.get(2);
 
-  private void settleDown() {
-    for (int round = 0; round < 3; round++) {
-      Device.syncAll(devices);
-      ada.correct();
-    }
-    Device.syncAll(devices);
-  }
-
-  private static void choose(Device device, String pointer, String part) {
-    Conflict conflict =
-        device.conflicts().stream()
-            .filter(each -> each.pointer().startsWith(pointer))
-            .findFirst()
-            .orElseThrow();
-    int choice =
-        IntStream.range(0, conflict.values().size())
-            .filter(i -> Json.print(conflict.values().get(i).value()).contains(Device.quoted(part)))
-            .findFirst()
-            .orElseThrow();
-    device.resolve(conflict, choice);
-  }
-
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void typingInARowThatAnUndoReturnedIsOfferedAsItWasTyped(boolean isSynced) {
+  void typingInARowThatAnUndoReturnedIsKeptAsItWasTyped(boolean isSynced) {
     ada.undo(ada.edit(edit -> edit.remove("/l/0")));
     if (isSynced) {
       Device.syncAll(devices);
@@ -55,15 +34,19 @@ class CrossedWorkTest {
       ada.edit(edit -> edit.splice("/l/0/t", 3 + at, 0, "12.5".substring(at, at + 1)));
     }
     bo.edit(edit -> edit.remove("/l/0"));
-    settleDown();
+    Device.syncAll(devices);
     ada.undo(ada.edit(edit -> edit.set("/title", "x")));
-    assertThat(Device.offers(ada.conflicts()))
-        .containsOnly("/l/- removed", Device.quoted("/l/- {'id':1,'t':'is 12.5 mm'}"));
+    // A row that came back overrules a removal that had not seen it.
+    assertThat(ada.view())
+        .endsWith(
+            isSynced
+                ? "[/l/- removed, /l/- {'id':1,'t':'is 12.5 mm'}]"
+                : START.replace("is  mm", "is 12.5 mm") + " []");
   }
 
   @ParameterizedTest
   @ValueSource(ints = {0, 1})
-  void aChoiceTouchesOnlyTheRowsAndWordsInDispute(int choice) {
+  void aChoiceTouchesOnlyTheSentenceInDispute(int choice) {
     Change first = null;
     for (Device device : List.of(bo, ada)) {
       first =
@@ -80,25 +63,24 @@ class CrossedWorkTest {
           edit.splice("/n", 18, 0, " Bent.");
         });
     bo.pull(ada);
-    assertThat(bo.conflicts()).extracting(Conflict::pointer).containsExactly("/l", "/n");
-    bo.resolve(bo.conflicts().get(0), choice);
-    bo.resolve(bo.conflicts().get(0), choice);
+    assertThat(bo.conflicts()).extracting(Conflict::pointer).containsExactly("/n");
+    bo.choose(choice == 0 ? "is not sound" : "is sound");
     assertThat(bo.conflicts()).isEmpty();
-    settleDown();
+    Device.syncAll(devices);
 
     String kept = START.replace("crack", "40 cm").replace("sound.", "sound. Bent.");
     assertThat(cy.json())
         .isEqualTo(
-            choice == 0 ? kept : kept.replace("not ", "").replace("{'id':1,'t':'is  mm'},", ""));
+            choice == 0 ? kept : kept.replace("not ", ""));
     assertThat(cy.conflicts()).isEmpty();
   }
 
   @Test
-  void whateverIsChosenBeforeACorrectionIsStillThereAfterIt() {
-    Seeds.forEach(400, CrossedWorkTest::chooseWhileCrossed);
+  void choicesEndEveryConflictThatUndosLeave() {
+    Seeds.forEach(400, WorkBesideUndoTest::chooseAfterUndos);
   }
 
-  private static void chooseWhileCrossed(Random random) {
+  private static void chooseAfterUndos(Random random) {
     List<Device> crew = Device.sharing(3, "{'a':[{'a':'one'},'two',[3]],'b':'some text'}");
     Device reader = new Device("reader");
     for (Device device : crew) {
@@ -112,46 +94,44 @@ class CrossedWorkTest {
       }
     }
     crew.forEach(reader::pull);
-    Document crossed = reader.document;
-    Past past = reader.log.values()::forEach;
-    assertThat(Discrepancies.ofContestedKeys(crossed.state(), crossed.history, past))
-        .isEqualTo(Discrepancies.of(crossed.state(), crossed.history, past));
     for (int left = 50; left > 0 && !reader.conflicts().isEmpty(); left--) {
       Conflict conflict = reader.conflicts().get(0);
       int choice = random.nextInt(conflict.values().size());
       reader.commit(null, new Resolution(conflict.id(), choice, reader.log.values()::forEach));
     }
     assertThat(reader.conflicts()).isEmpty();
-    String chosen = reader.json();
-    reader.correct();
-    assertThat(reader.json()).isEqualTo(chosen);
   }
 
   @ParameterizedTest
-  @CsvSource({"false,deep", "false,is  mm", "true,deep", "true,mine"})
-  void aRowThatAnUndoReturnedIsNotOfferedAsASecondOne(boolean isEdited, String chosen) {
+  @ValueSource(strings = {"deep", "null"})
+  void choosingAnEditOfARowThatAnUndoReturnedLeavesOneRow(String chosen) {
     ada.undo(ada.edit(edit -> edit.remove("/l/0")));
-    if (isEdited) {
-      ada.edit(edit -> edit.set("/l/0/t", "mine"));
-    }
     bo.edit(edit -> edit.set("/l/0/t", "deep"));
     bo.pull(ada);
-    assertThat(bo.conflicts()).extracting(Conflict::pointer).doesNotContain("/l/-");
-    choose(bo, "/l/0", chosen);
-    assertThat(bo.conflicts()).isEmpty();
-    settleDown();
-    assertThat(cy.json()).isEqualTo(START.replace("is  mm", chosen));
+    bo.choose(chosen);
+    Device.syncAll(devices);
+    assertThat(cy.json()).isEqualTo(chosen.equals("deep") ? START.replace("is  mm", "deep") : START);
     assertThat(cy.conflicts()).isEmpty();
   }
 
   @Test
-  void aCorrectionDoesNotContestADeletion() {
+  void butBothRowsInConflictIfTheReturnedOneWasEditedToo() {
+    ada.undo(ada.edit(edit -> edit.remove("/l/0")));
+    ada.edit(edit -> edit.set("/l/0/t", "mine"));
+    bo.edit(edit -> edit.set("/l/0/t", "deep"));
+    bo.pull(ada);
+    bo.choose("deep");
+    assertThat(bo.json()).contains("mine", "deep");
+    assertThat(bo.conflicts()).extracting(Conflict::pointer).containsExactly("/l/0", "/l/1");
+  }
+
+  @Test
+  void aConflictThatItsAuthorHadSeenDoesNotContestADeletion() {
     ada.undo(ada.edit(edit -> edit.remove("/l/0")));
     bo.edit(edit -> edit.set("/l/0/t", "deep"));
     Device.syncAll(devices);
     cy.edit(Transaction::delete);
-    ada.correct();
-    settleDown();
+    Device.syncAll(devices);
     assertThat(cy.document.isDeleted()).isTrue();
     assertThat(cy.conflicts()).isEmpty();
   }
@@ -161,9 +141,9 @@ class CrossedWorkTest {
     cy.edit(edit -> edit.set("/l/1/t", "unsafe"));
     bo.edit(edit -> edit.remove("/l/1"));
     bo.edit(Transaction::delete);
-    settleDown();
+    Device.syncAll(devices);
     assertThat(ada.conflicts()).hasSize(1);
-    ada.resolveUndoAndResolve(2);
+    ada.resolveForGood(2);
     assertThat(ada.document.isDeleted()).isFalse();
     assertThat(ada.json()).isEqualTo(START.replace("crack", "unsafe"));
     assertThat(ada.conflicts()).isEmpty();
@@ -175,10 +155,10 @@ class CrossedWorkTest {
     bo.edit(edit -> edit.splice("/n", 0, 0, "Unsafe. "));
     ada.edit(edit -> edit.set("/n", "Sound."));
     ada.undo(ada.edit(edit -> edit.splice("/n", 0, 0, "Very ")));
-    settleDown();
+    Device.syncAll(devices);
 
     assertThat(ada.conflicts()).hasSize(1);
-    choose(ada, "", "Unsafe");
+    ada.choose("Unsafe. Hull");
     assertThat(ada.document.isDeleted()).isFalse();
     assertThat(ada.string("/n")).isEqualTo("Unsafe. Hull is not sound.");
     assertThat(ada.conflicts()).isEmpty();
@@ -201,7 +181,6 @@ class CrossedWorkTest {
     ada.undo(ada.undo(ada.undo(ada.commit(null, edit -> edit.set("/n", "Bent.")))));
     bo.undo(erasure);
     bo.pull(ada);
-    bo.correct();
     bo.edit(edit -> edit.splice("/n", 0, 0, "Yes. "));
     bo.undo(bo.edit(edit -> edit.set("/title", "x")));
 
@@ -211,7 +190,7 @@ class CrossedWorkTest {
   /** Hashes decide the order, so it is tried with several. */
   @ParameterizedTest
   @ValueSource(ints = {0, 1, 2, 3, 4, 5, 6, 7})
-  void aCorrectionDoesNotEmptyARivalWhoseSpliceWasUndone(int n) {
+  void typingInATextThatHasARivalIsNotUndoneAndStaysOffered(int n) {
     ada.edit(edit -> edit.set("/count", n));
     Device.syncAll(devices);
     bo.edit(edit -> edit.splice("/n", 0, 5, ""));
@@ -221,12 +200,12 @@ class CrossedWorkTest {
     ada.edit(edit -> edit.set("/n", "Unsafe. "));
     Change typing = ada.edit(edit -> edit.splice("/n", 8, 0, "Very. "));
     ada.pull(bo);
-    ada.correct();
     bo.edit(edit -> edit.set("/n", "Sound."));
     ada.undo(typing);
-    settleDown();
+    assertThat(ada.refusal).isEqualTo(Reason.IN_CONFLICT);
+    Device.syncAll(devices);
 
-    assertThat(Device.offers(ada.conflicts())).containsOnly("/n \"Sound.\"", "/n \"Unsafe. \"");
+    assertThat(Device.offers(ada.conflicts())).containsOnly("/n \"Sound.\"", "/n \"Unsafe. Very. \"");
   }
 
   @Test
@@ -237,9 +216,9 @@ class CrossedWorkTest {
     ada.undo(ada.edit(edit -> edit.splice("/l/1/t", 0, 5, "")));
     ada.edit(edit -> edit.splice("/l/1/t", 0, 5, "dent"));
     bo.undo(removal);
-    settleDown();
+    Device.syncAll(devices);
 
-    assertThat(cy.json()).isEqualTo(START.replace("crack", "dent"));
+    assertThat(cy.view()).isEqualTo(START + " [/l/- removed, /l/- {'id':2,'t':'dent'}]");
   }
 
   @ParameterizedTest
@@ -250,10 +229,9 @@ class CrossedWorkTest {
     IntStream.rangeClosed(0, lead).forEach(n -> bo.edit(edit -> edit.set("/count", n)));
     bo.edit(edit -> edit.set("/n", "Sound."));
     bo.pull(ada);
-    bo.correct();
     ada.edit(edit -> edit.splice("/n", 0, 0, "Very "));
     bo.edit(edit -> edit.splice("/n", 0, 1, "s"));
-    settleDown();
+    Device.syncAll(devices);
 
     assertThat(ada.json() + ada.conflicts()).contains("Unsafe", "Very", "sound");
   }
@@ -265,10 +243,9 @@ class CrossedWorkTest {
     bo.edit(edit -> edit.set("/port", "Oslo"));
     bo.edit(edit -> edit.set("/n", "Sound."));
     bo.pull(ada);
-    bo.correct();
     ada.undo(undo);
     bo.edit(edit -> edit.splice("/n", 0, 1, "s"));
-    settleDown();
+    Device.syncAll(devices);
 
     assertThat(ada.json() + ada.conflicts()).contains("Unsafe", "Very", "sound");
   }
@@ -278,11 +255,10 @@ class CrossedWorkTest {
     Hash undo = ada.undo(ada.commit(null, edit -> edit.set("/n", "Sound.")));
     bo.edit(edit -> edit.splice("/n", 18, 0, " Unsafe."));
     bo.pull(ada);
-    bo.correct();
     bo.edit(edit -> edit.splice("/n", 5, 0, "plate "));
     ada.undo(undo);
     ada.undo(ada.edit(edit -> edit.splice("/n", 6, 0, " Very.")));
-    settleDown();
+    Device.syncAll(devices);
 
     assertThat(ada.json() + ada.conflicts()).contains("Unsafe", "plate", "Sound");
   }
@@ -290,7 +266,7 @@ class CrossedWorkTest {
   @ParameterizedTest
   @ValueSource(ints = {0, 1, 2, 3})
   void aMemberThatIsRemovedFromARowThatTwoRestoredStaysRemoved(int lead) {
-    Rollback back = new Rollback(ada.document);
+    Rollback back = Rollback.confirmed(ada.document);
     ada.edit(edit -> edit.remove("/l/1"));
     Device.syncAll(devices);
     ada.edit(edit -> edit.set("/count", 0));
@@ -298,18 +274,17 @@ class CrossedWorkTest {
     Change removal = ada.edit(edit -> edit.remove("/l/1/t"));
     IntStream.range(0, lead).forEach(n -> bo.edit(edit -> edit.set("/count", n)));
     bo.edit(back);
-    settleDown();
+    Device.syncAll(devices);
 
-    assertThat(cy.json()).isEqualTo(START.replace(",'t':'crack'", ""));
-    assertThat(cy.conflicts()).isEmpty();
+    assertThatBothCopiesAreInConflict("{'id':2}", "{'id':2,'t':'crack'}");
     ada.undo(removal);
-    assertThat(ada.json()).isEqualTo(START);
+    assertThat(ada.refusal).isEqualTo(Reason.IN_CONFLICT);
   }
 
   @ParameterizedTest
   @ValueSource(ints = {0, 1, 2, 3})
   void aRemovalInARowThatTwoRestoredGarblesNoTyping(int lead) {
-    Rollback back = new Rollback(ada.document);
+    Rollback back = Rollback.confirmed(ada.document);
     ada.edit(edit -> edit.remove("/l/1"));
     Device.syncAll(devices);
     ada.edit(edit -> edit.set("/count", 0));
@@ -318,14 +293,14 @@ class CrossedWorkTest {
     IntStream.range(0, lead).forEach(n -> bo.edit(edit -> edit.set("/count", n)));
     bo.edit(back);
     bo.edit(edit -> edit.splice("/l/1/t", 5, 0, " is long"));
-    settleDown();
+    Device.syncAll(devices);
 
-    assertThat(cy.json()).isEqualTo(START.replace("crack", "crack is long"));
+    assertThatBothCopiesAreInConflict("{'id':2}", "{'id':2,'t':'crack is long'}");
   }
 
   @ParameterizedTest
   @CsvSource({"0,false", "1,false", "0,true", "1,true", "2,true"})
-  void aConflictThatAnUndoBringsBackNamesItsAuthors(int choice, boolean isOfFiles) {
+  void aChoiceBetweenValuesOrFilesIsNotUndone(int choice, boolean isOfFiles) {
     if (isOfFiles) {
       ada.edit(edit -> edit.attach("bow.jpg", new byte[] {1}));
       bo.edit(edit -> edit.attach("bow.jpg", new byte[] {2}));
@@ -334,19 +309,15 @@ class CrossedWorkTest {
       bo.edit(edit -> edit.set("/vessel", "Borealis"));
     }
     Device.syncAll(devices);
-    List<Conflict.Value> before = cy.conflicts().get(0).values();
-    cy.undo(cy.resolve(cy.conflicts().get(0), choice));
-    cy.undo(cy.edit(edit -> edit.set("/port", "Oslo")));
-    settleDown();
-
-    assertThat(ada.conflicts()).extracting(Conflict::values).containsExactly(before);
+    cy.resolveForGood(choice);
+    assertThat(cy.conflicts()).isEmpty();
   }
 
   @ParameterizedTest
   @CsvSource({"true,false", "true,true", "false,false", "false,true"})
   void aSentenceThatCameBackTwiceAndWasEditedIsAConflict(boolean byUndo, boolean erasesOne) {
     ada.edit(edit -> edit.splice("/n", 0, 0, "Plate is 12 mm. "));
-    Rollback back = new Rollback(ada.document);
+    Rollback back = Rollback.confirmed(ada.document);
     Change erasure = ada.edit(edit -> edit.splice("/n", 0, 16, ""));
     Device.syncAll(devices);
     bo.edit(back);
@@ -357,7 +328,7 @@ class CrossedWorkTest {
       ada.edit(back);
     }
     ada.edit(edit -> edit.splice("/n", 9, 2, "9"));
-    settleDown();
+    Device.syncAll(devices);
     String wanted = "Plate is 9 mm. Hull is not sound.";
 
     assertThat(Device.offers(cy.conflicts()))
@@ -368,9 +339,9 @@ class CrossedWorkTest {
     if (erasesOne) {
       cy.edit(edit -> edit.splice("/n", cy.string("/n").indexOf("Plate is 12"), 16, ""));
     } else {
-      cy.resolveUndoAndResolve(byUndo ? 1 : 2);
+      cy.choose("'" + wanted + "'");
     }
-    settleDown();
+    Device.syncAll(devices);
     bo.undo(bo.edit(edit -> edit.set("/port", "Oslo")));
     assertThat(bo.string("/n")).isEqualTo(wanted);
     assertThat(bo.conflicts()).isEmpty();
@@ -379,13 +350,13 @@ class CrossedWorkTest {
   @Test
   void aRowWithoutAnIdThatCameBackTwiceIsAConflictToo() {
     ada.put("{'l':[{'part':'bow','text':'dent'}]}");
-    Rollback back = new Rollback(ada.document);
+    Rollback back = Rollback.confirmed(ada.document);
     Change removal = ada.edit(edit -> edit.remove("/l/0"));
     Device.syncAll(devices);
     bo.edit(back);
     ada.undo(removal);
     ada.edit(edit -> edit.splice("/l/0/text", 0, 0, "deep "));
-    settleDown();
+    Device.syncAll(devices);
 
     assertThat(cy.conflicts()).extracting(Conflict::pointer).containsExactly("/l/0", "/l/1");
   }
@@ -401,12 +372,11 @@ class CrossedWorkTest {
     bo.undo(bo.edit(edit -> edit.splice("/n", 4, 5, "")));
     ada.undo(ada.edit(edit -> edit.set("/n", "Bent.")));
     bo.pull(ada);
-    bo.correct();
     ada.undo(first);
-    bo.edit(edit -> edit.splice("/n", bo.string("/n").indexOf("sound"), 0, "very "));
-    settleDown();
+    bo.edit(edit -> edit.splice("/n", 0, 0, "Very "));
+    Device.syncAll(devices);
 
-    assertThat(ada.json() + ada.conflicts()).contains("not very sound");
+    assertThat(ada.json() + ada.conflicts()).contains("not sound", "Very");
   }
 
   @Test
@@ -418,24 +388,24 @@ class CrossedWorkTest {
     bo.edit(edit -> edit.splice("/l/1/t", 0, 0, "deep "));
     ada.undo(winner);
     cy.edit(edit -> edit.remove("/l/1"));
-    settleDown();
+    Device.syncAll(devices);
 
     assertThat(cy.conflicts().toString()).contains("rust", "hole", "deep");
   }
 
   @Test
   void aRowThatCameBackTwiceAndWasTypedInIsAConflict() {
-    Rollback back = new Rollback(ada.document);
+    Rollback back = Rollback.confirmed(ada.document);
     Change removal = ada.edit(edit -> edit.remove("/l/1"));
     Device.syncAll(devices);
     bo.edit(back);
     ada.undo(removal);
     ada.edit(edit -> edit.splice("/l/1/t", 0, 0, "deep "));
-    settleDown();
+    Device.syncAll(devices);
 
     assertThat(cy.conflicts()).extracting(Conflict::pointer).containsExactly("/l/1", "/l/2");
     cy.resolve(cy.conflicts().get(cy.string("/l/1/t").equals("crack") ? 0 : 1), 1);
-    settleDown();
+    Device.syncAll(devices);
     assertThat(ada.json()).isEqualTo(START.replace("crack", "deep crack"));
     assertThat(ada.conflicts()).isEmpty();
   }
@@ -448,7 +418,7 @@ class CrossedWorkTest {
     Device.syncAll(devices);
     bo.edit(edit -> edit.splice("/n", 0, 0, "Bent. "));
     cy.undo(typing);
-    settleDown();
+    Device.syncAll(devices);
 
     assertThat(ada.json() + ada.conflicts()).contains("Unsafe", "Bent", "Sound");
   }
@@ -459,10 +429,10 @@ class CrossedWorkTest {
     cy.undo(cy.edit(edit -> edit.splice("/n", 0, 0, "Very ")));
     bo.edit(edit -> edit.set("/port", "Oslo"));
     bo.edit(edit -> edit.set("/n", "Sound."));
-    settleDown();
+    Device.syncAll(devices);
     cy.edit(edit -> edit.splice("/n", 0, 0, "Quite "));
     ada.undo(ada.edit(edit -> edit.set("/port", "Bergen")));
-    settleDown();
+    Device.syncAll(devices);
 
     assertThat(Device.offers(ada.conflicts()))
         .containsOnly("/n \"Quite Sound.\"", "/n \"Unsafe.\"");
@@ -480,5 +450,10 @@ class CrossedWorkTest {
     cy.edit(edit -> edit.splice("/n", 3, 2, ""));
     Device.syncAll(devices);
     assertThat(Device.offers(cy.conflicts())).contains("/n \"is 9 mm\"", "/n \"is 14 mm\"");
+  }
+
+  private void assertThatBothCopiesAreInConflict(String one, String other) {
+    assertThat(cy.json()).contains(one, other);
+    assertThat(cy.conflicts()).extracting(Conflict::pointer).containsExactly("/l/1", "/l/2");
   }
 }
