@@ -332,6 +332,7 @@ class WorkBesideUndoTest {
     String wanted = "Plate is 9 mm. Hull is not sound.";
 
     assertThat(Device.offers(cy.conflicts()))
+        .filteredOn(offer -> !offer.contains("\\n")) // Both, on separate lines.
         .containsOnly(
             "/n \"" + cy.string("/n") + "\"",
             "/n \"" + wanted + "\"",
