@@ -1,5 +1,6 @@
 package org.blindrelay.client;
 
+import org.blindrelay.merge.UndoRefusedException;
 import com.google.gson.JsonElement;
 import com.google.gson.JsonObject;
 import java.io.ByteArrayInputStream;
@@ -143,12 +144,12 @@ public interface Document {
   DocumentStatus status();
 
   /**
-   * Takes back this device's latest edit of the document that is not yet undone, with a new change.
-   * It works for every kind of edit, across restarts, and after the edit has been synced. What
-   * others have done meanwhile stays: if they overwrote all of the edit, nothing shows.
+   * Takes back this device's latest edit of the document that is not yet undone. It is an ordinary
+   * edit, which puts back what that edit's fields, rows, sentences and attachments held. It works
+   * across restarts, and after the edit has been synced.
    *
-   * <p>This and the next two methods may read the whole history. {@link #canUndo} and {@link
-   * #canRedo} need not just after an edit.
+   * @throws UndoRefusedException if one of those places has been changed since, or has or had a
+   *     conflict. The document stays as it is, and the next call goes on to the edit before.
    */
   Hash undo();
 
@@ -161,6 +162,7 @@ public interface Document {
   /** Takes back the latest undo. Any other edit by this device ends the chance to. */
   Hash redo();
 
+  /** Whether an edit is left to undo. Its undo may still be refused. */
   boolean canUndo();
 
   boolean canRedo();

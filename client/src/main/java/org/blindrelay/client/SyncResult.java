@@ -43,31 +43,6 @@ public record SyncResult(
     return asOf != null;
   }
 
-  /** This sync and a later one, as one. What this one has shown still holds if that one failed. */
-  public SyncResult followedBy(SyncResult later) {
-    boolean supersedes = later.upToDate() || (!upToDate() && later.currentAsOf != null);
-    SyncResult proof = supersedes ? later : this;
-    Set<String> allWarnings = new LinkedHashSet<>(warnings);
-    allWarnings.addAll(later.warnings);
-    if (!supersedes) {
-      allWarnings.addAll(later.problems);
-    }
-    List<Loss> allLosses = new ArrayList<>(losses);
-    allLosses.addAll(later.losses);
-    return new SyncResult(
-        proof.asOf,
-        proof.completedNanos,
-        proof.currentAsOf,
-        changesSent + later.changesSent,
-        changesReceived + later.changesReceived,
-        bytesSent + later.bytesSent,
-        bytesReceived + later.bytesReceived,
-        proof.problems,
-        new ArrayList<>(allWarnings),
-        allLosses,
-        proof.leftOut);
-  }
-
   SyncResult with(List<String> moreWarnings, long moreBytesReceived, List<String> notCovered) {
     List<String> more = new ArrayList<>(warnings);
     more.addAll(moreWarnings);

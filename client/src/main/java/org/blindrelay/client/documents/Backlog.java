@@ -1,5 +1,6 @@
 package org.blindrelay.client.documents;
 
+import org.blindrelay.format.PublicKey;
 import static org.blindrelay.store.Engine.Table.PRIVATE;
 
 import java.util.ArrayList;
@@ -33,6 +34,10 @@ final class Backlog {
     this.outbox = outbox;
     this.signer = signer;
     this.bundleLimit = bundleLimit;
+  }
+
+  PublicKey author() {
+    return signer.publicKey();
   }
 
   List<Change> changes(Address document) {

@@ -16,7 +16,6 @@ import org.blindrelay.merge.Document;
 import org.blindrelay.merge.Draft;
 import org.blindrelay.merge.PieceMark;
 import org.blindrelay.merge.SeenMark;
-import org.blindrelay.merge.SettledMark;
 import org.blindrelay.merge.SnapshotException;
 import org.blindrelay.merge.TooLargeException;
 import org.blindrelay.merge.Transaction;
@@ -111,7 +110,7 @@ final class Committer {
     Set<Hash> held = seen == null ? document.replay().held() : seen.held;
     Draft draft =
         (seen == null ? document.replay().merged() : seen.merged)
-            .edit(request.edit().andThen(edit -> mark(edit, tag, held, document)));
+            .edit(request.edit().andThen(edit -> mark(edit, tag, held)));
     if (base != null && base.held() != null) {
       Hash made =
           Tries.made(draft, self, seen == null ? document.replay().heldTips() : seen.later());
@@ -140,6 +139,17 @@ final class Committer {
     return edit.id();
   }
 
+  /** Makes an edit that is too large for one change, split on a copy. Returns its last change. */
+  Hash commitInPieces(Address address, Function<Document, List<Consumer<Transaction>>> split) {
+    List<Request> pieces =
+        cache.withCopy(address, copy -> split.apply(copy.replay().merged())).stream()
+            .map(piece -> new Request(address, piece, List.of(), true, null))
+            .toList();
+    List<Hash> changes = new ArrayList<>();
+    together(address.space(), () -> prepare(pieces).forEach(write -> changes.add(write.get())));
+    return changes.get(changes.size() - 1);
+  }
+
   /**
    * Makes edits of one document's present version into one, in as many changes. Nothing is written
    * until the results are called, which must be done in order and in this transaction.
@@ -159,7 +169,7 @@ final class Committer {
     for (Request request : requests) {
       boolean isLast = writes.size() == requests.size() - 1;
       Consumer<Transaction> steps =
-          request.edit().andThen(edit -> mark(edit, null, held, document));
+          request.edit().andThen(edit -> mark(edit, null, held));
       Draft draft = merged.edit(isLast ? steps : steps.andThen(PieceMark::add));
       Edit edit = encrypt(draft, context, document);
       if (!isLast) {
@@ -208,17 +218,12 @@ final class Committer {
   }
 
   private static void mark(
-      Transaction edit, @Nullable String tag, Set<Hash> held, LoadedDocument document) {
+      Transaction edit, @Nullable String tag, Set<Hash> held) {
     if (tag != null) {
       WriteMark.add(edit, tag);
     }
     if (!held.isEmpty()) {
       SeenMark.add(edit, held);
-    }
-    try {
-      SettledMark.add(edit, new StoredPast(document.source, false));
-    } catch (StoredPast.Unavailable | TooLargeException e) {
-      // The mark only saves time, so the edit goes without it.
     }
   }
 

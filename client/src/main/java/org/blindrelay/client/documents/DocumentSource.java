@@ -103,6 +103,11 @@ final class DocumentSource {
     return opened;
   }
 
+  /** Whether this device made it. */
+  boolean isOwn(Slice slice) {
+    return slice.header().context().author().equals(shared.backlog().author());
+  }
+
   boolean isHeld(Slice slice) {
     return shared.keyring().isHeld(slice.bundle(), slice.header());
   }

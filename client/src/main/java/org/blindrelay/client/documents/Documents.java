@@ -44,7 +44,6 @@ public final class Documents {
   final Upkeep upkeep;
   final Previews previews;
   final Uploads uploads;
-  final CrossedUndos crossedUndos;
 
   /** Told of a space when its first bundle arrives. Thread-safe. */
   final List<Consumer<Hash>> firstBundleListeners = new CopyOnWriteArrayList<>();
@@ -72,7 +71,6 @@ public final class Documents {
     upkeep = new Upkeep(shared, cache, signer);
     previews = new Previews(engine);
     uploads = new Uploads(holdings, signer.publicKey());
-    crossedUndos = new CrossedUndos(this, engine, signer.publicKey());
     holdings.observe(this::arrived);
   }
 
@@ -106,7 +104,6 @@ public final class Documents {
 
   /** Does one step of upkeep, and returns whether more is left. */
   public boolean afterSync() {
-    crossedUndos.due().forEach(crossedUndos::complete);
     return upkeep.step(false);
   }
 
@@ -148,9 +145,13 @@ public final class Documents {
     erase(space, EnumSet.allOf(Rows.class));
   }
 
-  /** The same, but for what no sync would bring back: leftovers, and the names of versions. */
+  /**
+   * The same, but for what no sync would bring back: leftovers, the names of versions, and which
+   * edits are undone.
+   */
   public void free(Hash space) {
-    erase(space, EnumSet.complementOf(EnumSet.of(Rows.LEFTOVERS, Rows.VERSION_NAME)));
+    erase(
+        space, EnumSet.complementOf(EnumSet.of(Rows.LEFTOVERS, Rows.VERSION_NAME, Rows.REVERSAL)));
   }
 
   private void erase(Hash space, Set<Rows> kinds) {
@@ -182,7 +183,6 @@ public final class Documents {
     cache.clear();
     upkeep.reload();
     previews.reload();
-    crossedUndos.reload();
     shared.backlog().reload();
     shared.bundles().reload();
   }
@@ -245,7 +245,6 @@ public final class Documents {
     if (item instanceof Bundle bundle) {
       shared.backlog().arrived(bundle);
       shared.bundles().arrived(bundle);
-      crossedUndos.arrived(bundle);
       if (!firstBundleListeners.isEmpty() && isFirst(bundle)) {
         firstBundleListeners.forEach(listener -> listener.accept(bundle.space()));
       }

@@ -39,9 +39,6 @@ public final class Housekeeper implements AutoCloseable {
    */
   private static final int PAUSE_MILLIS = 250;
 
-  /** A correction may itself be crossed by what its sync brings. The rest waits for the next. */
-  private static final int MAX_CORRECTION_ROUNDS = 3;
-
   private static final Duration NETWORK_TIMEOUT = Duration.ofSeconds(20);
 
   private final Core core;
@@ -65,22 +62,8 @@ public final class Housekeeper implements AutoCloseable {
     this.syncers = syncers;
   }
 
-  /** Syncs with the cluster, and again to send the corrections that this called for. */
+  /** Syncs with the cluster. Long documents of new spaces become readable while it runs. */
   public SyncResult sync(SyncOptions options, Function<SyncOptions, SyncResult> clusterSync) {
-    TimeLimit limit = new TimeLimit(options.timeout());
-    SyncResult result = syncOnce(options, clusterSync);
-    for (int round = 0; completeUndos() && round < MAX_CORRECTION_ROUNDS; round++) {
-      if (result.currentAsOf() == null || options.accessOnly()) {
-        break;
-      }
-      result = result.followedBy(syncOnce(limit.cut(options), clusterSync));
-    }
-    startUpkeep();
-    return result;
-  }
-
-  /** Long documents of new spaces become readable while it runs. */
-  private SyncResult syncOnce(SyncOptions options, Function<SyncOptions, SyncResult> clusterSync) {
     Documents documents = core.documents();
     CountDownLatch ended = new CountDownLatch(1);
     Consumer<Hash> preview = space -> later(() -> previewUnlessEnded(space, options, ended));
@@ -101,40 +84,15 @@ public final class Housekeeper implements AutoCloseable {
       core.run(() -> documents.previews.dropAll(core.following().coverage()::isFollowed));
       core.run(documents.upkeep::takeUpDue);
     }
+    resume();
     return result;
   }
 
   /** Starts any upkeep that is due. Only a device whose last sync completed publishes snapshots. */
   public void resume() {
-    completeUndos();
-    startUpkeep();
-  }
-
-  private void startUpkeep() {
     if (core.transact(() -> core.documents().upkeep.hasWork()) && !upkeepQueued.getAndSet(true)) {
       later(this::keepUp);
     }
-  }
-
-  /**
-   * Returns whether it wrote any correction. No document's failure leaves part of one, or stops
-   * another's, or the device.
-   */
-  private boolean completeUndos() {
-    CrossedUndos undos = core.documents().crossedUndos;
-    List<Address> due = new ArrayList<>();
-    quietly(() -> due.addAll(core.transact(undos::due)));
-    boolean wrote = false;
-    for (Address document : due) {
-      try {
-        wrote |= core.transact(() -> undos.complete(document));
-      } catch (TooLargeException e) {
-        quietly(() -> core.run(() -> undos.unmark(document))); // Another try would end the same.
-      } catch (RuntimeException e) {
-        // It stays due, and is tried again after the next sync.
-      }
-    }
-    return wrote;
   }
 
   /** Gets the space's grants and keys, and then just one document. */

@@ -57,6 +57,9 @@ final class LoadedDocument {
   private long workAtSnapshot;
   private boolean keepsSnapshots = true;
 
+  /** Whether this device has made a change since the snapshot. */
+  private boolean isEditedHere;
+
   /** Merges the whole history. No state on the way is right, so it saves only the last. */
   private LoadedDocument(DocumentSource source, Foresight removals) {
     this.source = source;
@@ -192,6 +195,7 @@ final class LoadedDocument {
   void committed(org.blindrelay.merge.Change change) {
     replay.apply(change);
     lastUnsealed = change.id();
+    isEditedHere = true;
   }
 
   /** Throws rather than let a reader take a state that lacks stored changes for the whole. */
@@ -234,10 +238,6 @@ final class LoadedDocument {
     if (locked > 0) {
       warnings.add(locked + " of its bundles wait for a key; sync to get it");
     }
-    if (!isOutline && isUnchecked()) {
-      warnings.add(
-          "an undo crossed other work, and the history is too large to check the result in this device's memory; edit and sync the document on a larger device");
-    }
     return warnings;
   }
 
@@ -247,14 +247,6 @@ final class LoadedDocument {
     }
     Slice slice = source.slice(bundle);
     return slice == null || !source.isHeld(slice);
-  }
-
-  private boolean isUnchecked() {
-    try {
-      return replay.merged().hasUncheckedUndo(new StoredPast(source, false));
-    } catch (StoredPast.Unavailable damaged) {
-      return false; // That has a warning of its own.
-    }
   }
 
   private void restart() {
@@ -267,6 +259,7 @@ final class LoadedDocument {
     unread.clear();
     lastUnsealed = null;
     workAtSnapshot = 0;
+    isEditedHere = false;
   }
 
   private boolean catchUp(long maxWork) {
@@ -301,6 +294,7 @@ final class LoadedDocument {
       }
       return;
     }
+    isEditedHere |= source.isOwn(slice);
     int known = lastUnsealed == null ? 0 : slice.indexOf(lastUnsealed) + 1;
     if (!replay.add(slice, source.isHeld(slice), known)) {
       unread.put(bundle, slice.epoch());
@@ -320,6 +314,9 @@ final class LoadedDocument {
 
   private boolean save() {
     Encoder note = new SnapshotNote(position, lastUnsealed, unread).encode();
+    if (isEditedHere && !isOutline) {
+      shelf.keepForUndo();
+    }
     snapshotBytes = shelf.save(replay, replay.merged().snapshot(), note);
     workAtSnapshot = replay.work();
     if (snapshotBytes > 0) {

@@ -3,45 +3,45 @@ package org.blindrelay.client.documents;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import org.blindrelay.format.Hash;
 import org.blindrelay.merge.Change;
 import org.blindrelay.merge.Document;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A document's local snapshot, and the changes that lead from it to the present. It holds only
- * until the next write.
+ * One of a document's local snapshots, and the changes that lead from it to the present. It holds
+ * only until the next write.
  *
  * @param changes each after its dependencies, and none of them in the snapshot
- * @param isCrossed whether the present is {@link Document#isCrossed}
  */
-record RecentPast(SnapshotShelf shelf, List<Change> changes, boolean isCrossed) {
-  /** Returns null without a snapshot, or if any change is held, waits, or was passed over. */
-  static @Nullable RecentPast of(DocumentSource source, List<Hash> heads) {
-    SnapshotShelf shelf = new SnapshotShelf(source, SnapshotShelf.Use.LOADING);
+record RecentPast(SnapshotShelf shelf, List<Change> changes) {
+  /** Returns null without that snapshot, or if the log's order does not lead from it to the heads. */
+  static @Nullable RecentPast of(DocumentSource source, SnapshotShelf.Use use, List<Hash> heads) {
+    SnapshotShelf shelf = new SnapshotShelf(source, use);
     SnapshotShelf.Saved saved = shelf.load();
     if (saved == null) {
       return null;
     }
     SnapshotNote note = SnapshotNote.decode(saved.note());
-    Replay replay = saved.replay();
-    Document merged = replay.merged();
+    Document merged = saved.replay().merged();
+    History later = History.after(note, source);
+    Set<Hash> past = later.pastOf(heads);
     List<Change> changes = new ArrayList<>();
-    for (Change change : History.after(note, source).all()) {
-      if (change.held() || merged.hasWaiting()) {
-        return null;
-      }
+    for (Change change : later.all()) {
       int before = merged.changeCount();
-      replay.apply(change);
-      if (merged.changeCount() > before + 1) {
-        return null; // It brought in held changes.
+      if (past.contains(change.id())) {
+        merged.apply(change);
+      }
+      boolean isNoLongerHeld = !change.held() && saved.replay().held().contains(change.id());
+      if (merged.hasWaiting() || merged.changeCount() > before + 1 || isNoLongerHeld) {
+        return null;
       } else if (merged.changeCount() > before) {
         changes.add(change);
       }
     }
-    boolean isPresent =
-        note.unread().isEmpty() && !replay.isSpoiled() && SeenVersion.isAt(merged, heads);
-    return isPresent ? new RecentPast(shelf, changes, merged.isCrossed()) : null;
+    boolean isPresent = note.unread().isEmpty() && SeenVersion.isAt(merged, heads);
+    return isPresent ? new RecentPast(shelf, changes) : null;
   }
 
   /** A new copy of the document before the changes. */

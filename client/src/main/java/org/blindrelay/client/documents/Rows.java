@@ -44,14 +44,15 @@ enum Rows {
   REVERSAL("du"),
   /** A document and the hash of an undo or a choice that came with an id, to its change. */
   REQUEST("dq"),
-  /**
-   * A document in which this device has settled a conflict, gone back or corrected. A change's id
-   * may follow.
-   */
+  /** A document and a change of this device's whose undo was refused. */
+  REFUSED_UNDO("dz"),
+  /** A document and one of this device's latest undos, to its links from copies to originals. */
+  UNDO_LINKS("dm"),
+  /** A document, to the undos that have such a row, oldest first, each with its size. */
+  LINKED_UNDOS("dk"),
+  /** Only releases before 0.4.0 wrote this and the next two. They are erased with their space. */
   CHOICE("dr"),
-  /** A document with either row, for which changes have arrived that may have crossed it. */
   CROSSED("dx"),
-  /** A space, to the access version for which its documents with either row were last marked. */
   CROSSED_ACCESS("dv"),
   /** A document and an id that {@link VersionNames} gave out, to the ids that it stands for. */
   VERSION_NAME("dn"),

@@ -32,7 +32,12 @@ final class SnapshotShelf {
     /** Checking and making published snapshots: the state that the last one should have had. */
     AUDITING(1),
     /** Loading all but the value of a document that is too large for the heap. */
-    OUTLINE(2);
+    OUTLINE(2),
+    /**
+     * Undoing: the last state for loading that one of this device's edits followed. The two share
+     * their sections.
+     */
+    UNDOING(3);
 
     final int tag;
 
@@ -101,32 +106,55 @@ final class SnapshotShelf {
       return 0;
     }
     Batch batch = Batch.recomputable();
-    Set<Hash> unused = new HashSet<>(storedSections());
+    Set<Hash> stored = storedSections(use);
+    Set<Hash> kept = use == Use.LOADING ? storedSections(Use.UNDOING) : new HashSet<>();
     long bytes = 0;
     for (Hash digest : new TreeSet<>(snapshot.sections())) {
-      if (!unused.remove(digest)) {
+      if (kept.add(digest) && !stored.contains(digest)) {
         byte[] section = snapshot.section(digest);
         batch.put(PRIVATE, sectionKey(digest), section);
         bytes += section.length;
       }
     }
-    unused.forEach(digest -> batch.delete(PRIVATE, sectionKey(digest)));
+    deleteSections(batch, stored, kept);
     Encoder row = new Encoder().ids(snapshot.sections()).bytes(source.accessVersion());
     replay.encode(row.bytes(snapshot.root())).ids(new TreeSet<>(waitingBundles));
     engine.write(batch.put(PRIVATE, rootKey(), row.raw(note.toBytes()).toBytes()));
     return bytes + row.size();
   }
 
-  /** Forgets a snapshot that turned out to be damaged. */
+  /** Makes the snapshot for loading, which is about to be replaced, the one for undoing. */
+  void keepForUndo() {
+    byte[] row = engine.getUnlessDamaged(PRIVATE, rootKey());
+    if (row != null && engine.hasRoom()) {
+      Batch batch = Batch.recomputable();
+      deleteSections(batch, storedSections(Use.UNDOING), sectionsOf(row));
+      engine.write(batch.put(PRIVATE, rootKey(source.address, Use.UNDOING), row));
+    }
+  }
+
+  /** Forgets a snapshot that turned out to be damaged, and any that shares its sections. */
   void discard() {
-    Batch batch = Batch.recomputable().delete(PRIVATE, rootKey());
-    storedSections().forEach(digest -> batch.delete(PRIVATE, sectionKey(digest)));
+    Batch batch = Batch.recomputable();
+    for (Use each : use == Use.LOADING ? List.of(use, Use.UNDOING) : List.of(use)) {
+      deleteSections(batch, storedSections(each), Set.of());
+      batch.delete(PRIVATE, rootKey(source.address, each));
+    }
     engine.write(batch);
   }
 
-  private List<Hash> storedSections() {
-    byte[] row = engine.getUnlessDamaged(PRIVATE, rootKey());
-    return row == null ? new ArrayList<>() : new Decoder(row).hashes();
+  private void deleteSections(Batch batch, Set<Hash> sections, Set<Hash> kept) {
+    sections.stream()
+        .filter(digest -> !kept.contains(digest))
+        .forEach(digest -> batch.delete(PRIVATE, sectionKey(digest)));
+  }
+
+  private Set<Hash> storedSections(Use of) {
+    return sectionsOf(engine.getUnlessDamaged(PRIVATE, rootKey(source.address, of)));
+  }
+
+  private static Set<Hash> sectionsOf(byte @Nullable [] row) {
+    return row == null ? new HashSet<>() : new HashSet<>(new Decoder(row).hashes());
   }
 
   private byte[] section(Hash digest) {
@@ -146,6 +174,7 @@ final class SnapshotShelf {
   }
 
   private byte[] sectionKey(Hash digest) {
-    return Rows.SECTION.key(source.address).u8(use.tag).id(digest).toBytes();
+    Use owner = use == Use.UNDOING ? Use.LOADING : use;
+    return Rows.SECTION.key(source.address).u8(owner.tag).id(digest).toBytes();
   }
 }

@@ -1,5 +1,6 @@
 package org.blindrelay.client.documents;
 
+import org.blindrelay.merge.UndoRefusedException;
 import com.google.gson.JsonElement;
 import com.google.gson.JsonObject;
 import java.io.IOException;
@@ -49,6 +50,7 @@ import org.jspecify.annotations.Nullable;
 /** The public handle. It takes the device's lock for each call, but never while streaming. */
 final class StoredDocument implements Document {
   private static final int REVISION_BYTES = 256;
+  private static final String NONE_NAMED = "no edit was named; take some from the history";
 
   private final Documents documents;
   private final SyncHost host;
@@ -226,67 +228,59 @@ final class StoredDocument implements Document {
 
   @Override
   public boolean canUndo() {
-    return locked(() -> endsWithEdit() || has(UndoLog::nextUndo));
+    return locked(() -> !new UndoLog(source()).nextUndo().isEmpty());
   }
 
   @Override
   public boolean canRedo() {
-    return locked(() -> !endsWithEdit() && has(UndoLog::nextRedo));
+    return locked(() -> !new UndoLog(source()).nextRedo().isEmpty());
   }
 
   @Override
   public Hash undo() {
-    return reverse(UndoLog::nextUndo, "this device has made no edit of " + quoted() + " to undo");
+    return reverse(
+        UndoLog::nextUndo, null, "this device has no edit of " + quoted() + " left to undo");
   }
 
   @Override
   public Hash undo(Collection<Hash> changes) {
-    return reverse(log -> changes, "no edit was named; take some from the history");
+    return reverse(log -> log.named(changes), null, NONE_NAMED);
   }
 
   @Override
   public Hash undo(Collection<Hash> changes, String id) {
     Encoder request = new Encoder().string(id).string("undo").ids(changes);
-    return locked(() -> Tries.once(source(), request, () -> undo(changes)));
+    return reverse(log -> log.named(changes), request, NONE_NAMED);
   }
 
   @Override
   public Hash redo() {
-    return reverse(UndoLog::nextRedo, quoted() + " has no undo since its last edit here to redo");
+    return reverse(
+        UndoLog::nextRedo, null, quoted() + " has no undo since its last edit here to redo");
   }
 
-  private Hash reverse(Function<UndoLog, Collection<Hash>> choice, String ifNone) {
-    return locked(
+  /** A refusal is thrown outside the transaction, which must commit the dropping of its step. */
+  private Hash reverse(
+      Function<UndoLog, List<Hash>> choice, @Nullable Encoder request, String ifNone) {
+    Supplier<Hash> write =
         () -> {
           requireHistory();
           viewWhole(merged -> merged);
-          UndoLog.Step step =
-              askUndoLog(
-                  choice,
-                  log -> {
-                    Collection<Hash> changes = choice.apply(log);
-                    if (changes.isEmpty()) {
-                      throw new BlindrelayException(ifNone);
-                    }
-                    return log.reverse(changes);
-                  });
-          Hash reversal = documents.crossedUndos.commit(address(), step.edit());
-          step.record(source(), reversal);
-          return reversal;
-        });
-  }
-
-  private boolean has(Function<UndoLog, Collection<Hash>> choice) {
-    return askUndoLog(choice, log -> !choice.apply(log).isEmpty());
-  }
-
-  private boolean endsWithEdit() {
-    return UndoLog.endsWithEdit(source(), host.signer().publicKey(), latest());
-  }
-
-  private <T> T askUndoLog(
-      Function<UndoLog, Collection<Hash>> choice, Function<UndoLog, T> question) {
-    return UndoLog.ask(source(), host.signer().publicKey(), latest(), choice, question);
+          return new Undoer(documents, source()).takeBack(choice, ifNone);
+        };
+    Supplier<Hash> outcome =
+        locked(
+            () -> {
+              try {
+                Hash change = request == null ? write.get() : Tries.once(source(), request, write);
+                return () -> change;
+              } catch (UndoRefusedException refusal) {
+                return () -> {
+                  throw refusal;
+                };
+              }
+            });
+    return outcome.get();
   }
 
   @Override
@@ -312,12 +306,7 @@ final class StoredDocument implements Document {
 
   @Override
   public Hash resolve(String conflict, int choice) {
-    return locked(
-        () -> {
-          Hash change = choose(new Resolution(conflict, choice, past()));
-          documents.crossedUndos.chose(address());
-          return change;
-        });
+    return locked(() -> choose(new Resolution(conflict, choice, past())));
   }
 
   @Override
@@ -331,13 +320,7 @@ final class StoredDocument implements Document {
     try {
       return commit(choice, List.of(), true);
     } catch (Edit.TooLong | Draft.Full e) {
-      List<Committer.Request> pieces = new ArrayList<>();
-      withCopy(copy -> Pieces.of(choice, copy)).forEach(piece -> pieces.add(request(piece)));
-      List<Hash> changes = new ArrayList<>();
-      documents.committer.together(
-          space,
-          () -> documents.committer.prepare(pieces).forEach(write -> changes.add(write.get())));
-      return changes.get(changes.size() - 1);
+      return documents.committer.commitInPieces(address(), copy -> Pieces.of(choice, copy));
     }
   }
 
@@ -520,9 +503,7 @@ final class StoredDocument implements Document {
   }
 
   private Hash commit(Committer.Request request) {
-    Hash change = documents.committer.commit(request);
-    documents.crossedUndos.edited(address());
-    return change;
+    return documents.committer.commit(request);
   }
 
   Committer.Request request(Consumer<Transaction> edit) {

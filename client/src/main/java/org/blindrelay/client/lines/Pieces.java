@@ -1,5 +1,6 @@
 package org.blindrelay.client.lines;
 
+import org.blindrelay.merge.Undo;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.gson.JsonArray;
@@ -21,7 +22,6 @@ import org.blindrelay.merge.Draft;
 import org.blindrelay.merge.GuessMark;
 import org.blindrelay.merge.Pointer;
 import org.blindrelay.merge.Resolution;
-import org.blindrelay.merge.RestoreMark;
 import org.blindrelay.merge.TooLargeException;
 import org.blindrelay.merge.Transaction;
 
@@ -30,7 +30,7 @@ import org.blindrelay.merge.Transaction;
  * document can grow, edit by edit, far past the size of one, and must still come back from an
  * export.
  */
-public final class Pieces implements Differ.Listener {
+public final class Pieces implements Undo.Listener {
   /** Leaves room for the name, and for longer references in a document that has a history. */
   private static final int EDIT_BYTES = org.blindrelay.client.Document.MAX_EDIT_BYTES * 2 / 3;
 
@@ -75,8 +75,7 @@ public final class Pieces implements Differ.Listener {
   /** Edits that make a choice whose value is too large for one. They are tried on the copy. */
   public static List<Consumer<Transaction>> of(Resolution choice, Document copy) {
     Pieces pieces = new Pieces(copy);
-    Consumer<Transaction> first = edit -> choice.begin(edit, Pieces::start);
-    pieces.add(first, 0, JsonNull.INSTANCE);
+    pieces.step(edit -> choice.begin(edit, Pieces::start));
     copy.edit(
         edit -> {
           Map.Entry<String, JsonElement> chosen = choice.begin(edit, Pieces::start);
@@ -85,12 +84,19 @@ public final class Pieces implements Differ.Listener {
           }
         });
     pieces.pack();
-    pieces.edits.replaceAll(piece -> piece.andThen(edit -> RestoreMark.add(edit, List.of())));
+    return pieces.edits;
+  }
+
+  /** The same for an undo. */
+  public static List<Consumer<Transaction>> of(Undo undo, Document copy) {
+    Pieces pieces = new Pieces(copy);
+    undo.list(pieces);
+    pieces.pack();
     return pieces.edits;
   }
 
   private List<Consumer<Transaction>> split(JsonObject value) {
-    add(Transaction::undelete, 0, JsonNull.INSTANCE);
+    step(Transaction::undelete);
     try {
       Differ.list(trial, value, this);
       pack();
@@ -98,6 +104,11 @@ public final class Pieces implements Differ.Listener {
       throw TooLargeException.ofDocument();
     }
     return edits;
+  }
+
+  @Override
+  public void step(Consumer<Transaction> step) {
+    add(step, 0, JsonNull.INSTANCE);
   }
 
   @Override
